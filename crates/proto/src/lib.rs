@@ -1,0 +1,31 @@
+//! Identifiers, messages, errors and limits that clients and servers share.
+//!
+//! Messages and stored records are encoded with postcard, which is positional. A released type
+//! may therefore gain enum variants at its end, but any other change needs a new
+//! [`FORMAT_VERSION`].
+
+pub mod checksum;
+pub mod cluster;
+pub mod codec;
+pub mod compaction;
+mod error;
+mod id;
+pub mod limits;
+pub mod log;
+pub mod membership;
+mod method;
+pub mod namespace;
+pub mod path;
+pub mod plan;
+mod range;
+pub mod reclamation;
+pub mod record;
+pub mod storage;
+
+pub use error::{Error, ErrorKind, Result, RpcError};
+pub use id::*;
+pub use method::{Request, Role};
+pub use range::{ByteRange, StridedRange};
+
+/// The version of the wire protocol and of every stored format.
+pub const FORMAT_VERSION: u32 = 1;

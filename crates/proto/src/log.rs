@@ -1,0 +1,178 @@
+//! Requests to a log group: leases, commits, pins and read plans.
+//!
+//! The pieces, requests and pins of a lease share one sequence counter. A client *settles* a
+//! sequence when it has finished with it. That discards the stored result of a request, releases a
+//! pin, and forbids any later commit to name the sequence.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::plan::ReadPlan;
+use crate::record::Record;
+use crate::{ByteRange, FileKey, GroupId, LeaseId, Sequence, Version, define_methods};
+
+define_methods! {
+    300, Reader: OpenLease => LeaseId;
+    301, Reader: RenewLease => ();
+    302, Reader: CloseLease => ();
+    303, Writer: Commit => CommitResult;
+    304, Reader: AcquirePin => PinnedVersion;
+    305, Reader: GetFileStatus => FileStatus;
+    306, Reader: ResolveRead => ReadPlan;
+    307, Node: CommitImage => ();
+    308, Reader: GetLogStatus => Vec<LogGroupStatus>;
+}
+
+/// Newly settled sequences. The client repeats them until a request that carries them succeeds.
+pub type SettledSequences = SmallVec<[Range<Sequence>; 1]>;
+
+/// Identifies a request that takes effect at most once. A retry returns the stored result.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RequestHeader {
+    pub lease: LeaseId,
+    pub sequence: Sequence,
+    pub settled: SettledSequences,
+}
+
+/// Allocates a lease, which expires after `ClusterSettings::lease_timeout` without a request.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct OpenLease {
+    pub group: GroupId,
+}
+
+/// Restarts the timeout of a lease. It is logged only if `settled` is not empty.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RenewLease {
+    pub group: GroupId,
+    pub lease: LeaseId,
+    pub settled: SettledSequences,
+}
+
+/// Ends a lease, which settles all of its sequences.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CloseLease {
+    pub group: GroupId,
+    pub lease: LeaseId,
+}
+
+/// Creates the next version of a file.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Commit {
+    pub header: RequestHeader,
+    pub file: FileKey,
+    /// The file's [`FileStatus::fence_count`] when the handle was opened.
+    pub fence_count: u64,
+    pub change: Change,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Change {
+    /// Fails with `Conflict` if a version after `if_unchanged_since` touched the record's bytes.
+    Write { record: Record, if_unchanged_since: Option<Version> },
+    /// The offsets of the record are relative to the end of the file.
+    Append { record: Record },
+    /// Shrinks the file, or extends it with a hole.
+    Truncate { size: u64 },
+    /// Replaces the whole content: a hole of `size` bytes, to which the record is then applied.
+    Replace { record: Record, size: u64 },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CommitResult {
+    pub version: Version,
+    /// The file size before the commit, which is the offset of an append.
+    pub previous_size: u64,
+    /// The file's [`FileStatus::fence_count`] after the commit.
+    pub fence_count: u64,
+}
+
+/// States what `version` already contains: zeros in `cleared`, overlaid with `record`.
+/// It creates no version, and is accepted only while `version` is retained.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CommitImage {
+    pub header: RequestHeader,
+    pub file: FileKey,
+    pub version: Version,
+    pub cleared: Vec<ByteRange>,
+    pub record: Record,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum VersionSelector {
+    #[default]
+    Latest,
+    Number(Version),
+    /// A tag name, or a pattern with `*` that selects the matching tag with the highest version.
+    Tag(String),
+}
+
+/// Retains a version until `header.sequence` is settled.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AcquirePin {
+    pub header: RequestHeader,
+    pub file: FileKey,
+    pub selector: VersionSelector,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PinnedVersion {
+    pub version: Version,
+    pub size: u64,
+}
+
+/// Which replica state may answer a query.
+///
+/// Any replica answers for a version number that it has applied and retains. A replica that cannot
+/// answer from its own state needs a quorum check, and so returns `NotLeader` unless it leads.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Consistency {
+    /// The answer reflects every commit acknowledged before the query began.
+    Linearizable,
+    /// Any replica whose latest version of the file is at least `min_version` may answer.
+    Stale { min_version: Version },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetFileStatus {
+    pub file: FileKey,
+    pub consistency: Consistency,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FileStatus {
+    pub version: Version,
+    pub size: u64,
+    /// Every version from this one to `version` is retained.
+    pub oldest_contiguous_version: Version,
+    /// The number of fencing restores so far.
+    pub fence_count: u64,
+    /// The approximate time of the latest commit, in milliseconds since the Unix epoch.
+    pub modified_unix_ms: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ResolveRead {
+    pub file: FileKey,
+    pub selector: VersionSelector,
+    pub consistency: Consistency,
+    /// Ascending, disjoint and not empty. With no ranges, the plan has only the version and size.
+    pub ranges: SmallVec<[ByteRange; 1]>,
+}
+
+/// Describes every log replica on the recipient.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetLogStatus;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct LogGroupStatus {
+    pub group: GroupId,
+    pub is_leader: bool,
+    pub file_count: u64,
+    pub lease_count: u64,
+    pub pin_count: u64,
+    pub live_piece_count: u64,
+    pub live_piece_bytes: u64,
+    pub index_bytes: u64,
+}

@@ -1,0 +1,47 @@
+//! Binds each request type to its method number, required role and response type.
+//!
+//! Method numbers by service: 100 membership, 200 namespace, 300 log, 400 storage,
+//! 500 reclamation, 600 compaction, 700 Raft.
+
+use std::fmt;
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+/// What a token permits. Each role includes the ones before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Role {
+    Reader,
+    Writer,
+    Admin,
+    Node,
+}
+
+impl fmt::Display for Role {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(formatter)
+    }
+}
+
+/// A message that can be sent as a remote call.
+pub trait Request: Serialize + DeserializeOwned + Send + Sync + 'static {
+    const METHOD: u16;
+    const NAME: &'static str;
+    /// The lowest role that may send this request.
+    const ROLE: Role;
+    type Response: Serialize + DeserializeOwned + Send + 'static;
+}
+
+/// Implements [`Request`] for each row `number, Role: RequestType => ResponseType;`.
+#[macro_export]
+macro_rules! define_methods {
+    ($($method:literal, $role:ident: $request:ty => $response:ty;)*) => {$(
+        impl $crate::Request for $request {
+            const METHOD: u16 = $method;
+            const NAME: &'static str = stringify!($request);
+            const ROLE: $crate::Role = $crate::Role::$role;
+            type Response = $response;
+        }
+    )*};
+}

@@ -1,0 +1,89 @@
+//! Validated absolute paths.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::limits::{MAX_NAME_BYTES, MAX_PATH_BYTES};
+use crate::{Error, Result, format_error};
+
+/// An absolute UTF-8 path without empty, `.` or `..` components and without a trailing slash.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(try_from = "String")]
+pub struct StorePath(String);
+
+impl StorePath {
+    /// Validates `path`, and removes repeated and trailing slashes.
+    pub fn parse(path: &str) -> Result<Self> {
+        if path.len() > MAX_PATH_BYTES {
+            let length = path.len();
+            return Err(format_error!(
+                InvalidArgument,
+                "path length {length} exceeds the limit of {MAX_PATH_BYTES} bytes"
+            ));
+        }
+        let reject = |reason: &str| Err(format_error!(InvalidArgument, "path {path:?} {reason}"));
+        if !path.starts_with('/') {
+            return reject("must start with \"/\"");
+        }
+        if path.contains('\0') {
+            return reject("contains a NUL character");
+        }
+        let components: Vec<&str> = split_components(path).collect();
+        if components.iter().any(|component| matches!(*component, "." | "..")) {
+            return reject("contains a \".\" or \"..\" component");
+        }
+        if components.iter().any(|component| component.len() > MAX_NAME_BYTES) {
+            return reject(&format!("has a component longer than {MAX_NAME_BYTES} bytes"));
+        }
+        Ok(Self(format!("/{}", components.join("/"))))
+    }
+
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+
+    /// Returns the names from the root down. The root directory has none.
+    pub fn components(&self) -> impl DoubleEndedIterator<Item = &str> {
+        split_components(&self.0)
+    }
+}
+
+fn split_components(path: &str) -> impl DoubleEndedIterator<Item = &str> {
+    path.split('/').filter(|component| !component.is_empty())
+}
+
+impl TryFrom<String> for StorePath {
+    type Error = Error;
+
+    fn try_from(path: String) -> Result<Self> {
+        Self::parse(&path)
+    }
+}
+
+impl fmt::Display for StorePath {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ErrorKind;
+
+    #[test]
+    fn redundant_slashes_are_removed() {
+        assert_eq!(StorePath::parse("//run7///grid.nc/").unwrap().as_str(), "/run7/grid.nc");
+        assert_eq!(StorePath::parse("/").unwrap().components().count(), 0);
+    }
+
+    #[test]
+    fn invalid_paths_are_rejected() {
+        let long_name = format!("/{}", "x".repeat(MAX_NAME_BYTES + 1));
+        let long_path = "/x".repeat(MAX_PATH_BYTES);
+        for path in ["", "grid.nc", "/a/../b", "/a/.", "/a\0", &long_name, &long_path] {
+            assert_eq!(StorePath::parse(path).unwrap_err().kind, ErrorKind::InvalidArgument);
+        }
+    }
+}

@@ -1,0 +1,44 @@
+//! A read plan: the runs that a client overlays to obtain ranges of one version.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{ByteRange, PieceId, StorageGroupId, StridedRange, Version};
+
+/// A piece and the storage group that holds it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct PieceLocation {
+    pub id: PieceId,
+    pub storage_group: StorageGroupId,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RunSource {
+    Zeros,
+    /// Row `i` starts at `piece_offset + i * rows.length` of `ReadPlan::pieces[piece_index]`.
+    Piece {
+        piece_index: u32,
+        piece_offset: u32,
+    },
+}
+
+/// A run of which only the bytes within `clip` apply.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PlanRun {
+    pub rows: StridedRange,
+    pub clip: ByteRange,
+    pub source: RunSource,
+}
+
+/// Applying `runs` in order to zeros gives the requested bytes below `resolved_end` and `size`.
+/// Runs may extend beyond those bytes, where the result is meaningless.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReadPlan {
+    pub version: Version,
+    /// The file size at `version`.
+    pub size: u64,
+    /// The end of the last requested range, or less if the replica limited the size of the plan.
+    /// It is above the start of the first range, and the client requests the rest at `version`.
+    pub resolved_end: u64,
+    pub pieces: Vec<PieceLocation>,
+    pub runs: Vec<PlanRun>,
+}

@@ -1,0 +1,63 @@
+//! Requests from clients to storage nodes.
+
+use serde::{Deserialize, Serialize};
+
+use crate::checksum::ChunkChecksums;
+use crate::{Epoch, PieceId, StorageGroupId, define_methods};
+
+define_methods! {
+    400, Writer: UploadPiece => ();
+    401, Reader: FetchFragments => Vec<FragmentStatus>;
+    402, Reader: GetStorageStatus => StorageStatus;
+}
+
+/// Stores the frame's payload as a piece. Success means that it is durable on the recipient under
+/// `epoch`. An epoch that the recipient has sealed gives `StaleMap`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct UploadPiece {
+    pub piece: PieceId,
+    pub storage_group: StorageGroupId,
+    pub epoch: Epoch,
+    pub checksums: ChunkChecksums,
+}
+
+/// One span of one piece.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fragment {
+    pub piece: PieceId,
+    pub offset: u32,
+    pub length: u32,
+}
+
+/// Returns one status per fragment. The response payload is the concatenation of those found.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FetchFragments {
+    pub fragments: Vec<Fragment>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FragmentStatus {
+    /// `checksum` covers the returned bytes. The node computes it from the buffer that it verifies
+    /// against the writer's chunk checksums, so the bytes are never unprotected.
+    Found {
+        checksum: u32,
+    },
+    /// The node lacks the piece, which proves nothing about other members.
+    NotFound,
+    Corrupt,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetStorageStatus;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct StorageStatus {
+    pub piece_count: u64,
+    /// The total length of the stored pieces.
+    pub piece_bytes: u64,
+    /// The size of all segment files.
+    pub used_bytes: u64,
+    pub free_bytes: u64,
+    /// The number of pieces that the node knows it must still copy from other members.
+    pub repair_backlog_count: u64,
+}

@@ -1,0 +1,93 @@
+//! The handle through which a process uses its platform.
+
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use futures::future::BoxFuture;
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+use tokio::sync::oneshot;
+use tokio::task::AbortHandle;
+
+use crate::system::SystemPlatform;
+use crate::{FileSystem, Network, Task};
+
+/// What the operating system, or the simulator, provides to one process.
+pub trait Platform: Send + Sync + 'static {
+    fn spawn(&self, future: BoxFuture<'static, ()>) -> AbortHandle;
+    /// Runs `job` where it does not delay asynchronous tasks.
+    fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>) -> AbortHandle;
+    fn get_system_time(&self) -> SystemTime;
+    fn generate_random(&self) -> u64;
+    fn network(&self) -> &dyn Network;
+    fn file_system(&self) -> &dyn FileSystem;
+}
+
+#[derive(Clone)]
+pub struct Environment {
+    platform: Arc<dyn Platform>,
+}
+
+impl Environment {
+    pub fn new(platform: Arc<dyn Platform>) -> Self {
+        Self { platform }
+    }
+
+    /// Uses the operating system and the current Tokio runtime.
+    pub fn from_current_runtime() -> Self {
+        Self::new(Arc::new(SystemPlatform::new(tokio::runtime::Handle::current())))
+    }
+
+    pub fn spawn<T: Send + 'static>(
+        &self,
+        future: impl Future<Output = T> + Send + 'static,
+    ) -> Task<T> {
+        let (sender, receiver) = oneshot::channel();
+        let future = futures::FutureExt::map(future, |output| drop(sender.send(output)));
+        Task::new(self.platform.spawn(Box::pin(future)), receiver)
+    }
+
+    /// Runs CPU-intensive work on another thread. `job` must not wait for any other task, because
+    /// the simulator has only one thread.
+    pub fn run_blocking<T: Send + 'static>(
+        &self,
+        job: impl FnOnce() -> T + Send + 'static,
+    ) -> Task<T> {
+        let (sender, receiver) = oneshot::channel();
+        Task::new(self.platform.spawn_blocking(Box::new(|| drop(sender.send(job())))), receiver)
+    }
+
+    /// Returns the wall clock, which may step in either direction. Use it only for display.
+    pub fn get_system_time(&self) -> SystemTime {
+        self.platform.get_system_time()
+    }
+
+    /// Returns the wall clock in milliseconds since the Unix epoch.
+    pub fn get_unix_ms(&self) -> u64 {
+        let elapsed = self.get_system_time().duration_since(SystemTime::UNIX_EPOCH);
+        elapsed.unwrap_or_default().as_millis() as u64
+    }
+
+    /// Returns 64 random bits, which are cryptographically secure outside the simulator.
+    pub fn generate_random(&self) -> u64 {
+        self.platform.generate_random()
+    }
+
+    /// Returns a fast generator for decisions that need no secrecy.
+    pub fn create_rng(&self) -> SmallRng {
+        SmallRng::seed_from_u64(self.generate_random())
+    }
+
+    /// Returns a random duration between 0.5 and 1.5 times `duration`.
+    pub fn add_jitter(&self, duration: Duration) -> Duration {
+        duration.mul_f64(0.5 + self.generate_random() as f64 / u64::MAX as f64)
+    }
+
+    pub fn network(&self) -> &dyn Network {
+        self.platform.network()
+    }
+
+    pub fn file_system(&self) -> &dyn FileSystem {
+        self.platform.file_system()
+    }
+}

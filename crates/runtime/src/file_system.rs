@@ -1,0 +1,73 @@
+//! Files and directories, with POSIX durability.
+//!
+//! After a power loss, a write that was not followed by [`File::sync`] may be absent, partial or
+//! complete. So may a creation, rename or removal without [`FileSystem::sync_directory`].
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum OpenMode {
+    /// Fails with `NotFound` if the file does not exist.
+    Existing,
+    /// Creates the file if it does not exist, and otherwise keeps its content.
+    Create,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct DiskSpace {
+    pub total_bytes: u64,
+    pub available_bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct FileMetadata {
+    pub length: u64,
+    /// The inode change time (ctime), which a copy of the file cannot preserve.
+    pub change_time_ns: i64,
+}
+
+#[async_trait]
+pub trait FileSystem: Send + Sync {
+    /// Opens a file for reading and writing. A new file has mode 0600.
+    async fn open_file(&self, path: &Path, mode: OpenMode) -> io::Result<Arc<dyn File>>;
+    async fn rename_file(&self, source: &Path, target: &Path) -> io::Result<()>;
+    async fn remove_file(&self, path: &Path) -> io::Result<()>;
+    /// Durably creates a directory and its missing parents.
+    async fn create_directory(&self, path: &Path) -> io::Result<()>;
+    /// Returns the names in a directory, sorted.
+    async fn list_directory(&self, path: &Path) -> io::Result<Vec<String>>;
+    async fn sync_directory(&self, path: &Path) -> io::Result<()>;
+    /// Returns the space of the file system that holds `path`.
+    async fn get_disk_space(&self, path: &Path) -> io::Result<DiskSpace>;
+}
+
+/// An open file. An operation whose future is dropped may still take effect.
+#[async_trait]
+pub trait File: Send + Sync {
+    /// Reads each `(offset, length)`. A result is short only at the end of the file.
+    async fn read_ranges(&self, ranges: &[(u64, usize)]) -> io::Result<Vec<Bytes>>;
+    /// Writes the concatenation of `buffers` at `offset`.
+    async fn write_at(&self, offset: u64, buffers: Vec<Bytes>) -> io::Result<()>;
+    /// Makes the content and length durable (fdatasync).
+    async fn sync(&self) -> io::Result<()>;
+    async fn set_length(&self, length: u64) -> io::Result<()>;
+    async fn get_metadata(&self) -> io::Result<FileMetadata>;
+    /// Takes an exclusive lock until the file is closed, or fails with `WouldBlock`.
+    fn try_lock(&self) -> io::Result<()>;
+
+    /// Reads `length` bytes at `offset`, or fewer at the end of the file.
+    async fn read_at(&self, offset: u64, length: usize) -> io::Result<Bytes> {
+        Ok(self.read_ranges(&[(offset, length)]).await?.remove(0))
+    }
+
+    /// Performs [`File::write_at`] and then [`File::sync`].
+    async fn write_and_sync_at(&self, offset: u64, buffers: Vec<Bytes>) -> io::Result<()> {
+        self.write_at(offset, buffers).await?;
+        self.sync().await
+    }
+}

@@ -1,0 +1,17 @@
+//! The boundary between piecelog and the operating system.
+//!
+//! Server and client code reaches tasks, the wall clock, randomness, the network and disks only
+//! through an [`Environment`], so that the simulator runs the same code as production. Monotonic
+//! time is `tokio::time`, which the simulator's runtime replaces with virtual time.
+
+pub mod control_file;
+mod environment;
+mod file_system;
+mod network;
+mod system;
+mod task;
+
+pub use environment::{Environment, Platform};
+pub use file_system::{DiskSpace, File, FileMetadata, FileSystem, OpenMode};
+pub use network::{Listener, Network, Stream};
+pub use task::Task;

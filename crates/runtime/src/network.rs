@@ -1,0 +1,24 @@
+//! Reliable byte streams between processes.
+
+use std::io;
+
+use async_trait::async_trait;
+use tokio::io::{AsyncRead, AsyncWrite};
+
+pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin + 'static {}
+
+impl<T: AsyncRead + AsyncWrite + Send + Unpin + 'static> Stream for T {}
+
+/// Addresses have the form `host:port`.
+#[async_trait]
+pub trait Network: Send + Sync {
+    async fn connect(&self, address: &str) -> io::Result<Box<dyn Stream>>;
+    async fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>>;
+}
+
+#[async_trait]
+pub trait Listener: Send + Sync {
+    async fn accept(&mut self) -> io::Result<Box<dyn Stream>>;
+    /// Returns the bound address, which has the assigned port if port 0 was requested.
+    fn get_address(&self) -> io::Result<String>;
+}

@@ -1,0 +1,192 @@
+//! Buffered files, with blocking system calls on Tokio's blocking thread pool.
+
+use std::fs;
+use std::io::{self, IoSlice, IoSliceMut};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::path::Path;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::{Bytes, BytesMut};
+use rustix::io::{ReadWriteFlags, retry_on_intr};
+
+use crate::{DiskSpace, File, FileMetadata, FileSystem, OpenMode};
+
+/// Up to this many bytes are read from the page cache on the calling thread, which takes less
+/// time than waking another thread.
+const MAX_INLINE_READ_BYTES: usize = 256 << 10;
+
+async fn run_system_call<T: Send + 'static>(
+    call: impl FnOnce() -> io::Result<T> + Send + 'static,
+) -> io::Result<T> {
+    tokio::task::spawn_blocking(call).await?
+}
+
+/// Runs `call` on the blocking pool, and adds `path` to the message of its error.
+async fn run_on_path<T: Send + 'static>(
+    path: &Path,
+    call: impl FnOnce(&Path) -> io::Result<T> + Send + 'static,
+) -> io::Result<T> {
+    let owned_path = path.to_owned();
+    run_system_call(move || call(&owned_path))
+        .await
+        .map_err(|error| io::Error::new(error.kind(), format!("{}: {error}", path.display())))
+}
+
+pub(super) struct LocalFileSystem;
+
+#[async_trait]
+impl FileSystem for LocalFileSystem {
+    async fn open_file(&self, path: &Path, mode: OpenMode) -> io::Result<Arc<dyn File>> {
+        let mut options = fs::OpenOptions::new();
+        options.read(true).write(true).create(mode == OpenMode::Create).mode(0o600);
+        let file = run_on_path(path, move |path| options.open(path)).await?;
+        Ok(Arc::new(LocalFile(Arc::new(file))))
+    }
+
+    async fn rename_file(&self, source: &Path, target: &Path) -> io::Result<()> {
+        let target = target.to_owned();
+        run_on_path(source, |source| fs::rename(source, target)).await
+    }
+
+    async fn remove_file(&self, path: &Path) -> io::Result<()> {
+        run_on_path(path, |path| fs::remove_file(path)).await
+    }
+
+    async fn create_directory(&self, path: &Path) -> io::Result<()> {
+        run_on_path(path, |path| {
+            let path = std::path::absolute(path)?;
+            let missing_count = path.ancestors().take_while(|ancestor| !ancestor.exists()).count();
+            fs::create_dir_all(&path)?;
+            // An existing directory may stem from a process that ended before this step.
+            path.ancestors().skip(1).take(missing_count.max(1)).try_for_each(sync_path)
+        })
+        .await
+    }
+
+    async fn list_directory(&self, path: &Path) -> io::Result<Vec<String>> {
+        run_on_path(path, |path| {
+            let mut names = fs::read_dir(path)?
+                .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))
+                .collect::<io::Result<Vec<_>>>()?;
+            names.sort();
+            Ok(names)
+        })
+        .await
+    }
+
+    async fn sync_directory(&self, path: &Path) -> io::Result<()> {
+        run_on_path(path, sync_path).await
+    }
+
+    async fn get_disk_space(&self, path: &Path) -> io::Result<DiskSpace> {
+        let status = run_on_path(path, |path| Ok(rustix::fs::statvfs(path)?)).await?;
+        Ok(DiskSpace {
+            total_bytes: status.f_blocks * status.f_frsize,
+            available_bytes: status.f_bavail * status.f_frsize,
+        })
+    }
+}
+
+fn sync_path(path: &Path) -> io::Result<()> {
+    fs::File::open(path)?.sync_all()
+}
+
+struct LocalFile(Arc<fs::File>);
+
+impl LocalFile {
+    async fn run_on_file<T: Send + 'static>(
+        &self,
+        call: impl FnOnce(&fs::File) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let file = self.0.clone();
+        run_system_call(move || call(&file)).await
+    }
+}
+
+#[async_trait]
+impl File for LocalFile {
+    async fn read_ranges(&self, ranges: &[(u64, usize)]) -> io::Result<Vec<Bytes>> {
+        let mut results = Vec::with_capacity(ranges.len());
+        if ranges.iter().map(|(_, length)| length).sum::<usize>() <= MAX_INLINE_READ_BYTES {
+            results.extend(ranges.iter().map_while(|&range| read_cached_range(&self.0, range)));
+        }
+        let remaining = ranges[results.len()..].to_vec();
+        if !remaining.is_empty() {
+            let read_all = |file: &fs::File| -> io::Result<Vec<Bytes>> {
+                remaining.into_iter().map(|range| read_range(file, range)).collect()
+            };
+            results.extend(self.run_on_file(read_all).await?);
+        }
+        Ok(results)
+    }
+
+    async fn write_at(&self, offset: u64, buffers: Vec<Bytes>) -> io::Result<()> {
+        self.run_on_file(move |file| write_buffers(file, offset, &buffers)).await
+    }
+
+    async fn sync(&self) -> io::Result<()> {
+        self.run_on_file(fs::File::sync_data).await
+    }
+
+    async fn write_and_sync_at(&self, offset: u64, buffers: Vec<Bytes>) -> io::Result<()> {
+        self.run_on_file(move |file| {
+            write_buffers(file, offset, &buffers)?;
+            file.sync_data()
+        })
+        .await
+    }
+
+    async fn set_length(&self, length: u64) -> io::Result<()> {
+        self.run_on_file(move |file| file.set_len(length)).await
+    }
+
+    async fn get_metadata(&self) -> io::Result<FileMetadata> {
+        let metadata = self.run_on_file(fs::File::metadata).await?;
+        let change_time_ns = metadata.ctime() * 1_000_000_000 + metadata.ctime_nsec();
+        Ok(FileMetadata { length: metadata.len(), change_time_ns })
+    }
+
+    fn try_lock(&self) -> io::Result<()> {
+        Ok(self.0.try_lock()?)
+    }
+}
+
+/// Returns the range if all of it can be read without waiting for the disk.
+fn read_cached_range(file: &fs::File, (offset, length): (u64, usize)) -> Option<Bytes> {
+    let mut buffer = BytesMut::zeroed(length);
+    let slices = &mut [IoSliceMut::new(&mut buffer)];
+    let result = rustix::io::preadv2(file, slices, offset, ReadWriteFlags::NOWAIT);
+    (result == Ok(length)).then(|| buffer.freeze())
+}
+
+fn read_range(file: &fs::File, (offset, length): (u64, usize)) -> io::Result<Bytes> {
+    let mut buffer = BytesMut::zeroed(length);
+    let mut filled_length = 0;
+    while filled_length < length {
+        match file.read_at(&mut buffer[filled_length..], offset + filled_length as u64)? {
+            0 => break,
+            byte_count => filled_length += byte_count,
+        }
+    }
+    buffer.truncate(filled_length);
+    Ok(buffer.freeze())
+}
+
+fn write_buffers(file: &fs::File, mut offset: u64, buffers: &[Bytes]) -> io::Result<()> {
+    let mut slices: Vec<IoSlice<'_>> = buffers
+        .iter()
+        .filter(|buffer| !buffer.is_empty())
+        .map(|buffer| IoSlice::new(buffer))
+        .collect();
+    let mut remaining = &mut slices[..];
+    while !remaining.is_empty() {
+        let byte_count = retry_on_intr(|| rustix::io::pwritev(file, remaining, offset))?;
+        if byte_count == 0 {
+            return Err(io::ErrorKind::WriteZero.into());
+        }
+        offset += byte_count as u64;
+        IoSlice::advance_slices(&mut remaining, byte_count);
+    }
+    Ok(())
+}
