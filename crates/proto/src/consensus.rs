@@ -1,0 +1,1 @@
+//! Requests between Raft hosts, and about their replicas.

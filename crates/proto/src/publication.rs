@@ -1,0 +1,1 @@
+//! Requests about tags, waiting for versions, and the history of a file.

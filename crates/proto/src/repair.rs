@@ -1,0 +1,1 @@
+//! Requests with which the members of a storage group seal epochs and compare their pieces.
