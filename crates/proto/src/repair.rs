@@ -1,1 +1,120 @@
-//! Requests with which the members of a storage group seal epochs and compare their pieces.
+//! Requests with which storage nodes change epochs, compare their pieces and copy them.
+
+use serde::{Deserialize, Serialize};
+
+use crate::checksum::ChunkChecksums;
+use crate::cluster::REPLICA_COUNT;
+use crate::{Epoch, NodeId, PieceId, StorageGroupId, define_methods};
+
+define_methods! {
+    800, Node: ChangeStorageGroups => Epoch;
+    801, Node: ListPieces => PiecePage;
+    802, Node: ListRecentPieces => RecentPieces;
+    803, Node: FetchPieces => Vec<PieceCopy>;
+    804, Reader: VerifyPieces => Vec<CopyStatus>;
+}
+
+/// The most pieces in one [`FetchPieces`] or [`VerifyPieces`] request.
+pub const MAX_PIECES_PER_READ: usize = 256;
+
+/// Asks the root group to apply `commands`. It returns the number that it gave, or would have
+/// given, to their new epochs: one above the version of the cluster map before the request.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ChangeStorageGroups {
+    pub commands: Vec<StorageCommand>,
+}
+
+/// A change to the storage groups of the cluster map. A command has no effect unless its `epoch`
+/// is current, and every command is safe to delay or repeat.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum StorageCommand {
+    CreateGroup {
+        storage_group: StorageGroupId,
+        members: [NodeId; REPLICA_COUNT],
+    },
+    /// Begins an epoch in which `new_member` replaces `old_member`.
+    ReplaceMember {
+        storage_group: StorageGroupId,
+        epoch: Epoch,
+        old_member: NodeId,
+        new_member: NodeId,
+    },
+    /// Begins an epoch with unchanged members in every group of a node that has restarted.
+    Rejoin {
+        node: NodeId,
+    },
+    /// States that every member of `epoch` holds the pieces of all earlier epochs.
+    CompleteChange {
+        storage_group: StorageGroupId,
+        epoch: Epoch,
+    },
+}
+
+/// Lists the recipient's pieces of a group in ID order. It answers only once it has sealed every
+/// epoch before `epoch`, so the pages include all that it acknowledged under them and still has.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListPieces {
+    pub storage_group: StorageGroupId,
+    pub epoch: Epoch,
+    pub start_after: Option<PieceId>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PiecePage {
+    /// Empty at the end of the listing.
+    pub pieces: Vec<PieceId>,
+    /// The first epoch since the recipient's last restart. It may have lost pieces of earlier ones.
+    pub first_epoch: Epoch,
+    /// The cursor from which [`ListRecentPieces`] returns the pieces stored after this page.
+    pub recent_cursor: u64,
+}
+
+/// Lists the pieces that the recipient has stored since `cursor`, except the newest, whose uploads
+/// to the other members may be in progress. A cursor is valid only within one epoch.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListRecentPieces {
+    pub storage_group: StorageGroupId,
+    pub epoch: Epoch,
+    pub cursor: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RecentPieces {
+    /// The cursor advances by the length. `None` means that the recipient has discarded entries
+    /// after the cursor, so the caller must use [`ListPieces`].
+    pub pieces: Option<Vec<PieceId>>,
+    /// Whether the recipient holds the pieces of all epochs before the requested one.
+    pub is_synchronized: bool,
+}
+
+/// Reads whole pieces. The response covers a prefix of `pieces` that is not empty, and its payload
+/// is the concatenation of the valid copies.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FetchPieces {
+    pub pieces: Vec<PieceId>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum PieceCopy {
+    /// `checksums` are the writer's.
+    Valid {
+        length: u32,
+        checksums: ChunkChecksums,
+    },
+    Missing,
+    Corrupt,
+}
+
+/// Reads pieces and checks their checksums. The response covers a prefix of `pieces` that is not
+/// empty. The recipient repairs the corrupt ones afterwards.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct VerifyPieces {
+    pub pieces: Vec<PieceId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CopyStatus {
+    Valid { length: u32 },
+    Missing,
+    Corrupt,
+}
