@@ -1,0 +1,169 @@
+//! A directory of segments, with a pool of free files to recycle.
+//!
+//! An fdatasync of blocks that were written before needs no file system journal commit, so it is
+//! several times faster on a recycled file than on a new one.
+//!
+//! A file has the extension `segment` only while its header is durable: it is renamed after the
+//! header is written, and durably renamed to `free` before the header is overwritten.
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use piecelog_runtime::{Environment, OpenMode};
+
+use crate::{SegmentReader, SegmentWriter};
+
+const SEGMENT_EXTENSION: &str = "segment";
+const FREE_EXTENSION: &str = "free";
+/// Zeros are synced in steps of this size, so that they barely delay other writers of the disk.
+const ZERO_FILL_BYTES: usize = 1 << 20;
+
+#[derive(Clone, Copy)]
+struct FreeFile {
+    number: u64,
+    length: u64,
+}
+
+/// Its methods may run concurrently, for example to create the next segment ahead of time.
+pub struct SegmentDirectory {
+    environment: Environment,
+    path: PathBuf,
+    next_number: AtomicU64,
+    free_files: Mutex<Vec<FreeFile>>,
+}
+
+impl SegmentDirectory {
+    /// Opens or creates the directory, and returns the ascending sequence numbers of its segments.
+    pub async fn open(environment: &Environment, path: &Path) -> io::Result<(Self, Vec<u64>)> {
+        let file_system = environment.file_system();
+        file_system.create_directory(path).await?;
+        file_system.sync_directory(path).await?;
+        let names = file_system.list_directory(path).await?;
+        let sequences = parse_numbers(&names, SEGMENT_EXTENSION);
+        let free_numbers = parse_numbers(&names, FREE_EXTENSION);
+        let last_number = sequences.iter().chain(&free_numbers).max().unwrap_or(&0);
+        let directory = Self {
+            environment: environment.clone(),
+            path: path.to_owned(),
+            next_number: AtomicU64::new(last_number + 1),
+            free_files: Mutex::default(),
+        };
+        for number in free_numbers {
+            directory.add_to_pool(number).await?;
+        }
+        Ok((directory, sequences))
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    /// Fsyncs and opens a segment. It fails with `InvalidData` if both headers are corrupt, and
+    /// with `Unsupported` for another format version.
+    pub async fn open_segment(&self, sequence: u64) -> io::Result<SegmentReader> {
+        let path = self.build_path(sequence, SEGMENT_EXTENSION);
+        let file = self.environment.file_system().open_file(&path, OpenMode::Existing).await?;
+        SegmentReader::open(file, sequence).await
+    }
+
+    /// Durably creates an empty segment, in a free file if there is one. Sequence numbers increase
+    /// but have gaps.
+    pub async fn create_segment(&self) -> io::Result<SegmentWriter> {
+        let sequence = self.allocate_number();
+        let free_file = self.free_files.lock().pop();
+        let free_file = free_file.unwrap_or(FreeFile { number: sequence, length: 0 });
+        let result = self.convert_to_segment(free_file.number, sequence).await;
+        let writer = result.inspect_err(|_| self.free_files.lock().insert(0, free_file))?;
+        if let Err(error) = self.environment.file_system().sync_directory(&self.path).await {
+            self.recycle_segment(sequence).await?;
+            return Err(error);
+        }
+        Ok(writer)
+    }
+
+    async fn convert_to_segment(&self, number: u64, sequence: u64) -> io::Result<SegmentWriter> {
+        let file_system = self.environment.file_system();
+        let path = self.build_path(number, FREE_EXTENSION);
+        let file = file_system.open_file(&path, OpenMode::Create).await?;
+        let nonce = self.environment.generate_random();
+        let writer = SegmentWriter::create(file, sequence, nonce).await?;
+        file_system.rename_file(&path, &self.build_path(sequence, SEGMENT_EXTENSION)).await?;
+        Ok(writer)
+    }
+
+    /// Durably discards a segment, and adds its file to the pool.
+    pub async fn recycle_segment(&self, sequence: u64) -> io::Result<()> {
+        let file_system = self.environment.file_system();
+        let path = self.build_path(sequence, FREE_EXTENSION);
+        file_system.rename_file(&self.build_path(sequence, SEGMENT_EXTENSION), &path).await?;
+        if let Err(error) = file_system.sync_directory(&self.path).await {
+            file_system.remove_file(&path).await?;
+            return Err(error);
+        }
+        self.add_to_pool(sequence).await
+    }
+
+    /// Adds a file of `length` written zeros to the pool.
+    pub async fn create_free_file(&self, length: u64) -> io::Result<()> {
+        let file_system = self.environment.file_system();
+        let number = self.allocate_number();
+        let path = self.build_path(number, FREE_EXTENSION);
+        let file = file_system.open_file(&path, OpenMode::Create).await?;
+        let zeros = Bytes::from(vec![0; ZERO_FILL_BYTES.min(length as usize)]);
+        for offset in (0..length).step_by(ZERO_FILL_BYTES) {
+            let buffer = zeros.slice(..zeros.len().min((length - offset) as usize));
+            if let Err(error) = file.write_and_sync_at(offset, vec![buffer]).await {
+                file_system.remove_file(&path).await?;
+                return Err(error);
+            }
+        }
+        self.free_files.lock().push(FreeFile { number, length });
+        Ok(())
+    }
+
+    /// Removes the least recently freed files until the pool has at most `max_file_count`.
+    pub async fn trim_pool(&self, max_file_count: usize) -> io::Result<()> {
+        let take_surplus_file = || {
+            let mut free_files = self.free_files.lock();
+            (free_files.len() > max_file_count).then(|| free_files.remove(0))
+        };
+        while let Some(free_file) = take_surplus_file() {
+            let path = self.build_path(free_file.number, FREE_EXTENSION);
+            self.environment.file_system().remove_file(&path).await?;
+        }
+        Ok(())
+    }
+
+    pub fn count_free_files(&self) -> usize {
+        self.free_files.lock().len()
+    }
+
+    /// Returns the total length of the files in the pool.
+    pub fn count_free_bytes(&self) -> u64 {
+        self.free_files.lock().iter().map(|free_file| free_file.length).sum()
+    }
+
+    async fn add_to_pool(&self, number: u64) -> io::Result<()> {
+        let path = self.build_path(number, FREE_EXTENSION);
+        let file = self.environment.file_system().open_file(&path, OpenMode::Existing).await?;
+        let length = file.get_metadata().await?.length;
+        self.free_files.lock().push(FreeFile { number, length });
+        Ok(())
+    }
+
+    fn allocate_number(&self) -> u64 {
+        self.next_number.fetch_add(1, Ordering::Relaxed)
+    }
+
+    fn build_path(&self, number: u64, extension: &str) -> PathBuf {
+        self.path.join(format!("{number:016}.{extension}"))
+    }
+}
+
+fn parse_numbers(names: &[String], extension: &str) -> Vec<u64> {
+    let stems = names.iter().filter_map(|name| name.strip_suffix(extension)?.strip_suffix('.'));
+    stems.filter_map(|stem| stem.parse().ok()).collect()
+}

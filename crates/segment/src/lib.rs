@@ -1,0 +1,20 @@
+//! Recyclable append-only segment files, which hold the write-ahead log and the pieces.
+//!
+//! A [`SegmentDirectory`] creates a [`SegmentWriter`], which appends batches and finally seals the
+//! segment with a footer. After a restart, a [`SegmentReader`] reads the footer or scans the
+//! batches. `docs/formats/segment.md` describes the layout.
+//!
+//! Invariants (I7):
+//! - A writer refuses every operation after one that failed or was cancelled.
+//! - A segment has one writer in its life, so a batch behind a torn one never becomes valid.
+//! - Opening a segment fsyncs it, so everything that recovery reads is durable.
+
+mod directory;
+mod format;
+mod reader;
+mod writer;
+
+pub use directory::SegmentDirectory;
+pub use format::{ALIGNMENT_BYTES, FIRST_BATCH_OFFSET, compute_batch_length};
+pub use reader::{Batch, SegmentReader, SegmentScan};
+pub use writer::{Durability, SegmentWriter};

@@ -1,0 +1,139 @@
+//! Reads a segment after a restart, and tells a torn tail from corruption.
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use piecelog_proto::checksum::compute_checksum;
+use piecelog_runtime::File;
+
+use crate::format::{
+    ALIGNMENT_BYTES, BATCH_HEADER_BYTES, BatchHeader, FIRST_BATCH_OFFSET, SegmentHeader,
+};
+
+/// A batch whose header and body are intact.
+#[derive(Clone, Debug)]
+pub struct Batch {
+    pub offset: u64,
+    pub body: Bytes,
+    /// Not verified.
+    pub attachment: Bytes,
+    pub attachment_offset: u64,
+}
+
+#[derive(Clone, Debug)]
+pub struct SegmentScan {
+    /// The intact batches below `end_offset`, in order. They share one buffer of the file's size.
+    pub batches: Vec<Batch>,
+    /// The damaged file ranges that had been fsynced, in order. They held batches that are lost.
+    pub corrupt_ranges: Vec<Range<u64>>,
+    /// The offset of the footer, or else of the first missing or torn batch.
+    pub end_offset: u64,
+    /// The highest offset that the segment records as fsynced. The last batch of an unsealed
+    /// segment lies above it, so corruption of that batch looks like a torn tail.
+    pub synced_offset: u64,
+}
+
+pub struct SegmentReader {
+    file: Arc<dyn File>,
+    file_length: u64,
+    header: SegmentHeader,
+}
+
+impl SegmentReader {
+    pub(crate) async fn open(file: Arc<dyn File>, sequence: u64) -> io::Result<Self> {
+        file.sync().await?;
+        let blocks = file.read_at(0, FIRST_BATCH_OFFSET as usize).await?;
+        let copies = blocks.chunks(ALIGNMENT_BYTES as usize).map(SegmentHeader::decode);
+        let header = (copies.collect::<io::Result<Vec<_>>>()?.into_iter().flatten())
+            .filter(|header| header.sequence == sequence)
+            .max_by_key(|header| header.footer_offset)
+            .ok_or_else(|| {
+                let message = format!("both headers of segment {sequence} are corrupt");
+                io::Error::new(io::ErrorKind::InvalidData, message)
+            })?;
+        Ok(Self { file_length: file.get_metadata().await?.length, file, header })
+    }
+
+    pub fn file(&self) -> &Arc<dyn File> {
+        &self.file
+    }
+
+    pub fn file_length(&self) -> u64 {
+        self.file_length
+    }
+
+    pub fn is_sealed(&self) -> bool {
+        self.header.footer_offset.is_some()
+    }
+
+    /// Returns `None` if the segment is not sealed or its footer is corrupt.
+    pub async fn read_footer(&self) -> io::Result<Option<Bytes>> {
+        let Some(offset) = self.header.footer_offset else { return Ok(None) };
+        let bytes = self.file.read_at(offset, BATCH_HEADER_BYTES).await?;
+        let Some(header) = BatchHeader::decode(&bytes, self.header.nonce, offset) else {
+            return Ok(None);
+        };
+        let bytes = self.file.read_at(offset, (header.get_end_offset() - offset) as usize).await?;
+        Ok(self.decode_batch(bytes, offset).map(|(_, batch)| batch.body))
+    }
+
+    /// Reads every batch except the footer.
+    pub async fn scan_batches(&self) -> io::Result<SegmentScan> {
+        let footer_offset = self.header.footer_offset;
+        let content = self.file.read_at(0, footer_offset.unwrap_or(self.file_length) as usize);
+        let intact_batches = self.find_intact_batches(&content.await?);
+        let recorded_offsets = intact_batches.iter().map(|(header, _)| header.synced_offset);
+        let synced_offset = footer_offset.or(recorded_offsets.max()).unwrap_or(FIRST_BATCH_OFFSET);
+
+        let (mut batches, mut corrupt_ranges) = (Vec::new(), Vec::new());
+        let mut end_offset = FIRST_BATCH_OFFSET;
+        for (header, batch) in intact_batches {
+            if batch.offset > end_offset {
+                if end_offset >= synced_offset {
+                    break;
+                }
+                corrupt_ranges.push(end_offset..batch.offset);
+            }
+            end_offset = header.get_end_offset();
+            batches.push(batch);
+        }
+        if end_offset < synced_offset {
+            corrupt_ranges.push(end_offset..synced_offset);
+            end_offset = synced_offset;
+        }
+        Ok(SegmentScan { batches, corrupt_ranges, end_offset, synced_offset })
+    }
+
+    fn find_intact_batches(&self, content: &Bytes) -> Vec<(BatchHeader, Batch)> {
+        let mut batches = Vec::new();
+        let mut offset = FIRST_BATCH_OFFSET;
+        while offset < content.len() as u64 {
+            match self.decode_batch(content.slice(offset as usize..), offset) {
+                Some((header, batch)) => {
+                    offset = header.get_end_offset();
+                    batches.push((header, batch));
+                }
+                None => offset += ALIGNMENT_BYTES,
+            }
+        }
+        batches
+    }
+
+    /// Decodes the start of `bytes`, which were read at `offset`.
+    fn decode_batch(&self, bytes: Bytes, offset: u64) -> Option<(BatchHeader, Batch)> {
+        let header = BatchHeader::decode(&bytes, self.header.nonce, offset)?;
+        let mut content = bytes.slice(BATCH_HEADER_BYTES..);
+        if (content.len() as u64) < header.get_content_length() {
+            return None;
+        }
+        let batch = Batch {
+            offset,
+            body: content.split_to(header.body_length as usize),
+            attachment: content.split_to(header.attachment_length as usize),
+            attachment_offset: header.get_attachment_offset(),
+        };
+        (compute_checksum(&batch.body) == header.body_checksum).then_some((header, batch))
+    }
+}
