@@ -4,11 +4,13 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{GroupId, LeaseId, Sequence, StorageGroupId, define_methods};
+use crate::plan::PieceLocation;
+use crate::{FileId, GroupId, LeaseId, Sequence, StorageGroupId, define_methods};
 
 define_methods! {
-    500, Node: GetPieceStates => Vec<PieceState>;
+    500, Reader: GetPieceStates => Vec<PieceState>;
     501, Node: ListDeadPieces => Vec<DeadPieces>;
+    502, Reader: ListLivePieces => LivePieces;
 }
 
 /// The most pieces in one [`GetPieceStates`] request or one [`DeadPieces`] page.
@@ -19,6 +21,9 @@ pub const MAX_PIECES_PER_QUERY: usize = 16_384;
 pub struct GetPieceStates {
     pub group: GroupId,
     pub pieces: Vec<(LeaseId, Sequence)>,
+    /// The caller's death queue cursors. A replica that has not reached one of them answers
+    /// `Unsettled` instead of `Live`, because the caller may already have passed the piece's death.
+    pub min_cursors: Vec<(StorageGroupId, u64)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,4 +51,27 @@ pub struct DeadPieces {
     /// The bounded queue has dropped entries after the cursor, so the caller must ask for the
     /// state of every piece that it holds for this log group and storage group.
     pub has_gap: bool,
+}
+
+/// Lists the pieces that the retained versions of `file`, or of all files, refer to.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListLivePieces {
+    pub group: GroupId,
+    pub file: Option<FileId>,
+    pub cursor: LivePieceCursor,
+}
+
+/// The first block of a page. The default starts the listing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LivePieceCursor {
+    pub file: FileId,
+    pub block_index: u64,
+}
+
+/// A piece that spans several blocks may appear on several pages.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LivePieces {
+    pub pieces: Vec<PieceLocation>,
+    /// `None` on the last page.
+    pub next_cursor: Option<LivePieceCursor>,
 }
