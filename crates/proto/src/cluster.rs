@@ -1,12 +1,15 @@
 //! The versioned cluster map: nodes, groups and cluster-wide settings.
 
-use std::collections::BTreeMap;
+mod update;
+
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::update::{MapJournal, MapUpdate};
 use crate::{Epoch, GroupId, NodeId, StorageGroupId};
 
 /// The number of members of a storage group or a Raft group.
@@ -100,8 +103,6 @@ pub struct StorageMembership {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StorageGroup {
     pub current: StorageMembership,
-    /// Whether every earlier epoch is sealed, so that `current` accepts uploads.
-    pub is_writable: bool,
     /// While a change is incomplete, the epochs since the last complete one, oldest first.
     /// Their members may hold pieces that the current members lack.
     pub previous: Vec<StorageMembership>,
@@ -126,15 +127,31 @@ pub struct ClusterMap {
     pub version: u64,
     pub settings: ClusterSettings,
     pub nodes: BTreeMap<NodeId, NodeInfo>,
-    /// The nodes that host a replica of each Raft group, including [`GroupId::ROOT`].
+    /// The nodes that host a replica of each Raft group, including [`GroupId::ROOT`]. The first
+    /// is the preferred leader.
     pub raft_groups: BTreeMap<GroupId, Vec<NodeId>>,
     pub storage_groups: BTreeMap<StorageGroupId, StorageGroup>,
+    /// The IDs of the tokens that every node must refuse.
+    pub revoked_tokens: BTreeSet<u64>,
+    pub journal: MapJournal,
 }
 
 impl ClusterMap {
     pub fn get_endpoint(&self, node: NodeId) -> Option<Endpoint> {
         let address = self.nodes.get(&node)?.address.clone();
         Some(Endpoint { node: Some(node), address })
+    }
+
+    /// Returns whether `node` is a member that the root group has heard from recently.
+    pub fn is_node_up(&self, node: NodeId) -> bool {
+        self.nodes.get(&node).is_some_and(|info| info.is_up)
+    }
+
+    /// Returns the number of Raft groups and storage groups for which `node` may hold data.
+    pub fn count_groups(&self, node: NodeId) -> usize {
+        let holders = self.storage_groups.values().map(StorageGroup::list_holders);
+        self.raft_groups.values().filter(|hosts| hosts.contains(&node)).count()
+            + holders.filter(|holders| holders.contains(&node)).count()
     }
 
     pub fn list_log_groups(&self) -> impl Iterator<Item = GroupId> + '_ {

@@ -1,18 +1,91 @@
-//! Requests about the cluster map and its nodes.
+//! Requests about the cluster map, its nodes and its tokens.
+//!
+//! Any node answers the `Get` requests. The leader of the root group answers the others, which are
+//! all idempotent. The numbers from 150 belong to the requests that only nodes exchange, which the
+//! server crate defines.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::cluster::ClusterMap;
-use crate::define_methods;
+use crate::cluster::{ClusterMap, ClusterSettings, MapUpdate};
+use crate::{NodeId, Role, define_methods};
 
 define_methods! {
     100, Reader: GetClusterMap => Option<Arc<ClusterMap>>;
+    101, Reader: GetMapUpdate => Option<MapUpdate>;
+    110, Admin: ChangeNode => ();
+    111, Admin: SetClusterSettings => ();
+    120, Admin: CreateToken => String;
+    121, Admin: ListTokens => Vec<TokenInfo>;
+    122, Admin: RevokeToken => ();
 }
 
-/// Returns the recipient's map if it is newer than `known_version`. Any node answers.
+/// Returns the recipient's map if it is newer than `known_version`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetClusterMap {
     pub known_version: u64,
+}
+
+/// Returns the changes from `known_version` to the recipient's map, if that is newer.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetMapUpdate {
+    pub known_version: u64,
+}
+
+/// Records an operator's decision about a node. The cluster map shows the progress.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ChangeNode {
+    pub node: NodeId,
+    pub change: NodeChange,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum NodeChange {
+    /// Moves all groups to other nodes. It is complete when [`ClusterMap::count_groups`] is 0.
+    /// It fails if fewer than three active nodes would remain for one of the node's roles.
+    Drain,
+    /// Cancels `Drain` or an incomplete `Remove`.
+    Activate,
+    /// Drains the node and then drops it from the map, whereupon its process exits.
+    Remove,
+    /// States that a node that is down will never return with its data.
+    DeclareLost,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SetClusterSettings {
+    pub settings: ClusterSettings,
+}
+
+/// Registers a token and returns its secret text, which every node accepts at once.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CreateToken {
+    /// Random, and the same in every attempt.
+    pub id: u64,
+    /// Must differ from the name of every token that is neither revoked nor expired.
+    pub name: String,
+    pub role: Role,
+    /// `None` creates a token that never expires.
+    pub lifetime: Option<Duration>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListTokens;
+
+/// Makes every node refuse the tokens called `name`, also on open connections.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RevokeToken {
+    pub name: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TokenInfo {
+    pub id: u64,
+    pub name: String,
+    pub role: Role,
+    pub created_unix_ms: u64,
+    pub expires_unix_ms: Option<u64>,
+    pub is_revoked: bool,
 }

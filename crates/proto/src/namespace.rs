@@ -2,15 +2,20 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::log::VersionSelector;
 use crate::path::StorePath;
-use crate::{FileKey, define_methods};
+use crate::{FileKey, Version, define_methods};
 
 define_methods! {
     200, Reader: LookupPath => Entry;
     201, Reader: ListDirectory => DirectoryPage;
     202, Writer: GetNamespaceRevision => u64;
     203, Writer: ChangeNamespace => Entry;
+    204, Reader: HoldFiles => ();
 }
+
+/// The most files in one [`HoldFiles`] request.
+pub const MAX_HELD_FILES: usize = 65_536;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum EntryKind {
@@ -21,6 +26,33 @@ pub enum EntryKind {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
     pub kind: EntryKind,
+    /// POSIX permission bits, which the store keeps but does not enforce.
+    pub mode: u16,
+    pub modified: ModificationTime,
+}
+
+impl Entry {
+    /// Returns a new entry with mode 0644 for a file, or 0755 for a directory.
+    pub fn new(kind: EntryKind, unix_ms: u64) -> Self {
+        let mode = if kind == EntryKind::Directory { 0o755 } else { 0o644 };
+        Self { kind, mode, modified: ModificationTime::from_unix_ms(unix_ms) }
+    }
+}
+
+/// When an entry was created, when the names in a directory last changed, or the time that
+/// [`NamespaceChange::SetAttributes`] set.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ModificationTime {
+    pub unix_ns: i64,
+    /// For a file, `unix_ns` holds only while this is the latest version. After a later commit,
+    /// the time of that commit applies.
+    pub version: Version,
+}
+
+impl ModificationTime {
+    pub fn from_unix_ms(unix_ms: u64) -> Self {
+        Self { unix_ns: (unix_ms as i64).saturating_mul(1_000_000), version: Version(0) }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -80,4 +112,29 @@ pub enum NamespaceChange {
     Remove {
         path: StorePath,
     },
+    /// Creates `target`, in the log group of `source`, with the content of one of its versions.
+    CloneFile {
+        source: FileKey,
+        selector: VersionSelector,
+        target: StorePath,
+    },
+    /// Sets the attributes that are not `None`.
+    SetAttributes {
+        path: StorePath,
+        mode: Option<u16>,
+        modified: Option<ModificationTime>,
+    },
+}
+
+/// Keeps `files` readable and writable through open handles after their paths are removed.
+///
+/// It replaces the holder's previous set, and expires unless it is repeated within
+/// `ClusterSettings::lease_timeout`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HoldFiles {
+    /// Random, and the same in all requests of one process.
+    pub holder: u64,
+    /// Increases whenever `files` changes, so that a delayed request has no effect.
+    pub revision: u64,
+    pub files: Vec<FileKey>,
 }

@@ -1,0 +1,167 @@
+//! Incremental distribution of the cluster map.
+//!
+//! The map carries a bounded journal of the keys that its recent versions changed. Any holder of
+//! the map can therefore bring any recent older map up to date, with a message whose size follows
+//! the change and not the size of the cluster.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use super::ClusterMap;
+use crate::{NodeId, StorageGroupId};
+
+const MAX_JOURNAL_LENGTH: usize = 1024;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+enum MapKey {
+    Node(NodeId),
+    StorageGroup(StorageGroupId),
+}
+
+/// The nodes and storage groups that each version after `base_version` changed.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MapJournal {
+    base_version: u64,
+    changes: VecDeque<(u64, MapKey)>,
+}
+
+impl MapJournal {
+    fn list_changes_after(&self, version: u64) -> impl Iterator<Item = (u64, MapKey)> + '_ {
+        self.changes.range(self.changes.partition_point(|change| change.0 <= version)..).copied()
+    }
+
+    fn push(&mut self, change: (u64, MapKey)) {
+        if self.changes.len() >= MAX_JOURNAL_LENGTH
+            && let Some((version, _)) = self.changes.pop_front()
+        {
+            self.base_version = version;
+        }
+        self.changes.push_back(change);
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum MapUpdate {
+    Complete(Arc<ClusterMap>),
+    /// A map that has only the nodes and storage groups that its journal names.
+    Partial(Box<ClusterMap>),
+}
+
+impl ClusterMap {
+    /// Makes this modified copy of `previous` its next version.
+    pub fn record_changes(&mut self, previous: &Self) {
+        self.version = previous.version + 1;
+        let nodes = list_changed_keys(&previous.nodes, &self.nodes).map(MapKey::Node);
+        let groups = list_changed_keys(&previous.storage_groups, &self.storage_groups);
+        for key in nodes.chain(groups.map(MapKey::StorageGroup)) {
+            self.journal.push((self.version, key));
+        }
+    }
+
+    /// Returns what a holder of `known_version` lacks, or `None` if this map is not newer.
+    pub fn create_update(self: &Arc<Self>, known_version: u64) -> Option<MapUpdate> {
+        if self.version <= known_version {
+            return None;
+        }
+        if known_version == 0 || known_version < self.journal.base_version {
+            return Some(MapUpdate::Complete(self.clone()));
+        }
+        let journal = MapJournal { base_version: known_version, changes: VecDeque::new() };
+        let mut partial = Self { version: known_version, journal, ..Self::default() };
+        partial.copy_changes(self);
+        Some(MapUpdate::Partial(Box::new(partial)))
+    }
+
+    /// Returns the map that `update` leads to, unless it is not newer or has a newer base.
+    pub fn apply_update(&self, update: MapUpdate) -> Option<Arc<Self>> {
+        match update {
+            MapUpdate::Complete(map) => (map.version > self.version).then_some(map),
+            MapUpdate::Partial(partial) => {
+                (partial.journal.base_version..partial.version).contains(&self.version).then(|| {
+                    let mut map = self.clone();
+                    map.copy_changes(&partial);
+                    Arc::new(map)
+                })
+            }
+        }
+    }
+
+    fn copy_changes(&mut self, source: &Self) {
+        let Self { version, settings, nodes, raft_groups, storage_groups, revoked_tokens, journal } =
+            source;
+        for change in journal.list_changes_after(self.version) {
+            match change.1 {
+                MapKey::Node(node) => copy_value(nodes, &mut self.nodes, node),
+                MapKey::StorageGroup(group) => {
+                    copy_value(storage_groups, &mut self.storage_groups, group);
+                }
+            }
+            self.journal.push(change);
+        }
+        self.version = *version;
+        self.settings = *settings;
+        self.raft_groups.clone_from(raft_groups);
+        self.revoked_tokens.clone_from(revoked_tokens);
+    }
+}
+
+fn list_changed_keys<'a, K: Copy + Ord, V: PartialEq>(
+    old: &'a BTreeMap<K, V>,
+    new: &'a BTreeMap<K, V>,
+) -> impl Iterator<Item = K> {
+    let removed = old.keys().filter(|key| !new.contains_key(key));
+    let written = new.iter().filter(|(key, value)| old.get(key) != Some(value));
+    removed.chain(written.map(|(key, _)| key)).copied()
+}
+
+fn copy_value<K: Ord, V: Clone>(source: &BTreeMap<K, V>, target: &mut BTreeMap<K, V>, key: K) {
+    match source.get(&key) {
+        Some(value) => target.insert(key, value.clone()),
+        None => target.remove(&key),
+    };
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::cluster::{StorageGroup, StorageMembership};
+    use crate::{Epoch, codec};
+
+    /// Returns successive maps, each of which writes one storage group and removes another.
+    fn create_history(version_count: u32) -> Vec<Arc<ClusterMap>> {
+        let mut maps = vec![Arc::new(ClusterMap::default())];
+        for step in 0..version_count {
+            let previous = maps.last().unwrap();
+            let mut map = ClusterMap::clone(previous);
+            let current =
+                StorageMembership { epoch: Epoch(step.into()), members: [1, 2, 3].map(NodeId) };
+            let group = StorageGroup { current, previous: Vec::new() };
+            map.storage_groups.insert(StorageGroupId(step * 7 % 500), group);
+            map.storage_groups.remove(&StorageGroupId(step * 13 % 499));
+            map.record_changes(previous);
+            maps.push(Arc::new(map));
+        }
+        maps
+    }
+
+    #[test]
+    fn every_older_map_is_updated_to_the_latest() {
+        let maps = create_history(1500);
+        let (latest, older) = maps.split_last().unwrap();
+        for (index, map) in older.iter().enumerate() {
+            let update = latest.create_update(older[index.saturating_sub(3)].version).unwrap();
+            assert_eq!(map.apply_update(update).as_ref(), Some(latest));
+        }
+        assert!(latest.create_update(latest.version).is_none());
+    }
+
+    #[test]
+    fn a_recent_update_is_small_and_needs_its_base() {
+        let maps = create_history(600);
+        let update = maps[600].create_update(599).unwrap();
+        assert!(codec::encode(&update).len() < 100);
+        assert_eq!(maps[598].apply_update(update), None);
+    }
+}

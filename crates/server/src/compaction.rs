@@ -1,0 +1,1 @@
+//! The compaction worker of a storage node.

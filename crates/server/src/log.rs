@@ -1,0 +1,1 @@
+//! The log service: leases, commits, pins and read plans.

@@ -1,0 +1,1 @@
+//! The storage service: uploads, fetches, reclamation and repair.
