@@ -8,11 +8,12 @@
 
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use piecelog_runtime::{Environment, OpenMode};
+use piecelog_runtime::{Environment, File, OpenMode};
 
 use crate::{SegmentReader, SegmentWriter};
 
@@ -64,16 +65,32 @@ impl SegmentDirectory {
     /// Fsyncs and opens a segment. It fails with `InvalidData` if both headers are corrupt, and
     /// with `Unsupported` for another format version.
     pub async fn open_segment(&self, sequence: u64) -> io::Result<SegmentReader> {
+        SegmentReader::open(self.open_segment_file(sequence).await?, sequence).await
+    }
+
+    /// Opens a segment for reads at known offsets.
+    pub async fn open_segment_file(&self, sequence: u64) -> io::Result<Arc<dyn File>> {
         let path = self.build_path(sequence, SEGMENT_EXTENSION);
-        let file = self.environment.file_system().open_file(&path, OpenMode::Existing).await?;
-        SegmentReader::open(file, sequence).await
+        self.environment.file_system().open_file(&path, OpenMode::Existing).await
     }
 
     /// Durably creates an empty segment, in a free file if there is one. Sequence numbers increase
     /// but have gaps.
     pub async fn create_segment(&self) -> io::Result<SegmentWriter> {
+        self.create_segment_with_reserve(0).await
+    }
+
+    /// Like [`Self::create_segment`], but leaves the last `reserved_file_count` files in the pool.
+    pub async fn create_segment_with_reserve(
+        &self,
+        reserved_file_count: usize,
+    ) -> io::Result<SegmentWriter> {
         let sequence = self.allocate_number();
-        let free_file = self.free_files.lock().pop();
+        let free_file = {
+            let mut free_files = self.free_files.lock();
+            let is_available = free_files.len() > reserved_file_count;
+            free_files.pop_if(|_| is_available)
+        };
         let free_file = free_file.unwrap_or(FreeFile { number: sequence, length: 0 });
         let result = self.convert_to_segment(free_file.number, sequence).await;
         let writer = result.inspect_err(|_| self.free_files.lock().insert(0, free_file))?;
@@ -104,6 +121,12 @@ impl SegmentDirectory {
             return Err(error);
         }
         self.add_to_pool(sequence).await
+    }
+
+    /// Returns the space of a segment to the file system. A power loss may bring it back.
+    pub async fn remove_segment(&self, sequence: u64) -> io::Result<()> {
+        let path = self.build_path(sequence, SEGMENT_EXTENSION);
+        self.environment.file_system().remove_file(&path).await
     }
 
     /// Adds a file of `length` written zeros to the pool.

@@ -1,0 +1,164 @@
+//! Appends batches of pieces to a succession of segments.
+//!
+//! Full segments are sealed, and spare ones created, in the background, so that a change of
+//! segment adds no fsync to the latency of a put.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use parking_lot::Mutex;
+use piecelog_proto::codec;
+use piecelog_runtime::Task;
+use piecelog_segment::{ALIGNMENT_BYTES, Durability, SegmentWriter, compute_batch_length};
+
+use crate::catalog::{SegmentState, SharedCatalog};
+use crate::disk::{Disk, RESERVED_FILE_COUNT};
+use crate::index::{SegmentId, StoredPiece};
+use crate::piece::Piece;
+use crate::record::{self, FooterEntry, MAX_ENTRY_BYTES};
+
+/// The segment that is being created for the next writer of a disk that needs one.
+pub(crate) type SpareSegment = Arc<Mutex<Option<Task<io::Result<OpenSegment>>>>>;
+
+pub(crate) struct OpenSegment {
+    id: SegmentId,
+    writer: SegmentWriter,
+    capacity_bytes: u64,
+    footer: Vec<FooterEntry>,
+}
+
+impl OpenSegment {
+    /// Returns how many of `pieces` fit in the next batch. An empty segment takes at least one.
+    fn count_fitting_pieces(&self, pieces: &[Piece], max_batch_bytes: u64) -> usize {
+        let footer_bytes = self.footer.len() as u64 * MAX_ENTRY_BYTES;
+        // The headers and padding of the batch and of the footer take less than three blocks.
+        let committed_bytes = self.writer.end_offset() + footer_bytes + 3 * ALIGNMENT_BYTES;
+        let mut batch_bytes = 0;
+        let fitting_pieces = pieces.iter().take_while(|piece| {
+            let is_batch_full = batch_bytes >= max_batch_bytes;
+            batch_bytes += record::compute_stored_bytes(piece.data.len() as u32);
+            !is_batch_full && committed_bytes + batch_bytes <= self.capacity_bytes
+        });
+        fitting_pieces.count().max(self.footer.is_empty().into())
+    }
+}
+
+pub(crate) struct Appender {
+    disk: Arc<Disk>,
+    catalog: SharedCatalog,
+    /// `None` for the cleaner, which creates segments on demand and may use the reserved files.
+    spare_segment: Option<SpareSegment>,
+    segment: Option<OpenSegment>,
+    sealing_task: Option<Task>,
+}
+
+impl Appender {
+    pub fn new(
+        disk: Arc<Disk>,
+        catalog: SharedCatalog,
+        spare_segment: Option<SpareSegment>,
+    ) -> Self {
+        Self { disk, catalog, spare_segment, segment: None, sealing_task: None }
+    }
+
+    /// Durably writes a prefix of `pieces` that is not empty. The caller must add the result to
+    /// the catalog before the next call, which may close the segment.
+    pub async fn append_batch(&mut self, pieces: &[Piece]) -> io::Result<Vec<StoredPiece>> {
+        loop {
+            let mut segment = match self.segment.take() {
+                Some(segment) => segment,
+                None => self.open_segment().await?,
+            };
+            let count = segment.count_fitting_pieces(pieces, self.disk.options.max_batch_bytes);
+            if count == 0 {
+                self.start_sealing(segment).await;
+                continue;
+            }
+            let result = self.write_batch(&mut segment, &pieces[..count]).await;
+            match result {
+                Ok(_) => self.segment = Some(segment),
+                Err(_) => {
+                    self.catalog.lock().get_segment_mut(segment.id).state = SegmentState::Failed;
+                }
+            }
+            return result;
+        }
+    }
+
+    async fn write_batch(
+        &self,
+        segment: &mut OpenSegment,
+        pieces: &[Piece],
+    ) -> io::Result<Vec<StoredPiece>> {
+        let infos: Vec<_> = pieces.iter().map(Piece::compute_info).collect();
+        let (body, records) = (vec![codec::encode(&infos).into()], record::encode_records(pieces));
+        let writer = &mut segment.writer;
+        let start_offset = writer.end_offset();
+        let offset = writer.append_with_attachment(body, records, Durability::Synced).await?;
+        let entries = record::assign_offsets(infos, offset as u32);
+        segment.footer.extend(&entries);
+
+        let batch_bytes = writer.end_offset() - start_offset;
+        self.disk.counters.written_bytes.fetch_add(batch_bytes, Relaxed);
+        let mut catalog = self.catalog.lock();
+        let metadata = catalog.get_segment_mut(segment.id);
+        metadata.written_bytes += batch_bytes;
+        metadata.file_length = metadata.file_length.max(writer.end_offset());
+        Ok(entries.iter().map(|entry| entry.locate_in(segment.id)).collect())
+    }
+
+    async fn open_segment(&self) -> io::Result<OpenSegment> {
+        let create = |reserved_file_count| {
+            create_segment(self.disk.clone(), self.catalog.clone(), reserved_file_count)
+        };
+        let Some(spare_segment) = &self.spare_segment else { return create(0).await };
+        let next_task = self.disk.environment.spawn(create(RESERVED_FILE_COUNT));
+        let task = spare_segment.lock().replace(next_task);
+        // The error of a spare segment may be long outdated, so it does not fail a put.
+        if let Some(task) = task
+            && let Ok(segment) = task.await
+        {
+            return Ok(segment);
+        }
+        create(RESERVED_FILE_COUNT).await
+    }
+
+    async fn start_sealing(&mut self, segment: OpenSegment) {
+        let sealing = seal_segment(self.disk.clone(), self.catalog.clone(), segment);
+        if let Some(previous) = self.sealing_task.replace(self.disk.environment.spawn(sealing)) {
+            previous.await;
+        }
+    }
+}
+
+async fn create_segment(
+    disk: Arc<Disk>,
+    catalog: SharedCatalog,
+    reserved_file_count: usize,
+) -> io::Result<OpenSegment> {
+    let writer = disk.directory.create_segment_with_reserve(reserved_file_count).await?;
+    let file_length = writer.file().get_metadata().await.map_or(0, |metadata| metadata.length);
+    let capacity_bytes =
+        if disk.is_full_length(file_length) { file_length } else { disk.options.segment_bytes };
+    let id = catalog.lock().add_segment(disk, writer.sequence(), file_length);
+    Ok(OpenSegment { id, writer, capacity_bytes, footer: Vec::new() })
+}
+
+async fn seal_segment(disk: Arc<Disk>, catalog: SharedCatalog, segment: OpenSegment) {
+    let footer = codec::encode(&segment.footer);
+    let footer_bytes = compute_batch_length(footer.len() as u64);
+    let end_offset = segment.writer.end_offset() + footer_bytes;
+    let result = segment.writer.seal(footer.into()).await;
+    disk.counters.written_bytes.fetch_add(footer_bytes, Relaxed);
+    let mut catalog = catalog.lock();
+    let metadata = catalog.get_segment_mut(segment.id);
+    metadata.file_length = metadata.file_length.max(end_offset);
+    metadata.state = match result {
+        Ok(()) => SegmentState::Closed,
+        Err(error) => {
+            tracing::warn!(%disk, %error, "failed to seal a segment");
+            SegmentState::Failed
+        }
+    };
+}

@@ -1,0 +1,48 @@
+//! Sizes and thresholds of the piece store.
+
+use std::time::Duration;
+
+/// Every size applies to each disk.
+#[derive(Clone, Debug)]
+pub struct StoreOptions {
+    /// The size at which a segment is sealed. A small disk uses 1/32 of its capacity instead.
+    pub segment_bytes: u64,
+    /// Limits the total size of the segment files. By default, only the file system does.
+    pub capacity_bytes: Option<u64>,
+    /// Puts leave this much of the file system, but at most a tenth, to the logs and the cleaner.
+    pub reserved_bytes: u64,
+    /// A put fails with `Overloaded` while this many bytes wait for its writer.
+    pub max_queued_bytes: u64,
+    /// A batch takes no further piece once it has this size.
+    pub max_batch_bytes: u64,
+    /// Pieces of at least this size have their own writer, so that they do not delay small ones.
+    pub large_piece_bytes: u64,
+    /// The cleaner of a busy disk runs while there is more garbage than this per live byte.
+    pub busy_garbage_ratio: f64,
+    /// The same limit for a disk that is idle or nearly full.
+    pub idle_garbage_ratio: f64,
+    /// A disk is idle if it received less than half a segment within this time.
+    pub idle_window: Duration,
+    /// The interval at which free space is measured and segments are considered for cleaning.
+    pub maintenance_interval: Duration,
+    /// The most segment files that are kept open for reading.
+    pub max_open_file_count: usize,
+}
+
+impl Default for StoreOptions {
+    fn default() -> Self {
+        Self {
+            segment_bytes: 32 << 20,
+            capacity_bytes: None,
+            reserved_bytes: 1 << 30,
+            max_queued_bytes: 256 << 20,
+            max_batch_bytes: 8 << 20,
+            large_piece_bytes: 256 << 10,
+            busy_garbage_ratio: 0.7,
+            idle_garbage_ratio: 0.05,
+            idle_window: Duration::from_secs(5),
+            maintenance_interval: Duration::from_millis(250),
+            max_open_file_count: 2048,
+        }
+    }
+}

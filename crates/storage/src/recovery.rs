@@ -1,0 +1,133 @@
+//! Rebuilds the catalog from the segments of a disk.
+//!
+//! Deletes are not stored, so a deleted piece reappears unless its segment has been cleaned.
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+
+use futures::{StreamExt, stream};
+use piecelog_proto::codec;
+use piecelog_runtime::Environment;
+use piecelog_segment::{FIRST_BATCH_OFFSET, SegmentDirectory, SegmentReader};
+
+use crate::StoreOptions;
+use crate::catalog::{SegmentState, SharedCatalog};
+use crate::disk::Disk;
+use crate::reader::read_pieces;
+use crate::record::{
+    FooterEntry, assign_offsets, compute_record_length, decode_chunks, locate_chunks,
+};
+
+const MAX_CONCURRENT_SEGMENT_COUNT: usize = 8;
+
+#[derive(Default)]
+struct SegmentContent {
+    file_length: u64,
+    /// The space that cleaning the segment would free if no piece were live.
+    written_bytes: u64,
+    entries: Vec<FooterEntry>,
+    /// The subset of `entries` that is known to be corrupt.
+    corrupt_entries: Vec<FooterEntry>,
+    has_lost_pieces: bool,
+}
+
+pub(crate) async fn recover_disk(
+    environment: &Environment,
+    path: &Path,
+    options: &StoreOptions,
+    catalog: &SharedCatalog,
+) -> io::Result<Arc<Disk>> {
+    let (directory, sequences) = SegmentDirectory::open(environment, path).await?;
+    let disk = Arc::new(Disk::new(environment, directory, options.clone()).await?);
+    let reads: Vec<_> = sequences.iter().map(|&sequence| read_segment(&disk, sequence)).collect();
+    let contents = stream::iter(reads).buffered(MAX_CONCURRENT_SEGMENT_COUNT);
+    let mut contents = contents.zip(stream::iter(sequences));
+    while let Some((content, sequence)) = contents.next().await {
+        register_segment(catalog, &disk, sequence, content?).await;
+    }
+    drop(contents);
+    let used_bytes = catalog.lock().count_used_bytes(&disk);
+    disk.measure_free_space(used_bytes).await?;
+    Ok(disk)
+}
+
+/// Returns `None` if the segment has no intact footer.
+pub(crate) async fn read_footer(reader: &SegmentReader) -> io::Result<Option<Vec<FooterEntry>>> {
+    Ok(reader.read_footer().await?.and_then(|footer| codec::decode(&footer).ok()))
+}
+
+async fn read_segment(disk: &Disk, sequence: u64) -> io::Result<SegmentContent> {
+    let reader = match disk.directory.open_segment(sequence).await {
+        Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+            return Ok(SegmentContent { has_lost_pieces: true, ..SegmentContent::default() });
+        }
+        result => result?,
+    };
+    let Some(entries) = read_footer(&reader).await? else { return scan_segment(&reader).await };
+    let written_bytes = entries.last().map_or(0, |entry| {
+        u64::from(entry.offset + compute_record_length(entry.info.length)) - FIRST_BATCH_OFFSET
+    });
+    let file_length = reader.file_length();
+    Ok(SegmentContent { file_length, written_bytes, entries, ..SegmentContent::default() })
+}
+
+/// Reads and verifies all batches. Only the pieces of a torn last batch are left out.
+async fn scan_segment(reader: &SegmentReader) -> io::Result<SegmentContent> {
+    let scan = reader.scan_batches().await?;
+    let mut content = SegmentContent {
+        file_length: reader.file_length(),
+        written_bytes: reader.file_length(),
+        has_lost_pieces: !scan.corrupt_ranges.is_empty(),
+        ..SegmentContent::default()
+    };
+    for mut batch in scan.batches {
+        let infos = codec::decode(&batch.body).map_err(io::Error::other)?;
+        for entry in assign_offsets(infos, batch.attachment_offset as u32) {
+            let (checksums, data) = locate_chunks(entry.info.length, &(0..entry.info.length));
+            let checksums = batch.attachment.split_to(checksums.len());
+            let data = batch.attachment.split_to(data.len());
+            if decode_chunks(entry.info.id, &checksums, data).is_some() {
+                content.entries.push(entry);
+            } else if batch.offset < scan.synced_offset {
+                content.entries.push(entry);
+                content.corrupt_entries.push(entry);
+            }
+        }
+    }
+    Ok(content)
+}
+
+async fn register_segment(
+    catalog: &SharedCatalog,
+    disk: &Arc<Disk>,
+    sequence: u64,
+    content: SegmentContent,
+) {
+    let mut duplicates = Vec::new();
+    {
+        let mut catalog = catalog.lock();
+        let id = catalog.add_segment(disk.clone(), sequence, content.file_length);
+        let segment = catalog.get_segment_mut(id);
+        segment.written_bytes = content.written_bytes;
+        segment.state = SegmentState::Closed;
+        if content.has_lost_pieces {
+            tracing::error!(%disk, sequence, "a corrupt segment has lost unidentified pieces");
+            segment.state = SegmentState::Damaged;
+        }
+        for piece in content.entries.iter().map(|entry| entry.locate_in(id)) {
+            match catalog.index().get(piece.info.id) {
+                Some(_) => duplicates.push(piece),
+                None => catalog.insert_piece(piece),
+            }
+        }
+        content.corrupt_entries.iter().for_each(|entry| catalog.mark_corrupt(&entry.locate_in(id)));
+    }
+    // A second copy stems from interrupted cleaning, or from the replacement of a corrupt copy,
+    // which may lie in either segment.
+    for (result, &piece) in read_pieces(catalog, &duplicates).await.iter().zip(&duplicates) {
+        if result.is_ok() {
+            catalog.lock().insert_piece(piece);
+        }
+    }
+}

@@ -1,0 +1,223 @@
+//! The public interface of the piece store.
+
+use std::io;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use bytes::Bytes;
+use parking_lot::MutexGuard;
+use piecelog_proto::checksum::{CHUNK_BYTES, compute_checksum};
+use piecelog_proto::storage::{Fragment, FragmentStatus};
+use piecelog_proto::{PieceId, Result, RpcError, StorageGroupId, format_error};
+use piecelog_runtime::{Environment, Task};
+
+use crate::catalog::{PIECES_PER_LOCK, SegmentState, SharedCatalog};
+use crate::cleaner::Cleaner;
+use crate::disk::Disk;
+use crate::reader::{ReadError, SpanRead, read_pieces, read_spans};
+use crate::recovery::recover_disk;
+use crate::writer::Writers;
+use crate::{Piece, PieceError, PieceInfo, StoreOptions};
+
+/// Totals over all disks. The cumulative counts start when the store is opened.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct StoreStatistics {
+    pub piece_count: u64,
+    /// The total length of the pieces.
+    pub piece_bytes: u64,
+    /// The total length of the segment files, including free ones.
+    pub used_bytes: u64,
+    /// The space left for puts.
+    pub free_bytes: u64,
+    /// The cumulative length of the pieces that puts have written.
+    pub put_bytes: u64,
+    /// The cumulative length of the pieces that the cleaner has moved.
+    pub moved_bytes: u64,
+    /// The cumulative bytes written to disk, including metadata, padding and cleaning.
+    pub written_bytes: u64,
+}
+
+/// Dropping the store stops its tasks, and drops the completions of unfinished puts.
+pub struct PieceStore {
+    catalog: SharedCatalog,
+    disks: Vec<Arc<Disk>>,
+    writers: Writers,
+    _cleaners: Vec<Task>,
+}
+
+impl PieceStore {
+    /// Opens or creates a store with one of `directories` on each disk.
+    pub async fn open(
+        environment: &Environment,
+        directories: &[PathBuf],
+        options: StoreOptions,
+    ) -> io::Result<Self> {
+        let catalog = SharedCatalog::default();
+        let mut disks = Vec::new();
+        for path in directories {
+            disks.push(recover_disk(environment, path, &options, &catalog).await?);
+        }
+        let cleaners = (disks.iter())
+            .map(|disk| environment.spawn(Cleaner::new(disk.clone(), catalog.clone()).run()))
+            .collect();
+        Ok(Self { writers: Writers::start(&disks, &catalog), catalog, disks, _cleaners: cleaners })
+    }
+
+    /// Stores a piece, and calls `completion`, possibly before it returns. Success means that the
+    /// piece is durable and visible. Repeating a put replaces a copy that is known to be corrupt.
+    ///
+    /// The errors are `Corruption` if the data does not match the checksums, `InvalidArgument` if
+    /// the ID is known with other content, `NoSpace`, `Overloaded`, and `Interrupted` after an I/O
+    /// error.
+    pub fn submit_put(
+        &self,
+        piece: Piece,
+        completion: impl FnOnce(Result<(), RpcError>) + Send + 'static,
+    ) {
+        self.writers.submit_put(piece, Box::new(completion));
+    }
+
+    /// Performs [`Self::submit_put`] and waits for its result.
+    pub async fn put_piece(&self, piece: Piece) -> Result<(), RpcError> {
+        let (sender, receiver) = tokio::sync::oneshot::channel();
+        self.submit_put(piece, |result| drop(sender.send(result)));
+        receiver.await.map_err(|_| RpcError::Interrupted("the piece store has stopped".into()))?
+    }
+
+    /// Resolves when every put that was submitted before this call has completed.
+    pub fn flush(&self) -> impl Future<Output = ()> + use<> {
+        self.writers.flush()
+    }
+
+    /// Returns the status of each fragment, and the data of those that were found.
+    pub async fn read_fragments(
+        &self,
+        fragments: &[Fragment],
+    ) -> Result<(Vec<FragmentStatus>, Vec<Bytes>)> {
+        let mut statuses = vec![FragmentStatus::NotFound; fragments.len()];
+        let mut buffers = vec![None; fragments.len()];
+        let mut remaining_indexes: Vec<usize> = (0..fragments.len()).collect();
+        while !remaining_indexes.is_empty() {
+            let (mut indexes, mut reads) = (Vec::new(), Vec::new());
+            for index in remaining_indexes.drain(..) {
+                if let Some(read) = self.locate_fragment(fragments[index])? {
+                    indexes.push(index);
+                    reads.push(read);
+                }
+            }
+            for (index, result) in indexes.into_iter().zip(read_spans(&self.catalog, &reads).await)
+            {
+                match result {
+                    Ok(chunks) => {
+                        let Fragment { offset, length, .. } = fragments[index];
+                        let start = offset as usize % CHUNK_BYTES;
+                        let data = chunks.data.slice(start..start + length as usize);
+                        let checksum = compute_checksum(&data);
+                        statuses[index] = FragmentStatus::Found { checksum };
+                        buffers[index] = Some(data);
+                    }
+                    Err(ReadError::Corrupt) => statuses[index] = FragmentStatus::Corrupt,
+                    Err(ReadError::Moved) => remaining_indexes.push(index),
+                }
+            }
+        }
+        Ok((statuses, buffers.into_iter().flatten().collect()))
+    }
+
+    fn locate_fragment(&self, fragment: Fragment) -> Result<Option<SpanRead>> {
+        let Fragment { piece: id, offset, length } = fragment;
+        let Some(piece) = self.catalog.lock().index().get(id) else { return Ok(None) };
+        match offset.checked_add(length) {
+            Some(end) if end <= piece.info.length => {
+                Ok(Some(SpanRead { piece, span: offset..end }))
+            }
+            _ => Err(format_error!(
+                InvalidArgument,
+                "offset {offset} plus length {length} exceeds the length {} of piece {id}",
+                piece.info.length
+            )),
+        }
+    }
+
+    /// Reads and verifies a whole piece, for repair, scrubbing and fsck.
+    pub async fn read_piece(&self, id: PieceId) -> Result<Piece, PieceError> {
+        loop {
+            let stored_piece = self.catalog.lock().index().get(id).ok_or(PieceError::NotFound)?;
+            match read_pieces(&self.catalog, &[stored_piece]).await.remove(0) {
+                Ok(piece) => {
+                    self.catalog.lock().mark_intact(&stored_piece);
+                    return Ok(piece);
+                }
+                Err(ReadError::Corrupt) => return Err(PieceError::Corrupt),
+                Err(ReadError::Moved) => {}
+            }
+        }
+    }
+
+    pub fn get_piece_info(&self, id: PieceId) -> Option<PieceInfo> {
+        self.catalog.lock().index().get(id).map(|piece| piece.info)
+    }
+
+    /// Deletes pieces without any I/O. They may reappear after a restart.
+    pub fn delete_pieces(&self, ids: impl IntoIterator<Item = PieceId>) {
+        let ids: Vec<_> = ids.into_iter().collect();
+        for ids in ids.chunks(PIECES_PER_LOCK) {
+            let mut catalog = self.catalog.lock();
+            ids.iter().for_each(|&id| catalog.remove_piece(id));
+            MutexGuard::unlock_fair(catalog);
+        }
+    }
+
+    /// Returns the first `max_count` pieces of `storage_group` whose ID is above `after`, in ID
+    /// order. Corrupt pieces are included.
+    pub fn list_pieces(
+        &self,
+        storage_group: StorageGroupId,
+        after: Option<PieceId>,
+        max_count: usize,
+    ) -> Vec<PieceInfo> {
+        let catalog = self.catalog.lock();
+        let pieces = catalog.index().iterate_group(storage_group, after);
+        pieces.take(max_count).map(|piece| piece.info).collect()
+    }
+
+    /// Returns the storage groups that have a piece in this store, in ID order.
+    pub fn list_storage_groups(&self) -> Vec<StorageGroupId> {
+        self.catalog.lock().index().list_storage_groups()
+    }
+
+    /// Returns the pieces that failed a read and have not been replaced or deleted since.
+    pub fn list_corrupt_pieces(&self) -> Vec<PieceInfo> {
+        self.catalog.lock().list_corrupt_pieces()
+    }
+
+    /// Returns whether corruption has destroyed the IDs of some pieces, so that listings are
+    /// incomplete. It stays true, also across restarts, until [`Self::clear_lost_pieces`].
+    pub fn has_lost_pieces(&self) -> bool {
+        self.catalog.lock().segments.values().any(|segment| segment.state == SegmentState::Damaged)
+    }
+
+    /// Lets the cleaner discard the damaged segments, once the node has caught up with its peers.
+    pub fn clear_lost_pieces(&self) {
+        for segment in self.catalog.lock().segments.values_mut() {
+            if segment.state == SegmentState::Damaged {
+                segment.state = SegmentState::Failed;
+            }
+        }
+    }
+
+    pub fn get_statistics(&self) -> StoreStatistics {
+        let catalog = self.catalog.lock();
+        let sum = |get_value: &dyn Fn(&Arc<Disk>) -> u64| self.disks.iter().map(get_value).sum();
+        StoreStatistics {
+            piece_count: catalog.piece_count,
+            piece_bytes: catalog.piece_bytes,
+            used_bytes: sum(&|disk| catalog.count_used_bytes(disk)),
+            free_bytes: sum(&|disk| disk.get_free_bytes()),
+            put_bytes: sum(&|disk| disk.counters.put_bytes.load(Relaxed)),
+            moved_bytes: sum(&|disk| disk.counters.moved_bytes.load(Relaxed)),
+            written_bytes: sum(&|disk| disk.counters.written_bytes.load(Relaxed)),
+        }
+    }
+}
