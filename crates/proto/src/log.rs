@@ -77,6 +77,8 @@ pub enum Change {
     Truncate { size: u64 },
     /// Replaces the whole content: a hole of `size` bytes, to which the record is then applied.
     Replace { record: Record, size: u64 },
+    /// Replaces the whole content with that of a retained version. `fence` raises the fence count.
+    Restore { selector: VersionSelector, fence: bool },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
