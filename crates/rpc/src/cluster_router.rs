@@ -1,0 +1,206 @@
+//! A process's view of the cluster: the newest known map and the presumed leader of each group.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use parking_lot::{Mutex, RwLock};
+use piecelog_proto::cluster::{ClusterMap, Endpoint};
+use piecelog_proto::membership::GetMapUpdate;
+use piecelog_proto::{Error, ErrorKind, GroupId, NodeId, Result, RpcError, format_error};
+use rustc_hash::FxHashMap;
+use tokio::sync::watch;
+use tokio::time::Instant;
+
+use crate::ConnectionPool;
+use crate::handshake::HandshakeError;
+
+/// The delay after which the next seed is asked too, and after which a seed is asked again.
+const SEED_DELAY: Duration = Duration::from_millis(50);
+const FETCH_TIMEOUT: Duration = Duration::from_secs(2);
+/// The least time between requests to a node that is known to have a newer map.
+const DIRECTED_REFRESH_INTERVAL: Duration = Duration::from_millis(10);
+/// The least time between requests to an arbitrary node.
+const REFRESH_INTERVAL: Duration = Duration::from_millis(250);
+
+/// Clones share their state.
+#[derive(Clone)]
+pub struct ClusterRouter(Arc<Shared>);
+
+struct Shared {
+    pool: ConnectionPool,
+    seeds: Vec<Arc<str>>,
+    map: watch::Sender<Arc<ClusterMap>>,
+    leaders: RwLock<FxHashMap<GroupId, NodeId>>,
+    last_refresh_time: Mutex<Option<Instant>>,
+}
+
+impl ClusterRouter {
+    /// Starts with the empty map. A client then calls [`Self::fetch_first_map`].
+    pub fn new(pool: ConnectionPool, seeds: &[String]) -> Self {
+        Self(Arc::new(Shared {
+            pool,
+            seeds: seeds.iter().map(|seed| seed.as_str().into()).collect(),
+            map: watch::Sender::default(),
+            leaders: RwLock::default(),
+            last_refresh_time: Mutex::default(),
+        }))
+    }
+
+    pub fn pool(&self) -> &ConnectionPool {
+        &self.0.pool
+    }
+
+    pub fn get_map(&self) -> Arc<ClusterMap> {
+        self.0.map.borrow().clone()
+    }
+
+    pub fn subscribe_map(&self) -> watch::Receiver<Arc<ClusterMap>> {
+        self.0.map.subscribe()
+    }
+
+    pub fn get_endpoint(&self, node: NodeId) -> Option<Endpoint> {
+        self.0.map.borrow().get_endpoint(node)
+    }
+
+    /// Adopts `map` if it is newer than the current one, and returns whether it was.
+    pub fn install_map(&self, map: Arc<ClusterMap>) -> bool {
+        self.0.map.send_if_modified(|current| {
+            let is_newer = map.version > current.version;
+            if is_newer {
+                *current = map;
+            }
+            is_newer
+        })
+    }
+
+    /// Returns the member of `group` that answered last.
+    pub fn get_presumed_leader(&self, group: GroupId) -> Option<NodeId> {
+        self.0.leaders.read().get(&group).copied()
+    }
+
+    pub(crate) fn set_presumed_leader(&self, group: GroupId, leader: NodeId) {
+        if self.get_presumed_leader(group) != Some(leader) {
+            self.0.leaders.write().insert(group, leader);
+        }
+    }
+
+    /// Obtains a map from the seeds. Fails before `deadline` only if every seed rejects the
+    /// credentials or belongs to another cluster, or if the cluster rejects the token.
+    pub async fn fetch_first_map(&self, deadline: Instant) -> Result<()> {
+        let mut seeds = self.0.seeds.clone();
+        if seeds.is_empty() {
+            return Err(format_error!(InvalidArgument, "seeds must contain at least one address"));
+        }
+        seeds.rotate_left(self.choose_index(self.0.seeds.len()));
+        let mut attempts: FuturesUnordered<_> = (0..)
+            .zip(seeds)
+            .map(|(index, seed)| self.poll_seed(seed, SEED_DELAY * index, deadline))
+            .collect();
+        let mut errors = Vec::new();
+        while let Some(result) = attempts.next().await {
+            match result {
+                Err(error) if error.kind != ErrorKind::PermissionDenied => errors.push(error),
+                result => return result,
+            }
+        }
+        Err(errors.swap_remove(0))
+    }
+
+    async fn poll_seed(
+        &self,
+        address: Arc<str>,
+        mut delay: Duration,
+        deadline: Instant,
+    ) -> Result<()> {
+        let start_time = Instant::now();
+        loop {
+            if !delay.is_zero() {
+                tokio::time::sleep_until(deadline.min(Instant::now() + delay)).await;
+            }
+            let cause = match self.fetch_map(address.clone(), deadline).await {
+                Ok(()) if self.get_map().version > 0 => return Ok(()),
+                Ok(()) => format!("{address}: the cluster has not formed yet"),
+                Err(RpcError::Failed(error)) => return Err(error),
+                Err(error) => error.to_string(),
+            };
+            let failure = self.0.pool.get_failure(&address);
+            if failure
+                .is_some_and(|failure| matches!(failure.cause, HandshakeError::Incompatible(_)))
+            {
+                return Err(Error::new(ErrorKind::InvalidArgument, cause));
+            }
+            delay = (start_time.elapsed() / 4).clamp(SEED_DELAY, FETCH_TIMEOUT);
+            if Instant::now() + delay >= deadline {
+                return Err(format_error!(
+                    Unavailable,
+                    "no seed answered within the timeout: {cause}"
+                ));
+            }
+        }
+    }
+
+    /// Asks `source`, or else an arbitrary node, for a newer map in the background. Requests are
+    /// rate-limited, so any number of failing operations may call this.
+    pub fn request_map_refresh(&self, source: Option<&Endpoint>) {
+        let now = Instant::now();
+        let mut last_refresh_time = self.0.last_refresh_time.lock();
+        if last_refresh_time.is_some_and(|time| now < time + get_refresh_interval(source)) {
+            return;
+        }
+        *last_refresh_time = Some(now);
+        drop(last_refresh_time);
+        let address = source.map(|source| source.address.clone());
+        let Some(address) = address.or_else(|| self.choose_map_source()) else { return };
+        let router = self.clone();
+        let fetch = async move { router.fetch_map(address, now + FETCH_TIMEOUT).await };
+        self.0.pool.environment().spawn(fetch).detach();
+    }
+
+    /// Returns the current map as soon as it is newer than `known_version`, or after a delay that
+    /// suits a retry loop: 10 ms with a `source`, and 250 ms without.
+    pub async fn refresh_map(
+        &self,
+        known_version: u64,
+        source: Option<&Endpoint>,
+    ) -> Arc<ClusterMap> {
+        if self.get_map().version <= known_version {
+            self.request_map_refresh(source);
+            let mut maps = self.subscribe_map();
+            let newer_map = maps.wait_for(|map| map.version > known_version);
+            let _ = tokio::time::timeout(get_refresh_interval(source), newer_map).await;
+        }
+        self.get_map()
+    }
+
+    /// Asks `address` once for the changes to the current map, and adopts them.
+    pub async fn fetch_map(&self, address: Arc<str>, deadline: Instant) -> Result<(), RpcError> {
+        let request = GetMapUpdate { known_version: self.get_map().version };
+        let update =
+            self.0.pool.call(&Endpoint { node: None, address }, &request, deadline).await?;
+        if let Some(map) = update.and_then(|update| self.get_map().apply_update(update)) {
+            self.install_map(map);
+        }
+        Ok(())
+    }
+
+    /// Prefers open connections, but includes a seed and a node in case all of those are outdated.
+    fn choose_map_source(&self) -> Option<Arc<str>> {
+        let map = self.get_map();
+        let node = map.nodes.values().nth(self.choose_index(map.nodes.len()));
+        let mut addresses = self.0.pool.list_connected_addresses();
+        addresses.extend(node.map(|node| node.address.clone()));
+        addresses.extend(self.0.seeds.get(self.choose_index(self.0.seeds.len())).cloned());
+        addresses.get(self.choose_index(addresses.len())).cloned()
+    }
+
+    /// Returns a random index below `count`, or 0 if `count` is 0.
+    fn choose_index(&self, count: usize) -> usize {
+        self.0.pool.environment().generate_random() as usize % count.max(1)
+    }
+}
+
+fn get_refresh_interval(source: Option<&Endpoint>) -> Duration {
+    if source.is_some() { DIRECTED_REFRESH_INTERVAL } else { REFRESH_INTERVAL }
+}

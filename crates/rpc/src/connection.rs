@@ -1,0 +1,248 @@
+//! The calling side of one connection.
+//!
+//! A request is written at most once, so the transport never repeats an attempt (I2). A call fails
+//! with `Refused` only if its frame was withdrawn before the writer took it.
+
+use std::convert::Infallible;
+use std::io;
+use std::marker::PhantomData;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use parking_lot::Mutex;
+use piecelog_proto::{NodeId, Request, RpcError, codec};
+use piecelog_runtime::Stream;
+use rustc_hash::FxHashMap;
+use tokio::io::AsyncRead;
+use tokio::sync::oneshot;
+use tokio::time::{Instant, Sleep};
+
+use crate::Payload;
+use crate::frame::{FrameHeader, InboundFrame, MAX_FRAME_BYTES, OutboundFrame, read_frame};
+use crate::handshake::HandshakeError;
+use crate::send_queue::SendQueue;
+
+/// Silence is counted in ticks, not elapsed time, so that a pause of this process does not count.
+const KEEPALIVE_TICK: Duration = Duration::from_secs(2);
+/// An idle connection sends a keepalive after this many silent ticks.
+const IDLE_TICK_COUNT: u32 = 15;
+/// A connection fails after this many silent ticks that follow a sent frame.
+const TIMEOUT_TICK_COUNT: u32 = 5;
+
+type Response = Result<InboundFrame, RpcError>;
+
+pub(crate) struct Connection {
+    address: Arc<str>,
+    max_queued_bytes: usize,
+    queue: SendQueue,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    pending_calls: FxHashMap<u64, oneshot::Sender<Response>>,
+    failure: Option<Failure>,
+    /// Whether a frame was queued after the last one arrived.
+    is_unanswered: bool,
+    /// The ticks since `is_unanswered` last changed or a frame arrived.
+    silent_tick_count: u32,
+}
+
+impl State {
+    fn record_sent_frame(&mut self) {
+        if !std::mem::replace(&mut self.is_unanswered, true) {
+            self.silent_tick_count = 0;
+        }
+    }
+}
+
+#[derive(Clone)]
+pub(crate) struct Failure {
+    pub(crate) time: Instant,
+    pub(crate) cause: HandshakeError,
+}
+
+impl Connection {
+    pub(crate) fn new(address: Arc<str>, max_queued_bytes: usize) -> Self {
+        Self { address, max_queued_bytes, queue: SendQueue::default(), state: Mutex::default() }
+    }
+
+    /// Queues a request. `call_id` must be positive and unique on this connection.
+    pub(crate) fn start_call<R: Request>(
+        self: Arc<Self>,
+        call_id: u64,
+        recipient: Option<NodeId>,
+        request: &R,
+        payload: Payload,
+        deadline: Instant,
+    ) -> Call<R> {
+        let (sender, response) = oneshot::channel();
+        let header = FrameHeader { method: R::METHOD, call_id, recipient };
+        let refusal = self.send_request(header, request, payload, Some(sender)).err();
+        let timeout = Box::pin(tokio::time::sleep_until(deadline));
+        Call { connection: self, call_id, refusal, response, timeout, request_type: PhantomData }
+    }
+
+    pub(crate) fn send_request(
+        &self,
+        header: FrameHeader,
+        request: &impl Request,
+        payload: Payload,
+        response_sender: Option<oneshot::Sender<Response>>,
+    ) -> Result<(), RpcError> {
+        if self.queue.count_bytes() >= self.max_queued_bytes {
+            return Err(RpcError::Overloaded);
+        }
+        let frame = OutboundFrame::encode(header, request, payload)?;
+        let mut state = self.state.lock();
+        if let Some(failure) = &state.failure {
+            return Err(self.describe_refusal(&failure.cause));
+        }
+        state.pending_calls.extend(response_sender.map(|sender| (header.call_id, sender)));
+        state.record_sent_frame();
+        self.queue.push_frame(frame);
+        Ok(())
+    }
+
+    pub(crate) fn get_failure(&self) -> Option<Failure> {
+        self.state.lock().failure.clone()
+    }
+
+    pub(crate) fn count_queued_bytes(&self) -> usize {
+        self.queue.count_bytes()
+    }
+
+    pub(crate) fn is_idle(&self) -> bool {
+        self.state.lock().pending_calls.is_empty() && self.queue.count_bytes() == 0
+    }
+
+    /// Transfers frames until the stream fails.
+    pub(crate) async fn transfer_frames(&self, stream: Box<dyn Stream>) -> io::Error {
+        let (reader, writer) = tokio::io::split(stream);
+        let Err(error) = tokio::select! {
+            biased;
+            result = self.queue.run_writer(writer) => result,
+            result = self.receive_responses(reader) => result,
+            result = self.monitor_liveness() => result,
+        };
+        error
+    }
+
+    /// Fails every pending and later call. The writer must have stopped.
+    pub(crate) fn fail_calls(&self, cause: HandshakeError) {
+        let mut state = self.state.lock();
+        for frame in self.queue.withdraw_all_frames() {
+            if let Some(sender) = state.pending_calls.remove(&frame.call_id) {
+                let _ = sender.send(Err(self.describe_refusal(&cause)));
+            }
+        }
+        for (_, sender) in state.pending_calls.drain() {
+            let _ = sender.send(Err(RpcError::Interrupted(format!("{}: {cause}", self.address))));
+        }
+        state.failure = Some(Failure { time: Instant::now(), cause });
+    }
+
+    fn describe_refusal(&self, cause: &HandshakeError) -> RpcError {
+        match cause {
+            HandshakeError::Rejected(error @ RpcError::Failed(_)) => error.clone(),
+            _ => RpcError::Refused(format!("{}: {cause}", self.address)),
+        }
+    }
+
+    async fn receive_responses(
+        &self,
+        mut reader: impl AsyncRead + Unpin,
+    ) -> io::Result<Infallible> {
+        loop {
+            let frame = read_frame(&mut reader, MAX_FRAME_BYTES).await?;
+            let mut state = self.state.lock();
+            (state.is_unanswered, state.silent_tick_count) = (false, 0);
+            let sender = state.pending_calls.remove(&frame.header.call_id);
+            drop(state);
+            if let Some(sender) = sender {
+                let _ = sender.send(Ok(frame));
+            }
+        }
+    }
+
+    async fn monitor_liveness(&self) -> io::Result<Infallible> {
+        loop {
+            tokio::time::sleep(KEEPALIVE_TICK).await;
+            let mut state = self.state.lock();
+            state.silent_tick_count += 1;
+            match (state.is_unanswered, state.silent_tick_count) {
+                (true, TIMEOUT_TICK_COUNT) => {
+                    return Err(io::Error::new(io::ErrorKind::TimedOut, "keepalive timed out"));
+                }
+                (true, 2) | (false, IDLE_TICK_COUNT) => {
+                    state.record_sent_frame();
+                    self.queue.push_frame(OutboundFrame::encode_keepalive());
+                }
+                _ => {}
+            }
+        }
+    }
+}
+
+/// A queued request. It resolves to the response and its payload, at the latest at its deadline.
+///
+/// Dropping it discards the response, but the request is still sent.
+pub struct Call<R> {
+    connection: Arc<Connection>,
+    call_id: u64,
+    refusal: Option<RpcError>,
+    response: oneshot::Receiver<Response>,
+    timeout: Pin<Box<Sleep>>,
+    request_type: PhantomData<fn(R)>,
+}
+
+impl<R: Request> Call<R> {
+    /// Cancels the call. Returns true if the request was never sent, and now never will be.
+    pub fn withdraw(self) -> bool {
+        self.refusal.is_some() || self.connection.queue.withdraw_frame(self.call_id)
+    }
+
+    fn decode_response(&self, frame: InboundFrame) -> Result<(R::Response, Bytes), RpcError> {
+        match codec::decode::<Result<R::Response, RpcError>>(&frame.body) {
+            Ok(result) => Ok((result?, frame.payload)),
+            Err(error) => Err(RpcError::Interrupted(format!(
+                "{}: malformed response to {}: {error}",
+                self.connection.address,
+                R::NAME
+            ))),
+        }
+    }
+}
+
+impl<R: Request> Future for Call<R> {
+    type Output = Result<(R::Response, Bytes), RpcError>;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
+        if let Some(error) = self.refusal.take() {
+            return Poll::Ready(Err(error));
+        }
+        if let Poll::Ready(response) = self.response.poll_unpin(context) {
+            let frame = response.expect("the connection keeps the sender until it responds")?;
+            return Poll::Ready(self.decode_response(frame));
+        }
+        ready!(self.timeout.poll_unpin(context));
+        let address = &self.connection.address;
+        Poll::Ready(Err(if self.connection.queue.withdraw_frame(self.call_id) {
+            RpcError::Refused(format!("{address}: timed out before sending {}", R::NAME))
+        } else {
+            RpcError::Interrupted(format!("{address}: timed out after sending {}", R::NAME))
+        }))
+    }
+}
+
+impl<R> Drop for Call<R> {
+    fn drop(&mut self) {
+        if !self.response.is_terminated() {
+            self.connection.state.lock().pending_calls.remove(&self.call_id);
+        }
+    }
+}

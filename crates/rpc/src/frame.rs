@@ -1,0 +1,172 @@
+//! The unit of transfer on a connection.
+//!
+//! | Bytes | Field (little-endian) |
+//! |---|---|
+//! | 4 | CRC32C of the rest of the header and the body |
+//! | 4 | body length |
+//! | 4 | payload length |
+//! | 2 | method; 0 in handshakes, keepalives and responses |
+//! | 8 | call ID; 0 if no response is expected |
+//! | 8 | node ID of the recipient; 0 if any node may answer |
+//!
+//! The body (a postcard message) and the payload (bulk data with its own checksums) follow.
+
+use std::io;
+
+use bytes::{Buf, BufMut, Bytes};
+use piecelog_proto::checksum::compute_checksum;
+use piecelog_proto::limits::{MAX_BODY_BYTES, MAX_PAYLOAD_BYTES};
+use piecelog_proto::{NodeId, Result, codec, format_error};
+use serde::Serialize;
+use smallvec::SmallVec;
+use tokio::io::{AsyncRead, AsyncReadExt};
+
+const HEADER_BYTES: usize = 30;
+const CHECKSUM_BYTES: usize = 4;
+pub(crate) const MAX_FRAME_BYTES: usize = MAX_BODY_BYTES + MAX_PAYLOAD_BYTES;
+pub(crate) const KEEPALIVE_METHOD: u16 = 0;
+
+/// Bulk data that is sent without being copied, and received as one buffer.
+#[derive(Clone, Debug, Default)]
+pub struct Payload(SmallVec<[Bytes; 1]>);
+
+impl Payload {
+    fn len(&self) -> usize {
+        self.0.iter().map(Bytes::len).sum()
+    }
+}
+
+impl From<Bytes> for Payload {
+    fn from(buffer: Bytes) -> Self {
+        Self(SmallVec::from_buf([buffer]))
+    }
+}
+
+impl From<Vec<Bytes>> for Payload {
+    fn from(buffers: Vec<Bytes>) -> Self {
+        Self(buffers.into())
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct FrameHeader {
+    pub(crate) method: u16,
+    pub(crate) call_id: u64,
+    pub(crate) recipient: Option<NodeId>,
+}
+
+pub(crate) struct OutboundFrame {
+    pub(crate) call_id: u64,
+    pub(crate) length: usize,
+    header_and_body: Vec<u8>,
+    payload: Payload,
+}
+
+impl OutboundFrame {
+    pub(crate) fn encode(
+        header: FrameHeader,
+        body: &impl Serialize,
+        payload: Payload,
+    ) -> Result<Self> {
+        let mut buffer = Vec::with_capacity(128);
+        buffer.resize(HEADER_BYTES, 0);
+        codec::encode_into(body, &mut buffer);
+        let (body_length, payload_length) = (buffer.len() - HEADER_BYTES, payload.len());
+        if body_length > MAX_BODY_BYTES || payload_length > MAX_PAYLOAD_BYTES {
+            return Err(format_error!(
+                InvalidArgument,
+                "body length {body_length} or payload length {payload_length} exceeds its limit \
+                 ({MAX_BODY_BYTES} and {MAX_PAYLOAD_BYTES} bytes)"
+            ));
+        }
+        let mut fields = &mut buffer[CHECKSUM_BYTES..HEADER_BYTES];
+        fields.put_u32_le(body_length as u32);
+        fields.put_u32_le(payload_length as u32);
+        fields.put_u16_le(header.method);
+        fields.put_u64_le(header.call_id);
+        fields.put_u64_le(header.recipient.unwrap_or_default().0);
+        let checksum = compute_checksum(&buffer[CHECKSUM_BYTES..]);
+        buffer[..CHECKSUM_BYTES].copy_from_slice(&checksum.to_le_bytes());
+        let length = buffer.len() + payload_length;
+        Ok(Self { call_id: header.call_id, length, header_and_body: buffer, payload })
+    }
+
+    pub(crate) fn encode_keepalive() -> Self {
+        Self::encode(FrameHeader::default(), &(), Payload::default()).expect("the frame is empty")
+    }
+
+    pub(crate) fn list_buffers(&self) -> impl Iterator<Item = &[u8]> {
+        let payload = self.payload.0.iter().map(|buffer| &buffer[..]);
+        std::iter::once(&self.header_and_body[..]).chain(payload)
+    }
+}
+
+pub(crate) struct InboundFrame {
+    pub(crate) header: FrameHeader,
+    pub(crate) body: Bytes,
+    pub(crate) payload: Bytes,
+}
+
+struct ReceivedHeader {
+    checksum: u32,
+    body_length: usize,
+    payload_length: usize,
+    header: FrameHeader,
+}
+
+impl ReceivedHeader {
+    fn decode(bytes: &[u8; HEADER_BYTES]) -> Self {
+        let mut fields = &bytes[..];
+        Self {
+            checksum: fields.get_u32_le(),
+            body_length: fields.get_u32_le() as usize,
+            payload_length: fields.get_u32_le() as usize,
+            header: FrameHeader {
+                method: fields.get_u16_le(),
+                call_id: fields.get_u64_le(),
+                recipient: Some(NodeId(fields.get_u64_le())).filter(|node| node.0 != 0),
+            },
+        }
+    }
+}
+
+/// If `bytes` starts with a whole frame, returns its length and whether it is a notification.
+/// A simulated network uses this to drop, duplicate and reorder notifications.
+pub fn inspect_frame(bytes: &[u8]) -> Option<(usize, bool)> {
+    let ReceivedHeader { body_length, payload_length, header, .. } =
+        ReceivedHeader::decode(bytes.first_chunk()?);
+    let length = HEADER_BYTES + body_length + payload_length;
+    (length <= bytes.len())
+        .then_some((length, header.call_id == 0 && header.method != KEEPALIVE_METHOD))
+}
+
+/// Reads one frame. One whose body and payload exceed `max_length` is refused before allocation.
+pub(crate) async fn read_frame(
+    reader: &mut (impl AsyncRead + Unpin),
+    max_length: usize,
+) -> io::Result<InboundFrame> {
+    let mut header_bytes = [0; HEADER_BYTES];
+    reader.read_exact(&mut header_bytes).await?;
+    let ReceivedHeader { checksum, body_length, payload_length, header } =
+        ReceivedHeader::decode(&header_bytes);
+    let length = body_length + payload_length;
+    if length > max_length {
+        let message = format!("frame length {length} exceeds the limit of {max_length} bytes");
+        return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+    }
+
+    let mut buffer = Vec::with_capacity(HEADER_BYTES + length).limit(HEADER_BYTES + length);
+    buffer.put_slice(&header_bytes);
+    while buffer.has_remaining_mut() {
+        if reader.read_buf(&mut buffer).await? == 0 {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+    }
+    let mut body = Bytes::from(buffer.into_inner());
+    let payload = body.split_off(HEADER_BYTES + body_length);
+    if compute_checksum(&body[CHECKSUM_BYTES..]) != checksum {
+        return Err(io::Error::new(io::ErrorKind::InvalidData, "frame checksum mismatch"));
+    }
+    body.advance(HEADER_BYTES);
+    Ok(InboundFrame { header, body, payload })
+}

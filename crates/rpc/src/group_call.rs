@@ -1,0 +1,184 @@
+//! Calls a Raft group: finds its leader, and retries until there is a final answer.
+//!
+//! A paused or cut-off leader gives no error, so an unanswered request is also sent to the other
+//! members. A follower refuses it, and a new leader answers. The first attempt stays open, so a
+//! leader that is merely slow never receives a duplicate.
+
+use std::future::poll_fn;
+use std::task::Poll;
+use std::time::Duration;
+
+use futures::FutureExt;
+use piecelog_proto::{Error, GroupId, NodeId, Request, RpcError, format_error};
+use smallvec::SmallVec;
+use tokio::time::Instant;
+
+use crate::{Call, ClusterRouter, Payload};
+
+/// The least delay before another member is asked while an attempt is unanswered.
+const MIN_PROBE_DELAY: Duration = Duration::from_millis(120);
+/// The least delay before the next attempt when none is open.
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(2);
+const MAX_DELAY: Duration = Duration::from_secs(1);
+/// A call that has taken this long suspects that the members of the group have changed.
+const MAP_REFRESH_DELAY: Duration = Duration::from_secs(1);
+
+/// The end of a call to a group: a final answer, or the last failure before the deadline.
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("{error}")]
+pub struct CallError {
+    /// `Failed`, `LeaseEnded` and `ResultExpired` are answers. Any other variant means a timeout.
+    pub error: RpcError,
+    /// Whether any attempt was sent and got no answer. If so, only an answer from the replicated
+    /// state proves that the request was not applied; `PermissionDenied`, for one, does not.
+    pub may_have_applied: bool,
+}
+
+/// The conversion for requests that change nothing.
+impl From<CallError> for Error {
+    fn from(failure: CallError) -> Self {
+        match failure.error {
+            RpcError::Failed(error) => error,
+            error => format_error!(Unavailable, "no leader answered within the timeout: {error}"),
+        }
+    }
+}
+
+impl ClusterRouter {
+    /// Sends `request` to members of `group` until one gives a final answer or `deadline` passes.
+    /// Several attempts may arrive, so the request must be idempotent.
+    pub async fn call_group<R: Request>(
+        &self,
+        group: GroupId,
+        request: &R,
+        deadline: Instant,
+    ) -> Result<R::Response, CallError> {
+        let mut call = GroupCall {
+            router: self,
+            group,
+            request,
+            start_time: Instant::now(),
+            deadline,
+            attempts: SmallVec::new(),
+            last_chosen_member: None,
+            was_interrupted: false,
+        };
+        call.run_attempts().await.map_err(|error| {
+            let sent = call.attempts.into_iter().map(|(_, attempt)| !attempt.withdraw());
+            CallError {
+                error,
+                may_have_applied: sent.fold(call.was_interrupted, |any, is_sent| any | is_sent),
+            }
+        })
+    }
+}
+
+struct GroupCall<'a, R> {
+    router: &'a ClusterRouter,
+    group: GroupId,
+    request: &'a R,
+    start_time: Instant,
+    deadline: Instant,
+    /// The unanswered attempts, at most one per node.
+    attempts: SmallVec<[(NodeId, Call<R>); 1]>,
+    last_chosen_member: Option<NodeId>,
+    was_interrupted: bool,
+}
+
+impl<R: Request> GroupCall<'_, R> {
+    async fn run_attempts(&mut self) -> Result<R::Response, RpcError> {
+        let mut last_error = None;
+        let mut is_redirected = false;
+        let leader = self.router.get_presumed_leader(self.group);
+        if !leader.is_some_and(|leader| self.start_attempt(leader)) {
+            self.try_next_member();
+        }
+        loop {
+            let wake_time = self.deadline.min(Instant::now() + self.compute_delay());
+            let Ok((node, result)) =
+                tokio::time::timeout_at(wake_time, self.wait_for_answer()).await
+            else {
+                if wake_time == self.deadline {
+                    return Err(last_error.unwrap_or_else(|| {
+                        RpcError::Refused(format!("no member of group {} answered", self.group))
+                    }));
+                }
+                is_redirected = false;
+                self.try_next_member();
+                continue;
+            };
+            let error = match result {
+                Ok(response) => {
+                    self.router.set_presumed_leader(self.group, node);
+                    return Ok(response);
+                }
+                Err(error) => error,
+            };
+            match error {
+                RpcError::Failed(_) | RpcError::LeaseEnded | RpcError::ResultExpired => {
+                    return Err(error);
+                }
+                RpcError::Interrupted(_) => self.was_interrupted = true,
+                // Members that name each other must not cause a loop without delay.
+                RpcError::NotLeader { leader: Some(leader) } if !is_redirected => {
+                    is_redirected = self.start_attempt(leader);
+                }
+                RpcError::StaleMap => {
+                    self.router.request_map_refresh(self.router.get_endpoint(node).as_ref())
+                }
+                RpcError::NotLeader { .. } | RpcError::Refused(_) | RpcError::Overloaded => {}
+            }
+            last_error = Some(error);
+        }
+    }
+
+    fn compute_delay(&self) -> Duration {
+        let min_delay = if self.attempts.is_empty() { MIN_RETRY_DELAY } else { MIN_PROBE_DELAY };
+        (self.start_time.elapsed() / 8).clamp(min_delay, MAX_DELAY)
+    }
+
+    /// Starts an attempt at the next member, in rotation, that has none open.
+    fn try_next_member(&mut self) {
+        let map = self.router.get_map();
+        let members = map.raft_groups.get(&self.group).map_or(&[][..], Vec::as_slice);
+        if members.is_empty() || self.start_time.elapsed() >= MAP_REFRESH_DELAY {
+            self.router.request_map_refresh(None);
+        }
+        let first_index = members
+            .iter()
+            .position(|&member| Some(member) == self.last_chosen_member)
+            .map_or(0, |index| index + 1);
+        let mut candidates = members.iter().copied().cycle().skip(first_index).take(members.len());
+        self.last_chosen_member = candidates.find(|&member| self.start_attempt(member));
+    }
+
+    /// Returns false if `node` has an open attempt or an unknown address.
+    fn start_attempt(&mut self, node: NodeId) -> bool {
+        if self.attempts.iter().any(|(recipient, _)| *recipient == node) {
+            return false;
+        }
+        let Some(endpoint) = self.router.get_endpoint(node) else {
+            self.router.request_map_refresh(None);
+            return false;
+        };
+        let pool = self.router.pool();
+        self.attempts.push((
+            node,
+            pool.call_with_payload(&endpoint, self.request, Payload::default(), self.deadline),
+        ));
+        true
+    }
+
+    async fn wait_for_answer(&mut self) -> (NodeId, Result<R::Response, RpcError>) {
+        poll_fn(|context| {
+            for index in 0..self.attempts.len() {
+                if let Poll::Ready(result) = self.attempts[index].1.poll_unpin(context) {
+                    let (node, _) = self.attempts.remove(index);
+                    return Poll::Ready((node, result.map(|(response, _)| response)));
+                }
+            }
+            Poll::Pending
+        })
+        .await
+    }
+}

@@ -1,0 +1,30 @@
+//! Remote calls between clients and nodes: framing, TLS, authentication and routing.
+//!
+//! A caller sends typed requests through a [`ConnectionPool`], or through a [`ClusterRouter`] when
+//! the recipient is a Raft group. A node registers a handler for each request type on a [`Router`]
+//! and passes it to a [`Server`].
+
+mod authentication;
+mod cluster_router;
+mod connection;
+mod credentials;
+mod frame;
+mod group_call;
+mod handshake;
+mod pool;
+mod responder;
+mod router;
+mod send_queue;
+mod server;
+mod tls;
+
+pub use authentication::{Authenticator, Grant, Peer};
+pub use cluster_router::ClusterRouter;
+pub use connection::Call;
+pub use credentials::{CertificateAuthority, ClusterAccess, NodeCertificate, Secret};
+pub use frame::{Payload, inspect_frame};
+pub use group_call::CallError;
+pub use pool::{ConnectionPool, PoolOptions};
+pub use responder::Responder;
+pub use router::Router;
+pub use server::{Server, ServerIdentity, ServerOptions};

@@ -1,0 +1,220 @@
+//! A bounded set of connections, opened on demand.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::TryFutureExt;
+use parking_lot::Mutex;
+use piecelog_proto::cluster::Endpoint;
+use piecelog_proto::{FORMAT_VERSION, Request, Result, RpcError};
+use piecelog_runtime::{Environment, Stream, Task};
+use tokio::time::Instant;
+
+use crate::connection::{Connection, Failure};
+use crate::frame::FrameHeader;
+use crate::handshake::{HandshakeError, Hello, send_hello};
+use crate::tls::ClientTransport;
+use crate::{Call, ClusterAccess, Payload};
+
+/// After a connection fails, calls to its address are refused at once for this long.
+const RECONNECT_DELAY: Duration = Duration::from_millis(100);
+/// The limit for the TCP handshake. It is short so that a healed partition is noticed soon.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// The limit for TLS and authentication, during which a node may be serving thousands of others.
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Debug)]
+pub struct PoolOptions {
+    /// Beyond this count, the least recently used idle connections are closed.
+    pub max_connection_count: usize,
+    /// A call fails with `Overloaded` while this many bytes wait to be sent to its address.
+    pub max_queued_bytes: usize,
+    /// The identity and address of this process, if it is a node.
+    pub sender: Option<Endpoint>,
+}
+
+impl Default for PoolOptions {
+    fn default() -> Self {
+        Self { max_connection_count: 32, max_queued_bytes: 64 << 20, sender: None }
+    }
+}
+
+/// Clones share their connections, which close when the last clone is dropped.
+#[derive(Clone)]
+pub struct ConnectionPool(Arc<Shared>);
+
+struct Shared {
+    connector: Arc<Connector>,
+    options: PoolOptions,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    entries: BTreeMap<Arc<str>, Entry>,
+    last_call_id: u64,
+}
+
+struct Entry {
+    connection: Arc<Connection>,
+    last_call_id: u64,
+    _task: Task,
+}
+
+impl ConnectionPool {
+    pub fn new(
+        environment: Environment,
+        access: &ClusterAccess,
+        options: PoolOptions,
+    ) -> Result<Self> {
+        let hello = Hello {
+            format_version: FORMAT_VERSION,
+            cluster_id: access.cluster_id,
+            token: access.token.clone(),
+            sender: options.sender.clone(),
+        };
+        let transport = Mutex::new(ClientTransport::new(access.ca_certificate.as_deref())?);
+        let connector = Arc::new(Connector { environment, transport, hello });
+        Ok(Self(Arc::new(Shared { connector, options, state: Mutex::default() })))
+    }
+
+    pub fn environment(&self) -> &Environment {
+        &self.0.connector.environment
+    }
+
+    /// Replaces the trusted CA certificates for later connections.
+    pub fn set_ca_certificate(&self, ca_certificate: &str) -> Result<()> {
+        *self.0.connector.transport.lock() = ClientTransport::new(Some(ca_certificate))?;
+        Ok(())
+    }
+
+    /// Like [`Self::call_with_payload`], for a request and response without bulk data.
+    pub fn call<R: Request>(
+        &self,
+        endpoint: &Endpoint,
+        request: &R,
+        deadline: Instant,
+    ) -> impl Future<Output = Result<R::Response, RpcError>> + Send + Unpin + use<R> {
+        self.call_with_payload(endpoint, request, Payload::default(), deadline)
+            .map_ok(|(response, _)| response)
+    }
+
+    /// Queues one attempt at once, even if the returned future is never polled. Requests to one
+    /// address arrive in order unless the connection fails in between.
+    pub fn call_with_payload<R: Request>(
+        &self,
+        endpoint: &Endpoint,
+        request: &R,
+        payload: impl Into<Payload>,
+        deadline: Instant,
+    ) -> Call<R> {
+        let (connection, call_id) = self.acquire_connection(&endpoint.address);
+        connection.start_call(call_id, endpoint.node, request, payload.into(), deadline)
+    }
+
+    /// Queues a request that gets no response. An error means that it will not be sent.
+    pub fn notify<R: Request>(
+        &self,
+        endpoint: &Endpoint,
+        request: &R,
+        payload: impl Into<Payload>,
+    ) -> Result<(), RpcError> {
+        let (connection, _) = self.acquire_connection(&endpoint.address);
+        let header = FrameHeader { method: R::METHOD, call_id: 0, recipient: endpoint.node };
+        connection.send_request(header, request, payload.into(), None)
+    }
+
+    /// Returns the number of bytes that wait to be sent to `endpoint`.
+    pub fn count_queued_bytes(&self, endpoint: &Endpoint) -> usize {
+        let state = self.0.state.lock();
+        state
+            .entries
+            .get(&endpoint.address)
+            .map_or(0, |entry| entry.connection.count_queued_bytes())
+    }
+
+    /// Returns the addresses whose connections are open or being opened.
+    pub fn list_connected_addresses(&self) -> Vec<Arc<str>> {
+        let state = self.0.state.lock();
+        let entries =
+            state.entries.iter().filter(|(_, entry)| entry.connection.get_failure().is_none());
+        entries.map(|(address, _)| address.clone()).collect()
+    }
+
+    pub(crate) fn get_failure(&self, address: &str) -> Option<Failure> {
+        self.0.state.lock().entries.get(address)?.connection.get_failure()
+    }
+
+    /// Returns the connection to `address` and a new call ID.
+    fn acquire_connection(&self, address: &Arc<str>) -> (Arc<Connection>, u64) {
+        let mut state = self.0.state.lock();
+        state.last_call_id += 1;
+        let call_id = state.last_call_id;
+        if let Some(entry) = state.entries.get_mut(address)
+            && entry
+                .connection
+                .get_failure()
+                .is_none_or(|failure| failure.time.elapsed() < RECONNECT_DELAY)
+        {
+            entry.last_call_id = call_id;
+            return (entry.connection.clone(), call_id);
+        }
+        state.entries.remove(address);
+        state.close_idle_connections(self.0.options.max_connection_count.saturating_sub(1));
+        let connection =
+            Arc::new(Connection::new(address.clone(), self.0.options.max_queued_bytes));
+        let connector = self.0.connector.clone();
+        let task =
+            self.environment().spawn(connector.run_connection(address.clone(), connection.clone()));
+        let entry = Entry { connection: connection.clone(), last_call_id: call_id, _task: task };
+        state.entries.insert(address.clone(), entry);
+        (connection, call_id)
+    }
+}
+
+impl State {
+    fn close_idle_connections(&mut self, max_count: usize) {
+        while self.entries.len() > max_count {
+            let idle = self.entries.iter().filter(|(_, entry)| entry.connection.is_idle());
+            let Some((address, _)) = idle.min_by_key(|(_, entry)| entry.last_call_id) else {
+                return;
+            };
+            self.entries.remove(&address.clone());
+        }
+    }
+}
+
+struct Connector {
+    environment: Environment,
+    transport: Mutex<ClientTransport>,
+    hello: Hello,
+}
+
+impl Connector {
+    async fn run_connection(self: Arc<Self>, address: Arc<str>, connection: Arc<Connection>) {
+        // Boxing frees the large state of the TLS handshake when it ends.
+        let cause = match Box::pin(self.open_stream(&address)).await {
+            Ok(stream) => {
+                RpcError::Refused(connection.transfer_frames(stream).await.to_string()).into()
+            }
+            Err(error) => error,
+        };
+        tracing::debug!(%address, %cause, "connection failed");
+        connection.fail_calls(cause);
+    }
+
+    async fn open_stream(&self, address: &str) -> Result<Box<dyn Stream>, HandshakeError> {
+        let connect = self.environment.network().connect(address);
+        let stream = tokio::time::timeout(CONNECT_TIMEOUT, connect)
+            .await
+            .map_err(std::io::Error::from)??;
+        let transport = self.transport.lock().clone();
+        let handshake = async {
+            let mut stream = transport.wrap_stream(stream).await?;
+            send_hello(&mut stream, &self.hello).await?;
+            Ok(stream)
+        };
+        tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(std::io::Error::from)?
+    }
+}

@@ -1,0 +1,91 @@
+//! Dispatches each request to its handler, after checking the sender's role.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use piecelog_proto::{Request, Role, RpcError, codec, format_error};
+use piecelog_runtime::Environment;
+use rustc_hash::FxHashMap;
+
+use crate::Responder;
+use crate::frame::InboundFrame;
+use crate::responder::ResponseChannel;
+
+struct Route {
+    name: &'static str,
+    role: Role,
+    handler: Box<dyn Fn(InboundFrame, ResponseChannel) + Send + Sync>,
+}
+
+pub struct Router {
+    environment: Environment,
+    routes: FxHashMap<u16, Route>,
+}
+
+impl Router {
+    pub fn new(environment: Environment) -> Self {
+        Self { environment, routes: FxHashMap::default() }
+    }
+
+    /// Registers `handler(service, request, payload, responder)`. It runs on the task of the
+    /// connection, in the order of arrival, so it must return quickly.
+    pub fn add_handler<R: Request, S: Send + Sync + 'static>(
+        &mut self,
+        service: &Arc<S>,
+        handler: impl Fn(&Arc<S>, R, Bytes, Responder<R>) + Send + Sync + 'static,
+    ) {
+        let service = service.clone();
+        let handler = Box::new(move |frame: InboundFrame, channel: ResponseChannel| {
+            match codec::decode(&frame.body) {
+                Ok(request) => handler(&service, request, frame.payload, Responder::new(channel)),
+                Err(error) => channel.reject_request(format_error!(
+                    InvalidArgument,
+                    "malformed {} request: {error}",
+                    R::NAME
+                )),
+            }
+        });
+        let previous =
+            self.routes.insert(R::METHOD, Route { name: R::NAME, role: R::ROLE, handler });
+        assert!(previous.is_none(), "method {} ({}) is registered twice", R::METHOD, R::NAME);
+    }
+
+    /// Registers `handler(service, request)`, whose future runs on a task of its own.
+    pub fn add_async_handler<R: Request, S: Send + Sync + 'static, F>(
+        &mut self,
+        service: &Arc<S>,
+        handler: impl Fn(Arc<S>, R) -> F + Send + Sync + 'static,
+    ) where
+        F: Future<Output = Result<R::Response, RpcError>> + Send + 'static,
+    {
+        let environment = self.environment.clone();
+        self.add_handler(service, move |service, request: R, _, responder| {
+            let response = handler(service.clone(), request);
+            environment.spawn(async move { responder.respond(response.await) }).detach();
+        });
+    }
+
+    pub(crate) fn environment(&self) -> &Environment {
+        &self.environment
+    }
+
+    pub(crate) fn dispatch_request(&self, frame: InboundFrame, channel: ResponseChannel) {
+        let method = frame.header.method;
+        let Some(Route { name, role: required_role, handler }) = self.routes.get(&method) else {
+            return channel.reject_request(RpcError::Refused(format!(
+                "the node does not serve method {method}"
+            )));
+        };
+        match channel.peer.grant.get_role() {
+            Some(role) if role >= *required_role => handler(frame, channel),
+            Some(role) => channel.reject_request(format_error!(
+                PermissionDenied,
+                "{name} requires the role {required_role}, but the token has the role {role}"
+            )),
+            None => channel.reject_request(format_error!(
+                PermissionDenied,
+                "the token has expired or was revoked"
+            )),
+        }
+    }
+}

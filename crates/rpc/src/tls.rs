@@ -1,0 +1,92 @@
+//! Buffers a connection's stream, and encrypts it with TLS 1.3 unless the cluster has no CA.
+
+use std::io;
+use std::sync::Arc;
+
+use piecelog_proto::{Error, Result, format_error};
+use piecelog_runtime::Stream;
+use rustls::crypto::{CryptoProvider, ring};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use tokio::io::BufReader;
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+use crate::NodeCertificate;
+use crate::credentials::NODE_SERVER_NAME;
+
+const READ_BUFFER_BYTES: usize = 32 << 10;
+
+#[derive(Clone)]
+pub(crate) struct ClientTransport(Option<TlsConnector>);
+
+impl ClientTransport {
+    pub(crate) fn new(ca_certificate: Option<&str>) -> Result<Self> {
+        let Some(pem) = ca_certificate else { return Ok(Self(None)) };
+        let mut roots = RootCertStore::empty();
+        for certificate in parse_certificates("ca_certificate", pem)? {
+            roots
+                .add(certificate)
+                .map_err(|error| describe_invalid_key("ca_certificate", error))?;
+        }
+        let mut config = ClientConfig::builder_with_provider(build_provider())
+            .with_safe_default_protocol_versions()
+            .expect("the provider supports TLS 1.3")
+            .with_root_certificates(roots)
+            .with_no_client_auth();
+        config.resumption = rustls::client::Resumption::disabled();
+        Ok(Self(Some(Arc::new(config).into())))
+    }
+
+    pub(crate) async fn wrap_stream(&self, stream: Box<dyn Stream>) -> io::Result<Box<dyn Stream>> {
+        let stream = BufReader::with_capacity(READ_BUFFER_BYTES, stream);
+        let Some(connector) = &self.0 else { return Ok(Box::new(stream)) };
+        let name = ServerName::try_from(NODE_SERVER_NAME).expect("the name is a valid DNS name");
+        Ok(Box::new(connector.connect(name, stream).await?))
+    }
+}
+
+#[derive(Clone)]
+pub(crate) struct ServerTransport(Option<TlsAcceptor>);
+
+impl ServerTransport {
+    pub(crate) fn new(certificate: Option<&NodeCertificate>) -> Result<Self> {
+        let Some(certificate) = certificate else { return Ok(Self(None)) };
+        let key = PrivateKeyDer::from_pem_slice(certificate.private_key.as_str().as_bytes())
+            .map_err(|_| describe_invalid_key("private_key", "it contains no PEM private key"))?;
+        let mut config = ServerConfig::builder_with_provider(build_provider())
+            .with_safe_default_protocol_versions()
+            .expect("the provider supports TLS 1.3")
+            .with_no_client_auth()
+            .with_single_cert(parse_certificates("certificate", &certificate.certificate)?, key)
+            .map_err(|error| describe_invalid_key("certificate", error))?;
+        config.send_tls13_tickets = 0;
+        Ok(Self(Some(Arc::new(config).into())))
+    }
+
+    pub(crate) async fn wrap_stream(&self, stream: Box<dyn Stream>) -> io::Result<Box<dyn Stream>> {
+        let stream = BufReader::with_capacity(READ_BUFFER_BYTES, stream);
+        let Some(acceptor) = &self.0 else { return Ok(Box::new(stream)) };
+        Ok(Box::new(acceptor.accept(stream).await?))
+    }
+}
+
+#[expect(deprecated, reason = "the provider lacks only post-quantum key exchange")]
+fn build_provider() -> Arc<CryptoProvider> {
+    let cipher_suites = vec![ring::cipher_suite::TLS13_AES_128_GCM_SHA256];
+    Arc::new(CryptoProvider { cipher_suites, ..ring::default_provider() })
+}
+
+fn parse_certificates(key: &str, pem: &str) -> Result<Vec<CertificateDer<'static>>> {
+    let certificates: Vec<_> = CertificateDer::pem_slice_iter(pem.as_bytes())
+        .collect::<Result<_, _>>()
+        .map_err(|error| describe_invalid_key(key, error))?;
+    if certificates.is_empty() {
+        return Err(describe_invalid_key(key, "it contains no PEM certificate"));
+    }
+    Ok(certificates)
+}
+
+fn describe_invalid_key(key: &str, cause: impl std::fmt::Display) -> Error {
+    format_error!(InvalidArgument, "{key} is invalid: {cause}")
+}
