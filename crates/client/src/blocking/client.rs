@@ -1,0 +1,151 @@
+//! The blocking form of [`crate::Client`].
+
+use std::iter;
+use std::sync::Arc;
+
+use futures::TryStreamExt;
+use futures::stream::BoxStream;
+
+use super::File;
+use super::executor::{Executor, InterruptCheck};
+use super::process_local::ProcessLocal;
+use crate::{
+    ClientOptions, ClusterAccess, DirectoryEntry, EntryKind, FileKey, FileStatus, Result,
+    VersionSelector,
+};
+
+/// A connection to a cluster. It closes when it and all of its files have been dropped.
+#[derive(Clone)]
+pub struct Client(Arc<Shared>);
+
+struct Shared {
+    access: ClusterAccess,
+    options: ClientOptions,
+    is_interrupted: InterruptCheck,
+    connection: ProcessLocal<Connection>,
+}
+
+struct Connection {
+    client: crate::Client,
+    executor: Executor,
+}
+
+impl Connection {
+    fn open(
+        access: &ClusterAccess,
+        options: &ClientOptions,
+        is_interrupted: InterruptCheck,
+    ) -> Result<Self> {
+        let executor = Executor::new(is_interrupted)?;
+        let environment = executor.create_environment();
+        let connect = crate::Client::connect(environment, access.clone(), options.clone());
+        Ok(Self { client: executor.run_interruptible(connect)?, executor })
+    }
+}
+
+impl Drop for Connection {
+    fn drop(&mut self) {
+        self.executor.run_to_completion(self.client.close());
+    }
+}
+
+impl Client {
+    /// See [`crate::Client::connect`].
+    pub fn connect(access: ClusterAccess, options: ClientOptions) -> Result<Self> {
+        Self::connect_interruptible(access, options, || false)
+    }
+
+    /// Connects a client whose operations `is_interrupted` can cancel.
+    pub fn connect_interruptible(
+        access: ClusterAccess,
+        options: ClientOptions,
+        is_interrupted: InterruptCheck,
+    ) -> Result<Self> {
+        let connection = ProcessLocal::new(Connection::open(&access, &options, is_interrupted)?);
+        Ok(Self(Arc::new(Shared { access, options, is_interrupted, connection })))
+    }
+
+    forward_methods! { Client:
+        fn lookup(path: &str) -> EntryKind;
+        fn stat(path: &str) -> FileStatus;
+        fn stat_key(key: FileKey) -> FileStatus;
+        fn list(path: &str) -> Vec<DirectoryEntry>;
+        fn rename(source: &str, target: &str, replace: bool) -> ();
+        fn remove(path: &str) -> ();
+        fn create_directory(path: &str, exist_ok: bool) -> ();
+    }
+
+    /// See [`crate::Client::close`].
+    pub fn close(&self) {
+        if let Some(connection) = self.0.connection.get_own() {
+            connection.executor.run_to_completion(connection.client.close());
+        }
+    }
+
+    /// See [`crate::Client::create`].
+    pub fn create(&self, path: &str, exist_ok: bool) -> Result<File> {
+        self.open_with(async |client| client.create(path, exist_ok).await)
+    }
+
+    /// See [`crate::Client::open`].
+    pub fn open(&self, path: &str) -> Result<File> {
+        self.open_with(async |client| client.open(path).await)
+    }
+
+    /// See [`crate::Client::open_stale`].
+    pub fn open_stale(&self, path: &str) -> Result<File> {
+        self.open_with(async |client| client.open_stale(path).await)
+    }
+
+    /// See [`crate::Client::open_key`].
+    pub fn open_key(&self, key: FileKey) -> Result<File> {
+        self.open_with(async |client| client.open_key(key).await)
+    }
+
+    /// See [`crate::Client::open_versioned`].
+    pub fn open_versioned(&self, path: &str, allow_stale: bool) -> Result<(File, VersionSelector)> {
+        let (file, selector) =
+            self.run_operation(async |client| client.open_versioned(path, allow_stale).await)?;
+        Ok((File::new(self.clone(), file), selector))
+    }
+
+    /// Runs `operation` on the asynchronous client, and blocks until it ends.
+    pub fn run_operation<T>(
+        &self,
+        operation: impl AsyncFnOnce(&crate::Client) -> Result<T>,
+    ) -> Result<T> {
+        let connection = self.get_connection()?;
+        connection.executor.run_interruptible(operation(&connection.client))
+    }
+
+    pub(super) fn run_future<T>(&self, future: impl Future<Output = Result<T>>) -> Result<T> {
+        self.get_connection()?.executor.run_interruptible(future)
+    }
+
+    pub(super) fn iterate_stream<T>(
+        self,
+        stream: BoxStream<'static, Result<T>>,
+    ) -> impl Iterator<Item = Result<T>> + Send {
+        let mut stream = ProcessLocal::new(parking_lot::Mutex::new(stream));
+        iter::from_fn(move || {
+            let stream = stream.get_mut().map(parking_lot::Mutex::get_mut);
+            stream.and_then(|stream| self.run_future(stream.try_next())).transpose()
+        })
+    }
+
+    pub(super) fn get_handle(&self) -> Result<&crate::Client> {
+        Ok(&self.get_connection()?.client)
+    }
+
+    fn get_connection(&self) -> Result<&Connection> {
+        let Shared { access, options, is_interrupted, connection } = &*self.0;
+        connection.get_or_replace(|_| Connection::open(access, options, *is_interrupted))
+    }
+
+    fn open_with(
+        &self,
+        open: impl AsyncFnOnce(&crate::Client) -> Result<crate::File>,
+    ) -> Result<File> {
+        Ok(File::new(self.clone(), self.run_operation(open)?))
+    }
+}

@@ -1,0 +1,196 @@
+//! The connection to a cluster, and the operations on its namespace.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use piecelog_proto::log::{FileStatus, VersionSelector};
+use piecelog_proto::namespace::{
+    ChangeNamespace, Entry, EntryKind, GetNamespaceRevision, ListDirectory, LookupPath,
+    NamespaceChange,
+};
+use piecelog_proto::path::StorePath;
+use piecelog_proto::{ErrorKind, FileKey, GroupId, Result, format_error};
+use piecelog_rpc::{ClusterAccess, ClusterRouter, ConnectionPool, PoolOptions};
+use piecelog_runtime::Environment;
+use tokio::time::Instant;
+
+use crate::lease::classify_failed_change;
+use crate::session::Session;
+use crate::{ClientOptions, File, parse_selector};
+
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct DirectoryEntry {
+    pub name: String,
+    pub kind: EntryKind,
+}
+
+/// A connection to a cluster. Clones share their network connections and leases.
+#[derive(Clone)]
+pub struct Client {
+    pub(crate) session: Arc<Session>,
+}
+
+impl Client {
+    /// Authenticates with a seed node and obtains the cluster map. Leases and further connections
+    /// are opened on demand.
+    pub async fn connect(
+        environment: Environment,
+        access: ClusterAccess,
+        options: ClientOptions,
+    ) -> Result<Self> {
+        let pool = ConnectionPool::new(environment, &access, PoolOptions::default())?;
+        let client = Self::from_router(ClusterRouter::new(pool, &access.seeds), options)?;
+        client.router().fetch_first_map(client.session.compute_deadline()).await?;
+        Ok(client)
+    }
+
+    /// Uses the connections and the cluster map of `router`, such as those of a node.
+    pub fn from_router(router: ClusterRouter, options: ClientOptions) -> Result<Self> {
+        options.validate()?;
+        Ok(Self { session: Arc::new(Session::new(router, options)) })
+    }
+
+    pub fn router(&self) -> &ClusterRouter {
+        &self.session.router
+    }
+
+    /// Ends the client's leases, which releases its pins and uncommitted pieces at once instead of
+    /// after the lease timeout. Later writes and pins fail.
+    pub async fn close(&self) {
+        self.session.leases.close_leases(Instant::now() + CLOSE_TIMEOUT).await;
+    }
+
+    /// Creates an empty file, at version 0, and its missing parent directories.
+    pub async fn create(&self, path: &str, exist_ok: bool) -> Result<File> {
+        // Most of the workers that create one file find it, which needs no log entry.
+        if exist_ok {
+            match self.open(path).await {
+                Err(error) if error.kind == ErrorKind::NotFound => {}
+                result => return result,
+            }
+        }
+        let change = NamespaceChange::CreateFile { path: StorePath::parse(path)?, exist_ok };
+        let key = get_file_key(path, self.change_namespace(change).await?)?;
+        if !exist_ok {
+            return Ok(File::new(self.session.clone(), key, 0));
+        }
+        self.open_key(key).await.map_err(|error| match error.kind {
+            ErrorKind::Unavailable => {
+                format_error!(OutcomeUnknown, "{path:?} exists but could not be opened: {error}")
+            }
+            _ => error,
+        })
+    }
+
+    pub async fn open(&self, path: &str) -> Result<File> {
+        self.open_path(path, false).await
+    }
+
+    /// Opens a file from the state of any replica, which works without a majority.
+    pub async fn open_stale(&self, path: &str) -> Result<File> {
+        self.open_path(path, true).await
+    }
+
+    pub async fn open_key(&self, key: FileKey) -> Result<File> {
+        self.open_file(key, false).await
+    }
+
+    /// Opens `PATH` or `PATH@SELECTOR`. A file whose own name matches takes precedence.
+    pub async fn open_versioned(
+        &self,
+        path: &str,
+        allow_stale: bool,
+    ) -> Result<(File, VersionSelector)> {
+        let parts = path.rsplit_once('@').filter(|(_, selector)| !selector.contains('/'));
+        match (self.open_path(path, allow_stale).await, parts) {
+            (Err(error), Some((path, selector)))
+                if matches!(error.kind, ErrorKind::NotFound | ErrorKind::InvalidArgument) =>
+            {
+                let selector = parse_selector(selector)?;
+                Ok((self.open_path(path, allow_stale).await?, selector))
+            }
+            (result, _) => Ok((result?, VersionSelector::Latest)),
+        }
+    }
+
+    pub async fn lookup(&self, path: &str) -> Result<EntryKind> {
+        Ok(self.lookup_entry(path, false).await?.kind)
+    }
+
+    pub async fn stat(&self, path: &str) -> Result<FileStatus> {
+        self.stat_key(get_file_key(path, self.lookup_entry(path, false).await?)?).await
+    }
+
+    pub async fn stat_key(&self, key: FileKey) -> Result<FileStatus> {
+        self.session.fetch_file_status(key, false).await
+    }
+
+    /// Returns the entries of a directory, ordered by name.
+    pub async fn list(&self, path: &str) -> Result<Vec<DirectoryEntry>> {
+        let mut request = ListDirectory { path: StorePath::parse(path)?, start_after: None };
+        let mut entries = Vec::new();
+        loop {
+            let page = self.session.query_group(GroupId::ROOT, &request).await?;
+            request.start_after = page.entries.last().map(|(name, _)| name.clone());
+            let page_entries = page.entries.into_iter();
+            entries.extend(
+                page_entries.map(|(name, entry)| DirectoryEntry { name, kind: entry.kind }),
+            );
+            if !page.has_more {
+                return Ok(entries);
+            }
+        }
+    }
+
+    /// Moves a file or directory. An existing target gives `AlreadyExists` unless `replace` is set.
+    pub async fn rename(&self, source: &str, target: &str, replace: bool) -> Result<()> {
+        let (source, target) = (StorePath::parse(source)?, StorePath::parse(target)?);
+        self.change_namespace(NamespaceChange::Rename { source, target, replace }).await.map(drop)
+    }
+
+    /// Removes a file or an empty directory.
+    pub async fn remove(&self, path: &str) -> Result<()> {
+        let path = StorePath::parse(path)?;
+        self.change_namespace(NamespaceChange::Remove { path }).await.map(drop)
+    }
+
+    pub async fn create_directory(&self, path: &str, exist_ok: bool) -> Result<()> {
+        let path = StorePath::parse(path)?;
+        self.change_namespace(NamespaceChange::CreateDirectory { path, exist_ok }).await.map(drop)
+    }
+
+    /// Applies `change` at most once, and returns the entry that it created, moved or removed.
+    pub async fn change_namespace(&self, change: NamespaceChange) -> Result<Entry> {
+        let (router, environment) = (self.router(), &self.session.environment);
+        let deadline = self.session.compute_deadline();
+        let known_revision =
+            router.call_group(GroupId::ROOT, &GetNamespaceRevision, deadline).await?;
+        let [high, low] = [(); 2].map(|()| u128::from(environment.generate_random()));
+        let request = ChangeNamespace { request_id: high << 64 | low, known_revision, change };
+        router.call_group(GroupId::ROOT, &request, deadline).await.map_err(classify_failed_change)
+    }
+
+    async fn lookup_entry(&self, path: &str, allow_stale: bool) -> Result<Entry> {
+        let request = LookupPath { path: StorePath::parse(path)?, allow_stale };
+        self.session.query_group(GroupId::ROOT, &request).await
+    }
+
+    async fn open_path(&self, path: &str, allow_stale: bool) -> Result<File> {
+        let key = get_file_key(path, self.lookup_entry(path, allow_stale).await?)?;
+        self.open_file(key, allow_stale).await
+    }
+
+    async fn open_file(&self, key: FileKey, allow_stale: bool) -> Result<File> {
+        let status = self.session.fetch_file_status(key, allow_stale).await?;
+        Ok(File::new(self.session.clone(), key, status.fence_count))
+    }
+}
+
+pub(crate) fn get_file_key(path: &str, entry: Entry) -> Result<FileKey> {
+    match entry.kind {
+        EntryKind::File(key) => Ok(key),
+        EntryKind::Directory => Err(format_error!(IsADirectory, "{path:?} is a directory")),
+    }
+}

@@ -1,0 +1,77 @@
+//! Locates and parses the client configuration file.
+
+use std::path::{Path, PathBuf};
+use std::{env, fs};
+
+use piecelog_proto::{Result, format_error};
+use piecelog_rpc::ClusterAccess;
+
+/// The name of the client configuration in the directory of a cluster.
+pub const CONFIG_FILE_NAME: &str = "client.toml";
+
+const CONFIG_VARIABLE: &str = "PIECELOG_CONFIG";
+
+/// Returns the directory of the local cluster that is used when no other is named.
+pub fn get_default_cluster_directory() -> Result<PathBuf> {
+    let data_directory = get_path_variable("XDG_DATA_HOME")
+        .or_else(|| Some(env::home_dir()?.join(".local/share")))
+        .ok_or_else(|| format_error!(InvalidArgument, "neither XDG_DATA_HOME nor HOME is set"))?;
+    Ok(data_directory.join("piecelog/cluster"))
+}
+
+/// Returns `path`, else `PIECELOG_CONFIG`, else the configuration of the default local cluster.
+pub fn find_config_path(path: Option<&Path>) -> Result<PathBuf> {
+    match path.map(Path::to_owned).or_else(|| get_path_variable(CONFIG_VARIABLE)) {
+        Some(path) => Ok(path),
+        None => Ok(get_default_cluster_directory()?.join(CONFIG_FILE_NAME)),
+    }
+}
+
+/// Reads the configuration file that [`find_config_path`] selects.
+pub fn load_config(path: Option<&Path>) -> Result<ClusterAccess> {
+    let path = find_config_path(path)?;
+    let text = fs::read_to_string(&path).map_err(|error| {
+        format_error!(
+            InvalidArgument,
+            "cannot read the client configuration {path:?}: {error}; start a local cluster with \
+             `piecelog cluster up`, or set {CONFIG_VARIABLE}"
+        )
+    })?;
+    parse_config(&text).map_err(|reason| {
+        format_error!(InvalidArgument, "invalid client configuration {path:?}: {reason}")
+    })
+}
+
+/// The error names the key but does not quote its line, which may hold the token.
+fn parse_config(text: &str) -> Result<ClusterAccess, String> {
+    toml::from_str(&text.replace("\r\n", "\n")).map_err(|mut error: toml::de::Error| {
+        error.set_input(None);
+        error.to_string().trim_end().replace('\n', " ")
+    })
+}
+
+fn get_path_variable(name: &str) -> Option<PathBuf> {
+    env::var_os(name).filter(|value| !value.is_empty()).map(PathBuf::from)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const CONFIG: &str = "cluster_id = 7\nseeds = [\"127.0.0.1:7400\"]\ntoken = \"secret\"\n\
+                          ca_certificate = \"\"\"\nfirst\nsecond\n\"\"\"\n";
+
+    #[test]
+    fn line_endings_and_a_byte_order_mark_change_nothing() {
+        let text = format!("\u{feff}{}", CONFIG.replace('\n', "\r\n"));
+        assert_eq!(parse_config(&text).unwrap(), parse_config(CONFIG).unwrap());
+    }
+
+    #[test]
+    fn errors_name_the_key_but_not_the_token() {
+        for (old, new, key) in [("7\n", "\"x\"\n", "cluster_id"), ("token", "tokn", "tokn")] {
+            let message = parse_config(&CONFIG.replace(old, new)).unwrap_err();
+            assert!(message.contains(key) && !message.contains("secret"), "{message}");
+        }
+    }
+}

@@ -1,0 +1,227 @@
+//! A lease with one log group: its sequences, their settlement, and exactly-once requests.
+//!
+//! A [`SequenceGuard`] owns each sequence and settles it when dropped, so that an abandoned
+//! operation releases its pieces and pins (I6). The next request carries the settlement.
+
+mod table;
+
+use std::mem;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use piecelog_proto::log::{RenewLease, RequestHeader, SettledSequences};
+use piecelog_proto::{
+    Error, ErrorKind, GroupId, LeaseId, Request, RpcError, Sequence, format_error,
+};
+use piecelog_rpc::{CallError, ClusterRouter};
+use smallvec::SmallVec;
+use tokio::sync::SetOnce;
+use tokio::time::Instant;
+
+pub(crate) use table::LeaseTable;
+
+/// The failure of a request that was sent under a lease.
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum LeaseError {
+    /// The request was not applied and never will be, so it may be repeated under a new lease.
+    Ended,
+    Failed(Error),
+}
+
+impl From<Error> for LeaseError {
+    fn from(error: Error) -> Self {
+        Self::Failed(error)
+    }
+}
+
+impl From<LeaseError> for Error {
+    fn from(error: LeaseError) -> Self {
+        match error {
+            LeaseError::Failed(error) => error,
+            LeaseError::Ended => format_error!(
+                Unavailable,
+                "the client's lease ended during the operation, so nothing was applied"
+            ),
+        }
+    }
+}
+
+impl From<CallError> for LeaseError {
+    fn from(failure: CallError) -> Self {
+        match (&failure.error, failure.may_have_applied) {
+            (RpcError::LeaseEnded, _) | (RpcError::ResultExpired, false) => Self::Ended,
+            _ => Self::Failed(classify_failed_change(failure)),
+        }
+    }
+}
+
+/// Converts the failure of a request that changes state. The outcome is unknown unless there is
+/// proof that no attempt was applied (I2).
+pub(crate) fn classify_failed_change(failure: CallError) -> Error {
+    let is_recorded = matches!(
+        &failure.error,
+        RpcError::Failed(error) if error.kind != ErrorKind::PermissionDenied
+    );
+    if is_recorded || !failure.may_have_applied {
+        return failure.into();
+    }
+    format_error!(
+        OutcomeUnknown,
+        "the request was sent, but its result did not arrive, so it takes effect whole or not at \
+         all: {failure}"
+    )
+}
+
+pub(crate) struct Lease {
+    pub(crate) group: GroupId,
+    pub(crate) id: LeaseId,
+    router: ClusterRouter,
+    state: Mutex<State>,
+    end: SetOnce<()>,
+}
+
+struct State {
+    next_sequence: Sequence,
+    /// Settled sequences that no successful or running request carries.
+    unreported: SmallVec<[Sequence; 4]>,
+    /// When the latest successful request began.
+    renewal_time: Instant,
+}
+
+impl Lease {
+    fn new(router: ClusterRouter, group: GroupId, id: LeaseId) -> Self {
+        let state = State {
+            next_sequence: Sequence(0),
+            unreported: SmallVec::new(),
+            renewal_time: Instant::now(),
+        };
+        Self { group, id, router, state: Mutex::new(state), end: SetOnce::new() }
+    }
+
+    pub(crate) fn allocate_sequence(self: &Arc<Self>) -> SequenceGuard {
+        let mut state = self.state.lock();
+        let sequence = state.next_sequence;
+        state.next_sequence = sequence.next();
+        SequenceGuard { lease: self.clone(), sequence }
+    }
+
+    /// Sends a request that takes effect at most once, however many attempts arrive.
+    pub(crate) async fn send_request<R: Request>(
+        self: &Arc<Self>,
+        deadline: Instant,
+        build_request: impl FnOnce(RequestHeader) -> R,
+    ) -> Result<(R::Response, SequenceGuard), LeaseError> {
+        let guard = self.allocate_sequence();
+        let (lease, sequence) = (self.id, guard.sequence);
+        let build_request = |settled| build_request(RequestHeader { lease, sequence, settled });
+        Ok((self.send_with_settlement(deadline, build_request).await?, guard))
+    }
+
+    pub(crate) async fn wait_until_ended(&self) {
+        self.end.wait().await;
+    }
+
+    async fn send_renewal(&self, deadline: Instant) -> Result<(), CallError> {
+        let build_request = |settled| RenewLease { group: self.group, lease: self.id, settled };
+        self.send_with_settlement(deadline, build_request).await
+    }
+
+    async fn send_with_settlement<R: Request>(
+        &self,
+        deadline: Instant,
+        build_request: impl FnOnce(SettledSequences) -> R,
+    ) -> Result<R::Response, CallError> {
+        let start_time = Instant::now();
+        let sequences = mem::take(&mut self.state.lock().unreported);
+        let mut settlement = Settlement { lease: self, sequences };
+        let request = build_request(compress_sequences(&mut settlement.sequences));
+        let result = self.router.call_group(self.group, &request, deadline).await;
+        match &result {
+            Ok(_) => {
+                settlement.sequences.clear();
+                let mut state = self.state.lock();
+                state.renewal_time = state.renewal_time.max(start_time);
+            }
+            Err(CallError { error: RpcError::LeaseEnded | RpcError::ResultExpired, .. }) => {
+                self.mark_ended();
+            }
+            Err(_) => {}
+        }
+        result
+    }
+
+    fn mark_ended(&self) {
+        let _ = self.end.set(());
+    }
+
+    fn is_ended(&self) -> bool {
+        self.end.initialized()
+    }
+}
+
+/// The sequence of a piece, request or pin, which is settled when this is dropped.
+pub(crate) struct SequenceGuard {
+    pub(crate) lease: Arc<Lease>,
+    pub(crate) sequence: Sequence,
+}
+
+impl Drop for SequenceGuard {
+    fn drop(&mut self) {
+        self.lease.state.lock().unreported.push(self.sequence);
+    }
+}
+
+/// The sequences that a running request carries. They return to the lease unless it succeeds.
+struct Settlement<'a> {
+    lease: &'a Lease,
+    sequences: SmallVec<[Sequence; 4]>,
+}
+
+impl Drop for Settlement<'_> {
+    fn drop(&mut self) {
+        if !self.sequences.is_empty() {
+            self.lease.state.lock().unreported.append(&mut self.sequences);
+        }
+    }
+}
+
+fn compress_sequences(sequences: &mut [Sequence]) -> SettledSequences {
+    sequences.sort_unstable();
+    let chunks = sequences.chunk_by(|left, right| left.next() == *right);
+    chunks.map(|chunk| chunk[0]..chunk[chunk.len() - 1].next()).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the kind of the error, or `None` if the request may be repeated under a new lease.
+    fn classify_failure(error: RpcError, may_have_applied: bool) -> Option<ErrorKind> {
+        match LeaseError::from(CallError { error, may_have_applied }) {
+            LeaseError::Ended => None,
+            LeaseError::Failed(error) => Some(error.kind),
+        }
+    }
+
+    #[test]
+    fn an_unanswered_attempt_makes_the_outcome_unknown_unless_there_is_proof() {
+        use ErrorKind::{Conflict, OutcomeUnknown, PermissionDenied, Unavailable};
+        let cases = [
+            (RpcError::Overloaded, Some(Unavailable), Some(OutcomeUnknown)),
+            (RpcError::LeaseEnded, None, None),
+            (RpcError::ResultExpired, None, Some(OutcomeUnknown)),
+            (Error::new(Conflict, "").into(), Some(Conflict), Some(Conflict)),
+            (Error::new(PermissionDenied, "").into(), Some(PermissionDenied), Some(OutcomeUnknown)),
+        ];
+        for (error, expected_if_refused, expected_if_unanswered) in cases {
+            assert_eq!(classify_failure(error.clone(), false), expected_if_refused);
+            assert_eq!(classify_failure(error, true), expected_if_unanswered);
+        }
+    }
+
+    #[test]
+    fn consecutive_sequences_become_one_range() {
+        let ranges = compress_sequences(&mut [7, 3, 2, 4].map(Sequence));
+        assert_eq!(ranges[..], [Sequence(2)..Sequence(5), Sequence(7)..Sequence(8)]);
+    }
+}

@@ -1,0 +1,137 @@
+//! Opens, renews, replaces and closes a client's leases, of which it has one per log group in use.
+
+use std::collections::BTreeMap;
+use std::mem;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use parking_lot::Mutex;
+use piecelog_proto::log::{CloseLease, OpenLease};
+use piecelog_proto::{GroupId, Result, format_error};
+use piecelog_rpc::ClusterRouter;
+use piecelog_runtime::Task;
+use tokio::time::Instant;
+
+use super::Lease;
+
+const MIN_RENEWAL_TICK: Duration = Duration::from_millis(50);
+
+pub(crate) struct LeaseTable {
+    router: ClusterRouter,
+    settlement_delay: Duration,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    entries: BTreeMap<GroupId, Entry>,
+    /// Lets one operation at a time open or confirm the lease of a group.
+    opening_locks: BTreeMap<GroupId, Arc<tokio::sync::Mutex<()>>>,
+    is_closed: bool,
+}
+
+struct Entry {
+    lease: Arc<Lease>,
+    timeout: Duration,
+    _renewal_task: Task,
+}
+
+enum LeaseLookup {
+    Fresh(Arc<Lease>),
+    /// The lease may have expired, for example because this process was paused.
+    Overdue(Arc<Lease>),
+    Absent,
+}
+
+impl LeaseTable {
+    pub(crate) fn new(router: ClusterRouter, settlement_delay: Duration) -> Self {
+        Self { router, settlement_delay, state: Mutex::default() }
+    }
+
+    /// Returns the current lease with `group`, or opens one.
+    pub(crate) async fn acquire_lease(
+        &self,
+        group: GroupId,
+        deadline: Instant,
+    ) -> Result<Arc<Lease>> {
+        match self.find_lease(group)? {
+            LeaseLookup::Fresh(lease) => Ok(lease),
+            _ => Box::pin(self.refresh_lease(group, deadline)).await,
+        }
+    }
+
+    /// Ends every lease, and refuses to open new ones. A lease whose group does not answer by
+    /// `deadline` is left to expire.
+    pub(crate) async fn close_leases(&self, deadline: Instant) {
+        let closed_state = State { is_closed: true, ..State::default() };
+        let entries = mem::replace(&mut *self.state.lock(), closed_state).entries;
+        let calls = entries.into_iter().map(async |(group, entry)| {
+            entry.lease.mark_ended();
+            let request = CloseLease { group, lease: entry.lease.id };
+            self.router.call_group(group, &request, deadline).await
+        });
+        join_all(calls).await;
+    }
+
+    fn find_lease(&self, group: GroupId) -> Result<LeaseLookup> {
+        let state = self.state.lock();
+        if state.is_closed {
+            return Err(format_error!(InvalidArgument, "the client is closed"));
+        }
+        Ok(match state.entries.get(&group).filter(|entry| !entry.lease.is_ended()) {
+            Some(entry) if entry.lease.state.lock().renewal_time.elapsed() < entry.timeout => {
+                LeaseLookup::Fresh(entry.lease.clone())
+            }
+            Some(entry) => LeaseLookup::Overdue(entry.lease.clone()),
+            None => LeaseLookup::Absent,
+        })
+    }
+
+    async fn refresh_lease(&self, group: GroupId, deadline: Instant) -> Result<Arc<Lease>> {
+        let opening_lock = self.state.lock().opening_locks.entry(group).or_default().clone();
+        let _guard =
+            tokio::time::timeout_at(deadline, opening_lock.lock()).await.map_err(|_| {
+                format_error!(Unavailable, "log group {group} granted no lease within the timeout")
+            })?;
+        match self.find_lease(group)? {
+            LeaseLookup::Fresh(lease) => return Ok(lease),
+            LeaseLookup::Overdue(lease) => match lease.send_renewal(deadline).await {
+                Ok(()) => return Ok(lease),
+                Err(_) if lease.is_ended() => {}
+                Err(failure) => return Err(failure.into()),
+            },
+            LeaseLookup::Absent => {}
+        }
+        self.open_lease(group, deadline).await
+    }
+
+    async fn open_lease(&self, group: GroupId, deadline: Instant) -> Result<Arc<Lease>> {
+        let id = self.router.call_group(group, &OpenLease { group }, deadline).await?;
+        let lease = Arc::new(Lease::new(self.router.clone(), group, id));
+        let timeout = self.router.get_map().settings.lease_timeout;
+        let renewals = renew_until_ended(lease.clone(), timeout, self.settlement_delay);
+        let task = self.router.pool().environment().spawn(renewals);
+        let entry = Entry { lease: lease.clone(), timeout, _renewal_task: task };
+        self.state.lock().entries.insert(group, entry);
+        Ok(lease)
+    }
+}
+
+/// Sends a renewal whenever no other request has renewed the lease or carried its settlements.
+async fn renew_until_ended(lease: Arc<Lease>, timeout: Duration, settlement_delay: Duration) {
+    let renewal_interval = timeout / 4;
+    let tick = settlement_delay.min(renewal_interval / 2).max(MIN_RENEWAL_TICK);
+    while !lease.is_ended() {
+        tokio::time::sleep(tick).await;
+        let is_due = {
+            let state = lease.state.lock();
+            let interval = if state.unreported.is_empty() { renewal_interval } else { tick };
+            state.renewal_time.elapsed() >= interval
+        };
+        if is_due {
+            // A renewal that times out is repeated at the next tick.
+            let _ = Box::pin(lease.send_renewal(Instant::now() + timeout)).await;
+        }
+    }
+}

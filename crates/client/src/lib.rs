@@ -1,0 +1,34 @@
+//! The client of piecelog, on which the CLI, the mount and the language bindings are built.
+//!
+//! A [`Client`] opens a [`File`]. Each write uploads its data as pieces, commits a record and
+//! returns a version. Each read returns exactly one version, and a [`Snapshot`] keeps one readable.
+//! The [`blocking`] module offers the same operations without an asynchronous runtime.
+//!
+//! Any future may be dropped. A write whose future is dropped appears whole or not at all.
+
+pub mod blocking;
+mod client;
+mod config;
+mod file;
+mod hedge;
+mod lease;
+mod options;
+mod placement;
+mod read;
+mod selector;
+mod session;
+mod write;
+
+pub use bytes::Bytes;
+pub use client::{Client, DirectoryEntry};
+pub use config::{CONFIG_FILE_NAME, find_config_path, get_default_cluster_directory, load_config};
+pub use file::File;
+pub use options::{ClientOptions, MAX_TIMEOUT};
+pub use piecelog_proto::log::{CommitResult, FileStatus, VersionSelector};
+pub use piecelog_proto::namespace::EntryKind;
+pub use piecelog_proto::{ByteRange, Error, ErrorKind, FileKey, Result, StridedRange, Version};
+pub use piecelog_rpc::ClusterAccess;
+pub use piecelog_runtime::Environment;
+pub use read::{ReadResult, Scan, Snapshot};
+pub use selector::parse_selector;
+pub use write::{AppendResult, Transaction, TransactionMode, WriteData, WriteRange};

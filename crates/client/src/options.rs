@@ -1,0 +1,77 @@
+//! The timeouts, sizes and concurrency limits of a client.
+
+use std::time::Duration;
+
+use piecelog_proto::limits::{MAX_FETCH_BYTES, MAX_PIECE_BYTES};
+use piecelog_proto::{Result, format_error};
+
+/// The longest timeout: one year.
+pub const MAX_TIMEOUT: Duration = Duration::from_secs(365 * 24 * 3600);
+
+#[derive(Clone, Debug)]
+pub struct ClientOptions {
+    /// How long an operation is retried. In a large transfer it applies to each piece or window.
+    pub timeout: Duration,
+    /// Larger writes are divided into pieces of this size.
+    pub piece_bytes: usize,
+    /// How many pieces one transaction uploads at a time.
+    pub max_concurrent_uploads: usize,
+    /// Larger reads are divided into windows of this size, each resolved and fetched separately.
+    pub read_window_bytes: usize,
+    /// How many windows one read or scan fetches at a time.
+    pub max_concurrent_windows: usize,
+    /// Two spans of a piece are fetched as one fragment if at most this many bytes separate them.
+    pub max_gap_bytes: u32,
+    /// No upload or fetch is repeated on other nodes before it has taken this long.
+    pub min_hedge_delay: Duration,
+    /// How long a settled sequence waits for a request to carry it before it is sent by itself.
+    pub settlement_delay: Duration,
+}
+
+impl Default for ClientOptions {
+    fn default() -> Self {
+        Self {
+            timeout: Duration::from_secs(60),
+            piece_bytes: 1 << 20,
+            max_concurrent_uploads: 16,
+            read_window_bytes: 4 << 20,
+            max_concurrent_windows: 8,
+            max_gap_bytes: 4096,
+            min_hedge_delay: Duration::from_millis(20),
+            settlement_delay: Duration::from_secs(2),
+        }
+    }
+}
+
+impl ClientOptions {
+    pub(crate) fn validate(&self) -> Result<()> {
+        let counts = [
+            ("piece_bytes", self.piece_bytes, MAX_PIECE_BYTES),
+            ("max_concurrent_uploads", self.max_concurrent_uploads, 1024),
+            ("read_window_bytes", self.read_window_bytes, MAX_FETCH_BYTES),
+            ("max_concurrent_windows", self.max_concurrent_windows, 1024),
+        ];
+        for (name, value, limit) in counts {
+            if !(1..=limit).contains(&value) {
+                return Err(format_error!(
+                    InvalidArgument,
+                    "{name} {value} must be between 1 and {limit}"
+                ));
+            }
+        }
+        let durations = [
+            ("timeout", self.timeout),
+            ("min_hedge_delay", self.min_hedge_delay),
+            ("settlement_delay", self.settlement_delay),
+        ];
+        for (name, value) in durations {
+            if value.is_zero() || value > MAX_TIMEOUT {
+                return Err(format_error!(
+                    InvalidArgument,
+                    "{name} {value:?} must be positive and at most {MAX_TIMEOUT:?}"
+                ));
+            }
+        }
+        Ok(())
+    }
+}

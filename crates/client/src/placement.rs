@@ -1,0 +1,139 @@
+//! Chooses the storage group of each upload, and remembers which nodes to avoid.
+//!
+//! A client keeps to a few *preferred* groups, which bounds its connections. Rendezvous hashing
+//! with a random seed selects them, so clients spread evenly and new groups get their share. Each
+//! upload goes to the less loaded of two preferred groups.
+
+use std::time::Duration;
+
+use piecelog_proto::cluster::{ClusterMap, NodeState, QUORUM_COUNT, StorageGroup};
+use piecelog_proto::{NodeId, StorageGroupId};
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand::{RngCore, SeedableRng};
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+use tokio::time::Instant;
+
+use crate::hedge::AverageLatency;
+
+const PREFERRED_GROUP_COUNT: usize = 4;
+/// How long a node is avoided after a request to it failed or was slow.
+const SUSPICION_DURATION: Duration = Duration::from_secs(5);
+/// How often a writing client looks for new storage groups.
+const MAP_REFRESH_INTERVAL: Duration = Duration::from_secs(30);
+
+#[derive(Default)]
+pub(crate) struct GroupLoad {
+    pub(crate) upload_count: u32,
+    pub(crate) latency: AverageLatency,
+}
+
+pub(crate) struct Placement {
+    rng: SmallRng,
+    seed: u64,
+    /// The version of the map from which `preferred_groups` was selected.
+    map_version: u64,
+    map_refresh_time: Instant,
+    preferred_groups: Vec<StorageGroupId>,
+    loads: FxHashMap<StorageGroupId, GroupLoad>,
+    suspicion_times: FxHashMap<NodeId, Instant>,
+}
+
+impl Placement {
+    pub(crate) fn new(mut rng: SmallRng) -> Self {
+        Self {
+            seed: rng.next_u64(),
+            rng,
+            map_version: 0,
+            map_refresh_time: Instant::now(),
+            preferred_groups: Vec::new(),
+            loads: FxHashMap::default(),
+            suspicion_times: FxHashMap::default(),
+        }
+    }
+
+    /// Returns a group of `map` that has a quorum without `excluded_nodes`.
+    pub(crate) fn choose_group(
+        &mut self,
+        map: &ClusterMap,
+        excluded_nodes: &[NodeId],
+    ) -> Option<StorageGroupId> {
+        if map.version != self.map_version {
+            self.select_preferred_groups(map);
+        }
+        let count_usable_members = |id: &StorageGroupId| {
+            let is_usable = |node| !excluded_nodes.contains(&node) && !self.is_suspected(node);
+            count_members(&map.storage_groups[id], is_usable)
+        };
+        let best_count = self.preferred_groups.iter().map(count_usable_members).max()?;
+        if best_count < QUORUM_COUNT {
+            let eligible_groups = map.storage_groups.iter().filter(|(_, group)| {
+                count_members(group, |node| !excluded_nodes.contains(&node)) >= QUORUM_COUNT
+            });
+            return eligible_groups
+                .map(|(&id, _)| id)
+                .max_by_key(|id| (count_usable_members(id), compute_rank(self.seed, id.0.into())));
+        }
+        let mut candidates: SmallVec<[_; PREFERRED_GROUP_COUNT]> = self.preferred_groups[..].into();
+        candidates.retain(|id| count_usable_members(id) == best_count);
+        // Drawing with replacement lets a slow group be sampled again, so that it can recover.
+        let choices = [*candidates.choose(&mut self.rng)?, *candidates.choose(&mut self.rng)?];
+        choices.into_iter().min_by_key(|id| {
+            self.loads
+                .get(id)
+                .map(|load| (load.latency.0 * (load.upload_count + 1), load.upload_count))
+        })
+    }
+
+    pub(crate) fn get_load(&mut self, group: StorageGroupId) -> &mut GroupLoad {
+        self.loads.entry(group).or_default()
+    }
+
+    pub(crate) fn generate_seed(&mut self) -> u64 {
+        self.rng.next_u64()
+    }
+
+    pub(crate) fn suspect_node(&mut self, node: NodeId) {
+        self.suspicion_times.insert(node, Instant::now());
+    }
+
+    pub(crate) fn is_suspected(&self, node: NodeId) -> bool {
+        self.suspicion_times.get(&node).is_some_and(|time| time.elapsed() < SUSPICION_DURATION)
+    }
+
+    /// Returns true once per [`MAP_REFRESH_INTERVAL`].
+    pub(crate) fn claim_map_refresh(&mut self, now: Instant) -> bool {
+        let is_due = now >= self.map_refresh_time + MAP_REFRESH_INTERVAL;
+        if is_due {
+            self.map_refresh_time = now;
+        }
+        is_due
+    }
+
+    /// Selects among the groups with the most members that are up and not being replaced.
+    fn select_preferred_groups(&mut self, map: &ClusterMap) {
+        let is_healthy = |node| {
+            map.nodes.get(&node).is_some_and(|info| info.is_up && info.state == NodeState::Active)
+        };
+        let mut groups: Vec<_> = (map.storage_groups.iter())
+            .map(|(&id, group)| {
+                (count_members(group, is_healthy), compute_rank(self.seed, id.0.into()), id)
+            })
+            .collect();
+        groups.sort_unstable();
+        let healthiest = groups.chunk_by(|left, right| left.0 == right.0).next_back();
+        let preferred = healthiest.unwrap_or_default().iter().take(PREFERRED_GROUP_COUNT);
+        self.preferred_groups = preferred.map(|&(_, _, id)| id).collect();
+        self.map_version = map.version;
+    }
+}
+
+/// Returns the position of `key` in the pseudorandom order that `seed` selects.
+pub(crate) fn compute_rank(seed: u64, key: u64) -> u64 {
+    SmallRng::seed_from_u64(seed ^ key).next_u64()
+}
+
+fn count_members(group: &StorageGroup, predicate: impl Fn(NodeId) -> bool) -> usize {
+    group.current.members.into_iter().filter(|&node| predicate(node)).count()
+}

@@ -1,0 +1,144 @@
+//! A *window*: ranges of one version that are resolved and fetched together.
+
+use std::iter::{self, Peekable};
+
+use bytes::{BufMut, Bytes};
+use piecelog_proto::ByteRange;
+use piecelog_proto::limits::MAX_RESOLVE_RANGES;
+use smallvec::SmallVec;
+
+use super::layout::FragmentLayout;
+
+/// Extents of this average size are returned as they arrived, without a copy.
+const MIN_CHUNK_BYTES: usize = 128 << 10;
+
+/// Ascending and disjoint ranges, none of which is empty.
+pub(crate) type WindowRanges = SmallVec<[ByteRange; 1]>;
+
+/// Divides ascending and disjoint `ranges` into windows of at most `window_bytes`.
+pub(crate) fn split_windows(
+    ranges: impl Iterator<Item = ByteRange>,
+    window_bytes: usize,
+) -> impl Iterator<Item = WindowRanges> {
+    let mut ranges = ranges.filter(|range| !range.is_empty()).peekable();
+    iter::repeat_with(move || take_window(&mut ranges, window_bytes as u64))
+        .take_while(|window| !window.is_empty())
+}
+
+fn take_window(
+    ranges: &mut Peekable<impl Iterator<Item = ByteRange>>,
+    window_bytes: u64,
+) -> WindowRanges {
+    let mut window = WindowRanges::new();
+    if let Some(range) = ranges.peek_mut().filter(|range| range.len() > window_bytes) {
+        // An aligned boundary avoids splitting the pieces of images and large writes.
+        let end = (range.start + 1).next_multiple_of(window_bytes);
+        window.push(ByteRange::new(range.start, end));
+        range.start = end;
+        return window;
+    }
+    let mut free_bytes = window_bytes;
+    while window.len() < MAX_RESOLVE_RANGES
+        && let Some(range) = ranges.next_if(|range| range.len() <= free_bytes)
+    {
+        free_bytes -= range.len();
+        window.push(range);
+    }
+    window
+}
+
+/// The fetched data of a window. Its *content* is the concatenation of its ranges.
+pub(crate) struct Window {
+    pub(crate) ranges: WindowRanges,
+    pub(crate) layout: FragmentLayout,
+    /// The data of each fragment of `layout`.
+    pub(crate) fragment_data: Vec<Bytes>,
+}
+
+impl Window {
+    pub(crate) fn count_bytes(&self) -> usize {
+        self.ranges.iter().map(|range| range.len() as usize).sum()
+    }
+
+    /// Returns the file offset and the data of each extent, in file order.
+    pub(crate) fn list_extents(&self) -> impl Iterator<Item = (u64, Bytes)> {
+        let FragmentLayout { extents, fragments, fragment_indexes } = &self.layout;
+        extents.iter().zip(fragment_indexes).map(|(extent, &index)| {
+            let start = (extent.piece_offset - fragments[index].span.offset) as usize;
+            let data = self.fragment_data[index].slice(start..start + extent.range.len() as usize);
+            (extent.range.start, data)
+        })
+    }
+
+    /// Writes the content to `output`, which must have room for it.
+    pub(crate) fn copy_content(&self, output: &mut impl BufMut) {
+        let mut extents = self.list_extents().peekable();
+        for range in &self.ranges {
+            let mut position = range.start;
+            while let Some((offset, data)) = extents.next_if(|(offset, _)| *offset < range.end) {
+                output.put_bytes(0, (offset - position) as usize);
+                output.put_slice(&data);
+                position = offset + data.len() as u64;
+            }
+            output.put_bytes(0, (range.end - position) as usize);
+        }
+    }
+
+    /// Returns the content as one buffer.
+    pub(crate) fn into_bytes(self) -> Bytes {
+        let byte_count = self.count_bytes();
+        match self.list_extents().next() {
+            None => vec![0; byte_count].into(),
+            Some((_, data)) if data.len() == byte_count => data,
+            Some(_) => {
+                let mut content = Vec::with_capacity(byte_count);
+                self.copy_content(&mut content);
+                content.into()
+            }
+        }
+    }
+
+    /// Returns the content as a few consecutive buffers.
+    pub(crate) fn into_chunks(self) -> Vec<Bytes> {
+        let extents = &self.layout.extents;
+        let data_bytes: usize = extents.iter().map(|extent| extent.range.len() as usize).sum();
+        if data_bytes == self.count_bytes() && data_bytes >= extents.len() * MIN_CHUNK_BYTES {
+            self.list_extents().map(|(_, data)| data).collect()
+        } else {
+            vec![self.into_bytes()]
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::read::overlay::Extent;
+    use crate::read::overlay::tests::build_location;
+
+    #[test]
+    fn long_ranges_are_split_at_aligned_offsets_and_short_ones_are_grouped() {
+        let ranges = [(3, 25), (30, 32), (40, 40), (50, 59)];
+        let ranges = ranges.into_iter().map(|(start, end)| ByteRange::new(start, end));
+        let windows: Vec<Vec<_>> = split_windows(ranges, 10)
+            .map(|window| window.iter().map(|range| (range.start, range.end)).collect())
+            .collect();
+        let expected = [vec![(3, 10)], vec![(10, 20)], vec![(20, 25), (30, 32)], vec![(50, 59)]];
+        assert_eq!(windows, expected);
+    }
+
+    #[test]
+    fn holes_read_as_zeros() {
+        let extents = [(11, 13, 5), (20, 21, 8)].map(|(start, end, piece_offset)| Extent {
+            range: ByteRange::new(start, end),
+            piece: build_location(1),
+            piece_offset,
+        });
+        let window = Window {
+            ranges: [ByteRange::new(10, 14), ByteRange::new(20, 22)].into_iter().collect(),
+            layout: FragmentLayout::new(extents.into(), 1),
+            fragment_data: vec![Bytes::from_static(b"ab-c")],
+        };
+        assert_eq!(window.into_bytes(), &b"\0ab\0c\0"[..]);
+    }
+}

@@ -1,0 +1,15 @@
+//! The text form of a version selector.
+
+use piecelog_proto::log::VersionSelector;
+use piecelog_proto::{Result, Version, format_error};
+
+/// Parses a version number, or else a tag name or pattern.
+pub fn parse_selector(text: &str) -> Result<VersionSelector> {
+    if !text.bytes().all(|byte| byte.is_ascii_digit()) {
+        return Ok(VersionSelector::Tag(text.to_owned()));
+    }
+    let number = text.parse().map_err(|error| {
+        format_error!(InvalidArgument, "invalid version selector {text:?}: {error}")
+    })?;
+    Ok(VersionSelector::Number(Version(number)))
+}

@@ -1,0 +1,93 @@
+//! The state that a client shares with its files, snapshots and transactions.
+
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use piecelog_proto::log::{Consistency, FileStatus, GetFileStatus};
+use piecelog_proto::{FileId, FileKey, GroupId, Request, Result, Version};
+use piecelog_rpc::ClusterRouter;
+use piecelog_runtime::Environment;
+use rustc_hash::FxHashMap;
+use tokio::time::Instant;
+
+use crate::ClientOptions;
+use crate::hedge::HedgePolicy;
+use crate::lease::LeaseTable;
+use crate::placement::Placement;
+
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(2);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
+
+pub(crate) struct Session {
+    pub(crate) environment: Environment,
+    pub(crate) router: ClusterRouter,
+    pub(crate) options: ClientOptions,
+    pub(crate) leases: LeaseTable,
+    pub(crate) hedge_policy: Mutex<HedgePolicy>,
+    pub(crate) placement: Mutex<Placement>,
+    /// The highest version of each file that this client has written or read (P3).
+    observed_versions: Mutex<FxHashMap<FileId, Version>>,
+}
+
+impl Session {
+    pub(crate) fn new(router: ClusterRouter, options: ClientOptions) -> Self {
+        let environment = router.pool().environment().clone();
+        Self {
+            leases: LeaseTable::new(router.clone(), options.settlement_delay),
+            hedge_policy: Mutex::new(HedgePolicy::new(options.min_hedge_delay)),
+            placement: Mutex::new(Placement::new(environment.create_rng())),
+            observed_versions: Mutex::default(),
+            environment,
+            router,
+            options,
+        }
+    }
+
+    pub(crate) fn compute_deadline(&self) -> Instant {
+        Instant::now() + self.options.timeout
+    }
+
+    /// Sends a request that changes nothing to a Raft group.
+    pub(crate) async fn query_group<R: Request>(
+        &self,
+        group: GroupId,
+        request: &R,
+    ) -> Result<R::Response> {
+        Ok(self.router.call_group(group, request, self.compute_deadline()).await?)
+    }
+
+    pub(crate) async fn fetch_file_status(
+        &self,
+        file: FileKey,
+        allow_stale: bool,
+    ) -> Result<FileStatus> {
+        let request = GetFileStatus { file, consistency: self.get_consistency(file, allow_stale) };
+        let status = self.query_group(file.group, &request).await?;
+        self.observe_version(file, status.version);
+        Ok(status)
+    }
+
+    pub(crate) fn observe_version(&self, file: FileKey, version: Version) {
+        let mut versions = self.observed_versions.lock();
+        let highest_version = versions.entry(file.id).or_default();
+        *highest_version = version.max(*highest_version);
+    }
+
+    pub(crate) fn get_consistency(&self, file: FileKey, allow_stale: bool) -> Consistency {
+        if !allow_stale {
+            return Consistency::Linearizable;
+        }
+        let min_version = self.observed_versions.lock().get(&file.id).copied().unwrap_or_default();
+        Consistency::Stale { min_version }
+    }
+
+    /// Backs off in proportion to the time since `start_time`. A map newer than `map_version` ends
+    /// the wait early.
+    pub(crate) async fn wait_before_retry(&self, start_time: Instant, map_version: u64) {
+        self.router.request_map_refresh(None);
+        let delay = (start_time.elapsed() / 8).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
+        let mut maps = self.router.subscribe_map();
+        let newer_map = maps.wait_for(|map| map.version > map_version);
+        let _ = tokio::time::timeout(self.environment.add_jitter(delay), newer_map).await;
+    }
+}

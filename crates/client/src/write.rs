@@ -1,0 +1,114 @@
+//! Writes: each packs its data into pieces, uploads them, and commits one record.
+
+mod builder;
+mod packer;
+mod range;
+mod transaction;
+mod upload;
+
+use bytes::Bytes;
+use piecelog_proto::log::{Change, Commit, CommitResult, RequestHeader};
+use piecelog_proto::{ByteRange, Result, Version};
+
+use crate::File;
+use crate::lease::LeaseError;
+
+pub(crate) use builder::RecordBuilder;
+pub use range::{WriteData, WriteRange};
+pub use transaction::{Transaction, TransactionMode};
+
+/// How many leases may end during one write before it fails.
+const MAX_LEASE_REPLACEMENT_COUNT: u32 = 3;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct AppendResult {
+    pub version: Version,
+    pub offset: u64,
+}
+
+impl From<CommitResult> for AppendResult {
+    fn from(result: CommitResult) -> Self {
+        Self { version: result.version, offset: result.previous_size }
+    }
+}
+
+impl File {
+    /// Writes `data` at `offset` as one durable version.
+    pub async fn write(&self, offset: u64, data: Bytes) -> Result<Version> {
+        self.overwrite_ranges(&[WriteRange::new(offset, data)?]).await
+    }
+
+    /// Writes each `(offset, data)` as one version. A later range wins an overlap.
+    pub async fn writev(&self, ranges: Vec<(u64, Bytes)>) -> Result<Version> {
+        self.overwrite_ranges(&WriteRange::from_pairs(ranges)?).await
+    }
+
+    /// Writes `data` in rows of `length` bytes, of which row `i` goes to `offset + i * stride`.
+    pub async fn write_strided(
+        &self,
+        offset: u64,
+        length: u64,
+        stride: u64,
+        data: Bytes,
+    ) -> Result<Version> {
+        self.overwrite_ranges(&[WriteRange::new_strided(offset, length, stride, data)?]).await
+    }
+
+    /// Writes `data` at the end of the file. The commit assigns the offset.
+    pub async fn append(&self, data: Bytes) -> Result<AppendResult> {
+        Ok(self.write_ranges(TransactionMode::Append, &[WriteRange::new(0, data)?]).await?.into())
+    }
+
+    /// Shrinks the file, or extends it with a hole.
+    pub async fn truncate(&self, size: u64) -> Result<Version> {
+        ByteRange::from_offset(0, size)?;
+        Ok(self.commit_change(Change::Truncate { size }).await?.version)
+    }
+
+    /// Writes `ranges` as one version. It is the general form of the other writes.
+    pub async fn write_ranges(
+        &self,
+        mode: TransactionMode,
+        ranges: &[WriteRange<'_>],
+    ) -> Result<CommitResult> {
+        let mut replacement_count = 0;
+        loop {
+            let mut transaction = self.begin_transaction(mode);
+            transaction.write_ranges(ranges).await?;
+            match transaction.try_commit().await {
+                Err(LeaseError::Ended) if replacement_count < MAX_LEASE_REPLACEMENT_COUNT => {
+                    replacement_count += 1;
+                }
+                result => return Ok(result?),
+            }
+        }
+    }
+
+    /// Starts a write that streams any amount of data and becomes one version.
+    pub fn begin_transaction(&self, mode: TransactionMode) -> Transaction {
+        Transaction::new(self.clone(), mode)
+    }
+
+    /// Uploads `data` and never commits it, like a writer that fails before its commit.
+    pub async fn upload_orphan(&self, data: Bytes) -> Result<()> {
+        let mut builder = RecordBuilder::new(self.clone());
+        builder.add_range(&WriteRange::new(0, data)?).await?;
+        builder.finish_record(self.session.compute_deadline()).await.map(drop)
+    }
+
+    /// Commits a change that refers to no new piece.
+    pub(crate) async fn commit_change(&self, change: Change) -> Result<CommitResult> {
+        let (result, _) =
+            self.send_request(|header| self.build_commit(header, change.clone())).await?;
+        self.session.observe_version(self.key, result.version);
+        Ok(result)
+    }
+
+    async fn overwrite_ranges(&self, ranges: &[WriteRange<'_>]) -> Result<Version> {
+        Ok(self.write_ranges(TransactionMode::Write, ranges).await?.version)
+    }
+
+    fn build_commit(&self, header: RequestHeader, change: Change) -> Commit {
+        Commit { header, file: self.key, fence_count: self.fence_count(), change }
+    }
+}

@@ -1,0 +1,121 @@
+//! A write that streams any amount of data and becomes one version.
+
+use bytes::Bytes;
+use piecelog_proto::log::{Change, CommitResult};
+use piecelog_proto::{ByteRange, Error, Result, Version, format_error};
+
+use super::{RecordBuilder, WriteRange};
+use crate::File;
+use crate::lease::LeaseError;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum TransactionMode {
+    #[default]
+    Write,
+    /// Fails with `Conflict` if a later version than this one touched any of the written bytes.
+    WriteIfUnchangedSince(Version),
+    /// Offsets are relative to the end of the file at the time of the commit.
+    Append,
+    /// Discards the previous content. Bytes that are not written become holes.
+    Replace,
+}
+
+/// Uploads data as it is written. None of it is visible before [`Transaction::commit`], and
+/// dropping the transaction aborts it.
+pub struct Transaction {
+    builder: RecordBuilder,
+    mode: TransactionMode,
+    /// The size of the file in `Replace` mode.
+    size: u64,
+    state: State,
+}
+
+/// A transaction that lacks part of a write must never commit.
+enum State {
+    Open,
+    /// A write is running, or its future was dropped.
+    Writing,
+    Failed(Error),
+}
+
+impl Transaction {
+    pub(super) fn new(file: File, mode: TransactionMode) -> Self {
+        Self { builder: RecordBuilder::new(file), mode, size: 0, state: State::Open }
+    }
+
+    /// Adds a range. It waits only if `max_concurrent_uploads` pieces are being uploaded.
+    pub async fn write(&mut self, offset: u64, data: Bytes) -> Result<()> {
+        self.write_ranges(&[WriteRange::new(offset, data)?]).await
+    }
+
+    pub async fn writev(&mut self, ranges: Vec<(u64, Bytes)>) -> Result<()> {
+        self.write_ranges(&WriteRange::from_pairs(ranges)?).await
+    }
+
+    pub async fn write_strided(
+        &mut self,
+        offset: u64,
+        length: u64,
+        stride: u64,
+        data: Bytes,
+    ) -> Result<()> {
+        self.write_ranges(&[WriteRange::new_strided(offset, length, stride, data)?]).await
+    }
+
+    /// Adds `ranges`. After an error, or if the future is dropped, every later call fails.
+    pub async fn write_ranges(&mut self, ranges: &[WriteRange<'_>]) -> Result<()> {
+        self.check_open()?;
+        self.state = State::Writing;
+        for range in ranges.iter().filter(|range| !range.data.is_empty()) {
+            self.size = self.size.max(range.rows.get_bounds().end);
+            let result = self.builder.add_range(range).await;
+            result.inspect_err(|error| self.state = State::Failed(error.clone()))?;
+        }
+        self.state = State::Open;
+        Ok(())
+    }
+
+    /// In `Replace` mode, ends the file with a hole if its data ends before `size`.
+    pub fn extend_size(&mut self, size: u64) -> Result<()> {
+        self.size = self.size.max(ByteRange::from_offset(0, size)?.end);
+        Ok(())
+    }
+
+    /// Waits until all data is durable, and makes it the next version.
+    pub async fn commit(self) -> Result<CommitResult> {
+        Ok(self.try_commit().await?)
+    }
+
+    /// Discards the data. The cluster reclaims the pieces that were uploaded.
+    pub fn abort(self) {}
+
+    pub(super) async fn try_commit(self) -> Result<CommitResult, LeaseError> {
+        self.check_open()?;
+        let file = self.builder.file.clone();
+        let deadline = file.session.compute_deadline();
+        let (record, pieces) = self.builder.finish_record(deadline).await?;
+        let change = match self.mode {
+            TransactionMode::Write => Change::Write { record, if_unchanged_since: None },
+            TransactionMode::WriteIfUnchangedSince(version) => {
+                Change::Write { record, if_unchanged_since: Some(version) }
+            }
+            TransactionMode::Append => Change::Append { record },
+            TransactionMode::Replace => Change::Replace { record, size: self.size },
+        };
+        let build_request = |header| file.build_commit(header, change);
+        let (result, _) = pieces.lease.send_request(deadline, build_request).await?;
+        file.session.observe_version(file.key, result.version);
+        Ok(result)
+    }
+
+    fn check_open(&self) -> Result<()> {
+        match &self.state {
+            State::Open => Ok(()),
+            State::Writing => Err(format_error!(
+                InvalidArgument,
+                "the transaction is aborted, because one of its writes was interrupted"
+            )),
+            State::Failed(error) => Err(error.clone()),
+        }
+    }
+}

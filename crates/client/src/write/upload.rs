@@ -1,0 +1,276 @@
+//! Makes one piece durable on a quorum of some storage group.
+//!
+//! An *attempt* sends the piece to all members of one group under one epoch, and acknowledgements
+//! count only within an attempt (I1, I8). The piece has a different ID in each group that is tried.
+//! The IDs that lose are settled without a commit, so their copies are reclaimed.
+
+use std::future::poll_fn;
+use std::sync::Arc;
+use std::task::Poll;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use piecelog_proto::checksum::compute_chunk_checksums;
+use piecelog_proto::cluster::{ClusterMap, QUORUM_COUNT, REPLICA_COUNT};
+use piecelog_proto::record::UploadedPiece;
+use piecelog_proto::storage::UploadPiece;
+use piecelog_proto::{
+    Error, ErrorKind, NodeId, PieceId, Result, RpcError, StorageGroupId, format_error,
+};
+use piecelog_rpc::Call;
+use smallvec::SmallVec;
+use tokio::time::Instant;
+
+use crate::hedge::Transfer;
+use crate::lease::{Lease, SequenceGuard};
+use crate::session::Session;
+
+/// An upload fails with `NoSpace` once this many nodes have refused it for lack of space.
+const MAX_FULL_NODE_COUNT: usize = 32;
+
+/// A durable piece, which may be committed until this is dropped.
+pub(crate) struct StoredPiece {
+    pub(crate) description: UploadedPiece,
+    _guard: SequenceGuard,
+}
+
+/// Returns at `copy_count` durable copies, or at a quorum if the other member fails or is slow.
+pub(crate) async fn upload_piece(
+    session: &Session,
+    lease: &Arc<Lease>,
+    data: Bytes,
+    copy_count: usize,
+    deadline: Instant,
+) -> Result<StoredPiece> {
+    let start_time = Instant::now();
+    if session.placement.lock().claim_map_refresh(start_time) {
+        session.router.request_map_refresh(None);
+    }
+    let mut upload = Upload {
+        session,
+        lease,
+        data,
+        copy_count,
+        deadline,
+        sequences: SmallVec::new(),
+        attempts: SmallVec::new(),
+        full_nodes: Vec::new(),
+        last_error: None,
+    };
+    loop {
+        let map = session.router.get_map();
+        let group = session.placement.lock().choose_group(&map, &upload.full_nodes);
+        if let Some(group) = group {
+            upload.start_attempt(&map, group, false);
+            if let Some(attempt_index) = upload.wait_for_quorum().await? {
+                return Ok(upload.accept_attempt(attempt_index));
+            }
+        }
+        let max_full_node_count = if group.is_some() { MAX_FULL_NODE_COUNT } else { 1 };
+        if upload.full_nodes.len() >= max_full_node_count {
+            return Err(upload.describe_failure());
+        }
+        session.wait_before_retry(start_time, map.version).await;
+        if Instant::now() >= deadline {
+            return Err(upload.describe_failure());
+        }
+    }
+}
+
+struct Upload<'a> {
+    session: &'a Session,
+    lease: &'a Arc<Lease>,
+    data: Bytes,
+    copy_count: usize,
+    deadline: Instant,
+    /// The sequence of the piece in each group that was tried.
+    sequences: SmallVec<[(StorageGroupId, SequenceGuard); 1]>,
+    /// The attempts that can still reach a quorum.
+    attempts: SmallVec<[Attempt<'a>; 1]>,
+    full_nodes: Vec<NodeId>,
+    last_error: Option<RpcError>,
+}
+
+struct Attempt<'a> {
+    session: &'a Session,
+    group: StorageGroupId,
+    start_time: Instant,
+    is_hedge: bool,
+    unanswered: SmallVec<[(NodeId, Call<UploadPiece>); REPLICA_COUNT]>,
+    acknowledgement_count: usize,
+}
+
+impl Attempt<'_> {
+    fn count_possible_copies(&self) -> usize {
+        self.acknowledgement_count + self.unanswered.len()
+    }
+}
+
+impl Drop for Attempt<'_> {
+    fn drop(&mut self) {
+        let mut placement = self.session.placement.lock();
+        let load = placement.get_load(self.group);
+        load.upload_count -= 1;
+        load.latency.add_sample(self.start_time.elapsed());
+    }
+}
+
+impl Upload<'_> {
+    fn start_attempt(&mut self, map: &ClusterMap, group: StorageGroupId, is_hedge: bool) {
+        let sequence_index = self.find_or_allocate_sequence(group);
+        let sequence = self.sequences[sequence_index].1.sequence;
+        let membership = &map.storage_groups[&group].current;
+        let request = UploadPiece {
+            piece: PieceId { group: self.lease.group, lease: self.lease.id, sequence },
+            storage_group: group,
+            epoch: membership.epoch,
+            checksums: compute_chunk_checksums(&self.data),
+        };
+        let pool = self.session.router.pool();
+        let calls = membership.members.into_iter().filter_map(|node| {
+            let (endpoint, payload) = (map.get_endpoint(node)?, self.data.clone());
+            Some((node, pool.call_with_payload(&endpoint, &request, payload, self.deadline)))
+        });
+        self.session.placement.lock().get_load(group).upload_count += 1;
+        self.attempts.push(Attempt {
+            session: self.session,
+            group,
+            start_time: Instant::now(),
+            is_hedge,
+            unanswered: calls.collect(),
+            acknowledgement_count: 0,
+        });
+    }
+
+    fn find_or_allocate_sequence(&mut self, group: StorageGroupId) -> usize {
+        self.sequences.iter().position(|(id, _)| *id == group).unwrap_or_else(|| {
+            self.sequences.push((group, self.lease.allocate_sequence()));
+            self.sequences.len() - 1
+        })
+    }
+
+    /// Returns the index of the attempt that succeeded, or `None` once all have failed.
+    async fn wait_for_quorum(&mut self) -> Result<Option<usize>> {
+        let mut hedge_delay = self.session.hedge_policy.lock().get_delay(self.get_transfer());
+        let mut hedge_time = Instant::now() + hedge_delay;
+        loop {
+            self.attempts.retain(|attempt| attempt.count_possible_copies() >= QUORUM_COUNT);
+            let completed_index = self.attempts.iter().position(|attempt| {
+                attempt.acknowledgement_count >= self.copy_count || attempt.unanswered.is_empty()
+            });
+            if completed_index.is_some() || self.attempts.is_empty() {
+                return Ok(completed_index);
+            }
+            match tokio::time::timeout_at(hedge_time, self.wait_for_response()).await {
+                Ok((attempt_index, _, Ok(()))) => {
+                    self.attempts[attempt_index].acknowledgement_count += 1;
+                }
+                Ok((_, node, Err(error))) => self.record_failure(node, error)?,
+                Err(_) => {
+                    // The first step against a slow member is to stop waiting for a third copy.
+                    if std::mem::replace(&mut self.copy_count, QUORUM_COUNT) == QUORUM_COUNT {
+                        self.try_start_hedge();
+                    }
+                    hedge_delay *= 2;
+                    hedge_time = Instant::now() + hedge_delay;
+                }
+            }
+        }
+    }
+
+    async fn wait_for_response(&mut self) -> (usize, NodeId, Result<(), RpcError>) {
+        poll_fn(|context| {
+            for (attempt_index, attempt) in self.attempts.iter_mut().enumerate() {
+                for call_index in 0..attempt.unanswered.len() {
+                    if let Poll::Ready(result) =
+                        attempt.unanswered[call_index].1.poll_unpin(context)
+                    {
+                        let (node, _) = attempt.unanswered.remove(call_index);
+                        return Poll::Ready((attempt_index, node, result.map(drop)));
+                    }
+                }
+            }
+            Poll::Pending
+        })
+        .await
+    }
+
+    /// Returns an error if no retry can succeed.
+    fn record_failure(&mut self, node: NodeId, error: RpcError) -> Result<()> {
+        let router = &self.session.router;
+        match &error {
+            RpcError::StaleMap => router.request_map_refresh(router.get_endpoint(node).as_ref()),
+            RpcError::Overloaded => {}
+            _ => self.session.placement.lock().suspect_node(node),
+        }
+        if let RpcError::Failed(failure) = &error {
+            match failure.kind {
+                ErrorKind::PermissionDenied | ErrorKind::InvalidArgument => {
+                    return Err(failure.clone());
+                }
+                ErrorKind::NoSpace if !self.full_nodes.contains(&node) => {
+                    self.full_nodes.push(node);
+                }
+                _ => {}
+            }
+        }
+        self.last_error = Some(error);
+        Ok(())
+    }
+
+    /// Starts an attempt in a group that does not depend on the nodes that have not answered.
+    fn try_start_hedge(&mut self) {
+        if self.last_error == Some(RpcError::Overloaded) || Instant::now() >= self.deadline {
+            return;
+        }
+        let unanswered = self.attempts.iter().flat_map(|attempt| &attempt.unanswered);
+        let mut excluded_nodes = self.full_nodes.clone();
+        excluded_nodes.extend(unanswered.map(|(node, _)| *node));
+        let map = self.session.router.get_map();
+        let group = self.session.placement.lock().choose_group(&map, &excluded_nodes);
+        // After a member has failed, another attempt is a retry, which needs no budget.
+        if let Some(group) = group
+            && (self.last_error.is_some() || self.session.hedge_policy.lock().try_charge_hedge())
+        {
+            self.start_attempt(&map, group, true);
+        }
+    }
+
+    /// Cancels the other attempts. An unanswered request of the accepted one is still sent.
+    fn accept_attempt(mut self, attempt_index: usize) -> StoredPiece {
+        let Attempt { group, start_time, is_hedge, .. } = self.attempts.remove(attempt_index);
+        let (transfer, latency) = (self.get_transfer(), start_time.elapsed());
+        self.session.hedge_policy.lock().record_success(transfer, latency, is_hedge);
+        for (node, call) in self.attempts.iter_mut().flat_map(|loser| loser.unanswered.drain(..)) {
+            call.withdraw();
+            if is_hedge {
+                self.session.placement.lock().suspect_node(node);
+            }
+        }
+        let sequence_index = self.find_or_allocate_sequence(group);
+        let (storage_group, guard) = self.sequences.remove(sequence_index);
+        let length = self.data.len() as u32;
+        let description = UploadedPiece { sequence: guard.sequence, storage_group, length };
+        StoredPiece { description, _guard: guard }
+    }
+
+    fn get_transfer(&self) -> Transfer {
+        Transfer::Upload { byte_count: self.data.len() }
+    }
+
+    fn describe_failure(&self) -> Error {
+        let length = self.data.len();
+        match (self.full_nodes.len(), &self.last_error) {
+            (0, None) => format_error!(Unavailable, "the cluster has no storage group"),
+            (0, Some(cause)) => format_error!(
+                Unavailable,
+                "no storage group accepted a piece of {length} bytes within the timeout: {cause}"
+            ),
+            (node_count, _) => format_error!(
+                NoSpace,
+                "no storage group has space for a piece of {length} bytes: the disks of \
+                 {node_count} nodes are full"
+            ),
+        }
+    }
+}
