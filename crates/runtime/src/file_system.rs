@@ -39,6 +39,8 @@ pub trait FileSystem: Send + Sync {
     async fn remove_file(&self, path: &Path) -> io::Result<()>;
     /// Durably creates a directory and its missing parents.
     async fn create_directory(&self, path: &Path) -> io::Result<()>;
+    /// Removes a directory and everything in it.
+    async fn remove_directory(&self, path: &Path) -> io::Result<()>;
     /// Returns the names in a directory, sorted.
     async fn list_directory(&self, path: &Path) -> io::Result<Vec<String>>;
     async fn sync_directory(&self, path: &Path) -> io::Result<()>;

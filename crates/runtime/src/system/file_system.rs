@@ -64,6 +64,10 @@ impl FileSystem for LocalFileSystem {
         .await
     }
 
+    async fn remove_directory(&self, path: &Path) -> io::Result<()> {
+        run_on_path(path, |path| fs::remove_dir_all(path)).await
+    }
+
     async fn list_directory(&self, path: &Path) -> io::Result<Vec<String>> {
         run_on_path(path, |path| {
             let mut names = fs::read_dir(path)?
