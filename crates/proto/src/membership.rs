@@ -1,31 +1,23 @@
 //! Requests about the cluster map, its nodes and its tokens.
 //!
-//! Any node answers the `Get` requests. The leader of the root group answers the others, which are
+//! Any node answers [`GetMapUpdate`]. The leader of the root group answers the others, which are
 //! all idempotent. The numbers from 150 belong to the requests that only nodes exchange, which the
 //! server crate defines.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::cluster::{ClusterMap, ClusterSettings, MapUpdate};
+use crate::cluster::{ClusterSettings, MapUpdate};
 use crate::{NodeId, Role, define_methods};
 
 define_methods! {
-    100, Reader: GetClusterMap => Option<Arc<ClusterMap>>;
-    101, Reader: GetMapUpdate => Option<MapUpdate>;
+    100, Reader: GetMapUpdate => Option<MapUpdate>;
     110, Admin: ChangeNode => ();
     111, Admin: SetClusterSettings => ();
     120, Admin: CreateToken => String;
     121, Admin: ListTokens => Vec<TokenInfo>;
     122, Admin: RevokeToken => ();
-}
-
-/// Returns the recipient's map if it is newer than `known_version`.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct GetClusterMap {
-    pub known_version: u64,
 }
 
 /// Returns the changes from `known_version` to the recipient's map, if that is newer.
@@ -43,7 +35,7 @@ pub struct ChangeNode {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum NodeChange {
-    /// Moves all groups to other nodes. It is complete when [`ClusterMap::count_groups`] is 0.
+    /// Moves all groups to other nodes. It is complete when `ClusterMap::count_groups` is 0.
     /// It fails if fewer than three active nodes would remain for one of the node's roles.
     Drain,
     /// Cancels `Drain` or an incomplete `Remove`.

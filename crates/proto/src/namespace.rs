@@ -2,7 +2,6 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::log::VersionSelector;
 use crate::path::StorePath;
 use crate::{FileKey, Version, define_methods};
 
@@ -112,10 +111,10 @@ pub enum NamespaceChange {
     Remove {
         path: StorePath,
     },
-    /// Creates `target`, in the log group of `source`, with the content of one of its versions.
+    /// Creates `target`, in the log group of `source`, with the content of a pinned `version`.
     CloneFile {
         source: FileKey,
-        selector: VersionSelector,
+        version: Version,
         target: StorePath,
     },
     /// Sets the attributes that are not `None`.

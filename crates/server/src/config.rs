@@ -1,0 +1,232 @@
+//! The configuration file of a node.
+
+use std::collections::BTreeSet;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use piecelog_proto::cluster::{ClusterSettings, NodeRoles, REPLICA_COUNT, RetentionPolicy};
+use piecelog_proto::limits::MAX_NAME_BYTES;
+use piecelog_proto::{Result, format_error};
+use piecelog_rpc::{ClusterAccess, NodeCertificate};
+use serde::{Deserialize, Serialize, Serializer};
+
+const MAX_LOG_GROUP_COUNT: u16 = 1024;
+const MIN_TIMEOUT: Duration = Duration::from_millis(100);
+const MAX_DURATION: Duration = Duration::from_secs(10 * 365 * 24 * 3600);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeConfig {
+    /// Unique in the cluster. A node with an empty disk replaces the member with the same name.
+    pub name: String,
+    /// The `host:port` at which clients and other nodes reach this node.
+    pub address: String,
+    /// The `host:port` to bind, if it differs from `address`.
+    pub listen_address: Option<String>,
+    /// The `host:port` of the HTTP endpoints for metrics and health, which are off by default.
+    pub metrics_address: Option<String>,
+    /// Nodes that may fail together, such as a rack, share a failure domain. The default is `name`.
+    pub failure_domain: Option<String>,
+    /// One directory per disk. The first also holds the Raft logs.
+    pub data_directories: Vec<PathBuf>,
+    pub roles: NodeRoles,
+    /// The token is the cluster's node token, which also signs all other tokens.
+    pub cluster: ClusterAccess,
+    /// Required unless `cluster.ca_certificate` is `none`.
+    pub tls: Option<NodeCertificate>,
+    #[serde(default)]
+    pub initial_settings: InitialSettings,
+}
+
+/// The settings with which the first seed forms the cluster. They have no effect afterwards.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct InitialSettings {
+    pub log_group_count: u16,
+    #[serde(with = "humantime_serde")]
+    pub retention: Duration,
+    #[serde(serialize_with = "serialize_exact_size")]
+    pub history_size: ByteSize,
+    #[serde(with = "humantime_serde")]
+    pub lease_timeout: Duration,
+    #[serde(with = "humantime_serde")]
+    pub replacement_timeout: Duration,
+}
+
+/// The text form of a [`ByteSize`] is rounded.
+fn serialize_exact_size<S: Serializer>(size: &ByteSize, serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_u64(size.0)
+}
+
+impl InitialSettings {
+    pub fn to_cluster_settings(&self) -> ClusterSettings {
+        ClusterSettings {
+            retention: RetentionPolicy {
+                window: self.retention,
+                history_bytes: self.history_size.0,
+            },
+            lease_timeout: self.lease_timeout,
+            replacement_timeout: self.replacement_timeout,
+        }
+    }
+}
+
+impl From<ClusterSettings> for InitialSettings {
+    fn from(settings: ClusterSettings) -> Self {
+        Self {
+            log_group_count: 8,
+            retention: settings.retention.window,
+            history_size: ByteSize(settings.retention.history_bytes),
+            lease_timeout: settings.lease_timeout,
+            replacement_timeout: settings.replacement_timeout,
+        }
+    }
+}
+
+impl Default for InitialSettings {
+    fn default() -> Self {
+        ClusterSettings::default().into()
+    }
+}
+
+/// Fails with `InvalidArgument` and the formatted message unless the condition holds.
+macro_rules! require {
+    ($condition:expr, $($argument:tt)*) => {
+        if !$condition {
+            return Err(piecelog_proto::format_error!(InvalidArgument, $($argument)*).into());
+        }
+    };
+}
+pub(crate) use require;
+
+impl NodeConfig {
+    /// Parses and validates the text of a configuration file.
+    pub fn from_toml(text: &str) -> Result<Self> {
+        Self::from_toml_with_overrides(text, &[])
+    }
+
+    /// Like [`Self::from_toml`], but first sets each `(key, value)` of `overrides`. A key may be
+    /// dotted, and a value that is not valid TOML is a string.
+    ///
+    /// Errors never quote the text, because it contains secrets.
+    pub fn from_toml_with_overrides(text: &str, overrides: &[(String, String)]) -> Result<Self> {
+        let mut table: toml::Table = text.parse().map_err(|error: toml::de::Error| {
+            let offset = error.span().map_or(0, |span| span.start);
+            let line_number = text.bytes().take(offset).filter(|&byte| byte == b'\n').count() + 1;
+            format_error!(InvalidArgument, "line {line_number}: {}", error.message())
+        })?;
+        for (key, value) in overrides {
+            set_value(&mut table, key, value.parse().unwrap_or_else(|_| value.as_str().into()))?;
+        }
+        let config: Self = table.try_into().map_err(|error| {
+            format_error!(InvalidArgument, "{}", error.to_string().trim().replace('\n', " "))
+        })?;
+        config.validate()?;
+        Ok(config)
+    }
+
+    pub fn to_toml(&self) -> Result<String> {
+        toml::to_string_pretty(self).map_err(|error| {
+            format_error!(InvalidArgument, "cannot encode the configuration: {error}")
+        })
+    }
+
+    pub fn validate(&self) -> Result<()> {
+        validate_name("name", &self.name)?;
+        validate_name("failure_domain", self.get_failure_domain())?;
+        validate_address("address", &self.address)?;
+        self.listen_address
+            .iter()
+            .try_for_each(|value| validate_address("listen_address", value))?;
+        self.metrics_address
+            .iter()
+            .try_for_each(|value| validate_address("metrics_address", value))?;
+        require!(
+            self.roles.storage || self.roles.log,
+            "roles.storage and roles.log are both false"
+        );
+        let directories = &self.data_directories;
+        require!(
+            !directories.is_empty() && are_distinct(directories),
+            "data_directories {directories:?} must list one or more distinct directories"
+        );
+        self.validate_cluster_access()?;
+        let log_group_count = self.initial_settings.log_group_count;
+        require!(
+            (1..=MAX_LOG_GROUP_COUNT).contains(&log_group_count),
+            "log_group_count {log_group_count} must be between 1 and {MAX_LOG_GROUP_COUNT}"
+        );
+        validate_settings(&self.initial_settings.to_cluster_settings())
+    }
+
+    fn validate_cluster_access(&self) -> Result<()> {
+        let seeds = &self.cluster.seeds;
+        seeds.iter().try_for_each(|seed| validate_address("cluster.seeds", seed))?;
+        require!(
+            seeds.len() >= REPLICA_COUNT && are_distinct(seeds),
+            "cluster.seeds {seeds:?} must list {REPLICA_COUNT} or more distinct addresses"
+        );
+        require!(!self.cluster.token.as_str().is_empty(), "cluster.token is empty");
+        require!(
+            self.tls.is_some() == self.cluster.ca_certificate.is_some(),
+            "the table tls must be present if and only if cluster.ca_certificate is not \"none\""
+        );
+        Ok(())
+    }
+
+    pub fn get_failure_domain(&self) -> &str {
+        self.failure_domain.as_ref().unwrap_or(&self.name)
+    }
+}
+
+fn set_value(table: &mut toml::Table, key: &str, value: toml::Value) -> Result<()> {
+    let Some((parent, child)) = key.split_once('.') else {
+        table.insert(key.into(), value);
+        return Ok(());
+    };
+    match table.entry(parent).or_insert_with(|| toml::Table::new().into()) {
+        toml::Value::Table(table) => set_value(table, child, value),
+        _ => Err(format_error!(InvalidArgument, "cannot set {key}: {parent} is not a table")),
+    }
+}
+
+pub(crate) fn are_distinct<T: Ord>(values: impl IntoIterator<Item = T>) -> bool {
+    let mut seen = BTreeSet::new();
+    values.into_iter().all(|value| seen.insert(value))
+}
+
+pub(crate) fn validate_name(key: &str, name: &str) -> Result<()> {
+    require!(
+        (1..=MAX_NAME_BYTES).contains(&name.len()),
+        "{key} has {} bytes, but must have 1 to {MAX_NAME_BYTES}",
+        name.len()
+    );
+    require!(!name.contains(char::is_control), "{key} {name:?} contains a control character");
+    Ok(())
+}
+
+fn validate_address(key: &str, address: &str) -> Result<()> {
+    let parts = address.rsplit_once(':');
+    require!(
+        parts.is_some_and(|(host, port)| {
+            !host.is_empty() && !host.contains([' ', '/']) && port.parse::<u16>().is_ok()
+        }),
+        "{key} {address:?} must have the form host:port"
+    );
+    Ok(())
+}
+
+pub(crate) fn validate_settings(settings: &ClusterSettings) -> Result<()> {
+    for (key, value, minimum) in [
+        ("retention", settings.retention.window, Duration::ZERO),
+        ("lease_timeout", settings.lease_timeout, MIN_TIMEOUT),
+        ("replacement_timeout", settings.replacement_timeout, MIN_TIMEOUT),
+    ] {
+        require!(
+            (minimum..=MAX_DURATION).contains(&value),
+            "{key} {value:?} must be between {minimum:?} and 10 years"
+        );
+    }
+    Ok(())
+}

@@ -1,0 +1,149 @@
+//! Generates the credentials and configurations of a new cluster, without any I/O.
+
+use std::path::PathBuf;
+
+use piecelog_proto::cluster::{NodeRoles, REPLICA_COUNT};
+use piecelog_proto::{ClusterId, Result};
+use piecelog_rpc::{CertificateAuthority, ClusterAccess, Secret};
+use piecelog_runtime::Environment;
+
+use crate::config::{are_distinct, require};
+use crate::token::TokenClaims;
+use crate::{InitialSettings, NodeConfig};
+
+/// The most seeds with each role. The cluster forms only when all seeds are running.
+const MAX_SEEDS_PER_ROLE: usize = 32;
+
+/// What distinguishes one node from the others. [`NodeConfig`] describes the fields.
+#[derive(Clone, Debug)]
+pub struct NodeSpec {
+    pub name: String,
+    pub address: String,
+    pub listen_address: Option<String>,
+    pub metrics_address: Option<String>,
+    pub failure_domain: Option<String>,
+    pub data_directories: Vec<PathBuf>,
+    pub roles: NodeRoles,
+}
+
+impl NodeSpec {
+    /// Describes a node with both roles and one disk, in a failure domain of its own.
+    pub fn new(
+        name: impl Into<String>,
+        address: impl Into<String>,
+        data_directory: impl Into<PathBuf>,
+    ) -> Self {
+        Self {
+            name: name.into(),
+            address: address.into(),
+            listen_address: None,
+            metrics_address: None,
+            failure_domain: None,
+            data_directories: vec![data_directory.into()],
+            roles: NodeRoles { storage: true, log: true },
+        }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct ClusterSpec {
+    pub nodes: Vec<NodeSpec>,
+    pub settings: InitialSettings,
+    pub uses_tls: bool,
+}
+
+impl ClusterSpec {
+    /// Describes a cluster with TLS and the default settings.
+    pub fn new(nodes: Vec<NodeSpec>) -> Self {
+        Self { nodes, settings: InitialSettings::default(), uses_tls: true }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct ClusterConfigs {
+    /// In the order of [`ClusterSpec::nodes`].
+    pub nodes: Vec<NodeConfig>,
+    /// A client configuration with the token called `admin`.
+    pub client: ClusterAccess,
+    /// Issues the certificates of later nodes. No node needs it.
+    pub authority: Option<CertificateAuthority>,
+}
+
+/// `environment` provides the randomness of the cluster ID and the tokens.
+pub fn generate_cluster_configs(
+    environment: &Environment,
+    spec: ClusterSpec,
+) -> Result<ClusterConfigs> {
+    validate_nodes(&spec.nodes)?;
+    let authority = spec.uses_tls.then(CertificateAuthority::generate).transpose()?;
+    let access = ClusterAccess {
+        cluster_id: ClusterId(generate_id(environment)),
+        seeds: select_seeds(&spec.nodes),
+        token: Secret::generate_token(environment),
+        ca_certificate: authority.as_ref().map(|authority| authority.certificate.clone()),
+    };
+    let nodes = spec.nodes.into_iter();
+    let nodes = nodes
+        .map(|node| generate_node_config(node, &access, &spec.settings, authority.as_ref()))
+        .collect::<Result<_>>()?;
+    let client = ClusterAccess { token: TokenClaims::FIRST_ADMIN.sign(&access.token), ..access };
+    Ok(ClusterConfigs { nodes, client, authority })
+}
+
+/// To add a node to a cluster, pass the `cluster` and `initial_settings` of any of its nodes.
+pub fn generate_node_config(
+    spec: NodeSpec,
+    cluster: &ClusterAccess,
+    initial_settings: &InitialSettings,
+    authority: Option<&CertificateAuthority>,
+) -> Result<NodeConfig> {
+    let config = NodeConfig {
+        name: spec.name,
+        address: spec.address,
+        listen_address: spec.listen_address,
+        metrics_address: spec.metrics_address,
+        failure_domain: spec.failure_domain,
+        data_directories: spec.data_directories,
+        roles: spec.roles,
+        cluster: cluster.clone(),
+        tls: authority.map(CertificateAuthority::issue_node_certificate).transpose()?,
+        initial_settings: initial_settings.clone(),
+    };
+    config.validate()?;
+    Ok(config)
+}
+
+/// Returns a random ID that is not 0 and that JSON readers represent exactly.
+pub(crate) fn generate_id(environment: &Environment) -> u64 {
+    (environment.generate_random() >> (u64::BITS - f64::MANTISSA_DIGITS)).max(1)
+}
+
+fn validate_nodes(nodes: &[NodeSpec]) -> Result<()> {
+    let names: Vec<_> = nodes.iter().map(|node| &node.name).collect();
+    require!(are_distinct(&names), "node names {names:?} must be distinct");
+    let addresses: Vec<_> = nodes.iter().map(|node| &node.address).collect();
+    require!(are_distinct(&addresses), "node addresses {addresses:?} must be distinct");
+    validate_role_counts(nodes.iter().map(|node| node.roles))
+}
+
+pub(crate) fn validate_role_counts(roles: impl Iterator<Item = NodeRoles> + Clone) -> Result<()> {
+    let log_count = roles.clone().filter(|roles| roles.log).count();
+    let storage_count = roles.filter(|roles| roles.storage).count();
+    require!(
+        log_count.min(storage_count) >= REPLICA_COUNT,
+        "a cluster needs at least {REPLICA_COUNT} nodes with each role, but would have \
+         {log_count} with the log role and {storage_count} with the storage role"
+    );
+    Ok(())
+}
+
+fn select_seeds(nodes: &[NodeSpec]) -> Vec<String> {
+    let (mut log_count, mut storage_count) = (0, 0);
+    let seeds = nodes.iter().filter(|node| {
+        log_count += usize::from(node.roles.log);
+        storage_count += usize::from(node.roles.storage);
+        (node.roles.log && log_count <= MAX_SEEDS_PER_ROLE)
+            || (node.roles.storage && storage_count <= MAX_SEEDS_PER_ROLE)
+    });
+    seeds.map(|node| node.address.clone()).collect()
+}
