@@ -30,6 +30,28 @@ impl ByteRange {
         }
     }
 
+    /// Checks that `ranges` are at most `max_count` non-empty, disjoint and ascending file ranges.
+    pub fn validate_ascending(ranges: &[Self], max_count: usize) -> Result<()> {
+        let count = ranges.len();
+        if count > max_count {
+            return Err(format_error!(
+                InvalidArgument,
+                "{count} ranges exceed the limit {max_count}"
+            ));
+        }
+        let mut previous_end = 0;
+        for &Self { start, end } in ranges {
+            if start < previous_end || start >= end {
+                return Err(format_error!(
+                    InvalidArgument,
+                    "range {start}..{end} is empty or starts below the previous end {previous_end}"
+                ));
+            }
+            previous_end = Self::from_offset(start, end - start)?.end;
+        }
+        Ok(())
+    }
+
     pub fn len(self) -> u64 {
         self.end.saturating_sub(self.start)
     }

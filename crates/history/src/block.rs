@@ -1,0 +1,200 @@
+//! The retained history of one block of a file.
+//!
+//! A commit appends to `entries`. Overlap analysis later moves each entirely overwritten entry to
+//! the archive, with the version that hid it. Reads and pruning then only compare versions.
+//!
+//! Invariant: at every retained version, applying the entries that [`Block::iter_visible`] returns
+//! in `(version, rank)` order gives the content of the block.
+
+mod analysis;
+mod archive;
+mod entry;
+
+use std::cell::Cell;
+
+use piecelog_proto::Version;
+use serde::{Deserialize, Serialize};
+
+use self::archive::{Archive, Verdict};
+use self::entry::FIRST_IMAGE_RANK;
+pub(crate) use self::entry::{Entry, get_block_range, split_run};
+use crate::context::Context;
+use crate::versions::VersionLog;
+
+/// The cost of releasing a piece reference, in budget units.
+const RELEASE_UNITS: usize = 16;
+
+/// Totals over the data entries that may be visible at the latest version.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Usage {
+    pub run_count: u32,
+    pub stored_bytes: u64,
+    pub visible_bytes: u64,
+}
+
+impl Usage {
+    /// Counts `entry` as entirely visible.
+    fn add_entry(&mut self, entry: &mut Entry) {
+        entry.visible_bytes = entry.count_bytes();
+        if entry.get_piece().is_some() {
+            self.run_count += 1;
+            self.stored_bytes += u64::from(entry.visible_bytes);
+            self.visible_bytes += u64::from(entry.visible_bytes);
+        }
+    }
+
+    pub fn has_overlaps(&self) -> bool {
+        self.stored_bytes > self.visible_bytes
+    }
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Block {
+    /// The entries that may be visible at the latest version, in order.
+    entries: Vec<Entry>,
+    /// The length of the prefix of `entries` whose overlaps have been analyzed.
+    analyzed_count: usize,
+    /// A new entry probably hides many others.
+    is_analysis_forced: bool,
+    archive: Archive,
+    pub usage: Usage,
+    pub last_version: Version,
+    pub last_write_ms: u64,
+}
+
+impl Block {
+    pub fn count_entries(&self) -> usize {
+        self.entries.len() + self.archive.entry_count
+    }
+
+    pub fn is_fragmented(&self) -> bool {
+        self.usage.run_count > 2 || self.usage.has_overlaps()
+    }
+
+    /// Adds an entry of the latest version. The caller has counted its piece reference.
+    pub fn append_entry(&mut self, mut entry: Entry, version: Version, context: &Context) {
+        let previous = self.entries.last().filter(|_| self.last_version == version);
+        (entry.version, entry.rank) = (version, previous.map_or(0, |previous| previous.rank + 1));
+        self.usage.add_entry(&mut entry);
+        self.is_analysis_forced |= entry.count_bytes() == context.options.block_bytes;
+        (self.last_version, self.last_write_ms) = (version, context.clock.now_ms);
+        self.entries.push(entry);
+    }
+
+    /// Iterates, in no particular order, over a superset of the entries visible at `version`.
+    pub fn iter_visible(&self, version: Version) -> impl Iterator<Item = &Entry> {
+        let entries = self.entries.iter().take_while(move |entry| entry.version <= version);
+        entries.chain(self.archive.iter_visible(version))
+    }
+
+    /// Returns the entries that give the content at `version`, in order.
+    pub fn list_visible(&self, version: Version) -> Vec<Entry> {
+        let mut entries: Vec<Entry> = self.iter_visible(version).copied().collect();
+        entries.sort_by_key(Entry::get_order);
+        entries
+    }
+
+    /// Iterates, in no particular order, over the unpruned entries of versions after `version`.
+    pub fn iter_newer(&self, version: Version) -> impl Iterator<Item = &Entry> {
+        let entries = self.entries.iter().rev().take_while(move |entry| entry.version > version);
+        entries.chain(self.archive.iter_newer(version))
+    }
+
+    /// Returns an upper bound of the number of entries hidden after `version`.
+    pub fn count_hidden_after(&self, version: Version) -> usize {
+        self.archive.count_hidden_after(version)
+    }
+
+    /// Returns the version of the last write up to the retained `version`.
+    pub fn find_last_write(&self, version: Version) -> Option<Version> {
+        self.iter_visible(version).map(|entry| entry.version).max()
+    }
+
+    /// Inserts `image` after the entries of `version`, and restarts the analysis from there.
+    /// The caller has counted its piece references.
+    pub fn insert_image(&mut self, version: Version, image: &[Entry]) {
+        self.archive.filter_entries(
+            |bounds| bounds.max_hidden_at > version,
+            |hidden| {
+                if hidden.hidden_at <= version {
+                    return Verdict::KeepUntilExpiry;
+                }
+                self.entries.push(hidden.entry);
+                Verdict::Remove
+            },
+        );
+        let same_version = self.entries.iter().filter(|entry| entry.version == version);
+        let first_rank = same_version.map(|entry| entry.rank + 1).fold(FIRST_IMAGE_RANK, u32::max);
+        let ranked_image = image.iter().zip(first_rank..);
+        self.entries.extend(ranked_image.map(|(entry, rank)| entry.with_order(version, rank)));
+        self.entries.sort_by_key(Entry::get_order);
+        self.usage = Usage::default();
+        self.entries.iter_mut().for_each(|entry| self.usage.add_entry(entry));
+        (self.analyzed_count, self.is_analysis_forced) = (0, true);
+    }
+
+    /// Returns the retention floor from which [`Self::prune_entries`] has work.
+    pub fn get_due_version(&self) -> Option<Version> {
+        if self.needs_analysis() {
+            return Some(Version(0));
+        }
+        let first_new = self.entries.get(self.analyzed_count).map(|entry| entry.version);
+        let zeros = self.iter_redundant_zeros().next().map(|entry| entry.version);
+        [first_new, zeros, self.archive.bounds.get_next_expiry()].into_iter().flatten().min()
+    }
+
+    /// Iterates over the leading zero entries that have nothing beneath them at any version.
+    fn iter_redundant_zeros(&self) -> impl Iterator<Item = &Entry> {
+        let has_zeros = self.entries.len() > self.usage.run_count as usize;
+        self.entries[..self.analyzed_count].iter().take_while(move |entry| {
+            has_zeros
+                && entry.get_piece().is_none()
+                && entry.version < self.archive.bounds.min_version
+        })
+    }
+
+    /// Removes entries that are visible at no retained version, until the budget is exhausted.
+    /// It always examines the entries that were kept for `released_hold`. Each entry that only
+    /// holds retain is reported to `on_held`, with one of those holds.
+    pub fn prune_entries(
+        &mut self,
+        versions: &VersionLog,
+        released_hold: Option<Version>,
+        context: &mut Context,
+        mut on_held: impl FnMut(Version),
+    ) {
+        let floor = versions.get_floor();
+        if self.entries.get(self.analyzed_count).is_some_and(|entry| entry.version <= floor) {
+            self.analyze_entries(context);
+        }
+        let has_budget = Cell::new(true);
+        self.archive.filter_entries(
+            |bounds| {
+                (bounds.next_expiry <= floor && has_budget.get())
+                    || released_hold.is_some_and(|hold| bounds.contains(hold))
+            },
+            |hidden| {
+                if hidden.hidden_at > floor {
+                    return Verdict::KeepUntilExpiry;
+                }
+                context.budget.consume_units(RELEASE_UNITS);
+                has_budget.set(!context.budget.is_exhausted());
+                if let Some(hold) = versions.find_hold(hidden.get_visible_versions()) {
+                    on_held(hold);
+                    return Verdict::KeepForHold;
+                }
+                context.release_entry(&hidden.entry);
+                Verdict::Remove
+            },
+        );
+        let zero_count = self.iter_redundant_zeros().filter(|zeros| zeros.version <= floor).count();
+        self.entries.drain(..zero_count);
+        self.analyzed_count -= zero_count;
+    }
+}
+
+fn shrink_if_sparse<T>(items: &mut Vec<T>) {
+    if items.len() * 4 < items.capacity() {
+        items.shrink_to(items.len() * 2);
+    }
+}

@@ -1,0 +1,125 @@
+//! Overlap analysis, which finds the version at which each entry becomes entirely overwritten.
+//!
+//! A step replays the analyzed entries near the new ones into the owner map, applies the new ones,
+//! and subtracts what they overwrite from the visible bytes of each owner. Omitting a replay only
+//! overestimates visible bytes, which keeps entries for longer and never changes a read.
+
+use std::ops::Range;
+
+use super::archive::HiddenEntry;
+use super::{Block, Entry};
+use crate::context::Context;
+use crate::owner_map::OwnerMap;
+
+impl Block {
+    /// Whether enough entries are new to amortize the replay of the analyzed ones.
+    pub fn needs_analysis(&self) -> bool {
+        let new_count = self.entries.len() - self.analyzed_count;
+        new_count > 0 && (self.is_analysis_forced || new_count * 2 >= self.analyzed_count)
+    }
+
+    /// Analyzes a bounded number of new entries, at least one.
+    pub fn analyze_entries(&mut self, context: &mut Context) {
+        let max_rows = context.options.max_analysis_rows as usize;
+        let block_bytes = context.options.block_bytes;
+        let (step, regions) = self.select_step(max_rows / 4, block_bytes);
+        let is_near = |entry: &Entry| compute_regions(entry, block_bytes) & regions != 0;
+        let mut near_entries = self.entries[..step.end].iter().filter(|entry| is_near(entry));
+        let row_count = near_entries.try_fold(0, |row_count, entry| {
+            Some(row_count + entry.row_count as usize).filter(|&sum| sum <= max_rows)
+        });
+        let archived_count = self.archive.entry_count;
+        match row_count {
+            Some(row_count) if row_count == self.entries[step.start].row_count as usize => {}
+            Some(_) => self.replay_entries(step.clone(), is_near, &mut context.owner_map),
+            None => self.hide_beneath_full_block(step.clone(), block_bytes),
+        }
+        context.budget.consume_units(row_count.unwrap_or(max_rows / 16) + step.end / 8 + 1);
+
+        let hidden_count = self.archive.entry_count - archived_count;
+        if hidden_count > 0 {
+            self.entries.retain(|entry| entry.visible_bytes > 0);
+            super::shrink_if_sparse(&mut self.entries);
+        }
+        self.analyzed_count = step.end - hidden_count;
+        self.is_analysis_forced &= self.analyzed_count < self.entries.len();
+    }
+
+    /// Returns the indexes of the new entries that reach `max_rows`, and the regions they touch.
+    fn select_step(&self, max_rows: usize, block_bytes: u32) -> (Range<usize>, u64) {
+        let mut step = self.analyzed_count..self.analyzed_count;
+        let (mut row_count, mut regions) = (0, 0);
+        for entry in &self.entries[step.start..] {
+            step.end += 1;
+            regions |= compute_regions(entry, block_bytes);
+            row_count += entry.row_count as usize;
+            if row_count >= max_rows {
+                break;
+            }
+        }
+        (step, regions)
+    }
+
+    fn replay_entries(
+        &mut self,
+        step: Range<usize>,
+        is_near: impl Fn(&Entry) -> bool,
+        owner_map: &mut OwnerMap,
+    ) {
+        let analyzed_entries = self.entries[..step.start].iter().enumerate();
+        for (index, entry) in analyzed_entries.filter(|(_, entry)| is_near(entry)) {
+            assign_rows(owner_map, entry, index, |_, _| {});
+        }
+        for index in step {
+            let entry = self.entries[index];
+            assign_rows(owner_map, &entry, index, |owner, byte_count| {
+                self.overwrite_bytes(owner, byte_count, &entry);
+            });
+        }
+        owner_map.clear();
+    }
+
+    /// Without a replay, only an entry that fills the block is known to hide others.
+    fn hide_beneath_full_block(&mut self, step: Range<usize>, block_bytes: u32) {
+        if let Some(index) = step.rev().find(|&i| self.entries[i].count_bytes() == block_bytes) {
+            let entry = self.entries[index];
+            for owner in 0..index {
+                self.overwrite_bytes(owner, self.entries[owner].visible_bytes, &entry);
+            }
+        }
+    }
+
+    fn overwrite_bytes(&mut self, owner: usize, byte_count: u32, overwriting: &Entry) {
+        let entry = &mut self.entries[owner];
+        entry.visible_bytes -= byte_count;
+        if entry.get_piece().is_some() {
+            self.usage.visible_bytes -= u64::from(byte_count);
+            if entry.visible_bytes == 0 {
+                self.usage.run_count -= 1;
+                self.usage.stored_bytes -= u64::from(entry.count_bytes());
+            }
+        }
+        if entry.visible_bytes == 0 {
+            self.archive.push(HiddenEntry { entry: *entry, hidden_at: overwriting.version });
+        }
+    }
+}
+
+fn assign_rows(
+    owner_map: &mut OwnerMap,
+    entry: &Entry,
+    owner: usize,
+    mut on_overwrite: impl FnMut(usize, u32),
+) {
+    for row_index in 0..entry.row_count {
+        let start = entry.start + row_index * entry.stride;
+        owner_map.assign_range(start, start + entry.length, owner, &mut on_overwrite);
+    }
+}
+
+/// Returns a bit for each 64th of the block that the bounds of `entry` touch.
+fn compute_regions(entry: &Entry, block_bytes: u32) -> u64 {
+    let shift = block_bytes.ilog2().saturating_sub(6);
+    let (first, last) = (entry.start >> shift, (entry.get_end() - 1) >> shift);
+    (u64::MAX << first) & (u64::MAX >> (63 - last))
+}

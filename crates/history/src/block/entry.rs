@@ -1,0 +1,125 @@
+//! An index entry: the part of one run that lies within one block.
+
+use piecelog_proto::{ByteRange, LeaseId, Sequence, StorageGroupId, StridedRange, Version};
+use serde::{Deserialize, Serialize};
+
+use crate::pieces::PieceAddress;
+
+/// The lowest rank of an image entry, which applies after every write of its version.
+pub(super) const FIRST_IMAGE_RANK: u32 = 1 << 31;
+
+/// Entries apply in the order of `(version, rank)`. Offsets are relative to the block.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Entry {
+    pub version: Version,
+    pub(super) rank: u32,
+    pub(super) start: u32,
+    pub(super) length: u32,
+    pub(super) stride: u32,
+    pub(super) row_count: u32,
+    /// An upper bound of the bytes that no later entry overwrites.
+    pub(super) visible_bytes: u32,
+    pub piece_offset: u32,
+    /// The piece, flattened to avoid padding. Lease 0, which is never allocated, means zeros.
+    lease: LeaseId,
+    sequence: Sequence,
+    storage_group: StorageGroupId,
+}
+
+impl Entry {
+    /// `rows` must lie within a block and be relative to it.
+    fn new(rows: StridedRange, piece: PieceAddress, piece_offset: u32) -> Self {
+        Self {
+            version: Version(0),
+            rank: 0,
+            start: rows.offset as u32,
+            length: rows.length as u32,
+            stride: if rows.count == 1 { rows.length } else { rows.stride } as u32,
+            row_count: rows.count,
+            visible_bytes: 0,
+            piece_offset,
+            lease: piece.key.0,
+            sequence: piece.key.1,
+            storage_group: piece.storage_group,
+        }
+    }
+
+    pub fn from_zeros(range: ByteRange) -> Self {
+        Self::new(range.into(), PieceAddress::default(), 0)
+    }
+
+    /// Returns `None` for zeros.
+    pub fn get_piece(&self) -> Option<PieceAddress> {
+        (self.lease != LeaseId(0)).then_some(PieceAddress {
+            key: (self.lease, self.sequence),
+            storage_group: self.storage_group,
+        })
+    }
+
+    pub fn get_order(&self) -> (Version, u32) {
+        (self.version, self.rank)
+    }
+
+    pub(super) fn with_order(self, version: Version, rank: u32) -> Self {
+        Self { version, rank, ..self }
+    }
+
+    pub fn is_image(&self) -> bool {
+        self.rank >= FIRST_IMAGE_RANK
+    }
+
+    pub fn count_bytes(&self) -> u32 {
+        self.length * self.row_count
+    }
+
+    pub(super) fn get_end(&self) -> u32 {
+        self.start + (self.row_count - 1) * self.stride + self.length
+    }
+
+    /// Returns the rows as file offsets.
+    pub fn get_rows(&self, block_start: u64) -> StridedRange {
+        StridedRange {
+            offset: block_start + u64::from(self.start),
+            length: self.length.into(),
+            stride: self.stride.into(),
+            count: self.row_count,
+        }
+    }
+}
+
+/// Splits a valid run into `(block index, entry)` pairs in ascending order. The whole rows within
+/// a block stay one strided entry, and a row that crosses a boundary gives one entry per block.
+pub(crate) fn split_run(
+    rows: StridedRange,
+    piece: PieceAddress,
+    mut piece_offset: u32,
+    block_bytes: u32,
+) -> impl Iterator<Item = (u64, Entry)> {
+    let rows = if rows.stride == rows.length { rows.get_bounds().into() } else { rows };
+    let (mut row_index, mut next_offset) = (0, rows.offset);
+    std::iter::from_fn(move || {
+        let row = (row_index < rows.count).then(|| rows.get_row(row_index))?;
+        let start = row.start.max(next_offset);
+        let block_index = start >> block_bytes.ilog2();
+        let block = get_block_range(block_index, block_bytes);
+        let mut part = StridedRange::from(ByteRange::new(start, row.end.min(block.end)));
+        if part.length == rows.length && rows.count > 1 {
+            let fitting_count = (block.end - row.end) / rows.stride + 1;
+            part.count = (fitting_count as u32).min(rows.count - row_index);
+            part.stride = rows.stride;
+        }
+        next_offset = part.get_bounds().end;
+        if next_offset >= row.end {
+            row_index += part.count;
+        }
+        part.offset -= block.start;
+        let entry = Entry::new(part, piece, piece_offset);
+        piece_offset += entry.count_bytes();
+        Some((block_index, entry))
+    })
+}
+
+pub(crate) fn get_block_range(block_index: u64, block_bytes: u32) -> ByteRange {
+    let start = block_index * u64::from(block_bytes);
+    ByteRange::new(start, start + u64::from(block_bytes))
+}

@@ -1,0 +1,99 @@
+//! A queue with absolute indexes whose clones share their chunks.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+const CHUNK_LENGTH: u64 = 512;
+
+/// The item with index `i` is the `i`-th ever pushed. Chunks start at multiples of
+/// [`CHUNK_LENGTH`], so the first chunk may still contain removed items.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct ChunkedQueue<T> {
+    indexes: Range<u64>,
+    chunks: VecDeque<Arc<Vec<T>>>,
+}
+
+impl<T> Default for ChunkedQueue<T> {
+    fn default() -> Self {
+        Self { indexes: 0..0, chunks: VecDeque::new() }
+    }
+}
+
+impl<T: Copy> ChunkedQueue<T> {
+    pub fn get_indexes(&self) -> Range<u64> {
+        self.indexes.clone()
+    }
+
+    pub fn get(&self, index: u64) -> Option<T> {
+        self.indexes.contains(&index).then(|| {
+            let chunk_index = index / CHUNK_LENGTH - self.indexes.start / CHUNK_LENGTH;
+            self.chunks[chunk_index as usize][(index % CHUNK_LENGTH) as usize]
+        })
+    }
+
+    pub fn first(&self) -> Option<T> {
+        self.get(self.indexes.start)
+    }
+
+    pub fn last(&self) -> Option<T> {
+        self.get(self.indexes.end.checked_sub(1)?)
+    }
+
+    pub fn push(&mut self, item: T) {
+        match self.chunks.back_mut() {
+            Some(chunk) if chunk.len() < CHUNK_LENGTH as usize => Arc::make_mut(chunk).push(item),
+            _ => self.chunks.push_back(Arc::new(vec![item])),
+        }
+        self.indexes.end += 1;
+    }
+
+    pub fn remove_before(&mut self, index: u64) {
+        let start = index.clamp(self.indexes.start, self.indexes.end);
+        self.chunks.drain(..(start / CHUNK_LENGTH - self.indexes.start / CHUNK_LENGTH) as usize);
+        self.indexes.start = start;
+    }
+
+    /// Returns the first index whose item fails `predicate`, which must hold for a prefix.
+    pub fn partition_point(&self, predicate: impl Fn(T) -> bool) -> u64 {
+        let Range { mut start, mut end } = self.indexes;
+        while start < end {
+            let middle = start.midpoint(end);
+            if self.get(middle).is_some_and(&predicate) {
+                start = middle + 1;
+            } else {
+                end = middle;
+            }
+        }
+        start
+    }
+
+    /// Detaches the chunks, so that a snapshot can encode them one at a time.
+    pub fn take_chunks(&mut self) -> VecDeque<Arc<Vec<T>>> {
+        std::mem::take(&mut self.chunks)
+    }
+
+    pub fn restore_chunk(&mut self, chunk: Arc<Vec<T>>) {
+        self.chunks.push_back(chunk);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn indexes_survive_removal_across_chunks() {
+        let mut queue = ChunkedQueue::default();
+        for (end, start) in [(3, 3), (512, 512), (2000, 513), (2048, 1536), (2049, 2049)] {
+            (queue.get_indexes().end..end).for_each(|index| queue.push(index));
+            queue.remove_before(start);
+            for index in 0..=end {
+                assert_eq!(queue.get(index), (start..end).contains(&index).then_some(index));
+                assert_eq!(queue.partition_point(|item| item < index), index.max(start));
+            }
+        }
+    }
+}

@@ -1,0 +1,71 @@
+//! The entries of a log group's replicated log, and their results.
+
+use piecelog_proto::cluster::RetentionPolicy;
+use piecelog_proto::log::{
+    AcquirePin, Commit, CommitImage, CommitResult, PinnedVersion, SettledSequences,
+};
+use piecelog_proto::publication::{AddTag, JoinCollectiveTag, RemoveTag, SetRetention};
+use piecelog_proto::{FileId, LeaseId, Version};
+use serde::{Deserialize, Serialize};
+
+/// The output of a command is [`Output::Done`] unless its variant states another.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Command {
+    /// Has no effect if the file exists or has been deleted.
+    CreateFile {
+        file: FileId,
+        retention: RetentionPolicy,
+    },
+    /// Idempotent. Pinned versions stay readable until their pins are released.
+    DeleteFile {
+        file: FileId,
+    },
+    /// Creates `target` with the content of `source` at `version` as its version 1. A failure
+    /// leaves a tombstone, so a repetition has the same outcome until `target` is deleted.
+    CloneFile {
+        source: FileId,
+        version: Version,
+        target: FileId,
+        retention: RetentionPolicy,
+    },
+    /// Gives [`Output::Lease`].
+    OpenLease,
+    /// Fails with `LeaseEnded` unless the lease is active.
+    SettleLease {
+        lease: LeaseId,
+        settled: SettledSequences,
+    },
+    /// Closes or expires leases. Idempotent.
+    EndLeases {
+        leases: Vec<LeaseId>,
+    },
+    /// Gives [`Output::Committed`].
+    Commit(Commit),
+    /// Gives [`Output::Pinned`].
+    AcquirePin(AcquirePin),
+    CommitImage(CommitImage),
+    /// Expires versions, tags and results, and does a bounded amount of pruning. `elapsed_ms` is
+    /// the monotonic time since this leader last proposed the command, or since it began to lead.
+    AdvanceClock {
+        elapsed_ms: u64,
+        unix_ms: u64,
+    },
+    /// Gives [`Output::Tagged`].
+    AddTag(AddTag),
+    /// Gives [`Output::Tagged`] for the last rank, and [`Output::Pending`] for the others.
+    JoinCollectiveTag(JoinCollectiveTag),
+    /// Gives [`Output::Tagged`].
+    RemoveTag(RemoveTag),
+    SetRetention(SetRetention),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Output {
+    Done,
+    Lease(LeaseId),
+    Committed(CommitResult),
+    Pinned(PinnedVersion),
+    Tagged(Version),
+    /// A later command decides the result, which `LogState::find_response` then returns.
+    Pending,
+}

@@ -1,0 +1,113 @@
+//! The parts of the state that all files of a log group share.
+
+use std::time::Duration;
+
+use imbl::OrdSet;
+use serde::{Deserialize, Serialize};
+
+use crate::HistoryOptions;
+use crate::block::Entry;
+use crate::leases::LeaseTable;
+use crate::owner_map::OwnerMap;
+use crate::pieces::PieceTable;
+
+/// The cost of handling a timer, in budget units.
+const TIMER_UNITS: usize = 32;
+
+/// Replicated time. It lags real time by the age of the last `AdvanceClock` command, so a timeout
+/// starts at the first such command after its cause.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Clock {
+    /// The sum of all elapsed monotonic time.
+    pub now_ms: u64,
+    /// The wall time, which only labels versions.
+    pub unix_ms: u64,
+}
+
+/// Returns the time by which `duration` has certainly elapsed since `start_ms`.
+pub(crate) fn compute_deadline(start_ms: u64, duration: Duration) -> u64 {
+    let duration_ms = duration.as_nanos().div_ceil(1_000_000);
+    start_ms.saturating_add(duration_ms.try_into().unwrap_or(u64::MAX))
+}
+
+/// Counters over all files.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Totals {
+    pub block_count: u64,
+    pub entry_count: u64,
+    pub version_count: u64,
+    pub pin_count: u64,
+    pub ingested_bytes: u64,
+    pub last_commit_ms: u64,
+}
+
+/// The deferrable work that the current command may still do, in units of about 25 ns.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Budget(pub usize);
+
+impl Budget {
+    pub fn is_exhausted(self) -> bool {
+        self.0 == 0
+    }
+
+    pub fn consume_units(&mut self, unit_count: usize) {
+        self.0 = self.0.saturating_sub(unit_count);
+    }
+}
+
+pub(crate) struct Context {
+    pub options: HistoryOptions,
+    pub clock: Clock,
+    pub totals: Totals,
+    pub leases: LeaseTable,
+    pub pieces: PieceTable,
+    /// Set by each command, so it is not part of a snapshot.
+    pub budget: Budget,
+    /// Scratch memory, which is empty between analyses.
+    pub owner_map: OwnerMap,
+}
+
+impl Context {
+    pub fn new(options: HistoryOptions) -> Self {
+        let budget = options.maintenance_budget;
+        assert!(budget > TIMER_UNITS, "maintenance_budget {budget} must exceed {TIMER_UNITS}");
+        Self {
+            clock: Clock::default(),
+            totals: Totals::default(),
+            leases: LeaseTable::default(),
+            pieces: PieceTable::default(),
+            budget: Budget::default(),
+            owner_map: OwnerMap::new(options.block_bytes),
+            options,
+        }
+    }
+
+    /// Drops the piece reference of an entry that has left the index.
+    ///
+    /// An unsettled piece needs no death notice, because no replica has reported it as live.
+    pub fn release_entry(&mut self, entry: &Entry) {
+        if let Some(piece) = entry.get_piece()
+            && self.pieces.remove_reference(piece.key, entry.count_bytes())
+            && self.leases.is_settled(piece.key)
+        {
+            self.pieces.record_death(piece, self.options.death_queue_length);
+        }
+    }
+
+    /// Removes the first timer if it is due and the budget is not exhausted.
+    pub fn pop_due_timer<T: Clone + Ord>(&mut self, timers: &mut OrdSet<(u64, T)>) -> Option<T> {
+        if self.budget.is_exhausted() || timers.get_min()?.0 > self.clock.now_ms {
+            return None;
+        }
+        self.budget.consume_units(TIMER_UNITS);
+        timers.remove_min().map(|(_, timer)| timer)
+    }
+
+    /// Estimates the memory of the index from measured sizes, which include allocation slack.
+    pub fn estimate_index_bytes(&self) -> u64 {
+        self.totals.block_count * 300
+            + self.totals.entry_count * 80
+            + self.totals.version_count * 40
+            + self.pieces.count_pieces() * 64
+    }
+}

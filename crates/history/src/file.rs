@@ -1,0 +1,264 @@
+//! One file: its versions, block index and tags, and the changes that create versions.
+
+mod collective;
+mod tags;
+
+use std::sync::Arc;
+
+use imbl::{OrdMap, OrdSet};
+use piecelog_proto::cluster::RetentionPolicy;
+use piecelog_proto::limits::MAX_RUNS_PER_VERSION;
+use piecelog_proto::log::{
+    Change, Commit, CommitImage, CommitResult, FileStatus, PinnedVersion, VersionSelector,
+};
+use piecelog_proto::publication::ChangeKind;
+use piecelog_proto::record::Record;
+use piecelog_proto::{ByteRange, LeaseId, Result, Version, format_error};
+use serde::{Deserialize, Serialize};
+
+use self::collective::CollectiveTag;
+use self::tags::TagTable;
+use crate::context::{Budget, Context};
+use crate::index::{BlockIndex, PlacedRecord};
+use crate::versions::VersionLog;
+
+/// The budget of a commit, and its increase for each index entry. Both exceed the cost of analyzing
+/// and pruning what the commit adds, so that this work keeps up with any commit rate.
+const COMMIT_BUDGET: usize = 128;
+const ENTRY_BUDGET: usize = 32;
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+enum Timer {
+    Tag(Arc<str>),
+    CollectiveTag(Arc<str>),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct File {
+    pub versions: VersionLog,
+    pub index: BlockIndex,
+    pub tags: TagTable,
+    /// A deleted file exists only for its pinned versions, and until it is pruned.
+    pub is_deleted: bool,
+    /// The time of the file's entry in the timer queue of the log group.
+    pub maintenance_ms: Option<u64>,
+    fence_count: u64,
+    collective_tags: OrdMap<Arc<str>, CollectiveTag>,
+    /// By deadline. Deadline 0 starts a timeout at the next maintenance, when the clock is current.
+    timers: OrdSet<(u64, Timer)>,
+}
+
+impl File {
+    pub fn new(retention: RetentionPolicy, context: &mut Context) -> Self {
+        Self {
+            versions: VersionLog::new(retention, context),
+            index: BlockIndex::default(),
+            tags: TagTable::default(),
+            is_deleted: false,
+            maintenance_ms: None,
+            fence_count: 0,
+            collective_tags: OrdMap::new(),
+            timers: OrdSet::new(),
+        }
+    }
+
+    pub fn clone_version(
+        &self,
+        version: Version,
+        retention: RetentionPolicy,
+        context: &mut Context,
+    ) -> Result<Self> {
+        let source = self.select_version(&VersionSelector::Number(version))?;
+        check_index_space(context)?;
+        let mut target = Self::new(retention, context);
+        target.index.copy_version(&self.index, version, Version(1), context);
+        target.versions.push_version(ChangeKind::Clone, source.size, 0, context);
+        Ok(target)
+    }
+
+    pub fn get_status(&self) -> FileStatus {
+        let info = self.versions.get_latest_info();
+        FileStatus {
+            version: self.versions.get_latest(),
+            size: info.size,
+            oldest_contiguous_version: self.versions.get_floor(),
+            fence_count: self.fence_count,
+            modified_unix_ms: info.committed_unix_ms,
+        }
+    }
+
+    /// Fails unless the selected version is retained.
+    pub fn select_version(&self, selector: &VersionSelector) -> Result<PinnedVersion> {
+        let version = match selector {
+            VersionSelector::Latest => self.versions.get_latest(),
+            VersionSelector::Number(version) => *version,
+            VersionSelector::Tag(pattern) => self
+                .tags
+                .find_version(pattern, Version(0))?
+                .ok_or_else(|| format_error!(VersionNotFound, "no tag matches {pattern:?}"))?,
+        };
+        Ok(PinnedVersion { version, size: self.versions.get_info(version)?.size })
+    }
+
+    pub fn release_hold(&mut self, version: Version) {
+        if self.versions.release_hold(version) {
+            self.index.release_hold(version);
+        }
+    }
+
+    fn check_fence(&self, fence_count: u64) -> Result<()> {
+        if fence_count >= self.fence_count {
+            return Ok(());
+        }
+        Err(format_error!(
+            Fenced,
+            "the handle was opened before a fencing restore: its fence_count {fence_count} is \
+             below the file's {}",
+            self.fence_count
+        ))
+    }
+
+    /// Creates the next version. A failure leaves the file unchanged.
+    pub fn apply_commit(&mut self, commit: &Commit, context: &mut Context) -> Result<CommitResult> {
+        self.check_fence(commit.fence_count)?;
+        let (lease, version) = (commit.header.lease, self.versions.get_latest().next());
+        let previous_size = self.versions.get_latest_info().size;
+        let (kind, min_size, record) = match &commit.change {
+            Change::Write { record, if_unchanged_since } => {
+                let record = place_record(record, lease, 0, context)?;
+                if let Some(since) = *if_unchanged_since {
+                    self.check_unchanged(record, since, context)?;
+                }
+                (ChangeKind::Write, previous_size, Some(record))
+            }
+            Change::Append { record } => {
+                (ChangeKind::Append, 0, Some(place_record(record, lease, previous_size, context)?))
+            }
+            Change::Truncate { size } => {
+                ByteRange::from_offset(0, *size)?;
+                self.index.clear_from(*size, version, context);
+                (ChangeKind::Truncate, *size, None)
+            }
+            Change::Replace { record, size } => {
+                ByteRange::from_offset(0, *size)?;
+                let record = place_record(record, lease, 0, context)?;
+                self.index.clear_from(0, version, context);
+                (ChangeKind::Replace, *size, Some(record))
+            }
+            Change::Restore { selector, fence } => {
+                let source = self.select_version(selector)?;
+                check_index_space(context)?;
+                self.index.restore_version(source.version, version, context);
+                if *fence {
+                    self.raise_fence(context);
+                }
+                (ChangeKind::Restore, source.size, None)
+            }
+        };
+        if let Some(record) = record {
+            context.budget = Budget(COMMIT_BUDGET + ENTRY_BUDGET * record.entry_count);
+            self.index.insert_record(record, version, context);
+        }
+        let (end, written_bytes) =
+            record.map_or((0, 0), |record| (record.end, record.written_bytes));
+        self.versions.push_version(kind, min_size.max(end), written_bytes, context);
+        self.index.prune_blocks(&self.versions, context);
+        Ok(CommitResult { version, previous_size, fence_count: self.fence_count })
+    }
+
+    fn raise_fence(&mut self, context: &mut Context) {
+        self.fence_count += 1;
+        let error = format_error!(Fenced, "a fencing restore ended the collective tag");
+        self.fail_collective_tags(&error, context);
+    }
+
+    fn check_unchanged(
+        &self,
+        record: PlacedRecord,
+        since: Version,
+        context: &Context,
+    ) -> Result<()> {
+        self.versions.get_info(since)?;
+        match self.index.find_conflict(record, since, &self.versions, &context.options) {
+            None => Ok(()),
+            Some(ByteRange { start, end }) => Err(format_error!(
+                Conflict,
+                "bytes {start}..{end} were written after if_unchanged_since version {since}"
+            )),
+        }
+    }
+
+    pub fn apply_image(&mut self, image: CommitImage, context: &mut Context) -> Result<()> {
+        let CommitImage { header, version, mut cleared, record, .. } = image;
+        let size = self.versions.get_info(version)?.size;
+        let record = PlacedRecord::new(&record, header.lease, 0, context)?;
+        if record.end > size {
+            let end = record.end;
+            return Err(format_error!(InvalidArgument, "image end {end} exceeds file size {size}"));
+        }
+        ByteRange::validate_ascending(&cleared, MAX_RUNS_PER_VERSION)?;
+        // The bytes beyond the size are zeros too, which lets the image fill its last block.
+        if let Some(last) = cleared.last_mut().filter(|last| last.end >= size) {
+            last.end = last.end.next_multiple_of(context.options.block_bytes.into());
+        }
+        self.index.insert_image(&cleared, record, version, context);
+        Ok(())
+    }
+
+    /// Ends the retention of every unpinned version, by adding an unreadable empty version.
+    pub fn delete_content(&mut self, context: &mut Context) {
+        self.is_deleted = true;
+        self.remove_all_tags();
+        self.fail_collective_tags(&format_error!(NotFound, "the file was deleted"), context);
+        self.versions.push_version(ChangeKind::Truncate, 0, 0, context);
+        self.versions.raise_floor(self.versions.get_latest(), context);
+    }
+
+    pub fn is_removable(&self) -> bool {
+        self.is_deleted && self.index.blocks.is_empty() && !self.versions.has_holds()
+    }
+
+    /// Does the work that is due, within the budget, and returns the time of the next work.
+    /// The clock must be current.
+    pub fn run_maintenance(&mut self, context: &mut Context) -> Option<u64> {
+        let now_ms = context.clock.now_ms;
+        self.versions.expire_versions(context);
+        while let Some(timer) = context.pop_due_timer(&mut self.timers) {
+            match timer {
+                Timer::Tag(name) => self.handle_tag_timer(name, context),
+                Timer::CollectiveTag(name) => self.handle_collective_timer(name, context),
+            }
+        }
+        self.index.prune_blocks(&self.versions, context);
+        let latest = self.versions.get_latest();
+        let is_clearing = self.is_deleted && !self.index.clear_incrementally(latest, context);
+        if is_clearing || self.index.has_due_work(self.versions.get_floor()) {
+            return Some(now_ms);
+        }
+        let next_timer_ms = self.timers.get_min().map(|&(deadline_ms, _)| deadline_ms.max(now_ms));
+        next_timer_ms.into_iter().chain(self.versions.get_next_expiry_ms()).min()
+    }
+}
+
+fn place_record<'a>(
+    record: &'a Record,
+    lease: LeaseId,
+    base_offset: u64,
+    context: &Context,
+) -> Result<PlacedRecord<'a>> {
+    check_index_space(context)?;
+    PlacedRecord::new(record, lease, base_offset, context)
+}
+
+fn check_index_space(context: &Context) -> Result<()> {
+    let (index_bytes, max_bytes) =
+        (context.estimate_index_bytes(), context.options.max_index_bytes);
+    if index_bytes <= max_bytes {
+        return Ok(());
+    }
+    Err(format_error!(
+        NoSpace,
+        "the index of the file's log group uses {index_bytes} bytes of memory, which exceeds \
+         max_index_bytes {max_bytes}"
+    ))
+}

@@ -1,0 +1,138 @@
+//! Tags: names that hold versions of a file, optionally for a limited time.
+
+use std::ops::Bound;
+use std::sync::Arc;
+use std::time::Duration;
+
+use imbl::{OrdMap, OrdSet};
+use piecelog_proto::publication::{
+    AddTag, MAX_PAGE_ITEMS, MAX_TAGS_PER_FILE, NewTag, Tag, TagPage, validate_tag_name,
+    validate_tag_pattern,
+};
+use piecelog_proto::{Result, Version, format_error};
+use serde::{Deserialize, Serialize};
+use wildmatch::WildMatchPattern;
+
+use super::{File, Timer};
+use crate::context::{Context, compute_deadline};
+
+/// Names cannot contain NUL, so `*` is the only wildcard.
+type TagPattern = WildMatchPattern<'*', '\0'>;
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct StoredTag {
+    version: Version,
+    /// A TTL that has not started yet.
+    pending_ttl: Option<Duration>,
+    /// The deadline of the tag's timer.
+    timer_ms: Option<u64>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct TagTable {
+    by_name: OrdMap<Arc<str>, StoredTag>,
+    by_version: OrdSet<(Version, Arc<str>)>,
+}
+
+impl TagTable {
+    /// Returns the highest version of at least `min_version` with a tag that matches `pattern`.
+    pub fn find_version(&self, pattern: &str, min_version: Version) -> Result<Option<Version>> {
+        validate_tag_pattern(pattern)?;
+        if !pattern.contains('*') {
+            let version = self.by_name.get(pattern).map(|tag| tag.version);
+            return Ok(version.filter(|&version| version >= min_version));
+        }
+        let pattern = TagPattern::new(pattern);
+        let mut tags = self.by_version.iter().rev().take_while(|tag| tag.0 >= min_version);
+        Ok(tags.find(|(_, name)| pattern.matches(name)).map(|&(version, _)| version))
+    }
+
+    pub fn list_names(&self, version: Version) -> Vec<String> {
+        let tags =
+            self.by_version.range((version, Arc::default())..(version.next(), Arc::default()));
+        tags.map(|(_, name)| name.to_string()).collect()
+    }
+
+    pub fn list_tags(&self, start_after: Option<&str>, now_ms: u64) -> TagPage {
+        let start = start_after.map_or(Bound::Unbounded, Bound::Excluded);
+        let mut tags =
+            self.by_name.range::<_, str>((start, Bound::Unbounded)).map(|(name, tag)| {
+                let remaining_ms = tag.timer_ms.map(|timer_ms| timer_ms.saturating_sub(now_ms));
+                let ttl = tag.pending_ttl.or(remaining_ms.map(Duration::from_millis));
+                Tag { name: name.to_string(), version: tag.version, ttl }
+            });
+        TagPage {
+            tags: tags.by_ref().take(MAX_PAGE_ITEMS).collect(),
+            has_more: tags.next().is_some(),
+        }
+    }
+}
+
+impl File {
+    pub fn add_tag(&mut self, request: &AddTag) -> Result<Version> {
+        self.check_fence(request.fence_count)?;
+        self.check_new_tag(&request.tag.name)?;
+        let version = self.select_version(&request.selector)?.version;
+        self.insert_tag(&request.tag, version)
+    }
+
+    pub(super) fn check_new_tag(&self, name: &str) -> Result<()> {
+        validate_tag_name(name)?;
+        let tag_count = self.tags.by_name.len() + self.collective_tags.len();
+        if tag_count >= MAX_TAGS_PER_FILE && !self.tags.by_name.contains_key(name) {
+            return Err(format_error!(
+                InvalidArgument,
+                "tag {name:?} would exceed the limit of {MAX_TAGS_PER_FILE} tags per file"
+            ));
+        }
+        Ok(())
+    }
+
+    /// Tags the retained `version` and returns it.
+    pub(super) fn insert_tag(&mut self, tag: &NewTag, version: Version) -> Result<Version> {
+        let name: Arc<str> = tag.name.as_str().into();
+        let existing = self.tags.by_name.get(&name).map(|existing| existing.version);
+        if let Some(existing) = existing.filter(|&existing| existing != version && !tag.replace) {
+            return Err(format_error!(
+                AlreadyExists,
+                "tag {name:?} already names version {existing}"
+            ));
+        }
+        self.versions.acquire_hold(version)?;
+        self.remove_tag(&name);
+        let timer_ms = tag.ttl.map(|_| 0);
+        self.timers.extend(timer_ms.map(|timer_ms| (timer_ms, Timer::Tag(name.clone()))));
+        self.tags.by_version.insert((version, name.clone()));
+        self.tags.by_name.insert(name, StoredTag { version, pending_ttl: tag.ttl, timer_ms });
+        Ok(version)
+    }
+
+    /// Returns the version that the tag named.
+    pub fn remove_tag(&mut self, name: &str) -> Option<Version> {
+        let (name, tag) = self.tags.by_name.remove_with_key(name)?;
+        self.tags.by_version.remove(&(tag.version, name.clone()));
+        if let Some(timer_ms) = tag.timer_ms {
+            self.timers.remove(&(timer_ms, Timer::Tag(name)));
+        }
+        self.release_hold(tag.version);
+        Some(tag.version)
+    }
+
+    pub(super) fn remove_all_tags(&mut self) {
+        for name in self.tags.by_name.clone().keys() {
+            self.remove_tag(name);
+        }
+    }
+
+    /// Starts the TTL of the tag, or removes the tag if its TTL has elapsed.
+    pub(super) fn handle_tag_timer(&mut self, name: Arc<str>, context: &Context) {
+        let tag = self.tags.by_name.get_mut(&name).expect("a timer is removed with its tag");
+        match tag.pending_ttl.take() {
+            Some(ttl) => {
+                let timer_ms = *tag.timer_ms.insert(compute_deadline(context.clock.now_ms, ttl));
+                self.timers.insert((timer_ms, Timer::Tag(name)));
+            }
+            None => drop(self.remove_tag(&name)),
+        }
+    }
+}

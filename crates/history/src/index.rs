@@ -1,0 +1,166 @@
+//! The sparse block index of one file, and the queues that schedule its pruning.
+//!
+//! Every change of a block goes through [`BlockIndex::update_block`], which keeps the derived sets
+//! current. Pruning therefore visits only blocks that have work.
+
+mod changes;
+mod copy;
+mod insertion;
+mod resolution;
+
+use std::sync::Arc;
+
+use imbl::{OrdMap, OrdSet};
+use piecelog_proto::Version;
+use serde::{Deserialize, Serialize};
+
+pub(crate) use self::insertion::PlacedRecord;
+pub(crate) use self::resolution::PlanBuilder;
+use crate::block::Block;
+use crate::context::Context;
+use crate::versions::VersionLog;
+
+/// The cost of finding and rescheduling a block, in budget units.
+const VISIT_UNITS: usize = 24;
+
+/// The properties of a block from which the sets and counters of the index are derived.
+#[derive(Default)]
+struct BlockSummary {
+    due_version: Option<Version>,
+    is_fragmented: bool,
+    entry_count: u64,
+}
+
+impl From<&Block> for BlockSummary {
+    fn from(block: &Block) -> Self {
+        Self {
+            due_version: block.get_due_version(),
+            is_fragmented: block.is_fragmented(),
+            entry_count: block.count_entries() as u64,
+        }
+    }
+}
+
+/// A snapshot encodes the blocks separately, and restoring them rebuilds the skipped fields.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct BlockIndex {
+    /// The blocks that have entries, by block index.
+    #[serde(skip)]
+    pub blocks: OrdMap<u64, Arc<Block>>,
+    #[serde(skip)]
+    pub fragmented_blocks: OrdSet<u64>,
+    /// Blocks by the retention floor from which they have work.
+    #[serde(skip)]
+    due_blocks: OrdSet<(Version, u64)>,
+    /// For each hold below the floor, the blocks that keep entries for it.
+    held_blocks: OrdSet<(Version, u64)>,
+    /// Released holds whose blocks have not all been pruned.
+    released_holds: OrdSet<Version>,
+    /// The latest version has only zeros from this offset.
+    data_end: u64,
+}
+
+impl BlockIndex {
+    pub fn restore_block(&mut self, block_index: u64, block: Arc<Block>) {
+        self.update_sets(block_index, &BlockSummary::default(), &block.as_ref().into());
+        self.blocks.insert(block_index, block);
+    }
+
+    /// Applies `update` to a block, which is created if it is absent and removed if it ends empty.
+    fn update_block(
+        &mut self,
+        block_index: u64,
+        context: &mut Context,
+        update: impl FnOnce(&mut Block, &mut Context),
+    ) {
+        let block = Arc::make_mut(match self.blocks.get_mut(&block_index) {
+            Some(block) => block,
+            None => {
+                context.totals.block_count += 1;
+                self.blocks.entry(block_index).or_default()
+            }
+        });
+        let before = BlockSummary::from(&*block);
+        update(block, context);
+        while block.needs_analysis() && !context.budget.is_exhausted() {
+            block.analyze_entries(context);
+        }
+        let after = BlockSummary::from(&*block);
+        if after.entry_count == 0 {
+            context.totals.block_count -= 1;
+            self.blocks.remove(&block_index);
+        }
+        context.totals.entry_count += after.entry_count;
+        context.totals.entry_count -= before.entry_count;
+        self.update_sets(block_index, &before, &after);
+    }
+
+    fn update_sets(&mut self, block_index: u64, before: &BlockSummary, after: &BlockSummary) {
+        if before.due_version != after.due_version {
+            if let Some(version) = before.due_version {
+                self.due_blocks.remove(&(version, block_index));
+            }
+            self.due_blocks.extend(after.due_version.map(|version| (version, block_index)));
+        }
+        if after.is_fragmented && !before.is_fragmented {
+            self.fragmented_blocks.insert(block_index);
+        } else if before.is_fragmented && !after.is_fragmented {
+            self.fragmented_blocks.remove(&block_index);
+        }
+    }
+
+    /// Schedules the pruning of what was kept for `version`, which is no longer retained.
+    pub fn release_hold(&mut self, version: Version) {
+        self.released_holds.insert(version);
+    }
+
+    pub fn has_due_work(&self, floor: Version) -> bool {
+        self.find_due_block(floor).is_some() || !self.released_holds.is_empty()
+    }
+
+    /// Analyzes and prunes blocks until none has work or the budget is exhausted. The two queues
+    /// alternate, so neither starves.
+    pub fn prune_blocks(&mut self, versions: &VersionLog, context: &mut Context) {
+        while !context.budget.is_exhausted() && self.has_due_work(versions.get_floor()) {
+            if let Some(block_index) = self.find_due_block(versions.get_floor()) {
+                self.prune_block(block_index, None, versions, context);
+            }
+            if let Some((hold, block_index)) = self.pop_released_block() {
+                self.prune_block(block_index, Some(hold), versions, context);
+            }
+            context.budget.consume_units(VISIT_UNITS);
+        }
+    }
+
+    fn find_due_block(&self, floor: Version) -> Option<u64> {
+        let &(due_version, block_index) = self.due_blocks.get_min()?;
+        (due_version <= floor).then_some(block_index)
+    }
+
+    /// Takes a block of the first released hold, or removes that hold if it has none left.
+    fn pop_released_block(&mut self) -> Option<(Version, u64)> {
+        let hold = *self.released_holds.get_min()?;
+        match self.held_blocks.get_next(&(hold, 0)).copied() {
+            Some(key) if key.0 == hold => self.held_blocks.remove(&key),
+            _ => {
+                self.released_holds.remove(&hold);
+                None
+            }
+        }
+    }
+
+    fn prune_block(
+        &mut self,
+        block_index: u64,
+        released_hold: Option<Version>,
+        versions: &VersionLog,
+        context: &mut Context,
+    ) {
+        let mut holds = Vec::new();
+        self.update_block(block_index, context, |block, context| {
+            block.prune_entries(versions, released_hold, context, |hold| holds.push(hold));
+        });
+        holds.dedup();
+        self.held_blocks.extend(holds.into_iter().map(|hold| (hold, block_index)));
+    }
+}

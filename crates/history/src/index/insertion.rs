@@ -1,0 +1,205 @@
+//! Insertion of writes, truncations and images into the block index.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use piecelog_proto::record::{Record, Run};
+use piecelog_proto::{ByteRange, LeaseId, Result, StridedRange, Version, format_error};
+use smallvec::{SmallVec, smallvec};
+
+use super::{BlockIndex, VISIT_UNITS};
+use crate::block::{Entry, get_block_range, split_run};
+use crate::context::Context;
+use crate::pieces::{LivePiece, PieceAddress};
+
+/// The most index entries of one record. A run has about one entry for each block that it touches,
+/// so this allows the largest contiguous write, and bounds the cost of large strides.
+const MAX_ENTRIES_PER_RECORD: usize = 1 << 22;
+
+/// A validated record with the lease that owns its pieces and the offset at which it applies.
+#[derive(Clone, Copy)]
+pub(crate) struct PlacedRecord<'a> {
+    record: &'a Record,
+    lease: LeaseId,
+    base_offset: u64,
+    block_bytes: u32,
+    /// The end of the last byte written, or `base_offset` if there are no runs.
+    pub end: u64,
+    pub written_bytes: u64,
+    pub entry_count: usize,
+}
+
+impl<'a> PlacedRecord<'a> {
+    pub fn new(
+        record: &'a Record,
+        lease: LeaseId,
+        base_offset: u64,
+        context: &Context,
+    ) -> Result<Self> {
+        record.validate()?;
+        let mut sequences = record.pieces.iter().map(|piece| piece.sequence);
+        if let Some(sequence) = sequences.find(|&piece| context.leases.is_settled((lease, piece))) {
+            return Err(format_error!(
+                InvalidArgument,
+                "piece sequence {sequence} of lease {lease} is already settled"
+            ));
+        }
+        let length = record.runs.iter().map(|run| run.rows.get_bounds().end).max().unwrap_or(0);
+        let mut placed = Self {
+            record,
+            lease,
+            base_offset,
+            block_bytes: context.options.block_bytes,
+            end: ByteRange::from_offset(base_offset, length)?.end,
+            written_bytes: record.runs.iter().map(|run| run.rows.count_bytes()).sum(),
+            entry_count: 0,
+        };
+        placed.entry_count = placed.iter_entries().take(MAX_ENTRIES_PER_RECORD + 1).count();
+        if placed.entry_count > MAX_ENTRIES_PER_RECORD {
+            return Err(format_error!(
+                InvalidArgument,
+                "the ranges of one version touch blocks of {} bytes more than \
+                 {MAX_ENTRIES_PER_RECORD} times",
+                placed.block_bytes
+            ));
+        }
+        Ok(placed)
+    }
+
+    /// Iterates over `(block index, entry)` in the order in which the entries apply.
+    pub fn iter_entries(self) -> impl Iterator<Item = (u64, Entry)> {
+        self.record.runs.iter().flat_map(move |run| self.split_run(run))
+    }
+
+    fn split_run(self, run: &Run) -> impl Iterator<Item = (u64, Entry)> + use<> {
+        let piece = self.record.pieces[run.piece_index as usize];
+        let address =
+            PieceAddress { key: (self.lease, piece.sequence), storage_group: piece.storage_group };
+        let rows = StridedRange { offset: self.base_offset + run.rows.offset, ..run.rows };
+        split_run(rows, address, run.piece_offset, self.block_bytes)
+    }
+
+    /// Makes the pieces live, given the bytes of each run that enter the index.
+    fn count_references(self, context: &mut Context, mut count_bytes: impl FnMut(&Run) -> u64) {
+        let mut byte_counts: SmallVec<[u64; 4]> = smallvec![0; self.record.pieces.len()];
+        for run in &self.record.runs {
+            byte_counts[run.piece_index as usize] += count_bytes(run);
+        }
+        for (piece, referenced_bytes) in self.record.pieces.iter().zip(byte_counts) {
+            if referenced_bytes > 0 {
+                let live_piece = LivePiece { length: piece.length, referenced_bytes };
+                context.pieces.insert_piece((self.lease, piece.sequence), live_piece);
+            }
+        }
+    }
+}
+
+impl BlockIndex {
+    pub fn insert_record(&mut self, record: PlacedRecord, version: Version, context: &mut Context) {
+        record.count_references(context, |run| run.rows.count_bytes());
+        self.data_end = self.data_end.max(record.end);
+        let mut entries = record.iter_entries().peekable();
+        while let Some(&(block_index, _)) = entries.peek() {
+            self.update_block(block_index, context, |block, context| {
+                while let Some((_, entry)) = entries.next_if(|next| next.0 == block_index) {
+                    block.append_entry(entry, version, context);
+                }
+            });
+        }
+    }
+
+    /// Makes `version` read as zeros from `offset`. It costs one entry per block that has data.
+    pub fn clear_from(&mut self, offset: u64, version: Version, context: &mut Context) {
+        let range = ByteRange::new(offset, self.data_end);
+        for block_index in self.list_block_indexes(range, context.options.block_bytes) {
+            self.clear_block(block_index, offset, version, context);
+        }
+        self.data_end = self.data_end.min(offset);
+    }
+
+    /// Clears blocks from the end until the budget is exhausted, and returns whether all are clear.
+    /// `version` must not be readable, because its content changes with each call.
+    pub fn clear_incrementally(&mut self, version: Version, context: &mut Context) -> bool {
+        let block_bytes = u64::from(context.options.block_bytes);
+        while self.data_end > 0 && !context.budget.is_exhausted() {
+            let last_block = self.blocks.get_prev(&((self.data_end - 1) / block_bytes));
+            let block_index = last_block.map_or(0, |(&block_index, _)| block_index);
+            self.clear_block(block_index, 0, version, context);
+            self.data_end = block_index * block_bytes;
+            context.budget.consume_units(VISIT_UNITS);
+        }
+        self.data_end == 0
+    }
+
+    /// Overwrites the block with zeros from the file offset `start`.
+    pub(super) fn clear_block(
+        &mut self,
+        block_index: u64,
+        start: u64,
+        version: Version,
+        context: &mut Context,
+    ) {
+        if self.blocks.get(&block_index).is_some_and(|block| block.usage.run_count > 0) {
+            let block_range = get_block_range(block_index, context.options.block_bytes);
+            let zeros = create_zeros(ByteRange::new(start, u64::MAX), block_range);
+            self.update_block(block_index, context, |block, context| {
+                block.append_entry(zeros, version, context);
+            });
+        }
+    }
+
+    /// Inserts an image of the retained `version`: zeros in the disjoint `cleared` ranges, overlaid
+    /// with `record`. In each block it follows the last write up to `version`.
+    ///
+    /// An image changes no content, so it is omitted where it would be useless or expensive.
+    pub fn insert_image(
+        &mut self,
+        cleared: &[ByteRange],
+        record: PlacedRecord,
+        version: Version,
+        context: &mut Context,
+    ) {
+        let (block_bytes, max_rewind) = (record.block_bytes, context.options.max_rewind_entries);
+        let mut images = BTreeMap::<u64, Option<(Version, Vec<Entry>)>>::new();
+        let mut add_entry = |block_index, entry| {
+            let image = images.entry(block_index).or_insert_with(|| {
+                let block = self.blocks.get(&block_index)?;
+                let last_write = block.find_last_write(version)?;
+                (block.count_hidden_after(last_write) <= max_rewind).then(|| (last_write, vec![]))
+            });
+            image.as_mut().map(|(_, entries)| entries.push(entry)).is_some()
+        };
+        for &range in cleared {
+            for index in self.list_block_indexes(range, block_bytes) {
+                add_entry(index, create_zeros(range, get_block_range(index, block_bytes)));
+            }
+        }
+        record.count_references(context, |run| {
+            let entries = record.split_run(run).filter(|&(index, entry)| add_entry(index, entry));
+            entries.map(|(_, entry)| u64::from(entry.count_bytes())).sum()
+        });
+        self.data_end = self.data_end.max(record.end);
+        for (block_index, image) in images {
+            if let Some((last_write, entries)) = image {
+                self.update_block(block_index, context, |block, _| {
+                    block.insert_image(last_write, &entries);
+                });
+            }
+        }
+    }
+
+    fn list_block_indexes(&self, range: ByteRange, block_bytes: u32) -> Vec<u64> {
+        if range.is_empty() {
+            return Vec::new();
+        }
+        let block_bytes = u64::from(block_bytes);
+        let indexes: Range<u64> = range.start / block_bytes..range.end.div_ceil(block_bytes);
+        self.blocks.range(indexes).map(|(&block_index, _)| block_index).collect()
+    }
+}
+
+/// Returns a zero entry for the part of `range` that lies in the block.
+fn create_zeros(range: ByteRange, block: ByteRange) -> Entry {
+    let range = range.intersect(block);
+    Entry::from_zeros(ByteRange::new(range.start - block.start, range.end - block.start))
+}

@@ -1,0 +1,114 @@
+//! Resolution of ranges of a retained version into a read plan of bounded size and cost.
+
+use piecelog_proto::log::PinnedVersion;
+use piecelog_proto::plan::{PlanRun, ReadPlan, RunSource};
+use piecelog_proto::{ByteRange, GroupId, StridedRange};
+use rustc_hash::FxHashMap;
+
+use super::BlockIndex;
+use crate::HistoryOptions;
+use crate::block::{Block, Entry, get_block_range};
+use crate::pieces::PieceAddress;
+
+/// The cost of adding a run to a plan, or of finding a block, relative to skipping an entry.
+const RUN_COST: usize = 16;
+
+pub(crate) struct PlanBuilder<'a> {
+    group: GroupId,
+    options: &'a HistoryOptions,
+    plan: ReadPlan,
+    piece_indexes: FxHashMap<PieceAddress, u32>,
+    cost: usize,
+}
+
+impl<'a> PlanBuilder<'a> {
+    pub fn new(group: GroupId, selected: PinnedVersion, options: &'a HistoryOptions) -> Self {
+        let PinnedVersion { version, size } = selected;
+        let plan = ReadPlan { version, size, resolved_end: 0, pieces: vec![], runs: vec![] };
+        Self { group, options, plan, piece_indexes: FxHashMap::default(), cost: 0 }
+    }
+
+    /// `ranges` must be ascending, disjoint and not empty.
+    pub fn resolve_ranges(mut self, index: &BlockIndex, mut ranges: &[ByteRange]) -> ReadPlan {
+        let block_bytes = self.options.block_bytes;
+        self.plan.resolved_end = ranges.last().map_or(0, |range| range.end);
+        let end = self.plan.resolved_end.min(self.plan.size);
+        let mut offset = 0;
+        while let Some(first_range) = ranges.first() {
+            offset = first_range.start.max(offset);
+            let next_block = index.blocks.get_next(&(offset / u64::from(block_bytes)));
+            let Some((&block_index, block)) = next_block.filter(|_| offset < end) else { break };
+            if self.cost >= self.options.max_plan_runs * RUN_COST {
+                self.plan.resolved_end = offset;
+                break;
+            }
+            let block_range = get_block_range(block_index, block_bytes);
+            offset = if block_range.start > offset {
+                block_range.start
+            } else {
+                let window = ByteRange::new(offset, block_range.end.min(end));
+                self.add_block(block, block_range.start, window, ranges)
+            };
+            self.cost += RUN_COST;
+            ranges = &ranges[ranges.partition_point(|range| range.end <= offset)..];
+        }
+        self.plan
+    }
+
+    /// Adds the runs of a prefix of `window`, and returns the end of that prefix.
+    fn add_block(
+        &mut self,
+        block: &Block,
+        block_start: u64,
+        mut window: ByteRange,
+        ranges: &[ByteRange],
+    ) -> u64 {
+        let mut entries = Vec::new();
+        block.iter_visible(self.plan.version).for_each(|entry| {
+            self.cost += 1;
+            if may_overlap(entry.get_rows(block_start), window, ranges) {
+                entries.push(entry);
+            }
+        });
+        while entries.len() > self.options.max_plan_runs && window.len() > 1 {
+            window.end = window.start.midpoint(window.end);
+            entries.retain(|entry| may_overlap(entry.get_rows(block_start), window, ranges));
+        }
+        entries.sort_by_key(|entry| entry.get_order());
+        if window.len() == 1 {
+            entries.drain(..entries.len().saturating_sub(1));
+        }
+        self.cost += entries.len() * RUN_COST;
+        self.plan.runs.reserve(entries.len());
+        self.plan.pieces.reserve(entries.len());
+        self.piece_indexes.reserve(entries.len());
+        entries.into_iter().for_each(|entry| self.add_run(entry, block_start));
+        window.end
+    }
+
+    fn add_run(&mut self, entry: &Entry, block_start: u64) {
+        let source = entry.get_piece().map_or(RunSource::Zeros, |piece| {
+            let piece_index = *self.piece_indexes.entry(piece).or_insert_with(|| {
+                self.plan.pieces.push(piece.to_location(self.group));
+                self.plan.pieces.len() as u32 - 1
+            });
+            RunSource::Piece { piece_index, piece_offset: entry.piece_offset }
+        });
+        let rows = entry.get_rows(block_start);
+        self.plan.runs.push(PlanRun { rows, clip: rows.get_bounds(), source });
+    }
+}
+
+/// Whether `rows` may overlap `ranges` within `window`. The answer is exact unless the bounds of
+/// the rows overlap several ranges.
+fn may_overlap(rows: StridedRange, window: ByteRange, ranges: &[ByteRange]) -> bool {
+    let bounds = rows.get_bounds().intersect(window);
+    if bounds.is_empty() {
+        return false;
+    }
+    match &ranges[ranges.partition_point(|range| range.end <= bounds.start)..] {
+        [] => false,
+        [_, second, ..] if second.start < bounds.end => true,
+        [first, ..] => !rows.find_rows(first.intersect(bounds)).is_empty(),
+    }
+}

@@ -1,0 +1,24 @@
+//! The sans-IO state machine of a log group: file versions, the block index, leases, pins, tags
+//! and piece liveness.
+//!
+//! [`LogState`] is a deterministic function of the [`Command`]s applied to it, also across a
+//! snapshot. Its collections are copy-on-write, so taking a snapshot costs constant time. Work that
+//! can be deferred, such as pruning, is done in budgeted steps by commits and by
+//! [`Command::AdvanceClock`].
+
+mod block;
+mod chunked_queue;
+mod command;
+mod context;
+mod file;
+mod index;
+mod leases;
+mod options;
+mod owner_map;
+mod pieces;
+mod state;
+mod versions;
+
+pub use command::{Command, Output};
+pub use options::HistoryOptions;
+pub use state::{BlockStatistics, FileStatistics, LogState};

@@ -1,0 +1,46 @@
+//! Sizes and thresholds of the state machine.
+
+use std::time::Duration;
+
+use piecelog_proto::compaction::BLOCK_BYTES;
+
+/// The options affect replicated state, so all replicas of a group must use the same values.
+#[derive(Clone, Debug)]
+pub struct HistoryOptions {
+    /// The size of an index block: a power of two of at most 8 MiB.
+    pub block_bytes: u32,
+    /// How long the results of an ended lease stay available to retries.
+    pub result_retention: Duration,
+    /// The most unsettled results of one lease. Further requests are refused as overload.
+    pub max_results_per_lease: usize,
+    /// Writes fail with `NoSpace` while the estimated memory of the group exceeds this.
+    pub max_index_bytes: u64,
+    /// The most recent deaths that the queue of each storage group keeps.
+    pub death_queue_length: u64,
+    /// The work of one `AdvanceClock` command, in units of about 25 ns. More than 32.
+    pub maintenance_budget: usize,
+    /// The most rows that one overlap analysis replays. Beyond it, runs count as visible until a
+    /// write or an image covers their whole block.
+    pub max_analysis_rows: u32,
+    /// An image is ignored for a block in which more entries than this were hidden after it.
+    pub max_rewind_entries: usize,
+    /// A read plan ends at the block in which it reaches this many runs, and has at most this many
+    /// from one block.
+    pub max_plan_runs: usize,
+}
+
+impl Default for HistoryOptions {
+    fn default() -> Self {
+        Self {
+            block_bytes: BLOCK_BYTES as u32,
+            result_retention: Duration::from_secs(15 * 60),
+            max_results_per_lease: 1 << 18,
+            max_index_bytes: 16 << 30,
+            death_queue_length: 1 << 18,
+            maintenance_budget: 16_384,
+            max_analysis_rows: 65_536,
+            max_rewind_entries: 16_384,
+            max_plan_runs: 8192,
+        }
+    }
+}

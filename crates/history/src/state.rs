@@ -1,0 +1,153 @@
+//! The replicated state of a log group, and the dispatch of commands.
+
+mod maintenance;
+mod queries;
+mod reclamation;
+mod requests;
+mod snapshot;
+mod statistics;
+
+use std::sync::Arc;
+
+use imbl::{OrdMap, OrdSet};
+use piecelog_proto::cluster::RetentionPolicy;
+use piecelog_proto::log::VersionSelector;
+use piecelog_proto::{FileId, GroupId, Result, RpcError, Version, format_error};
+use rangemap::RangeInclusiveSet;
+
+use self::maintenance::Timer;
+pub use self::statistics::{BlockStatistics, FileStatistics};
+use crate::context::{Budget, Context};
+use crate::file::File;
+use crate::{Command, HistoryOptions, Output};
+
+pub struct LogState {
+    group: GroupId,
+    files: OrdMap<FileId, Arc<File>>,
+    /// The IDs of deleted files, which a delayed command must not create again.
+    tombstones: Arc<RangeInclusiveSet<u64>>,
+    /// By deadline.
+    timers: OrdSet<(u64, Timer)>,
+    has_maintenance_backlog: bool,
+    context: Context,
+}
+
+impl LogState {
+    pub fn new(group: GroupId, options: HistoryOptions) -> Self {
+        Self {
+            group,
+            files: OrdMap::new(),
+            tombstones: Arc::default(),
+            timers: OrdSet::new(),
+            has_maintenance_backlog: false,
+            context: Context::new(options),
+        }
+    }
+
+    /// Validates and applies a command.
+    pub fn apply(&mut self, command: Command) -> Result<Output, RpcError> {
+        self.context.budget = Budget(self.context.options.maintenance_budget);
+        match command {
+            Command::CreateFile { file, retention } => self.create_file(file, retention),
+            Command::DeleteFile { file } => self.delete_file(file),
+            Command::CloneFile { source, version, target, retention } => {
+                self.clone_file(source, version, target, retention)?;
+            }
+            Command::SettleLease { lease, settled } => self.settle_lease(lease, &settled)?,
+            Command::EndLeases { leases } => leases.into_iter().for_each(|id| self.end_lease(id)),
+            Command::AdvanceClock { elapsed_ms, unix_ms } => {
+                self.advance_clock(elapsed_ms, unix_ms)
+            }
+            Command::OpenLease => return Ok(Output::Lease(self.context.leases.open_lease())),
+            Command::Commit(request) => return self.apply_commit(&request),
+            Command::AcquirePin(request) => return self.acquire_pin(&request),
+            Command::CommitImage(request) => return self.apply_image(request),
+            Command::AddTag(request) => return self.add_tag(&request),
+            Command::JoinCollectiveTag(request) => return self.join_collective_tag(&request),
+            Command::RemoveTag(request) => return self.remove_tag(&request),
+            Command::SetRetention(request) => return self.set_retention(&request),
+        }
+        Ok(Output::Done)
+    }
+
+    fn create_file(&mut self, id: FileId, retention: RetentionPolicy) {
+        if !self.is_allocated(id) {
+            self.files.insert(id, Arc::new(File::new(retention, &mut self.context)));
+        }
+    }
+
+    fn delete_file(&mut self, id: FileId) {
+        Arc::make_mut(&mut self.tombstones).insert(id.0..=id.0);
+        if self.get_file(id).is_ok() {
+            self.update_stored_file(id, File::delete_content);
+        }
+    }
+
+    fn clone_file(
+        &mut self,
+        source: FileId,
+        version: Version,
+        target: FileId,
+        retention: RetentionPolicy,
+    ) -> Result<()> {
+        if self.is_allocated(target) {
+            return self.get_file(target).map(drop);
+        }
+        let file = (self.get_readable_file(source, &VersionSelector::Number(version)).cloned())
+            .and_then(|source| source.clone_version(version, retention, &mut self.context))
+            .inspect_err(|_| self.delete_file(target))?;
+        self.files.insert(target, Arc::new(file));
+        self.update_file(target, |_, _| Ok(()))
+    }
+
+    fn is_allocated(&self, id: FileId) -> bool {
+        self.files.contains_key(&id) || self.tombstones.contains(&id.0)
+    }
+
+    fn get_file(&self, id: FileId) -> Result<&Arc<File>> {
+        self.get_readable_file(id, &VersionSelector::Latest)
+    }
+
+    /// Also returns a deleted file if `selector` is the number of one of its pinned versions.
+    fn get_readable_file(&self, id: FileId, selector: &VersionSelector) -> Result<&Arc<File>> {
+        let file = self.files.get(&id).filter(|file| match selector {
+            VersionSelector::Number(version) if file.is_deleted => file.versions.is_held(*version),
+            _ => !file.is_deleted,
+        });
+        file.ok_or_else(|| describe_absent_file(id))
+    }
+
+    /// Applies `update` to a file that has not been deleted.
+    fn update_file<T>(
+        &mut self,
+        id: FileId,
+        update: impl FnOnce(&mut File, &mut Context) -> Result<T>,
+    ) -> Result<T> {
+        self.update_stored_file(id, |file, context| {
+            (!file.is_deleted).then(|| update(file, context))
+        })
+        .flatten()
+        .unwrap_or_else(|| Err(describe_absent_file(id)))
+    }
+
+    /// Applies `update` to a file, deleted or not, and schedules the file's maintenance.
+    fn update_stored_file<T>(
+        &mut self,
+        id: FileId,
+        update: impl FnOnce(&mut File, &mut Context) -> T,
+    ) -> Option<T> {
+        let file = Arc::make_mut(self.files.get_mut(&id)?);
+        let now_ms = self.context.clock.now_ms;
+        if file.maintenance_ms.is_none_or(|maintenance_ms| maintenance_ms > now_ms) {
+            if let Some(maintenance_ms) = file.maintenance_ms.replace(now_ms) {
+                self.timers.remove(&(maintenance_ms, Timer::MaintainFile(id)));
+            }
+            self.timers.insert((now_ms, Timer::MaintainFile(id)));
+        }
+        Some(update(file, &mut self.context))
+    }
+}
+
+fn describe_absent_file(id: FileId) -> piecelog_proto::Error {
+    format_error!(NotFound, "the file with ID {id} has been removed or does not exist")
+}

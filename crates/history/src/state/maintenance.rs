@@ -1,0 +1,68 @@
+//! Time-driven work: expiry of versions, tags and results, and background pruning.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use piecelog_proto::{FileId, LeaseId};
+use serde::{Deserialize, Serialize};
+
+use super::LogState;
+use crate::context::{Clock, compute_deadline};
+
+/// For this long after a commit, the clock advances at least every [`IDLE_CLOCK_INTERVAL_MS`], so
+/// that compaction sees files become idle.
+const IDLE_TRACKING_MS: u64 = 120_000;
+const IDLE_CLOCK_INTERVAL_MS: u64 = 1000;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) enum Timer {
+    /// Starts the result retention of an ended lease.
+    RetainResults(LeaseId),
+    RemoveLease(LeaseId),
+    MaintainFile(FileId),
+}
+
+impl LogState {
+    /// Returns how long after the last `AdvanceClock` the next has work, if any is scheduled.
+    pub fn get_maintenance_delay(&self) -> Option<Duration> {
+        let now_ms = self.context.clock.now_ms;
+        let timer_delay = self.timers.get_min().map(|timer| timer.0.saturating_sub(now_ms));
+        let is_tracking = self.context.totals.block_count > 0
+            && now_ms - self.context.totals.last_commit_ms < IDLE_TRACKING_MS;
+        let idle_delay = is_tracking.then_some(IDLE_CLOCK_INTERVAL_MS);
+        timer_delay.into_iter().chain(idle_delay).min().map(Duration::from_millis)
+    }
+
+    /// Whether the last `AdvanceClock` exhausted its budget, so that the next should follow at once.
+    pub fn has_maintenance_backlog(&self) -> bool {
+        self.has_maintenance_backlog
+    }
+
+    pub(super) fn advance_clock(&mut self, elapsed_ms: u64, unix_ms: u64) {
+        let now_ms = self.context.clock.now_ms + elapsed_ms;
+        self.context.clock = Clock { now_ms, unix_ms };
+        while let Some(timer) = self.context.pop_due_timer(&mut self.timers) {
+            match timer {
+                Timer::RetainResults(lease) => {
+                    let deadline_ms =
+                        compute_deadline(now_ms, self.context.options.result_retention);
+                    self.timers.insert((deadline_ms, Timer::RemoveLease(lease)));
+                }
+                Timer::RemoveLease(lease) => drop(self.context.leases.leases.remove(&lease)),
+                Timer::MaintainFile(id) => self.maintain_file(id),
+            }
+        }
+        self.has_maintenance_backlog = self.timers.get_min().is_some_and(|timer| timer.0 <= now_ms);
+    }
+
+    fn maintain_file(&mut self, id: FileId) {
+        let file = Arc::make_mut(self.files.get_mut(&id).expect("only its timer removes a file"));
+        file.maintenance_ms = file.run_maintenance(&mut self.context);
+        if file.is_removable() {
+            self.context.totals.version_count -= 1;
+            self.files.remove(&id);
+        } else if let Some(maintenance_ms) = file.maintenance_ms {
+            self.timers.insert((maintenance_ms, Timer::MaintainFile(id)));
+        }
+    }
+}

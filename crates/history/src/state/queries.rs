@@ -1,0 +1,98 @@
+//! Queries about the content and history of a file.
+//!
+//! They fail with `NotFound` for an absent file, `VersionNotFound` for a future version or an
+//! unknown tag, and `VersionExpired` for a version that is no longer retained.
+
+use piecelog_proto::cluster::RetentionPolicy;
+use piecelog_proto::limits::MAX_RESOLVE_RANGES;
+use piecelog_proto::log::{FileStatus, VersionSelector};
+use piecelog_proto::plan::ReadPlan;
+use piecelog_proto::publication::{
+    DiffPage, DiffVersions, ListTags, ListVersions, MAX_PAGE_ITEMS, ReachedVersion, TagPage,
+    VersionSummary, WaitForVersion,
+};
+use piecelog_proto::{ByteRange, FileId, Result, Version, format_error};
+
+use super::LogState;
+use crate::index::PlanBuilder;
+
+impl LogState {
+    pub fn get_file_status(&self, file: FileId) -> Result<FileStatus> {
+        Ok(self.get_file(file)?.get_status())
+    }
+
+    pub fn get_retention(&self, file: FileId) -> Result<RetentionPolicy> {
+        Ok(self.get_file(file)?.versions.policy)
+    }
+
+    pub fn resolve_read(
+        &self,
+        file: FileId,
+        selector: &VersionSelector,
+        ranges: &[ByteRange],
+    ) -> Result<ReadPlan> {
+        ByteRange::validate_ascending(ranges, MAX_RESOLVE_RANGES)?;
+        let file = self.get_readable_file(file, selector)?;
+        let selected = file.select_version(selector)?;
+        let builder = PlanBuilder::new(self.group, selected, &self.context.options);
+        Ok(builder.resolve_ranges(&file.index, ranges))
+    }
+
+    /// Returns `None` while the request must go on waiting.
+    pub fn find_reached_version(&self, request: &WaitForVersion) -> Result<Option<ReachedVersion>> {
+        let file = self.get_file(request.file.id)?;
+        let status = file.get_status();
+        let version = match &request.selector {
+            VersionSelector::Latest => Some(status.version),
+            VersionSelector::Number(version) => Some(*version),
+            VersionSelector::Tag(pattern) => {
+                file.tags.find_version(pattern, request.min_version)?
+            }
+        };
+        let reached =
+            version.filter(|version| (request.min_version..=status.version).contains(version));
+        Ok(reached.map(|version| ReachedVersion { version, status }))
+    }
+
+    pub fn list_tags(&self, request: &ListTags) -> Result<TagPage> {
+        let tags = &self.get_file(request.file.id)?.tags;
+        Ok(tags.list_tags(request.start_after.as_deref(), self.context.clock.now_ms))
+    }
+
+    pub fn list_versions(&self, request: &ListVersions) -> Result<Vec<VersionSummary>> {
+        let max_count = request.max_count as usize;
+        if max_count > MAX_PAGE_ITEMS {
+            return Err(format_error!(
+                InvalidArgument,
+                "max_count {max_count} exceeds the limit {MAX_PAGE_ITEMS}"
+            ));
+        }
+        let file = self.get_file(request.file.id)?;
+        let versions = file.versions.iter_retained(request.before.unwrap_or(Version(u64::MAX)));
+        let summaries = versions.take(max_count).map(|(version, info)| VersionSummary {
+            version,
+            kind: info.kind,
+            size: info.size,
+            written_bytes: info.written_bytes,
+            committed_unix_ms: info.committed_unix_ms,
+            tags: file.tags.list_names(version),
+        });
+        Ok(summaries.collect())
+    }
+
+    pub fn diff_versions(&self, request: &DiffVersions) -> Result<DiffPage> {
+        let file = self.get_file(request.file.id)?;
+        let versions = [request.old.min(request.new), request.old.max(request.new)];
+        let old_size = file.versions.get_info(request.old)?.size;
+        let new_size = file.versions.get_info(request.new)?.size;
+        let common = ByteRange::new(request.start, old_size.min(new_size));
+        let mut page =
+            file.index.diff_versions(versions, common, &file.versions, &self.context.options);
+        let tail = ByteRange::new(common.end.max(request.start), old_size.max(new_size));
+        if page.next_start.is_none() && !tail.is_empty() {
+            let adjacent = page.ranges.pop_if(|last| last.end == tail.start);
+            page.ranges.push(ByteRange::new(adjacent.unwrap_or(tail).start, tail.end));
+        }
+        Ok(page)
+    }
+}

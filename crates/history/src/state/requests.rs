@@ -1,0 +1,167 @@
+//! Requests that take effect at most once (I2), and the settling of their sequences.
+
+use std::ops::Range;
+
+use piecelog_proto::log::{AcquirePin, Commit, CommitImage, RequestHeader};
+use piecelog_proto::publication::{
+    AddTag, JoinCollectiveTag, RemoveTag, SetRetention, validate_tag_name,
+};
+use piecelog_proto::{FileKey, LeaseId, Result, RpcError, Sequence, format_error};
+
+use super::{LogState, Timer};
+use crate::Output;
+use crate::context::Context;
+use crate::file::File;
+use crate::leases::{Resource, StoredResult};
+
+type Response = Result<Output, RpcError>;
+
+impl LogState {
+    pub fn is_lease_active(&self, lease: LeaseId) -> bool {
+        self.context.leases.get(lease).is_some_and(|lease| !lease.has_ended)
+    }
+
+    pub fn list_active_leases(&self) -> Vec<LeaseId> {
+        let leases = self.context.leases.leases.iter();
+        leases.filter(|(_, lease)| !lease.has_ended).map(|(&id, _)| id).collect()
+    }
+
+    /// Returns the response to a repetition of a request, or `None` if it would be executed.
+    pub fn find_response(&self, lease: LeaseId, sequence: Sequence) -> Option<Response> {
+        match self.context.leases.get(lease) {
+            Some(lease) => lease.find_response(sequence),
+            None => Some(Err(self.context.leases.describe_absent_lease(lease))),
+        }
+    }
+
+    pub(super) fn settle_lease(
+        &mut self,
+        id: LeaseId,
+        settled: &[Range<Sequence>],
+    ) -> Result<(), RpcError> {
+        let lease = self.context.leases.get_mut(id).filter(|lease| !lease.has_ended);
+        let resources = lease.ok_or(RpcError::LeaseEnded)?.settle_sequences(settled);
+        self.release_resources(id, resources);
+        Ok(())
+    }
+
+    pub(super) fn end_lease(&mut self, id: LeaseId) {
+        if let Some(lease) = self.context.leases.get_mut(id).filter(|lease| !lease.has_ended) {
+            let resources = lease.end_lease();
+            self.release_resources(id, resources);
+            self.timers.insert((self.context.clock.now_ms, Timer::RetainResults(id)));
+        }
+    }
+
+    fn release_resources(&mut self, lease: LeaseId, resources: Vec<Resource>) {
+        for resource in resources {
+            match resource {
+                Resource::Pin { file, pinned } => {
+                    self.context.totals.pin_count -= 1;
+                    self.update_stored_file(file, |file, _| file.release_hold(pinned.version));
+                }
+                Resource::CollectiveRank { file, name } => {
+                    let error = format_error!(
+                        Unavailable,
+                        "a rank of collective tag {name:?} withdrew, or its lease {lease} ended"
+                    );
+                    self.update_stored_file(file, |file, context| {
+                        file.end_collective_tag(name, Err(error), context)
+                    });
+                }
+            }
+        }
+    }
+
+    /// Runs `execute` unless the request has run before or can no longer run.
+    fn execute_once(
+        &mut self,
+        header: &RequestHeader,
+        execute: impl FnOnce(&mut Self) -> Result<StoredResult>,
+    ) -> Response {
+        let Some(lease) = self.context.leases.get_mut(header.lease) else {
+            return Err(self.context.leases.describe_absent_lease(header.lease));
+        };
+        let resources = lease.settle_sequences(&header.settled);
+        let is_full = lease.results.len() >= self.context.options.max_results_per_lease;
+        let response = lease.find_response(header.sequence);
+        self.release_resources(header.lease, resources);
+        match response {
+            Some(response) => return response,
+            None if is_full => return Err(RpcError::Overloaded),
+            None => {}
+        }
+        let result = execute(self).unwrap_or_else(StoredResult::from);
+        let response = result.to_response();
+        let lease = self.context.leases.get_mut(header.lease).expect("a request removes no lease");
+        lease.results.insert(header.sequence, result);
+        response
+    }
+
+    fn update_file_once(
+        &mut self,
+        header: &RequestHeader,
+        file: FileKey,
+        update: impl FnOnce(&mut File, &mut Context) -> Result<Output>,
+    ) -> Response {
+        self.execute_once(header, |state| {
+            state.update_file(file.id, update).map(StoredResult::Succeeded)
+        })
+    }
+
+    pub(super) fn apply_commit(&mut self, request: &Commit) -> Response {
+        self.update_file_once(&request.header, request.file, |file, context| {
+            file.apply_commit(request, context).map(Output::Committed)
+        })
+    }
+
+    pub(super) fn apply_image(&mut self, request: CommitImage) -> Response {
+        self.update_file_once(&request.header.clone(), request.file, |file, context| {
+            file.apply_image(request, context).map(|()| Output::Done)
+        })
+    }
+
+    pub(super) fn acquire_pin(&mut self, request: &AcquirePin) -> Response {
+        self.execute_once(&request.header, |state| {
+            let (file, selector) = (request.file.id, &request.selector);
+            let pinned = state.get_readable_file(file, selector)?.select_version(selector)?;
+            state
+                .update_stored_file(file, |file, _| file.versions.acquire_hold(pinned.version))
+                .transpose()?;
+            state.context.totals.pin_count += 1;
+            Ok(StoredResult::Holding(Resource::Pin { file, pinned }))
+        })
+    }
+
+    pub(super) fn add_tag(&mut self, request: &AddTag) -> Response {
+        self.update_file_once(&request.header, request.file, |file, _| {
+            file.add_tag(request).map(Output::Tagged)
+        })
+    }
+
+    pub(super) fn join_collective_tag(&mut self, request: &JoinCollectiveTag) -> Response {
+        self.execute_once(&request.header, |state| {
+            state.update_file(request.file.id, |file, context| {
+                file.join_collective_tag(request, context)
+            })
+        })
+    }
+
+    pub(super) fn remove_tag(&mut self, request: &RemoveTag) -> Response {
+        self.update_file_once(&request.header, request.file, |file, _| {
+            let name = &request.name;
+            validate_tag_name(name)?;
+            let version = file.remove_tag(name).map(Output::Tagged);
+            version.ok_or_else(|| format_error!(VersionNotFound, "tag {name:?} does not exist"))
+        })
+    }
+
+    pub(super) fn set_retention(&mut self, request: &SetRetention) -> Response {
+        self.update_file_once(&request.header, request.file, |file, _| {
+            let policy = &mut file.versions.policy;
+            policy.window = request.window.unwrap_or(policy.window);
+            policy.history_bytes = request.history_bytes.unwrap_or(policy.history_bytes);
+            Ok(Output::Done)
+        })
+    }
+}

@@ -1,0 +1,127 @@
+//! Snapshots. A chunk is a concatenation of encoded [`Item`]s.
+//!
+//! Taking a snapshot clones the roots of the copy-on-write collections. The returned iterator
+//! encodes them on any thread while the state goes on changing.
+
+use std::iter::once;
+use std::sync::Arc;
+
+use piecelog_proto::codec::{DecodeError, encode_into};
+use piecelog_proto::{FileId, LeaseId, StorageGroupId};
+use rangemap::RangeInclusiveSet;
+use serde::{Deserialize, Serialize};
+
+use super::{LogState, Timer};
+use crate::block::Block;
+use crate::context::{Clock, Totals};
+use crate::file::File;
+use crate::leases::Lease;
+use crate::pieces::{DeathQueue, LivePiece, SequenceKey};
+use crate::versions::VersionInfo;
+
+/// A chunk ends with the item that reaches this size.
+const CHUNK_BYTES: usize = 1 << 20;
+
+#[derive(Serialize, Deserialize)]
+enum Item {
+    Header(Header),
+    Timer((u64, Timer)),
+    Lease((LeaseId, Arc<Lease>)),
+    Piece((SequenceKey, LivePiece)),
+    DeathQueue((StorageGroupId, Arc<DeathQueue>)),
+    /// A file without the versions and blocks that follow it.
+    File(FileId, Arc<File>),
+    Versions(FileId, Arc<Vec<VersionInfo>>),
+    Block(FileId, u64, Arc<Block>),
+}
+
+#[derive(Serialize, Deserialize)]
+struct Header {
+    clock: Clock,
+    totals: Totals,
+    last_lease: LeaseId,
+    tombstones: Arc<RangeInclusiveSet<u64>>,
+    has_maintenance_backlog: bool,
+}
+
+impl LogState {
+    /// Returns the chunks of the current state. The call itself takes constant time.
+    pub fn create_snapshot(&self) -> Box<dyn Iterator<Item = Vec<u8>> + Send> {
+        let context = &self.context;
+        let header = Header {
+            clock: context.clock,
+            totals: context.totals,
+            last_lease: context.leases.last_id,
+            tombstones: self.tombstones.clone(),
+            has_maintenance_backlog: self.has_maintenance_backlog,
+        };
+        let mut items = once(Item::Header(header))
+            .chain(iter_lazily(&self.timers).map(Item::Timer))
+            .chain(iter_lazily(&context.leases.leases).map(Item::Lease))
+            .chain(iter_lazily(&context.pieces.live).map(Item::Piece))
+            .chain(iter_lazily(&context.pieces.death_queues).map(Item::DeathQueue))
+            .chain(iter_lazily(&self.files).flat_map(|(id, file)| split_file(id, file)))
+            .fuse();
+        Box::new(std::iter::from_fn(move || {
+            let mut chunk = Vec::new();
+            while chunk.len() < CHUNK_BYTES
+                && let Some(item) = items.next()
+            {
+                encode_into(&item, &mut chunk);
+            }
+            (!chunk.is_empty()).then_some(chunk)
+        }))
+    }
+
+    /// Restores the next chunk of a snapshot into a state that started empty.
+    pub fn restore_chunk(&mut self, mut chunk: &[u8]) -> Result<(), DecodeError> {
+        while !chunk.is_empty() {
+            let item;
+            (item, chunk) = postcard::take_from_bytes(chunk)?;
+            self.restore_item(item)?;
+        }
+        Ok(())
+    }
+
+    fn restore_item(&mut self, item: Item) -> Result<(), DecodeError> {
+        let context = &mut self.context;
+        match item {
+            Item::Header(header) => {
+                (context.clock, context.totals) = (header.clock, header.totals);
+                context.leases.last_id = header.last_lease;
+                self.tombstones = header.tombstones;
+                self.has_maintenance_backlog = header.has_maintenance_backlog;
+            }
+            Item::Timer(timer) => self.timers.extend([timer]),
+            Item::Lease(lease) => context.leases.leases.extend([lease]),
+            Item::Piece((key, piece)) => context.pieces.insert_piece(key, piece),
+            Item::DeathQueue(queue) => context.pieces.death_queues.extend([queue]),
+            Item::File(id, file) => self.files.extend([(id, file)]),
+            Item::Versions(id, chunk) => {
+                self.get_restored_file(id)?.versions.infos.restore_chunk(chunk)
+            }
+            Item::Block(id, index, block) => {
+                self.get_restored_file(id)?.index.restore_block(index, block)
+            }
+        }
+        Ok(())
+    }
+
+    fn get_restored_file(&mut self, id: FileId) -> Result<&mut File, DecodeError> {
+        self.files.get_mut(&id).map(Arc::make_mut).ok_or(DecodeError::DeserializeBadEncoding)
+    }
+}
+
+fn split_file(id: FileId, file: Arc<File>) -> impl Iterator<Item = Item> {
+    let mut file = Arc::unwrap_or_clone(file);
+    let versions = file.versions.infos.take_chunks().into_iter();
+    let blocks = std::mem::take(&mut file.index.blocks).into_iter();
+    once(Item::File(id, Arc::new(file)))
+        .chain(versions.map(move |chunk| Item::Versions(id, chunk)))
+        .chain(blocks.map(move |(index, block)| Item::Block(id, index, block)))
+}
+
+/// Iterates over a clone of `collection`. Its `into_iter` takes linear time, so it is deferred.
+fn iter_lazily<C: Clone + IntoIterator>(collection: &C) -> impl Iterator<Item = C::Item> + use<C> {
+    once(collection.clone()).flatten()
+}

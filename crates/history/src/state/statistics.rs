@@ -1,0 +1,159 @@
+//! Counters for the status command, and the statistics from which compaction is scheduled.
+
+use std::ops::{Bound, Range};
+
+use piecelog_proto::log::LogGroupStatus;
+use piecelog_proto::{FileId, Version};
+
+use super::LogState;
+use crate::block::Block;
+use crate::file::File;
+
+/// The most runs of a block for which statistics look up the pieces.
+const MAX_EXAMINED_RUNS: u32 = 4;
+
+/// Describes the latest version of a block. Overlaps are analyzed in batches, so up to a third of
+/// the runs may have overwritten others that are still counted.
+#[derive(Clone, Copy, Debug)]
+pub struct BlockStatistics {
+    pub file: FileId,
+    pub block_index: u64,
+    /// The number of visible data runs.
+    pub run_count: u32,
+    /// An estimate: `run_count` without overlaps, and `2 * run_count - 1` with them.
+    pub fragment_count: u32,
+    /// The bytes of those runs in this block. With at most 4 runs, it includes their share of the
+    /// unreferenced parts of their pieces.
+    pub stored_bytes: u64,
+    pub visible_bytes: u64,
+    /// The version of the last write.
+    pub last_version: Version,
+    /// The time from the last write to the last `AdvanceClock`.
+    pub idle_ms: u64,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct FileStatistics {
+    pub file: FileId,
+    pub version: Version,
+    pub oldest_contiguous_version: Version,
+    pub size: u64,
+    pub block_count: u64,
+    /// The time from the last commit to the last `AdvanceClock`.
+    pub idle_ms: u64,
+}
+
+impl LogState {
+    /// The caller sets `is_leader`.
+    pub fn get_status(&self) -> LogGroupStatus {
+        let leases = self.context.leases.leases.values();
+        LogGroupStatus {
+            group: self.group,
+            is_leader: false,
+            file_count: self.iter_files(Bound::Unbounded).count() as u64,
+            lease_count: leases.filter(|lease| !lease.has_ended).count() as u64,
+            pin_count: self.context.totals.pin_count,
+            live_piece_count: self.context.pieces.count_pieces(),
+            live_piece_bytes: self.context.pieces.count_bytes(),
+            index_bytes: self.context.estimate_index_bytes(),
+        }
+    }
+
+    /// Returns the total bytes of all commits so far, without images.
+    pub fn get_ingested_bytes(&self) -> u64 {
+        self.context.totals.ingested_bytes
+    }
+
+    /// Lists, in `(file, block index)` order, the blocks whose latest version has more than two
+    /// runs or a partly overwritten run. Other blocks are not visited.
+    pub fn list_fragmented_blocks(
+        &self,
+        start_after: Option<(FileId, u64)>,
+        max_count: usize,
+    ) -> Vec<BlockStatistics> {
+        let first_file = start_after.map_or(Bound::Unbounded, |(id, _)| Bound::Included(id));
+        let blocks = self.iter_files(first_file).flat_map(|(id, file)| {
+            let previous = start_after.filter(|previous| previous.0 == id);
+            let start = previous.map_or(Bound::Unbounded, |(_, index)| Bound::Excluded(index));
+            let indexes = file.index.fragmented_blocks.range((start, Bound::Unbounded));
+            indexes.map(move |&index| self.describe_block(id, index, &file.index.blocks[&index]))
+        });
+        blocks.take(max_count).collect()
+    }
+
+    /// Lists the blocks of `file` that have entries and an index in `blocks`.
+    pub fn list_blocks(
+        &self,
+        file: FileId,
+        blocks: Range<u64>,
+        max_count: usize,
+    ) -> Vec<BlockStatistics> {
+        let stored_file = self.get_file(file).ok().filter(|_| !blocks.is_empty());
+        let blocks = stored_file.map(|file| file.index.blocks.range(blocks)).into_iter().flatten();
+        blocks
+            .take(max_count)
+            .map(|(&index, block)| self.describe_block(file, index, block))
+            .collect()
+    }
+
+    pub fn get_file_statistics(&self, file: FileId) -> Option<FileStatistics> {
+        Some(self.describe_file(file, self.get_file(file).ok()?))
+    }
+
+    pub fn list_file_statistics(
+        &self,
+        start_after: Option<FileId>,
+        max_count: usize,
+    ) -> Vec<FileStatistics> {
+        let files = self.iter_files(start_after.map_or(Bound::Unbounded, Bound::Excluded));
+        files.take(max_count).map(|(id, file)| self.describe_file(id, file)).collect()
+    }
+
+    fn iter_files(&self, start: Bound<FileId>) -> impl Iterator<Item = (FileId, &File)> {
+        let files = self.files.range((start, Bound::Unbounded));
+        files.filter(|(_, file)| !file.is_deleted).map(|(&id, file)| (id, file.as_ref()))
+    }
+
+    fn describe_file(&self, id: FileId, file: &File) -> FileStatistics {
+        let status = file.get_status();
+        FileStatistics {
+            file: id,
+            version: status.version,
+            oldest_contiguous_version: status.oldest_contiguous_version,
+            size: status.size,
+            block_count: file.index.blocks.len() as u64,
+            idle_ms: self.context.clock.now_ms - file.versions.last_commit_ms,
+        }
+    }
+
+    fn describe_block(&self, file: FileId, block_index: u64, block: &Block) -> BlockStatistics {
+        let usage = block.usage;
+        BlockStatistics {
+            file,
+            block_index,
+            run_count: usage.run_count,
+            fragment_count: if usage.has_overlaps() {
+                2 * usage.run_count - 1
+            } else {
+                usage.run_count
+            },
+            stored_bytes: match usage.run_count {
+                ..=MAX_EXAMINED_RUNS => self.count_piece_shares(block),
+                _ => usage.stored_bytes,
+            },
+            visible_bytes: usage.visible_bytes.min(self.context.options.block_bytes.into()),
+            last_version: block.last_version,
+            idle_ms: self.context.clock.now_ms - block.last_write_ms,
+        }
+    }
+
+    /// Divides each piece among the entries that refer to it, and sums the shares of `block`.
+    fn count_piece_shares(&self, block: &Block) -> u64 {
+        let shares = block.iter_visible(block.last_version).filter_map(|entry| {
+            let piece = self.context.pieces.live[&entry.get_piece()?.key];
+            let entry_bytes = u64::from(entry.count_bytes());
+            Some(entry_bytes.max(entry_bytes * u64::from(piece.length) / piece.referenced_bytes))
+        });
+        shares.sum()
+    }
+}

@@ -1,0 +1,194 @@
+//! The versions of one file, and which of them are retained.
+//!
+//! Every version from the *floor* to the latest is retained. A *hold*, which is a pin or a tag,
+//! retains one version, also below the floor. A version that is not retained never becomes so.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use imbl::OrdMap;
+use piecelog_proto::cluster::RetentionPolicy;
+use piecelog_proto::publication::ChangeKind;
+use piecelog_proto::{Result, Version, format_error};
+use serde::{Deserialize, Serialize};
+
+use crate::chunked_queue::ChunkedQueue;
+use crate::context::{Context, compute_deadline};
+
+/// The longest time for which the history size retains a superseded version.
+const MAX_HISTORY_AGE: Duration = Duration::from_secs(24 * 60 * 60);
+/// The least that a commit counts toward the history size.
+const MIN_CHARGED_BYTES: u64 = 4096;
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct VersionInfo {
+    pub kind: ChangeKind,
+    pub size: u64,
+    pub written_bytes: u64,
+    pub committed_unix_ms: u64,
+    /// The wrapping sum of what all versions up to this one count toward the history size.
+    charged_bytes: u64,
+}
+
+/// States that every version below `version` was superseded by `time_ms`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct Timestamp {
+    version: Version,
+    time_ms: u64,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct Hold {
+    count: u64,
+    info: VersionInfo,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct VersionLog {
+    pub policy: RetentionPolicy,
+    pub last_commit_ms: u64,
+    /// Indexed by version, from the floor to the latest.
+    pub infos: ChunkedQueue<VersionInfo>,
+    /// Ascending, with versions above the floor.
+    timestamps: ChunkedQueue<Timestamp>,
+    holds: OrdMap<Version, Hold>,
+}
+
+impl VersionLog {
+    pub fn new(policy: RetentionPolicy, context: &mut Context) -> Self {
+        let (infos, timestamps, holds) = Default::default();
+        let mut log = Self { policy, last_commit_ms: 0, infos, timestamps, holds };
+        log.push_version(ChangeKind::Create, 0, 0, context);
+        log
+    }
+
+    pub fn get_floor(&self) -> Version {
+        Version(self.infos.get_indexes().start)
+    }
+
+    pub fn get_latest(&self) -> Version {
+        Version(self.infos.get_indexes().end - 1)
+    }
+
+    pub fn get_latest_info(&self) -> VersionInfo {
+        self.infos.last().expect("the latest version is retained")
+    }
+
+    /// Fails unless `version` is retained.
+    pub fn get_info(&self, version: Version) -> Result<VersionInfo> {
+        let info = self.infos.get(version.0).or_else(|| Some(self.holds.get(&version)?.info));
+        info.ok_or_else(|| match (self.get_floor(), self.get_latest()) {
+            (_, latest) if version > latest => format_error!(
+                VersionNotFound,
+                "version {version} is above the latest version {latest}"
+            ),
+            (floor, _) => format_error!(
+                VersionExpired,
+                "version {version} has expired: it is below oldest_contiguous_version {floor} \
+                 and neither pinned nor tagged"
+            ),
+        })
+    }
+
+    /// Iterates over the retained versions below `end`, newest first.
+    pub fn iter_retained(&self, end: Version) -> impl Iterator<Item = (Version, VersionInfo)> {
+        let indexes = self.infos.get_indexes();
+        let contiguous = (indexes.start..indexes.end.min(end.0)).rev();
+        let held = self.holds.range(..end.min(self.get_floor())).rev();
+        contiguous
+            .filter_map(|index| Some((Version(index), self.infos.get(index)?)))
+            .chain(held.map(|(&version, hold)| (version, hold.info)))
+    }
+
+    pub fn push_version(
+        &mut self,
+        kind: ChangeKind,
+        size: u64,
+        written_bytes: u64,
+        context: &mut Context,
+    ) {
+        let previous_bytes = self.infos.last().map_or(0, |info| info.charged_bytes);
+        self.infos.push(VersionInfo {
+            kind,
+            size,
+            written_bytes,
+            committed_unix_ms: context.clock.unix_ms,
+            charged_bytes: previous_bytes.wrapping_add(written_bytes.max(MIN_CHARGED_BYTES)),
+        });
+        self.last_commit_ms = context.clock.now_ms;
+        context.totals.version_count += 1;
+        context.totals.ingested_bytes = context.totals.ingested_bytes.saturating_add(written_bytes);
+        context.totals.last_commit_ms = context.clock.now_ms;
+    }
+
+    pub fn has_holds(&self) -> bool {
+        !self.holds.is_empty()
+    }
+
+    pub fn is_held(&self, version: Version) -> bool {
+        self.holds.contains_key(&version)
+    }
+
+    /// Returns the lowest held version in `versions`.
+    pub fn find_hold(&self, versions: Range<Version>) -> Option<Version> {
+        let (&version, _) = self.holds.get_next(&versions.start)?;
+        (version < versions.end).then_some(version)
+    }
+
+    pub fn acquire_hold(&mut self, version: Version) -> Result<VersionInfo> {
+        let info = self.get_info(version)?;
+        self.holds.entry(version).or_insert(Hold { count: 0, info }).count += 1;
+        Ok(info)
+    }
+
+    /// Returns whether `version` has ceased to be retained.
+    pub fn release_hold(&mut self, version: Version) -> bool {
+        let hold = self.holds.get_mut(&version).expect("a released version is held");
+        hold.count -= 1;
+        hold.count == 0 && self.holds.remove(&version).is_some() && version < self.get_floor()
+    }
+
+    /// Timestamps the versions superseded since the last call, and raises the floor as far as the
+    /// policy allows. The clock must be current.
+    pub fn expire_versions(&mut self, context: &mut Context) {
+        let (latest, now_ms) = (self.get_latest(), context.clock.now_ms);
+        if self.timestamps.last().map_or(self.get_floor(), |last| last.version) < latest {
+            self.timestamps.push(Timestamp { version: latest, time_ms: now_ms });
+        }
+        let window_floor = self.find_floor_by_age(self.policy.window, now_ms);
+        if window_floor > self.get_floor() {
+            let size_floor = self.infos.partition_point(|info| self.exceeds_history_size(info));
+            let age_floor = self.find_floor_by_age(MAX_HISTORY_AGE, now_ms);
+            self.raise_floor(window_floor.min(age_floor.max(Version(size_floor))), context);
+        }
+    }
+
+    pub fn raise_floor(&mut self, floor: Version, context: &mut Context) {
+        context.totals.version_count -= floor.0 - self.get_floor().0;
+        self.infos.remove_before(floor.0);
+        let index = self.timestamps.partition_point(|timestamp| timestamp.version <= floor);
+        self.timestamps.remove_before(index);
+    }
+
+    /// Returns when the floor version expires if nothing more is written.
+    pub fn get_next_expiry_ms(&self) -> Option<u64> {
+        let age = match self.exceeds_history_size(self.infos.first()?) {
+            true => self.policy.window,
+            false => self.policy.window.max(MAX_HISTORY_AGE),
+        };
+        Some(compute_deadline(self.timestamps.first()?.time_ms, age))
+    }
+
+    /// Returns the lowest version that was superseded less than `age` ago, or is the latest.
+    fn find_floor_by_age(&self, age: Duration, now_ms: u64) -> Version {
+        let is_old = |timestamp: Timestamp| compute_deadline(timestamp.time_ms, age) <= now_ms;
+        let last_old_index = self.timestamps.partition_point(is_old).checked_sub(1);
+        let timestamp = last_old_index.and_then(|index| self.timestamps.get(index));
+        timestamp.map_or(self.get_floor(), |timestamp| timestamp.version)
+    }
+
+    fn exceeds_history_size(&self, info: VersionInfo) -> bool {
+        let later_bytes = self.get_latest_info().charged_bytes.wrapping_sub(info.charged_bytes);
+        later_bytes >= self.policy.history_bytes
+    }
+}
