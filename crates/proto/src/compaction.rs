@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ByteRange, FileKey, GroupId, define_methods};
+use crate::{ByteRange, FileKey, GroupId, NodeId, define_methods};
 
 define_methods! {
     600, Node: TakeCompactionTasks => Vec<CompactionTask>;
@@ -11,10 +11,14 @@ define_methods! {
 /// The index and compaction divide a file into blocks of this size.
 pub const BLOCK_BYTES: u64 = 1 << 20;
 
+/// Assigns blocks to `worker`. It also reports the end of the worker's previous tasks.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct TakeCompactionTasks {
     pub group: GroupId,
-    pub max_task_count: u32,
+    pub worker: NodeId,
+    pub max_block_count: u32,
+    /// A previous task failed, so its blocks are not assigned again at once.
+    pub has_failed: bool,
 }
 
 /// Asks for an image of the block-aligned, ascending `ranges`.
@@ -22,4 +26,13 @@ pub struct TakeCompactionTasks {
 pub struct CompactionTask {
     pub file: FileKey,
     pub ranges: Vec<ByteRange>,
+}
+
+/// The state of compaction in one log group, as its leader sees it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CompactionBacklog {
+    /// The blocks that are due for compaction.
+    pub block_count: u64,
+    /// The bytes that compacting them would write.
+    pub byte_count: u64,
 }
