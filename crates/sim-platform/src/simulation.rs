@@ -1,0 +1,36 @@
+//! The single-threaded runtime with virtual time in which machines run.
+
+use tokio::runtime::{Builder, RngSeed, UnhandledPanic};
+use tokio::time::Instant;
+
+use crate::{Machine, Random, SimulatedNetwork};
+
+#[derive(Clone)]
+pub struct Simulation {
+    pub random: Random,
+    pub network: SimulatedNetwork,
+    pub start_time: Instant,
+}
+
+impl Simulation {
+    /// Runs `scenario` to completion. A panic in any task becomes a panic of this call.
+    pub fn run<T>(seed: u64, scenario: impl AsyncFnOnce(Self) -> T) -> T {
+        let runtime = Builder::new_current_thread()
+            .enable_time()
+            .start_paused(true)
+            .rng_seed(RngSeed::from_bytes(&seed.to_le_bytes()))
+            .unhandled_panic(UnhandledPanic::ShutdownRuntime)
+            .build()
+            .expect("a runtime without I/O needs no system resources");
+        runtime.block_on(async {
+            let random = Random::new(seed);
+            let network = SimulatedNetwork::new(random.clone());
+            scenario(Self { random, network, start_time: Instant::now() }).await
+        })
+    }
+
+    /// Returns a machine with an empty disk, whose addresses have the form `host:port`.
+    pub fn add_machine(&self, host: &str) -> Machine {
+        Machine::new(self.clone(), host.into())
+    }
+}
