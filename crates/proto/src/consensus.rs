@@ -1,1 +1,22 @@
-//! Requests between Raft hosts, and about their replicas.
+//! The state of Raft replicas, as shown to operators.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{GroupId, NodeId};
+
+/// One node's view of a Raft group.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicaStatus {
+    pub group: GroupId,
+    pub term: u64,
+    pub leader: Option<NodeId>,
+    /// In ascending order. During a membership change, it holds both the old and the new voters.
+    pub voters: Vec<NodeId>,
+    pub learners: Vec<NodeId>,
+    pub last_index: u64,
+    pub committed_index: u64,
+    pub applied_index: u64,
+    pub snapshot_index: u64,
+    /// A restarted replica takes no part in its group until these nodes answer or are lost (I9).
+    pub awaited_nodes: Vec<NodeId>,
+}

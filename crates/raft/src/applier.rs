@@ -1,0 +1,78 @@
+//! The task that runs a replica's state machine. It performs the driver's jobs in order.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use bytes::Bytes;
+use tokio::sync::{mpsc, oneshot};
+
+use crate::log::LogPosition;
+use crate::replica::SharedReplica;
+use crate::requests::{Completion, complete_all};
+use crate::{Leadership, SnapshotChunks, StateMachine};
+
+pub(crate) enum ApplierJob<S: StateMachine> {
+    /// `completions` has one element per command if this node proposed the entry, and else none.
+    ApplyEntry {
+        position: LogPosition,
+        commands: Bytes,
+        completions: Vec<Completion<S::Output>>,
+    },
+    CompleteReads(Vec<Completion<()>>),
+    CaptureSnapshot(oneshot::Sender<SnapshotChunks>),
+    InstallSnapshot {
+        index: u64,
+        state: S,
+    },
+}
+
+pub(crate) async fn run_applier<S: StateMachine>(
+    replica: Arc<SharedReplica<S>>,
+    mut jobs: mpsc::UnboundedReceiver<ApplierJob<S>>,
+) {
+    let mut outputs = Vec::new();
+    while let Some(job) = jobs.recv().await {
+        match job {
+            ApplierJob::ApplyEntry { position, commands, completions } => {
+                apply_commands(&mut *replica.state.write(), &commands, &mut outputs);
+                replica.unapplied_bytes.fetch_sub(commands.len(), Ordering::Relaxed);
+                publish_position(&replica, position);
+                for (completion, output) in completions.into_iter().zip(outputs.drain(..)) {
+                    completion.complete(Ok(output));
+                }
+            }
+            ApplierJob::CompleteReads(completions) => complete_all(completions, || Ok(())),
+            ApplierJob::CaptureSnapshot(sender) => {
+                let chunks = replica.state.write().create_snapshot();
+                drop(sender.send(chunks));
+            }
+            ApplierJob::InstallSnapshot { index, state } => {
+                let old_state = std::mem::replace(&mut *replica.state.write(), state);
+                replica.applied_index.send_replace(index);
+                replica.host.environment.run_blocking(|| drop(old_state)).detach();
+            }
+        }
+    }
+}
+
+fn apply_commands<S: StateMachine>(
+    state: &mut S,
+    mut commands: &[u8],
+    outputs: &mut Vec<S::Output>,
+) {
+    while !commands.is_empty() {
+        let (command, remaining) =
+            postcard::take_from_bytes(commands).expect("a checksummed entry holds valid commands");
+        outputs.push(state.apply(command));
+        commands = remaining;
+    }
+}
+
+fn publish_position<S: StateMachine>(replica: &SharedReplica<S>, position: LogPosition) {
+    replica.applied_index.send_replace(position.index);
+    let elected =
+        Leadership { term: position.term, leader: Some(replica.host.node), is_leading: false };
+    if *replica.leadership.borrow() == elected {
+        replica.leadership.send_modify(|current| current.is_leading |= *current == elected);
+    }
+}

@@ -1,0 +1,294 @@
+//! The task that runs the Raft protocol for one replica.
+//!
+//! The driver waits for nothing but its inputs. Each round takes all inputs that are waiting, and
+//! then hands the resulting work to the write-ahead log, the peers and the applier. The submodules
+//! each add one concern to [`Driver`].
+
+mod commands;
+mod elections;
+mod peers;
+mod persistence;
+mod reconfiguration;
+mod restart;
+mod snapshots;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+
+use futures::future::OptionFuture;
+use parking_lot::{Mutex, RwLock};
+use piecelog_proto::consensus::ReplicaStatus;
+use piecelog_proto::{GroupId, NodeId};
+use piecelog_runtime::Task;
+use piecelog_witness::{DiskWitness, Lineage};
+use raft::{RawNode, StateRole};
+use tokio::sync::{mpsc, watch};
+use tokio::time::{Instant, MissedTickBehavior};
+
+use self::commands::LeaderRequests;
+use self::peers::Peer;
+use self::persistence::PendingWrite;
+use self::snapshots::SnapshotActivity;
+use crate::applier::{ApplierJob, run_applier};
+use crate::context::{DriverHandle, HostContext};
+use crate::log::{LogPosition, LogStore};
+use crate::membership::Membership;
+use crate::message::{Envelope, Incarnation};
+use crate::recovery::{Recovery, VoteLimits};
+use crate::replica::{SharedReplica, wait_for_completion};
+use crate::requests::{Completion, RequestQueue};
+use crate::startup::InitialReplica;
+use crate::wal::DurableState;
+use crate::{RaftOptions, Replica, StateMachine};
+
+const MAX_QUEUED_ENVELOPES: usize = 1024;
+/// The most unacknowledged append messages per follower.
+const MAX_INFLIGHT_MESSAGES: usize = 64;
+
+/// An input from within the process. Each stems from a bounded queue or a waiting caller.
+pub(crate) enum Event {
+    RequestQueued,
+    /// The oldest pending write is durable.
+    WriteCompleted,
+    ChangeVoters {
+        term: u64,
+        voters: Vec<NodeId>,
+        completion: Completion<()>,
+    },
+    TransferLeadership(NodeId),
+    SnapshotUnreadable,
+    Stop,
+}
+
+struct Driver<S: StateMachine> {
+    host: Arc<HostContext>,
+    replica: Arc<SharedReplica<S>>,
+    node: RawNode<LogStore>,
+    is_stopping: bool,
+
+    applier_jobs: mpsc::UnboundedSender<ApplierJob<S>>,
+    _applier_task: Task,
+    /// The last entry that the applier was given, and the membership there.
+    dispatched_position: LogPosition,
+    membership: Membership,
+    /// Present while this node leads.
+    leader_requests: Option<LeaderRequests<S::Output>>,
+
+    pending_writes: VecDeque<PendingWrite>,
+    submitted_state: DurableState,
+    last_write_time: Instant,
+    snapshots: SnapshotActivity<S>,
+
+    incarnation: Incarnation,
+    peers: BTreeMap<NodeId, Peer>,
+    /// Present from the start until the replica is known to be up to date.
+    recovery: Option<Recovery>,
+    vote_limits: Option<VoteLimits>,
+    start_time: Instant,
+    witness: DiskWitness,
+    lineage: Option<Lineage>,
+}
+
+/// Applies the committed entries, and then starts the task of the driver.
+pub(crate) async fn start_replica<S: StateMachine>(
+    host: &Arc<HostContext>,
+    witness: DiskWitness,
+    group: GroupId,
+    initial: InitialReplica<S>,
+) -> (Replica<S>, Task) {
+    let (envelope_sender, envelopes) = mpsc::channel(MAX_QUEUED_ENVELOPES);
+    let (event_sender, events) = mpsc::unbounded_channel();
+    let handle = Arc::new(DriverHandle {
+        envelopes: envelope_sender,
+        events: event_sender,
+        status: Mutex::default(),
+        snapshot_file: Mutex::default(),
+    });
+    let mut driver = Driver::new(host.clone(), witness, group, handle.clone(), initial);
+    driver.dispatch_committed_entries();
+    let applier_jobs = driver.applier_jobs.clone();
+    let queue_barrier = move |read| drop(applier_jobs.send(ApplierJob::CompleteReads(vec![read])));
+    drop(wait_for_completion(queue_barrier).await);
+    driver.start_time = Instant::now();
+    driver.publish_status();
+    host.drivers.write().insert(group, handle);
+    (Replica(driver.replica.clone()), host.environment.spawn(driver.run(events, envelopes)))
+}
+
+fn create_raft_node(node: NodeId, options: &RaftOptions, store: LogStore) -> RawNode<LogStore> {
+    let config = raft::Config {
+        id: node.0,
+        applied: store.snapshot.position.index,
+        heartbeat_tick: 1,
+        election_tick: options.count_election_ticks(),
+        // The driver chooses each timeout itself.
+        max_election_tick: usize::MAX,
+        pre_vote: true,
+        check_quorum: true,
+        max_size_per_msg: options.max_entry_bytes as u64,
+        max_inflight_msgs: MAX_INFLIGHT_MESSAGES,
+        // Followers learn of a commit with the next entry or heartbeat.
+        skip_bcast_commit: true,
+        ..raft::Config::default()
+    };
+    let logger = slog::Logger::root(slog::Discard, slog::o!());
+    RawNode::new(&config, store, &logger).expect("the Raft configuration is valid")
+}
+
+impl<S: StateMachine> Driver<S> {
+    fn new(
+        host: Arc<HostContext>,
+        witness: DiskWitness,
+        group: GroupId,
+        handle: Arc<DriverHandle>,
+        initial: InitialReplica<S>,
+    ) -> Self {
+        let snapshot = initial.store.snapshot.clone();
+        let replica = Arc::new(SharedReplica {
+            group,
+            host: host.clone(),
+            driver: handle,
+            state: RwLock::new(initial.state),
+            requests: Mutex::new(RequestQueue::new(None, None)),
+            leadership: watch::Sender::default(),
+            applied_index: watch::Sender::new(snapshot.position.index),
+            unapplied_bytes: AtomicUsize::new(0),
+        });
+        let (applier_jobs, job_receiver) = mpsc::unbounded_channel();
+        let mut driver = Self {
+            node: create_raft_node(host.node, &host.options, initial.store),
+            is_stopping: false,
+            applier_jobs,
+            _applier_task: host.environment.spawn(run_applier(replica.clone(), job_receiver)),
+            dispatched_position: snapshot.position,
+            membership: snapshot.membership,
+            leader_requests: None,
+            pending_writes: VecDeque::new(),
+            submitted_state: DurableState::default(),
+            last_write_time: Instant::now(),
+            snapshots: SnapshotActivity::new(initial.create_state),
+            incarnation: Incarnation(host.environment.generate_random()),
+            peers: BTreeMap::new(),
+            recovery: Some(Recovery::new(host.node)),
+            vote_limits: None,
+            start_time: Instant::now(),
+            witness,
+            lineage: initial.lineage,
+            host,
+            replica,
+        };
+        if let Some(file) = initial.snapshot_file {
+            driver.adopt_snapshot_file(file);
+        }
+        driver
+    }
+
+    async fn run(
+        mut self,
+        mut events: mpsc::UnboundedReceiver<Event>,
+        mut envelopes: mpsc::Receiver<Envelope>,
+    ) {
+        // All replicas of a host tick together, so that their heartbeats share system calls.
+        let mut ticks =
+            tokio::time::interval_at(self.host.start_time, self.host.options.tick_interval);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
+        while !self.is_stopping {
+            tokio::select! {
+                biased;
+                _ = ticks.tick() => self.handle_tick(),
+                Some(outcome) = OptionFuture::from(self.snapshots.job.as_mut()) => {
+                    self.finish_snapshot_job(outcome);
+                }
+                Some(event) = events.recv() => self.handle_event(event),
+                Some(envelope) = envelopes.recv() => self.handle_envelope(envelope),
+            }
+            for event in (0..events.len()).map_while(|_| events.try_recv().ok()) {
+                self.handle_event(event);
+            }
+            for envelope in (0..envelopes.len()).map_while(|_| envelopes.try_recv().ok()) {
+                self.handle_envelope(envelope);
+            }
+            self.finish_round();
+        }
+        // A cancelled job could still replace the snapshot file after its removal.
+        OptionFuture::from(self.snapshots.job.take()).await;
+    }
+
+    fn handle_event(&mut self, event: Event) {
+        match event {
+            Event::RequestQueued => {}
+            Event::WriteCompleted => self.complete_write(),
+            Event::ChangeVoters { term, voters, completion } => {
+                self.start_voter_change(term, voters, completion);
+            }
+            Event::TransferLeadership(target) => self.transfer_leadership([target]),
+            Event::SnapshotUnreadable => self.node.store().is_snapshot_requested.set(true),
+            Event::Stop => self.is_stopping = true,
+        }
+    }
+
+    fn handle_tick(&mut self) {
+        self.probe_peers();
+        self.advance_recovery();
+        self.submit_idle_state();
+        self.release_log();
+        self.avoid_slow_disk();
+        self.tick_election_timer();
+        self.publish_status();
+    }
+
+    fn finish_round(&mut self) {
+        loop {
+            self.process_ready();
+            self.dispatch_committed_entries();
+            self.update_leadership();
+            self.advance_voter_change();
+            self.propose_commands();
+            self.start_read_barrier();
+            if !self.node.has_ready() {
+                break;
+            }
+        }
+    }
+
+    fn is_leader(&self) -> bool {
+        self.node.raft.state == StateRole::Leader
+    }
+
+    fn get_leader(&self) -> Option<NodeId> {
+        Some(NodeId(self.node.raft.leader_id)).filter(|leader| leader.0 != raft::INVALID_ID)
+    }
+
+    fn get_last_position(&self) -> LogPosition {
+        let log = &self.node.raft.raft_log;
+        LogPosition { term: log.last_term(), index: log.last_index() }
+    }
+
+    fn send_job(&self, job: ApplierJob<S>) {
+        // The applier ends before the driver only when the runtime shuts down.
+        drop(self.applier_jobs.send(job));
+    }
+
+    fn publish_status(&self) {
+        let status = ReplicaStatus {
+            group: self.replica.group,
+            term: self.node.raft.term,
+            leader: self.get_leader(),
+            voters: self.membership.list_voters().into_iter().collect(),
+            learners: self.membership.learners.clone(),
+            last_index: self.get_last_position().index,
+            committed_index: self.node.raft.raft_log.committed,
+            applied_index: *self.replica.applied_index.borrow(),
+            snapshot_index: self.node.store().snapshot.position.index,
+            awaited_nodes: self.list_awaited_nodes(),
+        };
+        *self.replica.driver.status.lock() = status;
+    }
+}
+
+impl<S: StateMachine> Drop for Driver<S> {
+    fn drop(&mut self) {
+        self.publish_leadership(None);
+    }
+}

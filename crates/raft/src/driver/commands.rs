@@ -1,0 +1,157 @@
+//! Takes commands and read barriers from the request queue to the applier.
+
+use std::collections::VecDeque;
+use std::sync::atomic::Ordering;
+
+use bytes::Bytes;
+use piecelog_proto::{NodeId, RpcError};
+use raft::ReadState;
+
+use super::Driver;
+use super::reconfiguration::VoterChange;
+use crate::applier::ApplierJob;
+use crate::log::LogPosition;
+use crate::requests::{Completion, RequestQueue, complete_all};
+use crate::{Leadership, StateMachine};
+
+/// The requests in progress during one term of leadership.
+pub(super) struct LeaderRequests<T> {
+    proposals: VecDeque<(LogPosition, Vec<Completion<T>>)>,
+    /// One quorum check runs at a time. Later reads accumulate for the next.
+    read_barrier: Option<ReadBarrier>,
+    read_barrier_count: u64,
+    pub voter_change: Option<VoterChange>,
+}
+
+struct ReadBarrier {
+    completions: Vec<Completion<()>>,
+    /// The index to apply first. It is known once a quorum has confirmed the leadership.
+    index: Option<u64>,
+}
+
+impl<T> LeaderRequests<T> {
+    fn new() -> Self {
+        let proposals = VecDeque::new();
+        Self { proposals, read_barrier: None, read_barrier_count: 0, voter_change: None }
+    }
+
+    fn take_completions(&mut self, position: LogPosition) -> Option<Vec<Completion<T>>> {
+        Some(self.proposals.pop_front_if(|(proposed, _)| *proposed == position)?.1)
+    }
+
+    /// The proposals are logged, so they are dropped, which reports `Interrupted`.
+    fn fail_all(self, leader: Option<NodeId>) {
+        let reads = self.read_barrier.into_iter().flat_map(|barrier| barrier.completions);
+        let voter_change = self.voter_change.map(|change| change.completion);
+        complete_all(reads.chain(voter_change), || Err(RpcError::NotLeader { leader }));
+    }
+}
+
+impl<S: StateMachine> Driver<S> {
+    pub(super) fn update_leadership(&mut self) {
+        let published = *self.replica.leadership.borrow();
+        let (term, leader) = (self.node.raft.term, self.get_leader());
+        if (published.term, published.leader) != (term, leader) {
+            if self.is_leader() {
+                tracing::info!(group = %self.replica.group, term, "elected as leader");
+            }
+            self.publish_status();
+            self.publish_leadership(leader);
+        }
+    }
+
+    /// Fails the requests that were accepted under the previous leadership.
+    pub(super) fn publish_leadership(&mut self, leader: Option<NodeId>) {
+        let term = self.node.raft.term;
+        let leading_term = (leader == Some(self.host.node)).then_some(term);
+        let queue = RequestQueue::new(leading_term, leader);
+        let old_queue = std::mem::replace(&mut *self.replica.requests.lock(), queue);
+        self.replica.leadership.send_replace(Leadership { term, leader, is_leading: false });
+        if let Some(requests) = self.leader_requests.take() {
+            requests.fail_all(leader);
+        }
+        old_queue.refuse_all(leader);
+        self.leader_requests = leading_term.map(|_| LeaderRequests::new());
+    }
+
+    pub(super) fn propose_commands(&mut self) {
+        let Some(requests) = &mut self.leader_requests else { return };
+        if self.node.raft.lead_transferee.is_some() {
+            return;
+        }
+        let log = &self.node.raft.raft_log;
+        let max_index = log.committed + self.host.options.max_uncommitted_entries;
+        for index in log.last_index() + 1..=max_index {
+            let Some(mut batch) = self.replica.requests.lock().pop_batch() else { return };
+            batch.data.shrink_to_fit();
+            self.node.propose(Vec::new(), batch.data).expect("a leader accepts proposals");
+            let position = LogPosition { term: self.node.raft.term, index };
+            requests.proposals.push_back((position, batch.completions));
+        }
+    }
+
+    pub(super) fn start_read_barrier(&mut self) {
+        let Some(requests) = &mut self.leader_requests else { return };
+        // The library drops a read until the leader has committed an entry of its term.
+        if requests.read_barrier.is_some() || !self.node.raft.commit_to_current_term() {
+            return;
+        }
+        let completions = self.replica.requests.lock().take_reads();
+        if !completions.is_empty() {
+            requests.read_barrier = Some(ReadBarrier { completions, index: None });
+            requests.read_barrier_count += 1;
+            self.node.read_index(requests.read_barrier_count.to_le_bytes().to_vec());
+        }
+    }
+
+    pub(super) fn confirm_read_barrier(&mut self, read_state: &ReadState) {
+        if let Some(requests) = &mut self.leader_requests
+            && let Some(barrier) = &mut requests.read_barrier
+            && read_state.request_ctx == requests.read_barrier_count.to_le_bytes()
+        {
+            barrier.index = Some(read_state.index);
+        }
+    }
+
+    /// Hands committed entries, and then the reads that waited for them, to the applier. The store
+    /// must hold all entries of the library.
+    ///
+    /// A committed entry is durable on a quorum, so commands do not wait for the local disk, and a
+    /// leader with a slow disk delays nobody.
+    pub(super) fn dispatch_committed_entries(&mut self) {
+        let persisted_index = self.node.raft.raft_log.persisted;
+        for index in self.dispatched_position.index + 1..=self.node.raft.raft_log.committed {
+            let entry = self.node.store().log.iter_after(index - 1).next();
+            let entry = entry.expect("a committed entry is in the log").clone();
+            let position = LogPosition { term: entry.term, index };
+            if entry.membership_change.is_empty() {
+                self.dispatch_commands(position, entry.data);
+            } else if index <= persisted_index {
+                self.dispatch_commands(position, Bytes::new());
+                self.apply_membership_change(&entry.membership_change);
+            } else {
+                break;
+            }
+        }
+        let dispatched_index = self.dispatched_position.index;
+        self.node.advance_apply_to(dispatched_index.min(persisted_index));
+
+        let is_ready = |barrier: &mut ReadBarrier| {
+            barrier.index.is_some_and(|index| index <= dispatched_index)
+        };
+        let requests = self.leader_requests.as_mut();
+        if let Some(barrier) = requests.and_then(|requests| requests.read_barrier.take_if(is_ready))
+        {
+            self.send_job(ApplierJob::CompleteReads(barrier.completions));
+        }
+    }
+
+    fn dispatch_commands(&mut self, position: LogPosition, commands: Bytes) {
+        let requests = self.leader_requests.as_mut();
+        let completions =
+            requests.and_then(|requests| requests.take_completions(position)).unwrap_or_default();
+        self.replica.unapplied_bytes.fetch_add(commands.len(), Ordering::Relaxed);
+        self.send_job(ApplierJob::ApplyEntry { position, commands, completions });
+        self.dispatched_position = position;
+    }
+}

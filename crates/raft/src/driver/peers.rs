@@ -1,0 +1,113 @@
+//! Exchanges envelopes with the other replicas of the group.
+//!
+//! A peer may lose data whenever it restarts. A message is therefore addressed to the incarnation
+//! whose messages caused it, and what one incarnation acknowledged never counts for another.
+
+use piecelog_proto::{NodeId, RpcError};
+use raft::SnapshotStatus;
+use raft::eraftpb::{Message, MessageType};
+use tokio::time::Instant;
+
+use super::Driver;
+use crate::StateMachine;
+use crate::message::{Content, Envelope, Incarnation, RaftMessage};
+
+pub(super) struct Peer {
+    incarnation: Incarnation,
+    /// When the peer last addressed the current incarnation of this replica.
+    contact_time: Option<Instant>,
+}
+
+impl<S: StateMachine> Driver<S> {
+    pub(super) fn get_contact_time(&self, peer: NodeId) -> Option<Instant> {
+        self.peers.get(&peer)?.contact_time
+    }
+
+    pub(super) fn handle_envelope(&mut self, envelope: Envelope) {
+        let Envelope { sender, sender_incarnation: incarnation, .. } = envelope;
+        let is_current = envelope.recipient_incarnation == Some(self.incarnation);
+        let peer = Peer { incarnation, contact_time: is_current.then(Instant::now) };
+        if self.peers.insert(sender, peer).is_some_and(|old| old.incarnation != incarnation) {
+            self.reset_peer(sender);
+        }
+        match envelope.content {
+            _ if !is_current => self.send_probe(sender),
+            Content::Probe(report) => {
+                self.handle_report(sender, &report);
+                drop(self.send_content(sender, Content::ProbeResponse(self.create_report())));
+            }
+            Content::ProbeResponse(report) => self.handle_report(sender, &report),
+            Content::Raft(message) => {
+                if let Some(message) = message.into_raft(sender, self.host.node)
+                    && self.is_message_permitted(&message)
+                {
+                    self.handle_message(message);
+                }
+            }
+        }
+    }
+
+    /// Discards everything that stems from another incarnation of `peer`.
+    fn reset_peer(&mut self, peer: NodeId) {
+        let pending_messages = self.pending_writes.iter_mut().map(|write| &mut write.messages);
+        for messages in pending_messages.chain([&mut self.node.raft.msgs]) {
+            messages.retain(|message| message.to != peer.0);
+        }
+        let next_index = self.get_last_position().index + 1;
+        if let Some(progress) = self.node.raft.mut_prs().get_mut(peer.0) {
+            progress.become_probe();
+            (progress.matched, progress.next_idx) = (0, next_index);
+        }
+    }
+
+    fn handle_message(&mut self, message: Message) {
+        match message.msg_type {
+            MessageType::MsgSnapshot => self.handle_snapshot_offer(message),
+            MessageType::MsgTimeoutNow if !self.may_campaign() => {}
+            MessageType::MsgAppend if self.replica.count_available_bytes() == 0 => {}
+            _ => self.step_message(message),
+        }
+    }
+
+    pub(super) fn step_message(&mut self, message: Message) {
+        let sender = message.from;
+        // The only error is a response from a node that is no longer a member.
+        drop(self.node.step(message));
+        // After a delayed rejection, the library would probe below the matched index forever.
+        if let Some(progress) = self.node.raft.mut_prs().get_mut(sender) {
+            progress.next_idx = progress.next_idx.max(progress.matched + 1);
+        }
+    }
+
+    pub(super) fn send_messages(&mut self, messages: Vec<Message>) {
+        for message in messages {
+            let recipient = message.to;
+            if message.msg_type == MessageType::MsgSnapshot {
+                // The follower pulls the file. The offer is repeated until it has caught up.
+                self.node.report_snapshot(recipient, SnapshotStatus::Failure);
+                self.snapshots.record_offer();
+            }
+            let content = Content::Raft(RaftMessage::from_raft(message));
+            if self.send_content(NodeId(recipient), content).is_err() {
+                self.node.report_unreachable(recipient);
+            }
+        }
+    }
+
+    pub(super) fn send_probe(&self, recipient: NodeId) {
+        drop(self.send_content(recipient, Content::Probe(self.create_report())));
+    }
+
+    fn send_content(&self, recipient: NodeId, content: Content) -> Result<(), RpcError> {
+        let cluster_router = &self.host.cluster_router;
+        let endpoint = cluster_router.get_endpoint(recipient).ok_or(RpcError::StaleMap)?;
+        let envelope = Envelope {
+            group: self.replica.group,
+            sender: self.host.node,
+            sender_incarnation: self.incarnation,
+            recipient_incarnation: self.peers.get(&recipient).map(|peer| peer.incarnation),
+            content,
+        };
+        cluster_router.pool().notify(&endpoint, &envelope, Vec::new())
+    }
+}

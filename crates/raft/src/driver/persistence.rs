@@ -1,0 +1,115 @@
+//! Passes the library's output to the write-ahead log, and holds back the messages that depend on it.
+
+use raft::Ready;
+use raft::eraftpb::{Message, MessageType};
+use tokio::time::Instant;
+
+use super::{Driver, Event};
+use crate::StateMachine;
+use crate::log::{EntryLog, LogEntry, LogPosition};
+use crate::snapshot::SnapshotMetadata;
+use crate::wal::{DurableState, LogUpdate};
+
+/// An update that is not durable yet.
+pub(super) struct PendingWrite {
+    pub start_time: Instant,
+    /// The messages to send once it is.
+    pub messages: Vec<Message>,
+    /// The number of the last `Ready` that is persisted with it.
+    ready_number: Option<u64>,
+    pub is_rewrite: bool,
+}
+
+impl<S: StateMachine> Driver<S> {
+    pub(super) fn process_ready(&mut self) {
+        if !self.node.has_ready() {
+            return;
+        }
+        let mut ready = self.node.ready();
+        ready.read_states().iter().for_each(|read_state| self.confirm_read_barrier(read_state));
+        self.store_ready(&mut ready);
+
+        // A leader replicates while it writes. A heartbeat response promises nothing durable.
+        let mut messages = ready.take_messages();
+        let mut dependent_messages = ready.take_persisted_messages();
+        let is_independent = |message: &mut Message| {
+            self.pending_writes.is_empty() || message.msg_type == MessageType::MsgHeartbeatResponse
+        };
+        messages.extend(dependent_messages.extract_if(.., is_independent));
+
+        let ready_number = ready.number();
+        self.node.advance_append_async(ready);
+        if let Some(write) = self.pending_writes.back_mut() {
+            write.ready_number = Some(ready_number);
+            write.messages.append(&mut dependent_messages);
+        } else {
+            self.node.on_persist_ready(ready_number);
+        }
+        self.send_messages(messages);
+    }
+
+    fn store_ready(&mut self, ready: &mut Ready) {
+        let store = self.node.mut_store();
+        if let Some(hard_state) = ready.hs() {
+            store.hard_state = hard_state.clone();
+        }
+        if !ready.must_sync() {
+            return;
+        }
+        if !ready.snapshot().is_empty() {
+            store.log = EntryLog::new(SnapshotMetadata::from_raft(ready.snapshot()).position);
+        }
+        let previous = match ready.entries().first() {
+            Some(first) => store.log.find_position(first.index - 1).expect("the log has no gap"),
+            None => store.log.get_last_position(),
+        };
+        store.log.append_after(previous, ready.take_entries().into_iter().map(LogEntry::from_raft));
+        self.witness.record_activity();
+        self.submit_write(previous, false);
+    }
+
+    /// Writes the current state and all entries after `previous`.
+    pub(super) fn submit_write(&mut self, previous: LogPosition, is_rewrite: bool) {
+        let state = self.get_durable_state();
+        let entries = self.node.store().log.iter_after(previous.index).cloned().collect();
+        let driver = self.replica.driver.clone();
+        let update = LogUpdate { state, previous, entries };
+        let on_durable = move || driver.send_event(Event::WriteCompleted);
+        self.host.wal.submit_update(self.replica.group, update, on_durable);
+
+        let start_time = Instant::now();
+        (self.submitted_state, self.last_write_time) = (state, start_time);
+        let write =
+            PendingWrite { start_time, messages: Vec::new(), ready_number: None, is_rewrite };
+        self.pending_writes.push_back(write);
+    }
+
+    pub(super) fn complete_write(&mut self) {
+        let write = self.pending_writes.pop_front().expect("each write completes once");
+        if let Some(ready_number) = write.ready_number {
+            self.node.on_persist_ready(ready_number);
+        }
+        self.send_messages(write.messages);
+    }
+
+    /// Stores the committed index and the lineage when no entry has carried them for a tick. The
+    /// record also lets replay tell corruption of the last entries from a torn write.
+    pub(super) fn submit_idle_state(&mut self) {
+        if self.pending_writes.is_empty()
+            && self.last_write_time.elapsed() >= self.host.options.tick_interval
+            && self.get_durable_state() != self.submitted_state
+        {
+            self.submit_write(self.node.store().log.get_last_position(), false);
+        }
+    }
+
+    fn get_durable_state(&self) -> DurableState {
+        let hard_state = &self.node.store().hard_state;
+        DurableState {
+            term: hard_state.term,
+            vote: hard_state.vote,
+            committed_index: hard_state.commit,
+            lineage: self.lineage,
+        }
+    }
+}

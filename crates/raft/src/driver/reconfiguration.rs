@@ -1,0 +1,118 @@
+//! Moves a group to a target set of voters, one committed change at a time.
+
+use piecelog_proto::{NodeId, RpcError, codec};
+use tokio::time::Instant;
+
+use super::Driver;
+use crate::StateMachine;
+use crate::membership::MembershipChange;
+use crate::requests::Completion;
+
+pub(super) struct VoterChange {
+    voters: Vec<NodeId>,
+    pub completion: Completion<()>,
+    /// A learner has caught up when it reaches this index, which was committed at `target_time`.
+    target_index: u64,
+    target_time: Instant,
+}
+
+impl<S: StateMachine> Driver<S> {
+    pub(super) fn start_voter_change(
+        &mut self,
+        term: u64,
+        voters: Vec<NodeId>,
+        completion: Completion<()>,
+    ) {
+        let is_current_term = term == self.node.raft.term;
+        let Some(requests) = self.leader_requests.as_mut().filter(|_| is_current_term) else {
+            return completion.complete(Err(RpcError::NotLeader { leader: self.get_leader() }));
+        };
+        let target_index = self.node.raft.raft_log.committed;
+        let change = VoterChange { voters, completion, target_index, target_time: Instant::now() };
+        if let Some(superseded) = requests.voter_change.replace(change) {
+            let error =
+                RpcError::Interrupted("a later membership change superseded this one".into());
+            superseded.completion.complete(Err(error));
+        }
+    }
+
+    pub(super) fn advance_voter_change(&mut self) {
+        let raft = &self.node.raft;
+        let Some(requests) = &mut self.leader_requests else { return };
+        if raft.has_pending_conf()
+            || raft.lead_transferee.is_some()
+            || !raft.apply_to_current_term()
+        {
+            return;
+        }
+        if self.membership.is_joint() {
+            return self.leave_joint_consensus();
+        }
+        let is_complete = |change: &mut VoterChange| {
+            self.membership.learners.is_empty()
+                && self.membership.list_voters() == change.voters.iter().copied().collect()
+        };
+        if let Some(change) = requests.voter_change.take_if(is_complete) {
+            change.completion.complete(Ok(()));
+        }
+        let Some(change) = &mut requests.voter_change else { return };
+        let (voters, target_index) = (change.voters.clone(), change.target_index);
+        if change.target_time.elapsed() > self.host.options.slow_disk_timeout {
+            (change.target_index, change.target_time) = (raft.raft_log.committed, Instant::now());
+        }
+        if let Some(step) = self.choose_next_change(voters, target_index) {
+            self.propose_membership_change(&step);
+        }
+    }
+
+    /// Any leader finishes a change that has begun, whether or not a caller waits for it.
+    fn leave_joint_consensus(&mut self) {
+        if self.membership.voters.contains(&self.host.node) {
+            self.propose_membership_change(&MembershipChange::LeaveJoint);
+        } else {
+            self.transfer_leadership(self.membership.voters.clone());
+        }
+    }
+
+    /// Returns `None` while a learner has not reached `target_index`.
+    fn choose_next_change(
+        &self,
+        voters: Vec<NodeId>,
+        target_index: u64,
+    ) -> Option<MembershipChange> {
+        let (members, learners) = (self.membership.list_members(), &self.membership.learners);
+        if let Some(&learner) = learners.iter().find(|learner| !voters.contains(learner)) {
+            return Some(MembershipChange::RemoveLearner(learner));
+        }
+        if let Some(&voter) = voters.iter().find(|voter| !members.contains(voter)) {
+            return Some(MembershipChange::AddLearner(voter));
+        }
+        let has_caught_up = |node: &NodeId| {
+            *node == self.host.node || self.get_replicated_index(*node) >= Some(target_index)
+        };
+        // Joint consensus would stall the group if the new voters had no working majority.
+        let has_majority = 2 * voters.iter().copied().filter(has_caught_up).count() > voters.len();
+        (has_majority && learners.iter().all(has_caught_up))
+            .then_some(MembershipChange::EnterJoint { voters })
+    }
+
+    fn propose_membership_change(&mut self, change: &MembershipChange) {
+        let raft_change = self.membership.convert_change(change);
+        let result = self.node.propose_conf_change(codec::encode(change), raft_change);
+        result.expect("a leader accepts proposals");
+    }
+
+    pub(super) fn apply_membership_change(&mut self, encoded_change: &[u8]) {
+        let change = codec::decode(encoded_change).expect("a checksummed entry is valid");
+        tracing::info!(group = %self.replica.group, ?change, "changing the membership");
+        let raft_change = self.membership.convert_change(&change);
+        self.node.apply_conf_change(&raft_change).expect("the change fits the membership");
+        self.membership.apply_change(change);
+        // The library lets a removed leader continue, and then fails to find its progress.
+        let raft = &mut self.node.raft;
+        if !raft.promotable() && raft.state != raft::StateRole::Follower {
+            raft.become_follower(raft.term, raft::INVALID_ID);
+        }
+        self.publish_status();
+    }
+}

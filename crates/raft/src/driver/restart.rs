@@ -1,0 +1,109 @@
+//! Enforces the rules of [`crate::recovery`], and waives them for a disk that is provably intact.
+
+use piecelog_proto::NodeId;
+use raft::StateRole;
+use raft::eraftpb::{Message, MessageType};
+
+use super::Driver;
+use crate::StateMachine;
+use crate::log::LogPosition;
+use crate::recovery::{Recovery, Report, VoteLimits};
+
+impl<S: StateMachine> Driver<S> {
+    pub(super) fn create_report(&self) -> Report {
+        Report {
+            term: self.node.raft.term,
+            last_position: self.get_last_position(),
+            committed_position: self.dispatched_position,
+            membership: self.membership.clone(),
+        }
+    }
+
+    /// Asks for reports during recovery. Afterwards, it exchanges incarnations with new members,
+    /// so that the first message of an election is not discarded.
+    pub(super) fn probe_peers(&self) {
+        let mut peers = self.membership.list_members();
+        if let Some(recovery) = &self.recovery {
+            peers.extend(recovery.list_other_voters().chain(self.peers.keys().copied()));
+        } else {
+            peers.retain(|&peer| self.get_contact_time(peer).is_none());
+        }
+        peers.remove(&self.host.node);
+        peers.into_iter().for_each(|peer| self.send_probe(peer));
+    }
+
+    pub(super) fn handle_report(&mut self, sender: NodeId, report: &Report) {
+        // The replica with the longest log must learn that it is a voter, even without a leader.
+        let LogPosition { term, index } = report.committed_position;
+        if self.node.raft.state == StateRole::Follower {
+            self.node.raft.raft_log.maybe_commit(index, term);
+        }
+        if let Some(recovery) = &mut self.recovery {
+            recovery.record_report(sender, report);
+            self.advance_recovery();
+        }
+    }
+
+    pub(super) fn advance_recovery(&mut self) {
+        if let Some(mut recovery) = self.recovery.take() {
+            recovery.record_membership(self.dispatched_position.index, &self.membership);
+            let limits = self.enforce_term_limit(&recovery);
+            let is_up_to_date =
+                limits.is_some_and(|limits| self.get_last_position() >= limits.position);
+            if !is_up_to_date && !self.may_waive_recovery(&recovery) {
+                self.recovery = Some(recovery);
+                return;
+            }
+            if self.get_leader().is_none() {
+                self.expire_leader_timeout();
+            }
+        }
+        self.lineage = Some(self.witness.get_lineage());
+    }
+
+    /// Once the limits are known, gives up the vote in every term in which it may have been cast.
+    fn enforce_term_limit(&mut self, recovery: &Recovery) -> Option<VoteLimits> {
+        self.vote_limits = recovery.compute_limits(|node| self.host.is_lost(node));
+        let term = self.vote_limits?.term;
+        let raft = &mut self.node.raft;
+        if raft.term < term {
+            raft.become_follower(term, raft::INVALID_ID);
+        }
+        if raft.term == term && raft.vote == raft::INVALID_ID {
+            raft.vote = raft.id;
+        }
+        self.vote_limits
+    }
+
+    /// Returns whether a voter is silent, and the others agree that the disk has lost nothing.
+    fn may_waive_recovery(&self, recovery: &Recovery) -> bool {
+        let (silent, reachable): (Vec<_>, Vec<_>) =
+            recovery.list_other_voters().partition(|&voter| self.is_silent(voter));
+        !silent.is_empty()
+            && recovery.membership().has_quorum(|voter| !silent.contains(&voter))
+            && self.lineage.is_some_and(|lineage| self.witness.is_intact(lineage, &reachable))
+    }
+
+    fn is_silent(&self, peer: NodeId) -> bool {
+        let contact_time = self.get_contact_time(peer).unwrap_or(self.start_time);
+        contact_time.elapsed() >= self.host.options.recovery_timeout
+    }
+
+    pub(super) fn is_message_permitted(&self, message: &Message) -> bool {
+        let Some(recovery) = &self.recovery else { return true };
+        let is_vote_request = matches!(
+            message.msg_type,
+            MessageType::MsgRequestVote | MessageType::MsgRequestPreVote
+        );
+        let position = LogPosition { term: message.log_term, index: message.index };
+        recovery.has_report(NodeId(message.from))
+            && self
+                .vote_limits
+                .is_some_and(|limits| !is_vote_request || position >= limits.position)
+    }
+
+    pub(super) fn list_awaited_nodes(&self) -> Vec<NodeId> {
+        let voters = self.recovery.iter().flat_map(Recovery::list_other_voters);
+        voters.filter(|&voter| self.is_silent(voter) && !self.host.is_lost(voter)).collect()
+    }
+}

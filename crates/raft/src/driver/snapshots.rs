@@ -1,0 +1,203 @@
+//! Creates and downloads snapshots, and releases the log that they replace.
+//!
+//! A replica runs one job at a time, and the index of its snapshot file never decreases.
+
+use std::io;
+use std::time::Duration;
+
+use futures::TryFutureExt;
+use piecelog_proto::NodeId;
+use piecelog_runtime::Task;
+use raft::eraftpb::Message;
+use tokio::sync::oneshot;
+use tokio::time::Instant;
+
+use super::Driver;
+use crate::StateMachine;
+use crate::applier::ApplierJob;
+use crate::message::FetchSnapshotFrame;
+use crate::snapshot::{SnapshotFile, SnapshotMetadata};
+use crate::state_machine::StateFactory;
+
+const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
+const RETRY_DELAY: Duration = Duration::from_millis(500);
+/// A follower is presumed to be downloading the snapshot for this long after each offer.
+const OFFER_DURATION: Duration = Duration::from_millis(500);
+/// A download delays the next snapshot for as long as it would take at this rate, in bytes/s.
+const MIN_DOWNLOAD_RATE: u64 = 10 << 20;
+
+pub(super) enum SnapshotOutcome<S> {
+    Created(SnapshotFile),
+    Downloaded { file: SnapshotFile, state: S, offer: Box<Message> },
+    Failed,
+}
+
+pub(super) struct SnapshotActivity<S> {
+    pub job: Option<Task<SnapshotOutcome<S>>>,
+    create_state: StateFactory<S>,
+    file_length: u64,
+    /// The times of the first and the last in a series of offers of the current file.
+    offer_times: Option<(Instant, Instant)>,
+}
+
+impl<S> SnapshotActivity<S> {
+    pub fn new(create_state: StateFactory<S>) -> Self {
+        Self { job: None, create_state, file_length: 0, offer_times: None }
+    }
+
+    pub fn record_offer(&mut self) {
+        let now = Instant::now();
+        self.offer_times = Some((self.get_download_start_time().unwrap_or(now), now));
+    }
+
+    fn get_download_start_time(&self) -> Option<Instant> {
+        let (first_time, last_time) = self.offer_times?;
+        (last_time.elapsed() < OFFER_DURATION).then_some(first_time)
+    }
+
+    /// Returns whether a new snapshot would make a follower start its download again.
+    fn is_file_in_use(&self) -> bool {
+        let max_duration =
+            FETCH_TIMEOUT + Duration::from_secs(self.file_length / MIN_DOWNLOAD_RATE);
+        self.get_download_start_time().is_some_and(|time| time.elapsed() < max_duration)
+    }
+}
+
+impl<S: StateMachine> Driver<S> {
+    /// Creates a snapshot or rewrites the log, if a follower or the write-ahead log needs that.
+    pub(super) fn release_log(&mut self) {
+        if self.snapshots.job.is_some() || self.pending_writes.iter().any(|write| write.is_rewrite)
+        {
+            return;
+        }
+        let store = self.node.store();
+        if store.is_snapshot_requested.get() {
+            return self.start_snapshot();
+        }
+        if !self.host.wal.is_release_due(self.replica.group) {
+            return;
+        }
+        let previous = store.log.find_position(store.snapshot.position.index);
+        let previous = previous.unwrap_or(store.log.get_last_position());
+        let unused_bytes = (store.log.iter_after(previous.index))
+            .try_fold(self.host.options.get_max_rewrite_bytes(), |unused_bytes, entry| {
+                unused_bytes.checked_sub(entry.count_bytes() as u64)
+            });
+        if unused_bytes.is_some() || self.dispatched_position.index <= previous.index {
+            self.submit_write(previous, true);
+        } else if !self.snapshots.is_file_in_use() {
+            self.start_snapshot();
+        }
+    }
+
+    fn start_snapshot(&mut self) {
+        let position = self.dispatched_position;
+        if position.index < self.node.store().snapshot.position.index {
+            return;
+        }
+        let Ok(permit) = self.host.snapshot_permit.clone().try_acquire_owned() else { return };
+        let (sender, chunks) = oneshot::channel();
+        self.send_job(ApplierJob::CaptureSnapshot(sender));
+        let metadata = SnapshotMetadata { position, membership: self.membership.clone() };
+        let (host, group) = (self.host.clone(), self.replica.group);
+        self.spawn_snapshot_job(async move {
+            let chunks = chunks.await.map_err(io::Error::other)?;
+            let file = host.snapshots.write_snapshot(group, metadata, chunks).await?;
+            drop(permit);
+            Ok(SnapshotOutcome::Created(file))
+        });
+    }
+
+    /// Downloads the offered snapshot, unless the log already has its entries. The library sees the
+    /// offer only once the snapshot is durable.
+    pub(super) fn handle_snapshot_offer(&mut self, offer: Message) {
+        let position = SnapshotMetadata::from_raft(offer.get_snapshot()).position;
+        let raft = &self.node.raft;
+        if offer.term < raft.term
+            || position.index < raft.raft_log.committed
+            || raft.raft_log.match_term(position.index, position.term)
+        {
+            return self.step_message(offer);
+        }
+        if self.snapshots.job.is_none() {
+            self.start_download(position.index, Box::new(offer));
+        }
+    }
+
+    fn start_download(&mut self, snapshot_index: u64, offer: Box<Message>) {
+        let (host, group) = (self.host.clone(), self.replica.group);
+        let Some(source) = host.cluster_router.get_endpoint(NodeId(offer.from)) else { return };
+        tracing::info!(%group, snapshot_index, %source, "downloading a snapshot");
+        let state = (self.snapshots.create_state)();
+        self.spawn_snapshot_job(async move {
+            let fetch_frame = |offset| {
+                let request = FetchSnapshotFrame { group, snapshot_index, offset };
+                let deadline = Instant::now() + FETCH_TIMEOUT;
+                host.cluster_router
+                    .pool()
+                    .call(&source, &request, deadline)
+                    .map_err(io::Error::other)
+            };
+            let (file, state) = host.snapshots.download_snapshot(group, state, fetch_frame).await?;
+            Ok(SnapshotOutcome::Downloaded { file, state, offer })
+        });
+    }
+
+    fn spawn_snapshot_job(
+        &mut self,
+        job: impl Future<Output = io::Result<SnapshotOutcome<S>>> + Send + 'static,
+    ) {
+        let (host, group) = (self.host.clone(), self.replica.group);
+        self.snapshots.job = Some(self.host.environment.spawn(async move {
+            match job.await {
+                Ok(outcome) => return outcome,
+                Err(error) => tracing::warn!(%group, %error, "cannot store a snapshot"),
+            }
+            // The next job repeats the removal and reports its error.
+            drop(host.snapshots.remove_partial_file(group).await);
+            tokio::time::sleep(RETRY_DELAY).await;
+            SnapshotOutcome::Failed
+        }));
+    }
+
+    pub(super) fn finish_snapshot_job(&mut self, outcome: SnapshotOutcome<S>) {
+        self.snapshots.job = None;
+        match outcome {
+            SnapshotOutcome::Created(file) => self.adopt_snapshot_file(file),
+            SnapshotOutcome::Downloaded { file, state, offer } => {
+                self.install_snapshot(&file.metadata, state, *offer);
+                self.adopt_snapshot_file(file);
+            }
+            SnapshotOutcome::Failed => {}
+        }
+    }
+
+    fn install_snapshot(&mut self, metadata: &SnapshotMetadata, state: S, mut offer: Message) {
+        let raft = &mut self.node.raft;
+        if offer.term >= raft.term {
+            self.step_message(offer);
+        } else if raft.state != raft::StateRole::Leader {
+            // The sender was deposed meanwhile, but its snapshot holds only committed entries.
+            raft.become_follower(raft.term, raft.leader_id);
+            raft.restore(offer.take_snapshot());
+        }
+        if self.node.snap().is_some() {
+            self.dispatched_position = metadata.position;
+            self.membership = metadata.membership.clone();
+            self.send_job(ApplierJob::InstallSnapshot { index: metadata.position.index, state });
+        }
+    }
+
+    pub(super) fn adopt_snapshot_file(&mut self, file: SnapshotFile) {
+        let index = file.metadata.position.index.min(self.node.raft.raft_log.applied);
+        let store = self.node.mut_store();
+        store.snapshot = file.metadata.clone();
+        store.is_snapshot_requested.set(false);
+        store.log.discard_prefix(index, self.host.options.retained_entry_bytes);
+        self.host.wal.record_snapshot(self.replica.group, &file);
+        (self.snapshots.file_length, self.snapshots.offer_times) = (file.length, None);
+        let old_file = self.replica.driver.snapshot_file.lock().replace(file);
+        // Closing the replaced file frees its blocks, which takes long.
+        self.host.environment.run_blocking(|| drop(old_file)).detach();
+    }
+}

@@ -1,0 +1,179 @@
+//! Opens, owns and removes the replicas of one node.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use piecelog_proto::consensus::ReplicaStatus;
+use piecelog_proto::{GroupId, NodeId};
+use piecelog_rpc::{ClusterRouter, Router};
+use piecelog_runtime::{Environment, Task};
+use piecelog_witness::DiskWitness;
+use tokio::sync::Semaphore;
+use tokio::time::Instant;
+
+use crate::context::HostContext;
+use crate::driver::{Event, start_replica};
+use crate::message::{Envelope, GetNodeId};
+use crate::snapshot::SnapshotDirectory;
+use crate::startup::{create_replica, load_replica};
+use crate::state_machine::StateFactory;
+use crate::successor::detect_successors;
+use crate::wal::{RecoveredLog, WriteAheadLog};
+use crate::{GroupOrigin, RaftOptions, Replica, StateMachine};
+
+/// Its replicas stop when the last clone is dropped.
+#[derive(Clone)]
+pub struct RaftHost(Arc<Host>);
+
+struct Host {
+    context: Arc<HostContext>,
+    witness: DiskWitness,
+    groups: Mutex<BTreeMap<GroupId, GroupSlot>>,
+    _tasks: [Task; 2],
+}
+
+enum GroupSlot {
+    Stored(RecoveredLog),
+    /// The replica is being opened or removed.
+    Busy,
+    Running(Task),
+}
+
+/// Marks a slot as busy. Dropping it stores `next_slot`, also if the operation was cancelled.
+struct SlotGuard<'a> {
+    host: &'a Host,
+    group: GroupId,
+    next_slot: Option<GroupSlot>,
+}
+
+impl Drop for SlotGuard<'_> {
+    fn drop(&mut self) {
+        let mut groups = self.host.groups.lock();
+        groups.remove(&self.group);
+        groups.extend(self.next_slot.take().map(|slot| (self.group, slot)));
+    }
+}
+
+impl RaftHost {
+    /// Recovers the write-ahead log in `directory`, which is created if it is missing.
+    ///
+    /// `cluster_router` must know the endpoints of the peers without the help of any group. Its
+    /// connection pool should carry no bulk data, which would delay heartbeats.
+    pub async fn open(
+        environment: Environment,
+        directory: &Path,
+        node: NodeId,
+        cluster_router: ClusterRouter,
+        witness: DiskWitness,
+        options: RaftOptions,
+    ) -> io::Result<Self> {
+        let (wal, mut logs, wal_task) =
+            WriteAheadLog::open(&environment, &directory.join("wal"), &options).await?;
+        let (snapshots, snapshot_groups) =
+            SnapshotDirectory::open(&environment, directory.join("snapshots"), &options).await?;
+        for group in snapshot_groups {
+            logs.entry(group).or_default();
+        }
+        let groups = logs.into_iter().map(|(group, log)| (group, GroupSlot::Stored(log))).collect();
+        let context = Arc::new(HostContext {
+            environment,
+            node,
+            start_time: Instant::now(),
+            options,
+            cluster_router,
+            wal,
+            snapshots,
+            snapshot_permit: Arc::new(Semaphore::new(1)),
+            drivers: Default::default(),
+            lost_nodes: Mutex::default(),
+        });
+        let groups = Mutex::new(groups);
+        let tasks = [wal_task, context.environment.spawn(detect_successors(context.clone()))];
+        Ok(Self(Arc::new(Host { context, witness, groups, _tasks: tasks })))
+    }
+
+    pub fn register_methods(&self, router: &mut Router) {
+        let context = &self.0.context;
+        router.add_handler(context, |context, envelope: Envelope, _, _| {
+            context.deliver_envelope(envelope);
+        });
+        router.add_handler(context, |context, GetNodeId, _, responder| {
+            responder.respond(Ok(context.node));
+        });
+        router.add_async_handler(context, HostContext::serve_snapshot_frame);
+    }
+
+    /// Returns the groups that have a replica on this disk. Each must be opened or removed, because
+    /// the write-ahead log cannot be truncated otherwise.
+    pub fn list_groups(&self) -> Vec<GroupId> {
+        self.0.groups.lock().keys().copied().collect()
+    }
+
+    /// Opens the stored replica of `group`, or else creates one as `origin` says. On return, the
+    /// entries that are known to be committed have been applied.
+    pub async fn open_group<S: StateMachine>(
+        &self,
+        group: GroupId,
+        origin: GroupOrigin,
+        create_state: impl Fn() -> S + Send + Sync + 'static,
+    ) -> io::Result<Replica<S>> {
+        let context = &self.0.context;
+        let create_state: StateFactory<S> = Arc::new(create_state);
+        let mut guard = self.acquire_slot(group)?;
+        let initial = match &guard.next_slot {
+            None => create_replica(context, group, origin, create_state).await?,
+            Some(GroupSlot::Stored(log)) => {
+                load_replica(context, group, log.clone(), create_state).await?
+            }
+            Some(_) => return Err(io::Error::other(format!("group {group} is already open"))),
+        };
+        let (replica, task) = start_replica(context, self.0.witness.clone(), group, initial).await;
+        guard.next_slot = Some(GroupSlot::Running(task));
+        Ok(replica)
+    }
+
+    /// Stops the replica of `group` and deletes its data. The group's committed membership must
+    /// exclude this node.
+    pub async fn remove_group(&self, group: GroupId) -> io::Result<()> {
+        let context = &self.0.context;
+        let mut guard = self.acquire_slot(group)?;
+        let slot = guard.next_slot.replace(GroupSlot::Stored(RecoveredLog::default()));
+        let driver = context.drivers.write().remove(&group);
+        if let (Some(GroupSlot::Running(task)), Some(driver)) = (slot, driver) {
+            driver.send_event(Event::Stop);
+            task.await;
+        }
+        context.snapshots.remove_snapshot(group).await?;
+        context.wal.remove_group(group).await?;
+        guard.next_slot = None;
+        Ok(())
+    }
+
+    /// Lets restarted replicas proceed without an answer from `node`, whose data is gone for good.
+    /// It is for the time in which the root group cannot record that in the cluster map.
+    pub fn declare_lost(&self, node: NodeId) {
+        self.0.context.lost_nodes.lock().insert(node);
+    }
+
+    pub fn list_replica_statuses(&self) -> Vec<ReplicaStatus> {
+        let drivers = self.0.context.drivers.read();
+        drivers.values().map(|driver| driver.status.lock().clone()).collect()
+    }
+
+    /// Resolves when the write-ahead log has failed in several files in a row, and has stopped.
+    pub async fn wait_for_failure(&self) -> io::Error {
+        self.0.context.wal.wait_for_failure().await
+    }
+
+    fn acquire_slot(&self, group: GroupId) -> io::Result<SlotGuard<'_>> {
+        match self.0.groups.lock().insert(group, GroupSlot::Busy) {
+            Some(GroupSlot::Busy) => {
+                Err(io::Error::other(format!("group {group} is being opened or removed")))
+            }
+            next_slot => Ok(SlotGuard { host: &self.0, group, next_slot }),
+        }
+    }
+}

@@ -1,0 +1,38 @@
+//! Hosts the replicas of many Raft groups on one write-ahead log.
+//!
+//! A [`RaftHost`] opens a [`Replica`] of a [`StateMachine`] for each group. A replica has two
+//! tasks: the *driver* runs the Raft protocol, and the *applier* runs the state machine. Neither
+//! the state machine nor the disk can therefore delay a heartbeat.
+//!
+//! ```text
+//! Replica::propose -> request queue -> driver -> applier -> completion callback
+//!                                      |    |
+//!                        write-ahead log    peers
+//! ```
+//!
+//! Every restart is treated as a possible rollback of the disk (I9); `recovery.rs` has the rules.
+//! `docs/formats/raft.md` describes the files.
+
+mod applier;
+mod context;
+mod driver;
+mod host;
+mod log;
+mod membership;
+mod message;
+mod options;
+mod recovery;
+mod replica;
+mod requests;
+mod snapshot;
+mod startup;
+mod state_machine;
+mod successor;
+mod wal;
+
+pub use host::RaftHost;
+pub use options::RaftOptions;
+pub use replica::{Leadership, Replica};
+pub use requests::MAX_COMMAND_BYTES;
+pub use startup::GroupOrigin;
+pub use state_machine::{SnapshotChunks, StateMachine};

@@ -1,0 +1,91 @@
+//! The members of a group, and the changes between memberships.
+
+use std::collections::BTreeSet;
+
+use piecelog_proto::NodeId;
+use raft::eraftpb::{
+    ConfChangeSingle, ConfChangeTransition, ConfChangeType, ConfChangeV2, ConfState,
+};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Membership {
+    /// In the order in which they start elections.
+    pub voters: Vec<NodeId>,
+    /// The previous voters, during joint consensus.
+    pub outgoing_voters: Vec<NodeId>,
+    pub learners: Vec<NodeId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum MembershipChange {
+    AddLearner(NodeId),
+    RemoveLearner(NodeId),
+    EnterJoint { voters: Vec<NodeId> },
+    LeaveJoint,
+}
+
+impl Membership {
+    pub fn is_joint(&self) -> bool {
+        !self.outgoing_voters.is_empty()
+    }
+
+    /// Returns the current and the outgoing voters.
+    pub fn list_voters(&self) -> BTreeSet<NodeId> {
+        self.voters.iter().chain(&self.outgoing_voters).copied().collect()
+    }
+
+    pub fn list_members(&self) -> BTreeSet<NodeId> {
+        self.list_voters().into_iter().chain(self.learners.iter().copied()).collect()
+    }
+
+    pub fn has_quorum(&self, is_counted: impl Fn(NodeId) -> bool) -> bool {
+        let has_majority = |voters: &[NodeId]| {
+            2 * voters.iter().filter(|&&voter| is_counted(voter)).count() > voters.len()
+        };
+        has_majority(&self.voters) && (!self.is_joint() || has_majority(&self.outgoing_voters))
+    }
+
+    pub fn apply_change(&mut self, change: MembershipChange) {
+        match change {
+            MembershipChange::AddLearner(node) => self.learners.push(node),
+            MembershipChange::RemoveLearner(node) => self.learners.retain(|&other| other != node),
+            MembershipChange::EnterJoint { voters } => {
+                self.learners.retain(|learner| !voters.contains(learner));
+                self.outgoing_voters = std::mem::replace(&mut self.voters, voters);
+            }
+            MembershipChange::LeaveJoint => self.outgoing_voters.clear(),
+        }
+    }
+
+    pub fn to_raft(&self) -> ConfState {
+        let convert = |nodes: &[NodeId]| nodes.iter().map(|node| node.0).collect();
+        ConfState {
+            voters: convert(&self.voters),
+            voters_outgoing: convert(&self.outgoing_voters),
+            learners: convert(&self.learners),
+            ..ConfState::default()
+        }
+    }
+
+    /// Returns the library's form of applying `change` to this membership.
+    pub fn convert_change(&self, change: &MembershipChange) -> ConfChangeV2 {
+        let mut result = ConfChangeV2::default();
+        let mut add_step = |change_type, node: &NodeId| {
+            let step = ConfChangeSingle { change_type, node_id: node.0, ..Default::default() };
+            result.changes.push(step);
+        };
+        match change {
+            MembershipChange::AddLearner(node) => add_step(ConfChangeType::AddLearnerNode, node),
+            MembershipChange::RemoveLearner(node) => add_step(ConfChangeType::RemoveNode, node),
+            MembershipChange::EnterJoint { voters } => {
+                voters.iter().for_each(|node| add_step(ConfChangeType::AddNode, node));
+                let removed = self.voters.iter().filter(|node| !voters.contains(node));
+                removed.for_each(|node| add_step(ConfChangeType::RemoveNode, node));
+                result.transition = ConfChangeTransition::Explicit;
+            }
+            MembershipChange::LeaveJoint => {}
+        }
+        result
+    }
+}

@@ -1,0 +1,125 @@
+//! The requests between Raft hosts.
+//!
+//! The library's messages are converted to types of our own. That keeps its protobuf parser off the
+//! network, and makes forwarded proposals and ReadIndex requests unrepresentable: a duplicate of
+//! either would be unsafe.
+
+use bytes::Bytes;
+use piecelog_proto::{GroupId, NodeId, define_methods};
+use raft::eraftpb::{Message, MessageType};
+use serde::{Deserialize, Serialize};
+
+use crate::log::LogEntry;
+use crate::recovery::Report;
+use crate::snapshot::SnapshotMetadata;
+
+define_methods! {
+    700, Node: Envelope => ();
+    701, Node: FetchSnapshotFrame => Bytes;
+    702, Node: GetNodeId => NodeId;
+}
+
+/// A random number that identifies a replica from its opening until it stops.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Incarnation(pub u64);
+
+/// A one-way message between two replicas of `group`.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Envelope {
+    pub group: GroupId,
+    pub sender: NodeId,
+    pub sender_incarnation: Incarnation,
+    /// Any other incarnation of the recipient discards the content.
+    pub recipient_incarnation: Option<Incarnation>,
+    pub content: Content,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Content {
+    Raft(RaftMessage),
+    /// Asks for a `ProbeResponse`.
+    Probe(Report),
+    ProbeResponse(Report),
+}
+
+/// Returns the frame at `offset` of the recipient's snapshot file, if that is at `snapshot_index`.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct FetchSnapshotFrame {
+    pub group: GroupId,
+    pub snapshot_index: u64,
+    pub offset: u64,
+}
+
+/// Asks which node serves an address.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct GetNodeId;
+
+/// The types that cross the network. A type is encoded as its index in this table.
+const MESSAGE_TYPES: [MessageType; 10] = [
+    MessageType::MsgAppend,
+    MessageType::MsgAppendResponse,
+    MessageType::MsgHeartbeat,
+    MessageType::MsgHeartbeatResponse,
+    MessageType::MsgRequestPreVote,
+    MessageType::MsgRequestPreVoteResponse,
+    MessageType::MsgRequestVote,
+    MessageType::MsgRequestVoteResponse,
+    MessageType::MsgSnapshot,
+    MessageType::MsgTimeoutNow,
+];
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct RaftMessage {
+    type_index: usize,
+    term: u64,
+    log_term: u64,
+    index: u64,
+    /// They follow `index`.
+    entries: Vec<LogEntry>,
+    commit: u64,
+    commit_term: u64,
+    snapshot: Option<Box<SnapshotMetadata>>,
+    reject: bool,
+    reject_hint: u64,
+    context: Bytes,
+}
+
+impl RaftMessage {
+    pub fn from_raft(message: Message) -> Self {
+        let type_index = MESSAGE_TYPES.iter().position(|&known| known == message.msg_type);
+        Self {
+            type_index: type_index.expect("only a leader is given proposals, reads and transfers"),
+            term: message.term,
+            log_term: message.log_term,
+            index: message.index,
+            entries: message.entries.into_iter().map(LogEntry::from_raft).collect(),
+            commit: message.commit,
+            commit_term: message.commit_term,
+            snapshot: message.snapshot.as_ref().map(SnapshotMetadata::from_raft).map(Box::new),
+            reject: message.reject,
+            reject_hint: message.reject_hint,
+            context: message.context,
+        }
+    }
+
+    /// Returns `None` for an unknown type.
+    pub fn into_raft(self, sender: NodeId, recipient: NodeId) -> Option<Message> {
+        let entries = self.entries.into_iter().zip(self.index + 1..);
+        Some(Message {
+            msg_type: *MESSAGE_TYPES.get(self.type_index)?,
+            from: sender.0,
+            to: recipient.0,
+            term: self.term,
+            log_term: self.log_term,
+            index: self.index,
+            entries: entries.map(|(entry, index)| entry.into_raft(index)).collect(),
+            commit: self.commit,
+            commit_term: self.commit_term,
+            snapshot: self.snapshot.map(|metadata| metadata.to_raft()).into(),
+            reject: self.reject,
+            reject_hint: self.reject_hint,
+            context: self.context,
+            ..Message::default()
+        })
+    }
+}

@@ -1,0 +1,100 @@
+//! The rules by which a restarted replica rejoins its group (I9), without I/O.
+//!
+//! The disk may have lost votes and acknowledged entries. Whatever depended on them is also known
+//! to another voter, so the replica collects a [`Report`] from each before it handles any Raft
+//! message. It then votes only in terms above all reported ones, and only for a log that is as up
+//! to date as all reported ones. Recovery ends when its own log is.
+
+use std::collections::BTreeMap;
+
+use piecelog_proto::NodeId;
+use serde::{Deserialize, Serialize};
+
+use crate::log::LogPosition;
+use crate::membership::Membership;
+
+/// The state of a replica, at some time after the recipient's restart.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Report {
+    pub term: u64,
+    /// Includes entries that are not durable yet, because the recipient may have acknowledged them.
+    pub last_position: LogPosition,
+    /// A committed position, and the membership there.
+    pub committed_position: LogPosition,
+    pub membership: Membership,
+}
+
+/// The limits under which a recovering replica takes part in its group.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct VoteLimits {
+    /// The replica may have voted in every term up to this one.
+    pub term: u64,
+    /// A candidate's log must be at least this up to date.
+    pub position: LogPosition,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Recovery {
+    node: NodeId,
+    highest_term: u64,
+    last_positions: BTreeMap<NodeId, LogPosition>,
+    /// The newest known membership, since the one on the disk may be outdated.
+    membership: Membership,
+    membership_index: u64,
+}
+
+impl Recovery {
+    pub fn new(node: NodeId) -> Self {
+        Self {
+            node,
+            highest_term: 0,
+            last_positions: BTreeMap::new(),
+            membership: Membership::default(),
+            membership_index: 0,
+        }
+    }
+
+    pub fn membership(&self) -> &Membership {
+        &self.membership
+    }
+
+    pub fn record_membership(&mut self, committed_index: u64, membership: &Membership) {
+        if committed_index > self.membership_index {
+            (self.membership_index, self.membership) = (committed_index, membership.clone());
+        }
+    }
+
+    pub fn record_report(&mut self, peer: NodeId, report: &Report) {
+        self.record_membership(report.committed_position.index, &report.membership);
+        // Any one report of a peer suffices, so the least restrictive one counts. Otherwise the
+        // replica could wait for entries that the peer has since lost in a crash.
+        if !self.has_report(peer) {
+            self.highest_term = self.highest_term.max(report.term);
+        }
+        let position = self.last_positions.entry(peer).or_insert(report.last_position);
+        *position = report.last_position.min(*position);
+    }
+
+    pub fn has_report(&self, peer: NodeId) -> bool {
+        self.last_positions.contains_key(&peer)
+    }
+
+    pub fn list_other_voters(&self) -> impl Iterator<Item = NodeId> {
+        self.membership.list_voters().into_iter().filter(|&voter| voter != self.node)
+    }
+
+    /// Returns `None` while reports are missing.
+    pub fn compute_limits(&self, is_lost: impl Fn(NodeId) -> bool) -> Option<VoteLimits> {
+        if !self.membership.has_quorum(|voter| voter == self.node || self.has_report(voter)) {
+            return None;
+        }
+        let mut position = LogPosition::default();
+        // If a quorum knows the replica as a learner, nothing has depended on it.
+        if self.membership.list_voters().contains(&self.node) {
+            for voter in self.list_other_voters().filter(|&voter| !is_lost(voter)) {
+                position = position.max(*self.last_positions.get(&voter)?);
+            }
+        }
+        Some(VoteLimits { term: self.highest_term, position })
+    }
+}

@@ -1,0 +1,190 @@
+//! The handle through which a service uses its replica of a group.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use parking_lot::{Mutex, RwLock, RwLockReadGuard, RwLockWriteGuard};
+use piecelog_proto::consensus::ReplicaStatus;
+use piecelog_proto::{GroupId, NodeId, RpcError, format_error};
+use tokio::sync::{oneshot, watch};
+
+use crate::StateMachine;
+use crate::context::{DriverHandle, HostContext};
+use crate::driver::Event;
+use crate::requests::{Completion, Refusal, RequestQueue};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Leadership {
+    pub term: u64,
+    pub leader: Option<NodeId>,
+    /// Whether this node leads and has applied an entry of `term`, and thus all earlier entries.
+    pub is_leading: bool,
+}
+
+/// What the handles, the driver and the applier of one replica share.
+pub(crate) struct SharedReplica<S: StateMachine> {
+    pub group: GroupId,
+    pub host: Arc<HostContext>,
+    pub driver: Arc<DriverHandle>,
+    pub state: RwLock<S>,
+    pub requests: Mutex<RequestQueue<S::Output>>,
+    pub leadership: watch::Sender<Leadership>,
+    pub applied_index: watch::Sender<u64>,
+    /// The size of the committed entries that wait for the applier.
+    pub unapplied_bytes: AtomicUsize,
+}
+
+impl<S: StateMachine> SharedReplica<S> {
+    /// Returns how many more bytes may wait to be logged or applied.
+    pub fn count_available_bytes(&self) -> usize {
+        let backlog_bytes =
+            self.unapplied_bytes.load(Ordering::Relaxed) + self.host.wal.count_queued_bytes();
+        self.host.options.max_backlog_bytes.saturating_sub(backlog_bytes)
+    }
+}
+
+/// One node's replica of a group. After its host stops, it refuses every request.
+pub struct Replica<S: StateMachine>(pub(crate) Arc<SharedReplica<S>>);
+
+impl<S: StateMachine> Clone for Replica<S> {
+    fn clone(&self) -> Self {
+        Self(self.0.clone())
+    }
+}
+
+impl<S: StateMachine> Replica<S> {
+    /// Replicates and applies `command`. Commands are applied in the order of these calls.
+    ///
+    /// `on_completion` runs exactly once, with no lock held, and must not block. `Interrupted` means
+    /// that the command may still be applied. Every other error means that it was never logged.
+    pub fn propose(
+        &self,
+        command: S::Command,
+        on_completion: impl FnOnce(Result<S::Output, RpcError>) + Send + 'static,
+    ) {
+        self.queue_command(None, command, Completion::new(on_completion));
+    }
+
+    /// The asynchronous form of [`Self::propose`].
+    pub async fn execute(&self, command: S::Command) -> Result<S::Output, RpcError> {
+        wait_for_completion(|completion| self.queue_command(None, command, completion)).await
+    }
+
+    /// Like [`Self::execute`], but refused unless this node leads in `term`. It suits a command that
+    /// was derived from a leader's unreplicated state.
+    pub async fn execute_in_term(
+        &self,
+        term: u64,
+        command: S::Command,
+    ) -> Result<S::Output, RpcError> {
+        wait_for_completion(|completion| self.queue_command(Some(term), command, completion)).await
+    }
+
+    /// Confirms with a quorum that this node leads (I3). After `on_completion` receives `Ok`, the
+    /// state reflects every command that was committed before this call. It must not block.
+    pub fn request_read_barrier(
+        &self,
+        on_completion: impl FnOnce(Result<(), RpcError>) + Send + 'static,
+    ) {
+        self.queue_read(Completion::new(on_completion));
+    }
+
+    /// The asynchronous form of [`Self::request_read_barrier`].
+    pub async fn wait_for_read_barrier(&self) -> Result<(), RpcError> {
+        wait_for_completion(|completion| self.queue_read(completion)).await
+    }
+
+    /// Returns the applied state. No command is applied while the guard exists.
+    pub fn read_state(&self) -> RwLockReadGuard<'_, S> {
+        self.0.state.read()
+    }
+
+    /// Gives access to the unreplicated parts of the state.
+    pub fn write_state(&self) -> RwLockWriteGuard<'_, S> {
+        self.0.state.write()
+    }
+
+    pub fn get_group(&self) -> GroupId {
+        self.0.group
+    }
+
+    /// Returns the status as of the last tick or membership change.
+    pub fn get_status(&self) -> ReplicaStatus {
+        self.0.driver.status.lock().clone()
+    }
+
+    pub fn get_leadership(&self) -> Leadership {
+        *self.0.leadership.borrow()
+    }
+
+    pub fn watch_leadership(&self) -> watch::Receiver<Leadership> {
+        self.0.leadership.subscribe()
+    }
+
+    /// The value changes after each applied entry and each installed snapshot.
+    pub fn watch_applied_index(&self) -> watch::Receiver<u64> {
+        self.0.applied_index.subscribe()
+    }
+
+    /// Makes `voters` the only members: adds the new ones as learners, waits without a timeout until
+    /// they have caught up, and switches by joint consensus. It is refused unless this node leads in
+    /// `term`.
+    ///
+    /// After an error, repeat the call on the current leader. That includes the case that this node
+    /// is not in `voters`, because it then transfers its leadership. A later call interrupts this one.
+    pub async fn change_voters(&self, term: u64, voters: Vec<NodeId>) -> Result<(), RpcError> {
+        let is_valid =
+            |index: usize| voters[index].0 != 0 && !voters[..index].contains(&voters[index]);
+        if voters.is_empty() || !(0..voters.len()).all(is_valid) {
+            let error =
+                format_error!(InvalidArgument, "voters {voters:?} must be distinct nonzero IDs");
+            return Err(error.into());
+        }
+        let send =
+            |completion| self.0.driver.send_event(Event::ChangeVoters { term, voters, completion });
+        wait_for_completion(send).await
+    }
+
+    /// Has no effect unless this node leads and `target` is a responsive voter.
+    pub fn transfer_leadership(&self, target: NodeId) {
+        self.0.driver.send_event(Event::TransferLeadership(target));
+    }
+
+    fn queue_command(
+        &self,
+        term: Option<u64>,
+        command: S::Command,
+        completion: Completion<S::Output>,
+    ) {
+        let available_bytes = self.0.count_available_bytes();
+        let max_entry_bytes = self.0.host.options.max_entry_bytes;
+        let mut requests = self.0.requests.lock();
+        let result = match requests.check_admission(term, available_bytes) {
+            Ok(()) => requests.push_command(&command, completion, max_entry_bytes),
+            Err(error) => Err((completion, error)),
+        };
+        drop(requests);
+        self.finish_queueing(result);
+    }
+
+    fn queue_read(&self, completion: Completion<()>) {
+        let result = self.0.requests.lock().push_read(completion);
+        self.finish_queueing(result);
+    }
+
+    fn finish_queueing<T>(&self, is_first_request: Result<bool, Refusal<T>>) {
+        match is_first_request {
+            Ok(true) => self.0.driver.send_event(Event::RequestQueued),
+            Ok(false) => {}
+            Err((completion, error)) => completion.complete(Err(error)),
+        }
+    }
+}
+
+pub(crate) async fn wait_for_completion<T: Send + 'static>(
+    start_request: impl FnOnce(Completion<T>),
+) -> Result<T, RpcError> {
+    let (sender, receiver) = oneshot::channel();
+    start_request(Completion::new(|result| drop(sender.send(result))));
+    receiver.await.expect("a completion runs exactly once")
+}

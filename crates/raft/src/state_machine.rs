@@ -1,0 +1,31 @@
+//! The interface of the state that a Raft group replicates.
+
+use std::sync::Arc;
+
+use piecelog_proto::codec::DecodeError;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+/// The serialized state, in chunks of preferably about 1 MiB.
+pub type SnapshotChunks = Box<dyn Iterator<Item = Vec<u8>> + Send>;
+
+/// Creates the state to which no command has been applied.
+pub(crate) type StateFactory<S> = Arc<dyn Fn() -> S + Send + Sync>;
+
+pub trait StateMachine: Send + Sync + 'static {
+    type Command: Serialize + DeserializeOwned + Send + 'static;
+    type Output: Send + 'static;
+
+    /// Applies a committed command. The effect must depend only on the state and the command.
+    fn apply(&mut self, command: Self::Command) -> Self::Output;
+
+    /// Captures the current state. Commits wait for this call, so it should leave the serialization
+    /// to the iterator, which runs on another thread.
+    fn create_snapshot(&mut self) -> SnapshotChunks;
+
+    /// Adds the next chunk of a snapshot to a newly created state.
+    fn restore_chunk(&mut self, chunk: &[u8]) -> Result<(), DecodeError>;
+
+    /// Runs after the last chunk has been restored.
+    fn finish_restore(&mut self) {}
+}

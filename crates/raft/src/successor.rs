@@ -1,0 +1,38 @@
+//! Notices that an awaited node was wiped, because a new identity answers at its address.
+//!
+//! The root group normally records that in the cluster map, but it may itself be waiting.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use piecelog_proto::NodeId;
+use piecelog_proto::cluster::Endpoint;
+use tokio::time::Instant;
+
+use crate::context::HostContext;
+use crate::message::GetNodeId;
+
+pub(crate) async fn detect_successors(host: Arc<HostContext>) {
+    loop {
+        tokio::time::sleep(host.options.recovery_timeout).await;
+        let awaited_nodes: BTreeSet<NodeId> = (host.drivers.read().values())
+            .flat_map(|driver| driver.status.lock().awaited_nodes.clone())
+            .collect();
+        for node in awaited_nodes {
+            if let Some(successor) = find_successor(&host, node).await {
+                tracing::warn!("node {node} is lost: node {successor} answers at its address");
+                host.lost_nodes.lock().insert(node);
+            }
+        }
+    }
+}
+
+async fn find_successor(host: &HostContext, node: NodeId) -> Option<NodeId> {
+    let map = host.cluster_router.get_map();
+    let info = map.nodes.get(&node)?;
+    let endpoint = Endpoint { node: None, address: info.address.clone() };
+    let deadline = Instant::now() + host.options.recovery_timeout;
+    let responder = host.cluster_router.pool().call(&endpoint, &GetNodeId, deadline).await.ok()?;
+    let is_other_member = map.nodes.get(&responder).is_some_and(|other| other.name != info.name);
+    (responder != node && !is_other_member).then_some(responder)
+}

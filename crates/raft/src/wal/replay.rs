@@ -1,0 +1,87 @@
+//! Rebuilds the log of each group from the segments.
+//!
+//! Damage is never treated as absence (I7). A group loses its lineage if its last record precedes a
+//! lost batch. If a later record exists, that holds the group's true state, and any lost entries
+//! show as a gap between its snapshot and its log.
+
+use std::collections::BTreeMap;
+use std::io;
+
+use bytes::Bytes;
+use piecelog_proto::GroupId;
+use piecelog_segment::SegmentDirectory;
+
+use super::record::{DurableState, Record};
+use super::retention::Retention;
+use crate::log::EntryLog;
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct RecoveredLog {
+    pub state: DurableState,
+    pub log: EntryLog,
+}
+
+#[derive(Default)]
+pub(super) struct Replay {
+    pub logs: BTreeMap<GroupId, RecoveredLog>,
+    pub retention: Retention,
+    pub last_batch_number: u64,
+    last_batch_body: Bytes,
+}
+
+impl Replay {
+    pub async fn read_segments(
+        directory: &SegmentDirectory,
+        sequences: &[u64],
+    ) -> io::Result<Self> {
+        let mut replay = Self::default();
+        for &sequence in sequences {
+            replay.retention.add_segment(sequence);
+            match directory.open_segment(sequence).await {
+                Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+                    replay.record_damage(sequence);
+                }
+                reader => {
+                    for batch in reader?.scan_batches().await?.batches {
+                        replay.apply_batch(sequence, batch.body).map_err(io::Error::other)?;
+                    }
+                }
+            }
+        }
+        Ok(replay)
+    }
+
+    fn apply_batch(&mut self, sequence: u64, body: Bytes) -> postcard::Result<()> {
+        // A batch whose write failed is repeated in the next segment, and both may have survived.
+        if body == self.last_batch_body {
+            return Ok(());
+        }
+        let (number, mut records): (u64, _) = postcard::take_from_bytes(&body)?;
+        if self.last_batch_number != 0 && number != self.last_batch_number + 1 {
+            self.record_damage(sequence);
+        }
+        while !records.is_empty() {
+            let record;
+            (record, records) = postcard::take_from_bytes(records)?;
+            self.apply_record(record);
+        }
+        (self.last_batch_number, self.last_batch_body) = (number, body);
+        Ok(())
+    }
+
+    fn apply_record(&mut self, record: Record) {
+        self.retention.add_record(record.group, record.get_previous_index());
+        if let Some(update) = record.update {
+            let recovered = self.logs.entry(record.group).or_default();
+            recovered.state = update.state;
+            recovered.log.append_after(update.previous, update.entries);
+        } else {
+            self.logs.remove(&record.group);
+        }
+    }
+
+    fn record_damage(&mut self, sequence: u64) {
+        tracing::warn!("the write-ahead log is corrupt in or before segment {sequence}");
+        self.logs.values_mut().for_each(|recovered| recovered.state.lineage = None);
+    }
+}

@@ -1,0 +1,141 @@
+//! Tracks which segments are still needed, without I/O.
+//!
+//! A group needs the segment of its last record, and those that hold the newest copy of an entry
+//! after its snapshot. Segments are recycled oldest first.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use piecelog_proto::GroupId;
+use piecelog_segment::FIRST_BATCH_OFFSET;
+
+use crate::RaftOptions;
+
+/// The entries after `previous_index`, up to the next span, are in `segment`.
+struct Span {
+    previous_index: u64,
+    segment: u64,
+}
+
+#[derive(Default)]
+struct GroupUsage {
+    spans: VecDeque<Span>,
+    snapshot_index: u64,
+    snapshot_bytes: u64,
+}
+
+impl GroupUsage {
+    fn release_spans(&mut self) {
+        while self.spans.get(1).is_some_and(|next| next.previous_index <= self.snapshot_index) {
+            self.spans.pop_front();
+        }
+    }
+
+    fn get_oldest_segment(&self) -> Option<u64> {
+        self.spans.front().map(|span| span.segment)
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Retention {
+    /// Sequence numbers in ascending order. The last segment is being written.
+    segments: VecDeque<u64>,
+    groups: BTreeMap<GroupId, GroupUsage>,
+}
+
+impl Retention {
+    pub fn add_segment(&mut self, sequence: u64) {
+        self.segments.push_back(sequence);
+    }
+
+    pub fn count_segments(&self) -> usize {
+        self.segments.len()
+    }
+
+    /// Notes a durable record in the last segment. `previous_index` is `None` for a removal.
+    pub fn add_record(&mut self, group: GroupId, previous_index: Option<u64>) {
+        let Some(previous_index) = previous_index else {
+            self.groups.remove(&group);
+            return;
+        };
+        let segment = *self.segments.back().expect("a record is in a segment");
+        let usage = self.groups.entry(group).or_default();
+        while usage.spans.pop_back_if(|span| span.previous_index >= previous_index).is_some() {}
+        if usage.spans.back().is_none_or(|span| span.segment != segment) {
+            usage.spans.push_back(Span { previous_index, segment });
+        }
+        usage.release_spans();
+    }
+
+    pub fn set_snapshot(&mut self, group: GroupId, index: u64, length: u64) {
+        let usage = self.groups.entry(group).or_default();
+        (usage.snapshot_index, usage.snapshot_bytes) = (index, length);
+        usage.release_spans();
+    }
+
+    /// Returns the oldest segment if no group needs it.
+    pub fn find_unused_segment(&self) -> Option<u64> {
+        let oldest = *self.segments.front().filter(|_| self.segments.len() > 1)?;
+        let is_used = self.groups.values().any(|usage| usage.get_oldest_segment() == Some(oldest));
+        (!is_used).then_some(oldest)
+    }
+
+    pub fn remove_oldest_segment(&mut self) {
+        self.segments.pop_front();
+    }
+
+    /// Returns the number of segments above which groups must release the oldest. Releasing then
+    /// writes at most half as many bytes as the log itself.
+    pub fn compute_segment_budget(&self, options: &RaftOptions) -> usize {
+        let rewrite_bytes = options.get_max_rewrite_bytes() + FIRST_BATCH_OFFSET;
+        let release_bytes: u64 =
+            self.groups.values().map(|usage| usage.snapshot_bytes + rewrite_bytes).sum();
+        options.log_bytes.max(2 * release_bytes).div_ceil(options.segment_bytes) as usize + 1
+    }
+
+    /// Returns whether `group` needs a segment other than the newest `segment_count`.
+    pub fn needs_older_segment(&self, group: GroupId, segment_count: usize) -> bool {
+        let oldest_needed = self.groups.get(&group).and_then(GroupUsage::get_oldest_segment);
+        let newest_excess = self.segments.iter().rev().nth(segment_count);
+        oldest_needed.zip(newest_excess).is_some_and(|(needed, &excess)| needed <= excess)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const GROUP: GroupId = GroupId(1);
+
+    /// Segment 1 holds the entries 1 to 10, and segment 2 the later ones.
+    fn create_retention() -> Retention {
+        let mut retention = Retention::default();
+        for (segment, previous_index) in [(1, 0), (2, 10)] {
+            retention.add_segment(segment);
+            retention.add_record(GROUP, Some(previous_index));
+        }
+        assert!(retention.needs_older_segment(GROUP, 1));
+        assert!(!retention.needs_older_segment(GROUP, 2));
+        retention
+    }
+
+    #[test]
+    fn a_snapshot_releases_the_segments_that_it_covers() {
+        let mut retention = create_retention();
+        retention.set_snapshot(GROUP, 9, 0);
+        assert_eq!(retention.find_unused_segment(), None);
+        retention.set_snapshot(GROUP, 10, 0);
+        assert_eq!(retention.find_unused_segment(), Some(1));
+    }
+
+    #[test]
+    fn a_rewrite_or_a_removal_releases_older_segments() {
+        for previous_index in [Some(4), None] {
+            let mut retention = create_retention();
+            retention.set_snapshot(GROUP, 4, 0);
+            retention.add_record(GROUP, previous_index);
+            assert_eq!(retention.find_unused_segment(), Some(1));
+            retention.remove_oldest_segment();
+            assert_eq!(retention.find_unused_segment(), None);
+        }
+    }
+}

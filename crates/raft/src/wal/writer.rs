@@ -1,0 +1,100 @@
+//! Appends the queued records in batches.
+//!
+//! A batch whose write or fsync fails is repeated in another segment, never in the same one (I7).
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use bytes::Bytes;
+use piecelog_proto::codec;
+use piecelog_segment::{Durability, SegmentWriter, compute_batch_length};
+use tokio::sync::mpsc;
+
+use super::maintenance::RETRY_DELAY;
+use super::{Queue, Submission, WriteAheadLog};
+
+/// The log stops when one batch has failed this often for a reason other than a full disk.
+const MAX_FAILURE_COUNT: u32 = 8;
+
+pub(super) struct Writer {
+    wal: Arc<WriteAheadLog>,
+    segment: Option<SegmentWriter>,
+    prepared_segments: mpsc::Receiver<SegmentWriter>,
+    last_batch_number: u64,
+}
+
+impl Writer {
+    pub fn new(
+        wal: Arc<WriteAheadLog>,
+        prepared_segments: mpsc::Receiver<SegmentWriter>,
+        last_batch_number: u64,
+    ) -> Self {
+        Self { wal, segment: None, prepared_segments, last_batch_number }
+    }
+
+    pub async fn run(mut self) {
+        loop {
+            let Queue { records, submissions } = std::mem::take(&mut *self.wal.queue.lock());
+            if submissions.is_empty() {
+                self.wal.record_queued.notified().await;
+                continue;
+            }
+            let byte_count = records.len();
+            self.last_batch_number += 1;
+            let body = [codec::encode(&self.last_batch_number).into(), records.into()];
+            if let Err(error) = self.write_batch(&body).await {
+                drop(self.wal.failure.set(error));
+                return;
+            }
+            self.wal.queued_bytes.fetch_sub(byte_count, Ordering::Relaxed);
+            self.complete_submissions(submissions);
+        }
+    }
+
+    async fn write_batch(&mut self, body: &[Bytes]) -> io::Result<()> {
+        let length = compute_batch_length(body.iter().map(|buffer| buffer.len() as u64).sum());
+        let mut failure_count = 0;
+        loop {
+            let mut segment = self.take_segment(length).await;
+            let Err(error) = segment.append(body.to_vec(), Durability::Synced).await else {
+                self.segment = Some(segment);
+                return Ok(());
+            };
+            tracing::warn!(%error, "cannot append to log segment {}", segment.sequence());
+            failure_count += u32::from(error.kind() != io::ErrorKind::StorageFull);
+            if failure_count == MAX_FAILURE_COUNT {
+                return Err(error);
+            }
+            tokio::time::sleep(RETRY_DELAY).await;
+        }
+    }
+
+    /// Returns the segment for a batch. A full segment grows while the next one is not prepared.
+    async fn take_segment(&mut self, batch_length: u64) -> SegmentWriter {
+        if let Some(segment) = self.segment.take()
+            && (segment.end_offset() + batch_length <= self.wal.options.segment_bytes
+                || self.prepared_segments.is_empty())
+        {
+            return segment;
+        }
+        let Some(segment) = self.prepared_segments.recv().await else {
+            // The runtime is shutting down.
+            return std::future::pending().await;
+        };
+        self.wal.retention.lock().add_segment(segment.sequence());
+        segment
+    }
+
+    fn complete_submissions(&self, submissions: Vec<Submission>) {
+        let mut retention = self.wal.retention.lock();
+        for submission in &submissions {
+            retention.add_record(submission.group, submission.previous_index);
+        }
+        if retention.find_unused_segment().is_some() {
+            self.wal.segment_released.notify_one();
+        }
+        drop(retention);
+        submissions.into_iter().for_each(|submission| (submission.on_durable)());
+    }
+}

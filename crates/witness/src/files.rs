@@ -1,0 +1,129 @@
+//! The two generation files, which are replaced alternately.
+//!
+//! Each records the change time (ctime) of the other. A file-level restore cannot preserve that,
+//! whereas a crash at any point leaves a consistent pair.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::path::{Path, PathBuf};
+
+use piecelog_proto::NodeId;
+use piecelog_runtime::control_file::{ControlValue, read_control_file, write_control_file};
+use piecelog_runtime::{Environment, OpenMode};
+use serde::{Deserialize, Serialize};
+
+use crate::Lineage;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct DiskRecord {
+    pub lineage: Lineage,
+    pub generation: u64,
+    /// The highest generation that each peer has announced.
+    pub peer_generations: BTreeMap<NodeId, u64>,
+}
+
+impl DiskRecord {
+    pub fn get_peer_generation(&self, peer: NodeId) -> u64 {
+        self.peer_generations.get(&peer).copied().unwrap_or(0)
+    }
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct FileContent {
+    write_count: u64,
+    other_change_time_ns: Option<i64>,
+    record: DiskRecord,
+}
+
+impl ControlValue for FileContent {
+    const MAGIC: [u8; 8] = *b"PLGENERA";
+}
+
+pub(crate) struct GenerationFiles {
+    environment: Environment,
+    directory: PathBuf,
+    write_count: u64,
+}
+
+impl GenerationFiles {
+    /// Also returns the newest record, and whether the files are the ones that the node wrote.
+    pub async fn open(
+        environment: Environment,
+        directory: &Path,
+    ) -> io::Result<(Self, DiskRecord, bool)> {
+        environment.file_system().create_directory(directory).await?;
+        environment.file_system().sync_directory(directory).await?;
+        let mut files = Self { environment, directory: directory.to_owned(), write_count: 0 };
+        let mut newest = FileContent::default();
+        let mut is_damaged = false;
+        for path in [files.build_path(0), files.build_path(1)] {
+            match read_control_file::<FileContent>(files.environment.file_system(), &path).await {
+                Ok(Some(content)) if content.write_count > newest.write_count => newest = content,
+                Ok(_) => {}
+                Err(error) if error.kind() == io::ErrorKind::InvalidData => is_damaged = true,
+                Err(error) => return Err(error),
+            }
+        }
+        files.write_count = newest.write_count;
+        let other_change_time_ns = files.read_change_time(newest.write_count + 1).await?;
+        let is_original = !is_damaged && other_change_time_ns == newest.other_change_time_ns;
+        if is_original && files.write_count < 2 {
+            files.write_record(&newest.record).await?;
+        }
+        Ok((files, newest.record, is_original))
+    }
+
+    /// Durably stores `record`. Both files exist afterwards.
+    pub async fn write_record(&mut self, record: &DiskRecord) -> io::Result<()> {
+        for write_count in self.write_count + 1..=(self.write_count + 1).max(2) {
+            let other_change_time_ns = self.read_change_time(self.write_count).await?;
+            let content = FileContent { write_count, other_change_time_ns, record: record.clone() };
+            let path = self.build_path(write_count);
+            write_control_file(self.environment.file_system(), &path, &content).await?;
+            self.write_count = write_count;
+        }
+        Ok(())
+    }
+
+    async fn read_change_time(&self, write_count: u64) -> io::Result<Option<i64>> {
+        let path = self.build_path(write_count);
+        match self.environment.file_system().open_file(&path, OpenMode::Existing).await {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            file => Ok(Some(file?.get_metadata().await?.change_time_ns)),
+        }
+    }
+
+    fn build_path(&self, write_count: u64) -> PathBuf {
+        self.directory.join(format!("generation-{}", write_count % 2))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_copy_of_the_files_is_not_original() {
+        let environment = Environment::from_current_runtime();
+        let (source, target) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+        let open = async |path| GenerationFiles::open(environment.clone(), path).await.unwrap();
+        for generation in 0..3 {
+            let (mut files, mut record, is_original) = open(source.path()).await;
+            assert!(is_original);
+            assert_eq!(record.generation, generation);
+            record.generation += 1;
+            files.write_record(&record).await.unwrap();
+
+            // The resolution of ctime is one kernel tick.
+            tokio::time::sleep(Duration::from_millis(20)).await;
+            for name in ["generation-0", "generation-1"] {
+                std::fs::copy(source.path().join(name), target.path().join(name)).unwrap();
+            }
+            let (_, copied_record, is_original) = open(target.path()).await;
+            assert!(!is_original);
+            assert_eq!(copied_record, record);
+        }
+    }
+}

@@ -1,0 +1,28 @@
+//! Tells a restart from a rollback of the disk, so that a bare majority can resume (I9).
+//!
+//! A disk has a *generation*, which rises about every second while the node stores data that others
+//! rely on. Peers remember it durably. A disk also has a [`Lineage`], which is replaced whenever a
+//! rollback cannot be ruled out. After a restart, the lineage survives only if the generation files
+//! are the ones that the node wrote, a peer remembers about the same generation, and no peer
+//! remembers a higher one.
+//!
+//! A group member that is up to date stores the current lineage. After a restart it asks all other
+//! members what it has missed. If one does not answer, [`DiskWitness::is_intact`] decides whether
+//! it may proceed anyway.
+
+mod evidence;
+mod files;
+mod service;
+
+use serde::{Deserialize, Serialize};
+
+pub use service::{DiskWitness, WitnessOptions};
+
+/// Identifies a period in which a disk was not rolled back.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Lineage(u64);
+
+impl Lineage {
+    /// The lineage of a new disk.
+    pub const INITIAL: Self = Self(0);
+}

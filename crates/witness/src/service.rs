@@ -1,0 +1,185 @@
+//! Stores the generation and exchanges it with the nodes that share a Raft group with this one.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use piecelog_proto::cluster::ClusterMap;
+use piecelog_proto::{NodeId, define_methods};
+use piecelog_rpc::{ClusterRouter, Router};
+use piecelog_runtime::{Environment, Task};
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep};
+
+use crate::Lineage;
+use crate::evidence::{Evidence, LineageState, RememberedGeneration};
+use crate::files::GenerationFiles;
+
+/// The number of times per generation interval that pending work is checked.
+const POLLS_PER_INTERVAL: u32 = 5;
+const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(3);
+
+define_methods! {
+    750, Node: ExchangeGeneration => RememberedGeneration;
+}
+
+/// Asks what the recipient remembers of `sender`, after it has learned `generation`.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ExchangeGeneration {
+    sender: NodeId,
+    generation: Option<u64>,
+}
+
+#[derive(Clone, Debug)]
+pub struct WitnessOptions {
+    /// The least time between two writes of the generation files.
+    pub generation_interval: Duration,
+}
+
+impl Default for WitnessOptions {
+    fn default() -> Self {
+        Self { generation_interval: Duration::from_secs(1) }
+    }
+}
+
+/// One per node. It stops when the last clone is dropped.
+#[derive(Clone)]
+pub struct DiskWitness {
+    shared: Arc<Shared>,
+    _tasks: Arc<[Task; 2]>,
+}
+
+struct Shared {
+    environment: Environment,
+    node: NodeId,
+    cluster_router: ClusterRouter,
+    options: WitnessOptions,
+    evidence: Mutex<Evidence>,
+    has_activity: AtomicBool,
+}
+
+impl DiskWitness {
+    /// Opens or creates the generation files in `directory`.
+    pub async fn open(
+        environment: Environment,
+        directory: &Path,
+        node: NodeId,
+        cluster_router: ClusterRouter,
+        options: WitnessOptions,
+    ) -> io::Result<Self> {
+        let (files, record, is_original) =
+            GenerationFiles::open(environment.clone(), directory).await?;
+        let mut evidence = Evidence::new(record, Lineage(environment.generate_random()));
+        if !is_original {
+            tracing::warn!("the generation files in {} are copies or damaged", directory.display());
+            evidence.replace_lineage();
+        }
+        let shared = Arc::new(Shared {
+            environment: environment.clone(),
+            node,
+            cluster_router,
+            options,
+            evidence: Mutex::new(evidence),
+            has_activity: AtomicBool::new(false),
+        });
+        let tasks = [
+            environment.spawn(shared.clone().run_writer(files)),
+            environment.spawn(shared.clone().run_exchanges()),
+        ];
+        Ok(Self { shared, _tasks: Arc::new(tasks) })
+    }
+
+    pub fn register_methods(&self, router: &mut Router) {
+        router.add_handler(&self.shared, |shared, request: ExchangeGeneration, _, responder| {
+            let answer = shared.evidence.lock().answer_peer(request.sender, request.generation);
+            responder.respond(Ok(answer));
+        });
+    }
+
+    /// Notes that the node stores something that others will rely on. It costs one atomic store.
+    pub fn record_activity(&self) {
+        self.shared.has_activity.store(true, Ordering::Relaxed);
+    }
+
+    /// Returns the lineage that an up-to-date group member stores. It changes at most once while
+    /// the process runs, and the member then stores it again.
+    pub fn get_lineage(&self) -> Lineage {
+        self.shared.evidence.lock().record.lineage
+    }
+
+    /// Returns whether a member that stored `lineage` before the restart has lost nothing, in the
+    /// judgement of at least `reachable_peers`. The result may become true as answers arrive.
+    pub fn is_intact(&self, lineage: Lineage, reachable_peers: &[NodeId]) -> bool {
+        self.shared.evidence.lock().is_intact(lineage, reachable_peers)
+    }
+}
+
+impl Shared {
+    async fn run_writer(self: Arc<Self>, mut files: GenerationFiles) {
+        let interval = self.options.generation_interval;
+        loop {
+            if self.has_activity.load(Ordering::Relaxed) {
+                self.decide_lineage().await;
+                if self.evidence.lock().raise_generation() {
+                    self.has_activity.store(false, Ordering::Relaxed);
+                }
+            }
+            let record = self.evidence.lock().record.clone();
+            if record == self.evidence.lock().durable_record {
+                sleep(interval / POLLS_PER_INTERVAL).await;
+                continue;
+            }
+            match files.write_record(&record).await {
+                Ok(()) => self.evidence.lock().durable_record = record,
+                Err(error) => tracing::warn!(%error, "cannot store the disk generation"),
+            }
+            sleep(interval).await;
+        }
+    }
+
+    /// Replaces the lineage unless a peer confirms it soon, so that the generation can rise again.
+    async fn decide_lineage(&self) {
+        if self.evidence.lock().lineage_state == LineageState::Undecided {
+            sleep(self.options.generation_interval).await;
+        }
+        let mut evidence = self.evidence.lock();
+        if evidence.lineage_state == LineageState::Undecided {
+            evidence.replace_lineage();
+        }
+    }
+
+    async fn run_exchanges(self: Arc<Self>) {
+        let (mut map_version, mut peers) = (0, BTreeSet::new());
+        for poll_index in (0..POLLS_PER_INTERVAL).cycle() {
+            let map = self.cluster_router.get_map();
+            if map.version != map_version {
+                (map_version, peers) = (map.version, list_peers(&map, self.node));
+            }
+            for &peer in &peers {
+                if self.evidence.lock().is_exchange_due(peer, poll_index == 0) {
+                    self.environment.spawn(self.clone().exchange_generation(peer)).detach();
+                }
+            }
+            sleep(self.options.generation_interval / POLLS_PER_INTERVAL).await;
+        }
+    }
+
+    async fn exchange_generation(self: Arc<Self>, peer: NodeId) {
+        let Some(endpoint) = self.cluster_router.get_endpoint(peer) else { return };
+        let generation = self.evidence.lock().get_announcement(peer);
+        let request = ExchangeGeneration { sender: self.node, generation };
+        let deadline = Instant::now() + EXCHANGE_TIMEOUT;
+        if let Ok(answer) = self.cluster_router.pool().call(&endpoint, &request, deadline).await {
+            self.evidence.lock().record_answer(peer, answer);
+        }
+    }
+}
+
+fn list_peers(map: &ClusterMap, node: NodeId) -> BTreeSet<NodeId> {
+    let groups = map.raft_groups.values().filter(|members| members.contains(&node));
+    groups.flatten().copied().filter(|&peer| peer != node).collect()
+}
