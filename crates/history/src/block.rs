@@ -28,6 +28,8 @@ const RELEASE_UNITS: usize = 16;
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Usage {
     pub run_count: u32,
+    pub image_run_count: u32,
+    pub image_piece_count: u32,
     pub stored_bytes: u64,
     pub visible_bytes: u64,
 }
@@ -38,12 +40,18 @@ impl Usage {
         entry.visible_bytes = entry.count_bytes();
         if entry.get_piece().is_some() {
             self.run_count += 1;
+            self.image_run_count += u32::from(entry.is_image());
             self.stored_bytes += u64::from(entry.visible_bytes);
             self.visible_bytes += u64::from(entry.visible_bytes);
         }
     }
 
-    pub fn has_overlaps(&self) -> bool {
+    /// Counts each run of a write, and each piece of an image.
+    pub fn count_pieces(&self) -> u32 {
+        self.run_count - self.image_run_count + self.image_piece_count
+    }
+
+    fn has_overlaps(&self) -> bool {
         self.stored_bytes > self.visible_bytes
     }
 }
@@ -68,7 +76,7 @@ impl Block {
     }
 
     pub fn is_fragmented(&self) -> bool {
-        self.usage.run_count > 2 || self.usage.has_overlaps()
+        self.usage.count_pieces() > 2 || self.usage.has_overlaps()
     }
 
     /// Adds an entry of the latest version. The caller has counted its piece reference.
@@ -131,6 +139,14 @@ impl Block {
         self.usage = Usage::default();
         self.entries.iter_mut().for_each(|entry| self.usage.add_entry(entry));
         (self.analyzed_count, self.is_analysis_forced) = (0, true);
+        self.count_image_pieces();
+    }
+
+    fn count_image_pieces(&mut self) {
+        let images = self.entries.iter().filter(|entry| entry.is_image());
+        let mut pieces: Vec<_> = images.filter_map(Entry::get_piece).collect();
+        pieces.dedup();
+        self.usage.image_piece_count = pieces.len() as u32;
     }
 
     /// Returns the retention floor from which [`Self::prune_entries`] has work.

@@ -37,6 +37,7 @@ pub(crate) struct Totals {
     pub entry_count: u64,
     pub version_count: u64,
     pub pin_count: u64,
+    pub commit_count: u64,
     pub ingested_bytes: u64,
     pub last_commit_ms: u64,
 }

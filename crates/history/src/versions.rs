@@ -117,6 +117,7 @@ impl VersionLog {
         });
         self.last_commit_ms = context.clock.now_ms;
         context.totals.version_count += 1;
+        context.totals.commit_count += u64::from(kind != ChangeKind::Create);
         context.totals.ingested_bytes = context.totals.ingested_bytes.saturating_add(written_bytes);
         context.totals.last_commit_ms = context.clock.now_ms;
     }

@@ -23,6 +23,9 @@ define_methods! {
     306, Reader: ResolveRead => ReadPlan;
     307, Node: CommitImage => ();
     308, Reader: GetLogStatus => Vec<LogGroupStatus>;
+    309, Node: CreateHistory => ();
+    310, Node: DeleteHistory => ();
+    311, Node: CloneHistory => ();
 }
 
 /// Newly settled sequences. The client repeats them until a request that carries them succeeds.
@@ -161,6 +164,28 @@ pub struct ResolveRead {
     pub consistency: Consistency,
     /// Ascending, disjoint and not empty. With no ranges, the plan has only the version and size.
     pub ranges: SmallVec<[ByteRange; 1]>,
+}
+
+/// Creates the history of a file, with the cluster's retention policy. It has no effect if the file
+/// exists or has been deleted.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CreateHistory {
+    pub file: FileKey,
+}
+
+/// Deletes the history of a file, except for its pinned versions. Idempotent.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DeleteHistory {
+    pub file: FileKey,
+}
+
+/// Creates `target`, in the group of `source`, with the content of `version` as its version 1.
+/// Every repetition has the same final outcome, until `target` is deleted.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CloneHistory {
+    pub source: FileKey,
+    pub version: Version,
+    pub target: FileKey,
 }
 
 /// Describes every log replica on the recipient.

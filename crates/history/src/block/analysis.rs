@@ -28,7 +28,8 @@ impl Block {
         let row_count = near_entries.try_fold(0, |row_count, entry| {
             Some(row_count + entry.row_count as usize).filter(|&sum| sum <= max_rows)
         });
-        let archived_count = self.archive.entry_count;
+        let (archived_count, image_run_count) =
+            (self.archive.entry_count, self.usage.image_run_count);
         match row_count {
             Some(row_count) if row_count == self.entries[step.start].row_count as usize => {}
             Some(_) => self.replay_entries(step.clone(), is_near, &mut context.owner_map),
@@ -40,6 +41,9 @@ impl Block {
         if hidden_count > 0 {
             self.entries.retain(|entry| entry.visible_bytes > 0);
             super::shrink_if_sparse(&mut self.entries);
+        }
+        if self.usage.image_run_count < image_run_count {
+            self.count_image_pieces();
         }
         self.analyzed_count = step.end - hidden_count;
         self.is_analysis_forced &= self.analyzed_count < self.entries.len();
@@ -96,6 +100,7 @@ impl Block {
             self.usage.visible_bytes -= u64::from(byte_count);
             if entry.visible_bytes == 0 {
                 self.usage.run_count -= 1;
+                self.usage.image_run_count -= u32::from(entry.is_image());
                 self.usage.stored_bytes -= u64::from(entry.count_bytes());
             }
         }

@@ -71,6 +71,8 @@ impl<'a> PlanBuilder<'a> {
             }
         });
         while entries.len() > self.options.max_plan_runs && window.len() > 1 {
+            // The plan must end here, because runs of the next window could extend into this one.
+            self.cost += self.options.max_plan_runs * RUN_COST;
             window.end = window.start.midpoint(window.end);
             entries.retain(|entry| may_overlap(entry.get_rows(block_start), window, ranges));
         }

@@ -20,8 +20,9 @@ pub struct BlockStatistics {
     pub block_index: u64,
     /// The number of visible data runs.
     pub run_count: u32,
-    /// An estimate: `run_count` without overlaps, and `2 * run_count - 1` with them.
-    pub fragment_count: u32,
+    /// The runs of writes plus the distinct pieces of images.
+    pub piece_count: u32,
+    pub image_piece_count: u32,
     /// The bytes of those runs in this block. With at most 4 runs, it includes their share of the
     /// unreferenced parts of their pieces.
     pub stored_bytes: u64,
@@ -64,8 +65,13 @@ impl LogState {
         self.context.totals.ingested_bytes
     }
 
+    /// Returns the number of versions created so far.
+    pub fn get_commit_count(&self) -> u64 {
+        self.context.totals.commit_count
+    }
+
     /// Lists, in `(file, block index)` order, the blocks whose latest version has more than two
-    /// runs or a partly overwritten run. Other blocks are not visited.
+    /// pieces or a partly overwritten run. Other blocks are not visited.
     pub fn list_fragmented_blocks(
         &self,
         start_after: Option<(FileId, u64)>,
@@ -132,11 +138,8 @@ impl LogState {
             file,
             block_index,
             run_count: usage.run_count,
-            fragment_count: if usage.has_overlaps() {
-                2 * usage.run_count - 1
-            } else {
-                usage.run_count
-            },
+            piece_count: usage.count_pieces(),
+            image_piece_count: usage.image_piece_count,
             stored_bytes: match usage.run_count {
                 ..=MAX_EXAMINED_RUNS => self.count_piece_shares(block),
                 _ => usage.stored_bytes,

@@ -1,0 +1,226 @@
+//! Plays the clients of one log group.
+
+use std::time::Duration;
+
+use piecelog_history::{Command, HistoryOptions, LogState, Output};
+use piecelog_proto::cluster::RetentionPolicy;
+use piecelog_proto::log::{
+    AcquirePin, Change, Commit, CommitImage, CommitResult, RequestHeader, VersionSelector,
+};
+use piecelog_proto::plan::ReadPlan;
+use piecelog_proto::publication::{AddTag, NewTag, RemoveTag};
+use piecelog_proto::reclamation::{GetPieceStates, PieceState};
+use piecelog_proto::record::{Record, Run, UploadedPiece};
+use piecelog_proto::{
+    ByteRange, ErrorKind, FileId, FileKey, GroupId, LeaseId, RpcError, Sequence, StorageGroupId,
+    StridedRange, Version,
+};
+
+pub const GROUP: GroupId = GroupId(1);
+pub const STORAGE_GROUP: StorageGroupId = StorageGroupId(7);
+pub const FILE: FileKey = FileKey { group: GROUP, id: FileId(1) };
+pub const WINDOW_MS: u64 = 1000;
+pub const RETENTION: RetentionPolicy =
+    RetentionPolicy { window: Duration::from_millis(WINDOW_MS), history_bytes: 0 };
+
+pub type Response = Result<Output, RpcError>;
+pub type PieceKey = (LeaseId, Sequence);
+
+pub struct Harness {
+    pub state: LogState,
+    pub lease: LeaseId,
+    pub fence_count: u64,
+    /// While it is `Some`, every command and its response is appended.
+    pub trace: Option<Vec<(Command, Response)>>,
+    next_sequence: Sequence,
+}
+
+impl Default for Harness {
+    fn default() -> Self {
+        Self::new(HistoryOptions::default())
+    }
+}
+
+impl Harness {
+    /// Starts with a lease and the empty file [`FILE`].
+    pub fn new(options: HistoryOptions) -> Self {
+        let (state, next_sequence) = (LogState::new(GROUP, options), Sequence(0));
+        let mut harness =
+            Self { state, lease: LeaseId(0), fence_count: 0, trace: None, next_sequence };
+        harness.open_lease();
+        harness.apply(Command::CreateFile { file: FILE.id, retention: RETENTION }).unwrap();
+        harness
+    }
+
+    pub fn apply(&mut self, command: Command) -> Response {
+        let Some(trace) = &mut self.trace else { return self.state.apply(command) };
+        let response = self.state.apply(command.clone());
+        trace.push((command, response.clone()));
+        response
+    }
+
+    /// Opens the lease that later requests use.
+    pub fn open_lease(&mut self) -> LeaseId {
+        let Ok(Output::Lease(lease)) = self.apply(Command::OpenLease) else { unreachable!() };
+        self.lease = lease;
+        lease
+    }
+
+    pub fn end_lease(&mut self, lease: LeaseId) {
+        self.apply(Command::EndLeases { leases: vec![lease] }).unwrap();
+    }
+
+    pub fn settle_sequence(&mut self, (lease, sequence): PieceKey) {
+        let settled = std::iter::once(sequence..sequence.next()).collect();
+        self.apply(Command::SettleLease { lease, settled }).unwrap();
+    }
+
+    pub fn create_header(&mut self) -> RequestHeader {
+        let sequence = self.next_sequence;
+        self.next_sequence = sequence.next();
+        RequestHeader { lease: self.lease, sequence, settled: Default::default() }
+    }
+
+    /// Returns a record that maps `runs` to consecutive bytes of one new piece.
+    pub fn create_record(&mut self, runs: &[StridedRange]) -> Record {
+        let mut record = Record::default();
+        self.extend_record(&mut record, runs);
+        record
+    }
+
+    pub fn extend_record(&mut self, record: &mut Record, runs: &[StridedRange]) {
+        let (piece_index, mut length) = (record.pieces.len() as u32, 0);
+        for &rows in runs {
+            record.runs.push(Run { rows, piece_index, piece_offset: length });
+            length += rows.count_bytes() as u32;
+        }
+        let sequence = self.create_header().sequence;
+        record.pieces.push(UploadedPiece { sequence, storage_group: STORAGE_GROUP, length });
+    }
+
+    pub fn create_commit(&mut self, file: FileKey, change: Change) -> Commit {
+        Commit { header: self.create_header(), file, fence_count: self.fence_count, change }
+    }
+
+    /// Commits `change`, and settles the request and its pieces.
+    pub fn commit_change(
+        &mut self,
+        file: FileKey,
+        change: Change,
+    ) -> Result<CommitResult, RpcError> {
+        let record = get_record(&change).cloned().unwrap_or_default();
+        let commit = self.create_commit(file, change);
+        let response =
+            self.apply_and_settle(commit.header.sequence, &record, Command::Commit(commit));
+        let Output::Committed(result) = response? else { unreachable!() };
+        Ok(result)
+    }
+
+    /// Writes one contiguous range of [`FILE`] and returns its piece.
+    pub fn write_range(&mut self, offset: u64, length: u64) -> PieceKey {
+        let record = self.create_record(&[ByteRange::new(offset, offset + length).into()]);
+        let piece = (self.lease, record.pieces[0].sequence);
+        self.commit_change(FILE, create_write(record)).unwrap();
+        piece
+    }
+
+    pub fn commit_image(
+        &mut self,
+        file: FileKey,
+        version: Version,
+        cleared: Vec<ByteRange>,
+        record: &Record,
+    ) -> Response {
+        let (header, image) = (self.create_header(), record.clone());
+        let image = CommitImage { header, file, version, cleared, record: image };
+        self.apply_and_settle(image.header.sequence, record, Command::CommitImage(image))
+    }
+
+    fn apply_and_settle(
+        &mut self,
+        request: Sequence,
+        record: &Record,
+        command: Command,
+    ) -> Response {
+        let response = self.apply(command);
+        let sequences = record.pieces.iter().map(|piece| piece.sequence).chain([request]);
+        let settled = sequences.map(|sequence| sequence..sequence.next()).collect();
+        self.apply(Command::SettleLease { lease: self.lease, settled }).unwrap();
+        response
+    }
+
+    /// Returns the sequence whose settling releases the pin.
+    pub fn acquire_pin(&mut self, file: FileKey, version: Version) -> Result<PieceKey, RpcError> {
+        let (header, selector) = (self.create_header(), VersionSelector::Number(version));
+        let key = (header.lease, header.sequence);
+        self.apply(Command::AcquirePin(AcquirePin { header, file, selector })).map(|_| key)
+    }
+
+    pub fn add_tag(&mut self, file: FileKey, tag: NewTag, version: Version) -> Response {
+        let (header, selector) = (self.create_header(), VersionSelector::Number(version));
+        let fence_count = self.fence_count;
+        self.apply(Command::AddTag(AddTag { header, file, fence_count, tag, selector }))
+    }
+
+    pub fn remove_tag(&mut self, file: FileKey, name: &str) -> Response {
+        let header = self.create_header();
+        self.apply(Command::RemoveTag(RemoveTag { header, file, name: name.into() }))
+    }
+
+    /// Advances the clock and completes all work that is then due.
+    pub fn advance_clock(&mut self, elapsed_ms: u64) {
+        self.apply(Command::AdvanceClock { elapsed_ms, unix_ms: 0 }).unwrap();
+        while self.state.has_maintenance_backlog() {
+            self.apply(Command::AdvanceClock { elapsed_ms: 0, unix_ms: 0 }).unwrap();
+        }
+    }
+
+    /// Expires and prunes every superseded version that is not held.
+    pub fn expire_history(&mut self) {
+        self.advance_clock(0);
+        self.advance_clock(WINDOW_MS);
+    }
+
+    pub fn get_piece_state(&self, piece: PieceKey) -> PieceState {
+        let request = GetPieceStates { group: GROUP, pieces: vec![piece], min_cursors: vec![] };
+        self.state.get_piece_states(&request).unwrap()[0]
+    }
+
+    pub fn get_floor(&self, file: FileKey) -> Version {
+        self.state.get_file_status(file.id).unwrap().oldest_contiguous_version
+    }
+
+    pub fn resolve_range(
+        &self,
+        file: FileKey,
+        version: Version,
+        range: ByteRange,
+    ) -> piecelog_proto::Result<ReadPlan> {
+        self.state.resolve_read(file.id, &VersionSelector::Number(version), &[range])
+    }
+}
+
+pub fn create_write(record: Record) -> Change {
+    Change::Write { record, if_unchanged_since: None }
+}
+
+pub fn create_tag(name: &str) -> NewTag {
+    NewTag { name: name.into(), ..NewTag::default() }
+}
+
+pub fn get_record(change: &Change) -> Option<&Record> {
+    match change {
+        Change::Write { record, .. }
+        | Change::Append { record }
+        | Change::Replace { record, .. } => Some(record),
+        Change::Truncate { .. } | Change::Restore { .. } => None,
+    }
+}
+
+#[track_caller]
+pub fn get_error_kind<T: std::fmt::Debug>(result: Result<T, impl Into<RpcError>>) -> ErrorKind {
+    match result.map_err(Into::into) {
+        Err(RpcError::Failed(error)) => error.kind,
+        other => panic!("expected a final error, got {other:?}"),
+    }
+}

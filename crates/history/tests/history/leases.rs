@@ -1,0 +1,118 @@
+//! Exactly-once requests (I2), piece states (I6) and tombstones.
+
+use piecelog_history::{Command, HistoryOptions, Output};
+use piecelog_proto::log::{Change, Commit};
+use piecelog_proto::reclamation::{GetPieceStates, ListDeadPieces, PieceState};
+use piecelog_proto::{ByteRange, ErrorKind, FileId, LeaseId, RpcError, Sequence, Version};
+
+use crate::harness::*;
+
+fn create_append(harness: &mut Harness) -> Commit {
+    let record = harness.create_record(&[ByteRange::new(0, 10).into()]);
+    harness.create_commit(FILE, Change::Append { record })
+}
+
+#[test]
+fn retry_returns_the_stored_result_until_it_is_settled() {
+    let mut harness = Harness::default();
+    let commit = create_append(&mut harness);
+    let first = harness.apply(Command::Commit(commit.clone()));
+    harness.write_range(0, 50);
+    assert_eq!(harness.apply(Command::Commit(commit.clone())), first);
+    harness.settle_sequence((harness.lease, commit.header.sequence));
+    assert_eq!(harness.apply(Command::Commit(commit)), Err(RpcError::ResultExpired));
+    assert_eq!(harness.state.get_file_status(FILE.id).unwrap().version, Version(2));
+}
+
+#[test]
+fn rejection_is_stored_although_the_request_would_now_succeed() {
+    let mut harness = Harness::default();
+    let mut commit = create_append(&mut harness);
+    commit.file.id = FileId(2);
+    assert_eq!(get_error_kind(harness.apply(Command::Commit(commit.clone()))), ErrorKind::NotFound);
+    harness.apply(Command::CreateFile { file: FileId(2), retention: RETENTION }).unwrap();
+    assert_eq!(get_error_kind(harness.apply(Command::Commit(commit))), ErrorKind::NotFound);
+}
+
+#[test]
+fn results_outlive_an_ended_lease_for_the_result_retention() {
+    let mut harness = Harness::default();
+    let retention_ms = HistoryOptions::default().result_retention.as_millis() as u64;
+    let [applied, delayed] = [(); 2].map(|()| Command::Commit(create_append(&mut harness)));
+    let result = harness.apply(applied.clone());
+    harness.end_lease(harness.lease);
+    // The time before the end of the lease must not count.
+    harness.advance_clock(10 * retention_ms);
+    harness.advance_clock(retention_ms - 1);
+    assert_eq!(harness.apply(applied.clone()), result);
+    assert_eq!(harness.apply(delayed.clone()), Err(RpcError::LeaseEnded));
+    harness.advance_clock(1);
+    assert_eq!(harness.apply(applied), Err(RpcError::ResultExpired));
+    assert_eq!(harness.apply(delayed), Err(RpcError::ResultExpired));
+    assert_eq!(harness.get_piece_state((harness.lease, Sequence(0))), PieceState::Live);
+    assert_eq!(harness.get_piece_state((harness.lease, Sequence(2))), PieceState::Dead);
+    assert_eq!(harness.state.get_maintenance_delay(), None);
+}
+
+#[test]
+fn orphan_is_dead_once_settled_and_can_no_longer_be_committed() {
+    let mut harness = Harness::default();
+    let commit = create_append(&mut harness);
+    let piece = (harness.lease, Sequence(0));
+    assert_eq!(harness.get_piece_state(piece), PieceState::Unsettled);
+    assert_eq!(harness.get_piece_state((LeaseId(2), Sequence(0))), PieceState::Unsettled);
+    harness.settle_sequence(piece);
+    assert_eq!(harness.get_piece_state(piece), PieceState::Dead);
+    assert_eq!(get_error_kind(harness.apply(Command::Commit(commit))), ErrorKind::InvalidArgument);
+}
+
+#[test]
+fn lease_with_too_many_results_is_refused_until_it_settles() {
+    let mut harness =
+        Harness::new(HistoryOptions { max_results_per_lease: 1, ..Default::default() });
+    let [first, mut second] = [(); 2].map(|()| create_append(&mut harness));
+    harness.apply(Command::Commit(first)).unwrap();
+    assert_eq!(harness.apply(Command::Commit(second.clone())), Err(RpcError::Overloaded));
+    second.header.settled.extend([Sequence(9)..Sequence(3), Sequence(0)..Sequence(2)]);
+    assert!(harness.apply(Command::Commit(second)).is_ok());
+}
+
+#[test]
+fn death_queue_reports_a_gap_and_a_lagging_replica_withholds_live() {
+    let mut harness = Harness::new(HistoryOptions { death_queue_length: 2, ..Default::default() });
+    let pieces = [(); 4].map(|()| harness.write_range(0, 10));
+    harness.expire_history();
+    let cursors = [0, 1, 9].map(|cursor| (STORAGE_GROUP, cursor)).to_vec();
+    let pages = harness.state.list_dead_pieces(&ListDeadPieces { group: GROUP, cursors });
+    let pages: Vec<_> =
+        pages.iter().map(|page| (&page.pieces[..], page.next_cursor, page.has_gap)).collect();
+    assert_eq!(pages, [(&pieces[1..3], 3, true), (&pieces[1..3], 3, false), (&[], 9, false)]);
+
+    let min_cursors = vec![(STORAGE_GROUP, 4)];
+    let request = GetPieceStates { group: GROUP, pieces: pieces[2..].to_vec(), min_cursors };
+    let states = harness.state.get_piece_states(&request).unwrap();
+    assert_eq!(states, [PieceState::Dead, PieceState::Unsettled]);
+}
+
+#[test]
+fn delayed_steps_cannot_resurrect_a_file() {
+    let mut harness = Harness::default();
+    let create_clone = |version, target| Command::CloneFile {
+        source: FILE.id,
+        version: Version(version),
+        target: FileId(target),
+        retention: RETENTION,
+    };
+    assert_eq!(get_error_kind(harness.apply(create_clone(1, 2))), ErrorKind::VersionNotFound);
+    harness.write_range(0, 10);
+    assert_eq!(get_error_kind(harness.apply(create_clone(1, 2))), ErrorKind::NotFound);
+    assert_eq!(harness.apply(create_clone(1, 3)), Ok(Output::Done));
+    for file in [FILE.id, FileId(4)] {
+        harness.apply(Command::DeleteFile { file }).unwrap();
+        harness.expire_history();
+        harness.apply(Command::CreateFile { file, retention: RETENTION }).unwrap();
+        assert_eq!(get_error_kind(harness.state.get_file_status(file)), ErrorKind::NotFound);
+    }
+    assert_eq!(harness.apply(create_clone(1, 3)), Ok(Output::Done));
+    assert_eq!(harness.state.get_status().file_count, 1);
+}

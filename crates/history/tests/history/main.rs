@@ -1,0 +1,11 @@
+//! Tests of the log state machine through its commands and queries.
+
+#![allow(clippy::unwrap_used)]
+
+mod harness;
+mod leases;
+mod model;
+mod properties;
+mod publication;
+mod retention;
+mod scale;

@@ -1,0 +1,143 @@
+//! Seeded random command sequences, compared with the reference model.
+//!
+//! `PIECELOG_HISTORY_SEED_COUNT` raises the number of seeds.
+
+mod checks;
+mod operations;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use piecelog_history::HistoryOptions;
+use piecelog_proto::{FileKey, Version};
+use rand::rngs::SmallRng;
+use rand::seq::{IndexedRandom, IteratorRandom};
+use rand::{Rng, SeedableRng};
+
+use crate::harness::{FILE, Harness, PieceKey};
+use crate::model::{Byte, ModelFile};
+
+const STEP_COUNT: usize = 600;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Profile {
+    /// No images, clones or restores, so that the model predicts the exact set of live pieces.
+    Exact,
+    /// All operations.
+    Images,
+    /// Images, and limits so low that analyses and images are often omitted.
+    LowLimits,
+}
+
+struct Scenario {
+    rng: SmallRng,
+    profile: Profile,
+    options: HistoryOptions,
+    /// Writes start below this offset.
+    max_offset: u64,
+    max_clock_step_ms: u64,
+    harness: Harness,
+    files: BTreeMap<FileKey, ModelFile>,
+    /// The written byte of which each byte of an image piece is a copy.
+    image_bytes: BTreeMap<Byte, Byte>,
+    uploaded_pieces: BTreeSet<PieceKey>,
+    /// The pieces that were live at the last check.
+    live_pieces: BTreeSet<PieceKey>,
+    death_cursor: u64,
+    snapshot: Option<Box<dyn Iterator<Item = Vec<u8>> + Send>>,
+}
+
+impl Scenario {
+    fn new(seed: u64, profile: Profile) -> Self {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let mut options = HistoryOptions {
+            block_bytes: 1 << rng.random_range(3..10),
+            maintenance_budget: *[33, 200, 16_384].choose(&mut rng).unwrap(),
+            max_plan_runs: *[1, 6, 8192].choose(&mut rng).unwrap(),
+            ..HistoryOptions::default()
+        };
+        if profile == Profile::LowLimits {
+            options.max_analysis_rows = rng.random_range(1..40);
+            options.max_rewind_entries = rng.random_range(0..20);
+        }
+        Self {
+            max_offset: rng.random_range(8..400),
+            max_clock_step_ms: 1 << rng.random_range(4..11),
+            rng,
+            profile,
+            harness: Harness::new(options.clone()),
+            options,
+            files: BTreeMap::from([(FILE, ModelFile::new())]),
+            image_bytes: BTreeMap::new(),
+            uploaded_pieces: BTreeSet::new(),
+            live_pieces: BTreeSet::new(),
+            death_cursor: 0,
+            snapshot: None,
+        }
+    }
+
+    fn run_step(&mut self) {
+        let files = self.files.iter().filter(|(_, model)| !model.is_deleted);
+        let file = *files.choose(&mut self.rng).unwrap().0;
+        match self.rng.random_range(0..200) {
+            0..110 => self.commit_random_change(file),
+            110..116 => self.write_conditionally(file),
+            116..130 if self.profile != Profile::Exact => self.commit_random_image(file),
+            116..150 => self.advance_clock_once(),
+            150..156 => self.acquire_random_pin(file),
+            156..161 => self.release_random_pin(),
+            161..166 => self.toggle_random_tag(file),
+            166 => self.replace_lease(),
+            167 if self.profile != Profile::Exact => self.clone_or_delete(file),
+            168..172 => self.check_snapshot(),
+            172..176 => self.check_pieces(),
+            176..182 => self.check_diff(file),
+            _ => self.check_random_read(),
+        }
+    }
+
+    fn list_retained(&self, file: FileKey) -> BTreeSet<Version> {
+        let model = &self.files[&file];
+        let mut versions = model.list_held();
+        if !model.is_deleted {
+            versions.extend((self.harness.get_floor(file).0..=model.get_latest().0).map(Version));
+        }
+        versions
+    }
+
+    /// Prefers the held versions and the latest, which would otherwise be rare choices.
+    fn choose_retained(&mut self, file: FileKey) -> Version {
+        let model = &self.files[&file];
+        let preferred = match self.rng.random_range(0..3) {
+            0 => model.list_held().into_iter().choose(&mut self.rng),
+            1 if !model.is_deleted => Some(model.get_latest()),
+            _ => None,
+        };
+        preferred.or_else(|| self.list_retained(file).into_iter().choose(&mut self.rng)).unwrap()
+    }
+}
+
+fn run_scenarios(profile: Profile) {
+    let seed_count = std::env::var("PIECELOG_HISTORY_SEED_COUNT");
+    for seed in 0..seed_count.map_or(100, |count| count.parse().unwrap()) {
+        println!("seed {seed}");
+        let mut scenario = Scenario::new(seed, profile);
+        (0..STEP_COUNT).for_each(|_| scenario.run_step());
+        scenario.check_all_versions();
+        scenario.check_final_reclamation();
+    }
+}
+
+#[test]
+fn live_pieces_are_exactly_those_of_retained_versions() {
+    run_scenarios(Profile::Exact);
+}
+
+#[test]
+fn images_change_no_retained_version() {
+    run_scenarios(Profile::Images);
+}
+
+#[test]
+fn omitted_analyses_and_images_change_no_retained_version() {
+    run_scenarios(Profile::LowLimits);
+}

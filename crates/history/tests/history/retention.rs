@@ -1,0 +1,63 @@
+//! When versions expire.
+
+use std::time::Duration;
+
+use piecelog_history::Command;
+use piecelog_proto::publication::SetRetention;
+use piecelog_proto::{ErrorKind, Version};
+
+use crate::harness::*;
+
+const DAY_MS: u64 = 24 * 60 * 60 * 1000;
+
+fn set_retention(harness: &mut Harness, window: Option<Duration>, history_bytes: Option<u64>) {
+    let request =
+        SetRetention { header: harness.create_header(), file: FILE, window, history_bytes };
+    harness.apply(Command::SetRetention(request)).unwrap();
+}
+
+#[test]
+fn window_starts_when_a_version_is_superseded() {
+    let mut harness = Harness::default();
+    harness.write_range(0, 10);
+    harness.expire_history();
+    harness.write_range(0, 10);
+    // This time may have elapsed before the write, so it must not count.
+    harness.advance_clock(DAY_MS);
+    assert_eq!(harness.state.get_maintenance_delay(), Some(RETENTION.window));
+    harness.advance_clock(WINDOW_MS - 1);
+    assert_eq!(harness.get_floor(FILE), Version(1));
+    harness.advance_clock(1);
+    assert_eq!(harness.get_floor(FILE), Version(2));
+    assert_eq!(get_error_kind(harness.acquire_pin(FILE, Version(1))), ErrorKind::VersionExpired);
+    assert_eq!(get_error_kind(harness.acquire_pin(FILE, Version(3))), ErrorKind::VersionNotFound);
+}
+
+#[test]
+fn history_size_retains_versions_for_a_day() {
+    let mut harness = Harness::default();
+    set_retention(&mut harness, None, Some(3 * 4096));
+    (0..10).for_each(|_| _ = harness.write_range(0, 1));
+    harness.expire_history();
+    assert_eq!(harness.get_floor(FILE), Version(8));
+    harness.write_range(0, 1);
+    harness.advance_clock(0);
+    assert_eq!(harness.get_floor(FILE), Version(9));
+    harness.advance_clock(DAY_MS - WINDOW_MS - 1);
+    assert_eq!(harness.get_floor(FILE), Version(9));
+    harness.advance_clock(1);
+    assert_eq!(harness.get_floor(FILE), Version(10));
+}
+
+#[test]
+fn window_may_exceed_a_day_and_can_be_shortened() {
+    let mut harness = Harness::default();
+    set_retention(&mut harness, Some(Duration::MAX), None);
+    harness.write_range(0, 1);
+    harness.advance_clock(0);
+    harness.advance_clock(1000 * DAY_MS);
+    assert_eq!(harness.get_floor(FILE), Version(0));
+    set_retention(&mut harness, Some(Duration::ZERO), None);
+    harness.advance_clock(0);
+    assert_eq!(harness.get_floor(FILE), Version(1));
+}

@@ -1,0 +1,142 @@
+//! Sizes of plans and of the index for large, hot and extreme inputs, at the default options.
+
+use piecelog_history::{Command, HistoryOptions};
+use piecelog_proto::compaction::BLOCK_BYTES;
+use piecelog_proto::limits::{MAX_FILE_BYTES, MAX_RUNS_PER_VERSION};
+use piecelog_proto::log::{Change, VersionSelector};
+use piecelog_proto::record::{Record, Run};
+use piecelog_proto::{ByteRange, ErrorKind, StridedRange, Version};
+
+use crate::harness::*;
+
+const FIRST_BLOCK: ByteRange = ByteRange { start: 0, end: BLOCK_BYTES };
+const WHOLE_FILE: ByteRange = ByteRange { start: 0, end: MAX_FILE_BYTES };
+
+/// Returns the largest record, whose runs are `rows` shifted by one byte each.
+fn create_largest_record(harness: &mut Harness, rows: StridedRange) -> Record {
+    let mut record = harness.create_record(&[rows]);
+    let offsets = 0..MAX_RUNS_PER_VERSION as u64;
+    let run = record.runs[0];
+    record.runs =
+        offsets.map(|offset| Run { rows: StridedRange { offset, ..rows }, ..run }).collect();
+    record
+}
+
+#[test]
+fn sparse_file_costs_only_its_written_blocks() {
+    let mut harness = Harness::default();
+    harness.commit_change(FILE, Change::Truncate { size: MAX_FILE_BYTES }).unwrap();
+    for offset in [0, 200_000_000_000, MAX_FILE_BYTES - 10] {
+        harness.write_range(offset, 10);
+    }
+    harness.commit_change(FILE, Change::Truncate { size: 5 }).unwrap();
+    let plan = harness.resolve_range(FILE, Version(4), WHOLE_FILE).unwrap();
+    assert_eq!((plan.runs.len(), plan.resolved_end), (3, MAX_FILE_BYTES));
+    assert!(harness.state.get_status().index_bytes < 4096);
+    harness.expire_history();
+    assert_eq!(harness.state.get_file_statistics(FILE.id).unwrap().block_count, 1);
+}
+
+#[test]
+fn sizes_and_ranges_beyond_the_limits_are_rejected() {
+    let mut harness = Harness::default();
+    harness.commit_change(FILE, Change::Truncate { size: MAX_FILE_BYTES }).unwrap();
+    let one_byte = harness.create_record(&[ByteRange::new(0, 1).into()]);
+    let rows = StridedRange { offset: 0, length: 1, stride: 1 << 27, count: 1 << 22 };
+    for change in [
+        Change::Truncate { size: MAX_FILE_BYTES + 1 },
+        Change::Replace { record: Record::default(), size: u64::MAX },
+        Change::Append { record: one_byte },
+        create_write(create_largest_record(&mut harness, rows)),
+    ] {
+        assert_eq!(get_error_kind(harness.commit_change(FILE, change)), ErrorKind::InvalidArgument);
+    }
+    assert_eq!(harness.state.get_file_status(FILE.id).unwrap().version, Version(1));
+    for second in [(5, 20), (20, 20), (30, 20), (20, u64::MAX)] {
+        let ranges = [ByteRange::new(0, 10), ByteRange::new(second.0, second.1)];
+        let result = harness.state.resolve_read(FILE.id, &VersionSelector::Latest, &ranges);
+        assert_eq!(get_error_kind(result), ErrorKind::InvalidArgument);
+    }
+}
+
+#[test]
+fn strided_run_stays_strided() {
+    let mut harness = Harness::default();
+    let rows = StridedRange { offset: 720, length: 720, stride: 2880, count: 1800 };
+    let record = harness.create_record(&[rows]);
+    harness.commit_change(FILE, create_write(record)).unwrap();
+    let plan = harness.resolve_range(FILE, Version(1), WHOLE_FILE).unwrap();
+    assert!(plan.runs.len() <= 3 * 5, "{} runs for 5 blocks", plan.runs.len());
+    assert_eq!(plan.runs.iter().map(|run| run.rows.count_bytes()).sum::<u64>(), rows.count_bytes());
+}
+
+#[test]
+fn largest_record_in_one_block_gives_bounded_plans_and_is_reclaimed() {
+    let mut harness = Harness::default();
+    let rows = StridedRange { offset: 0, length: 1, stride: 2, count: 1 << 18 };
+    let record = create_largest_record(&mut harness, rows);
+    harness.commit_change(FILE, create_write(record)).unwrap();
+    for start in [0, BLOCK_BYTES / 2] {
+        let plan = harness.resolve_range(FILE, Version(1), ByteRange { start, ..FIRST_BLOCK });
+        let plan = plan.unwrap();
+        assert!(plan.runs.len() <= 8192 && plan.resolved_end > start);
+    }
+    harness.write_range(0, BLOCK_BYTES);
+    harness.expire_history();
+    assert_eq!(harness.state.get_status().live_piece_count, 1);
+}
+
+#[test]
+fn hot_block_gives_small_plans_at_every_version() {
+    let mut harness = Harness::default();
+    (0..50_000).for_each(|index| _ = harness.write_range(index % 10 * 100, 100));
+    for version in (10..=50_000).step_by(97).map(Version) {
+        let run_count = harness.resolve_range(FILE, version, FIRST_BLOCK).unwrap().runs.len();
+        assert!((10..=15).contains(&run_count), "{run_count} runs at version {version}");
+    }
+}
+
+#[test]
+fn pruning_keeps_up_when_clock_commands_have_no_budget() {
+    let mut harness = Harness::new(HistoryOptions { maintenance_budget: 33, ..Default::default() });
+    for _ in 0..20 {
+        (0..2000).for_each(|index| _ = harness.write_range(index * BLOCK_BYTES, 100));
+        harness.apply(Command::AdvanceClock { elapsed_ms: WINDOW_MS, unix_ms: 0 }).unwrap();
+    }
+    assert!(harness.state.get_status().live_piece_count <= 3 * 2000);
+}
+
+#[test]
+fn image_removes_a_block_from_the_fragmented_list() {
+    let mut harness = Harness::default();
+    harness.write_range(0, 3 * BLOCK_BYTES);
+    harness.write_range(100, 100);
+    harness.write_range(BLOCK_BYTES + 100, 100);
+    let list_indexes = |harness: &Harness, start_after| -> Vec<_> {
+        let blocks = harness.state.list_fragmented_blocks(start_after, 10);
+        blocks.iter().map(|block| (block.block_index, block.piece_count)).collect()
+    };
+    assert_eq!(list_indexes(&harness, None), [(0, 2), (1, 2)]);
+    assert_eq!(list_indexes(&harness, Some((FILE.id, 0))), [(1, 2)]);
+
+    let range = ByteRange::new(0, 2 * BLOCK_BYTES);
+    let image = harness.create_record(&[range.into()]);
+    harness.commit_image(FILE, Version(3), vec![range], &image).unwrap();
+    assert_eq!(list_indexes(&harness, None), []);
+    harness.expire_history();
+    let last_block = harness.state.list_blocks(FILE.id, 2..3, 10)[0];
+    assert_eq!((last_block.visible_bytes, last_block.stored_bytes), (BLOCK_BYTES, 3 * BLOCK_BYTES));
+    let expired = harness.commit_image(FILE, Version(2), vec![], &Record::default());
+    assert_eq!(get_error_kind(expired), ErrorKind::VersionExpired);
+}
+
+#[test]
+fn full_index_refuses_writes_until_a_truncation_frees_it() {
+    let mut harness = Harness::new(HistoryOptions { max_index_bytes: 1000, ..Default::default() });
+    harness.write_range(0, 4 * BLOCK_BYTES);
+    let write = create_write(harness.create_record(&[FIRST_BLOCK.into()]));
+    assert_eq!(get_error_kind(harness.commit_change(FILE, write)), ErrorKind::NoSpace);
+    harness.commit_change(FILE, Change::Truncate { size: 0 }).unwrap();
+    harness.expire_history();
+    harness.write_range(0, 10);
+}
