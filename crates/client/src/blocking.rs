@@ -2,7 +2,7 @@
 //!
 //! Each method behaves like the asynchronous method of the same name. All handles are thread-safe.
 //! In a forked child they open their own connections, leases and pins on first use, and never
-//! release those of the parent. Only transactions, scans and pending writes do not survive a fork.
+//! release those of the parent. Only transactions, streams and pending writes do not survive a fork.
 
 /// Defines blocking methods that pass their arguments to the handle that `run_operation` provides.
 macro_rules! forward_methods {
@@ -19,10 +19,12 @@ mod executor;
 mod file;
 mod process_local;
 mod snapshot;
+mod stream;
 mod transaction;
 
 pub use client::Client;
 pub use executor::InterruptCheck;
 pub use file::File;
 pub use snapshot::Snapshot;
+pub use stream::{Scan, StreamIterator, Watch};
 pub use transaction::{PendingWrite, Transaction};

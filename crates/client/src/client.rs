@@ -74,7 +74,7 @@ impl Client {
         let change = NamespaceChange::CreateFile { path: StorePath::parse(path)?, exist_ok };
         let key = get_file_key(path, self.change_namespace(change).await?)?;
         if !exist_ok {
-            return Ok(File::new(self.session.clone(), key, 0));
+            return Ok(self.attach_file(key, 0));
         }
         self.open_key(key).await.map_err(|error| match error.kind {
             ErrorKind::Unavailable => {
@@ -95,6 +95,11 @@ impl Client {
 
     pub async fn open_key(&self, key: FileKey) -> Result<File> {
         self.open_file(key, false).await
+    }
+
+    /// Rebuilds a handle from its [`File::key`] and [`File::fence_count`], without a request.
+    pub fn attach_file(&self, key: FileKey, fence_count: u64) -> File {
+        File::new(self.session.clone(), key, fence_count)
     }
 
     /// Opens `PATH` or `PATH@SELECTOR`. A file whose own name matches takes precedence.
@@ -184,7 +189,7 @@ impl Client {
 
     async fn open_file(&self, key: FileKey, allow_stale: bool) -> Result<File> {
         let status = self.session.fetch_file_status(key, allow_stale).await?;
-        Ok(File::new(self.session.clone(), key, status.fence_count))
+        Ok(self.attach_file(key, status.fence_count))
     }
 }
 

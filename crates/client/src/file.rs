@@ -37,6 +37,15 @@ impl File {
         self.session.fetch_file_status(self.key, false).await
     }
 
+    pub(crate) fn raise_fence_count(&self, fence_count: u64) {
+        self.fence_count.fetch_max(fence_count, Ordering::Relaxed);
+    }
+
+    /// Sends a request that changes nothing to the file's log group.
+    pub(crate) async fn query_log<R: Request>(&self, request: &R) -> Result<R::Response> {
+        self.session.query_group(self.key.group, request).await
+    }
+
     pub(crate) async fn acquire_lease(&self, deadline: Instant) -> Result<Arc<Lease>> {
         self.session.leases.acquire_lease(self.key.group, deadline).await
     }

@@ -14,21 +14,27 @@ mod hedge;
 mod lease;
 mod options;
 mod placement;
+mod publication;
 mod read;
 mod selector;
 mod session;
 mod write;
 
-pub use bytes::Bytes;
+pub use bytes::{BufMut, Bytes};
 pub use client::{Client, DirectoryEntry};
 pub use config::{CONFIG_FILE_NAME, find_config_path, get_default_cluster_directory, load_config};
 pub use file::File;
 pub use options::{ClientOptions, MAX_TIMEOUT};
+pub use piecelog_proto::cluster::RetentionPolicy;
 pub use piecelog_proto::log::{CommitResult, FileStatus, VersionSelector};
 pub use piecelog_proto::namespace::EntryKind;
-pub use piecelog_proto::{ByteRange, Error, ErrorKind, FileKey, Result, StridedRange, Version};
+pub use piecelog_proto::publication::{ChangeKind, NewTag, ReachedVersion, Tag, VersionSummary};
+pub use piecelog_proto::{
+    ByteRange, Error, ErrorKind, FileId, FileKey, GroupId, Result, StridedRange, Version,
+};
 pub use piecelog_rpc::ClusterAccess;
 pub use piecelog_runtime::Environment;
+pub use publication::Watch;
 pub use read::{ReadResult, Scan, Snapshot};
 pub use selector::parse_selector;
 pub use write::{AppendResult, Transaction, TransactionMode, WriteData, WriteRange};

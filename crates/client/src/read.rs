@@ -22,6 +22,7 @@ use layout::FragmentLayout;
 use overlay::{Extent, resolve_extents};
 use window::{Window, WindowRanges};
 
+pub(crate) use snapshot::merge_overlaps;
 pub use snapshot::{Scan, Snapshot};
 
 /// A read reports corruption once this many of its attempts have found no intact copy.
@@ -84,11 +85,7 @@ impl File {
             }
         }
         Box::pin(async {
-            let snapshot = if is_number || allow_stale {
-                self.open_unpinned(selector, allow_stale).await?
-            } else {
-                self.pin(selector).await?
-            };
+            let snapshot = self.open_snapshot(selector, allow_stale).await?;
             let data = snapshot.read(offset, length).await?;
             Ok(ReadResult { version: snapshot.version(), size: snapshot.size(), data })
         })

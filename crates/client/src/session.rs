@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use piecelog_proto::log::{Consistency, FileStatus, GetFileStatus};
+use piecelog_proto::publication::MAX_POLL_TIMEOUT;
 use piecelog_proto::{FileId, FileKey, GroupId, Request, Result, Version};
 use piecelog_rpc::ClusterRouter;
 use piecelog_runtime::Environment;
@@ -45,6 +46,11 @@ impl Session {
 
     pub(crate) fn compute_deadline(&self) -> Instant {
         Instant::now() + self.options.timeout
+    }
+
+    /// Returns how long a server may hold a long poll.
+    pub(crate) fn get_poll_timeout(&self) -> Duration {
+        (self.options.timeout / 4).min(MAX_POLL_TIMEOUT)
     }
 
     /// Sends a request that changes nothing to a Raft group.

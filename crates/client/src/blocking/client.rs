@@ -1,10 +1,6 @@
 //! The blocking form of [`crate::Client`].
 
-use std::iter;
 use std::sync::Arc;
-
-use futures::TryStreamExt;
-use futures::stream::BoxStream;
 
 use super::File;
 use super::executor::{Executor, InterruptCheck};
@@ -102,6 +98,11 @@ impl Client {
         self.open_with(async |client| client.open_key(key).await)
     }
 
+    /// See [`crate::Client::attach_file`].
+    pub fn attach_file(&self, key: FileKey, fence_count: u64) -> Result<File> {
+        Ok(File::new(self.clone(), self.get_handle()?.attach_file(key, fence_count)))
+    }
+
     /// See [`crate::Client::open_versioned`].
     pub fn open_versioned(&self, path: &str, allow_stale: bool) -> Result<(File, VersionSelector)> {
         let (file, selector) =
@@ -120,17 +121,6 @@ impl Client {
 
     pub(super) fn run_future<T>(&self, future: impl Future<Output = Result<T>>) -> Result<T> {
         self.get_connection()?.executor.run_interruptible(future)
-    }
-
-    pub(super) fn iterate_stream<T>(
-        self,
-        stream: BoxStream<'static, Result<T>>,
-    ) -> impl Iterator<Item = Result<T>> + Send {
-        let mut stream = ProcessLocal::new(parking_lot::Mutex::new(stream));
-        iter::from_fn(move || {
-            let stream = stream.get_mut().map(parking_lot::Mutex::get_mut);
-            stream.and_then(|stream| self.run_future(stream.try_next())).transpose()
-        })
     }
 
     pub(super) fn get_handle(&self) -> Result<&crate::Client> {

@@ -1,12 +1,13 @@
 //! The blocking form of [`crate::File`].
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use super::process_local::ProcessLocal;
-use super::{Client, PendingWrite, Snapshot, Transaction};
+use super::{Client, PendingWrite, Snapshot, Transaction, Watch};
 use crate::{
-    AppendResult, Bytes, CommitResult, FileKey, FileStatus, ReadResult, Result, TransactionMode,
-    Version, VersionSelector, WriteRange,
+    AppendResult, ByteRange, Bytes, CommitResult, FileKey, FileStatus, NewTag, ReadResult, Result,
+    RetentionPolicy, Tag, TransactionMode, Version, VersionSelector, VersionSummary, WriteRange,
 };
 
 #[derive(Clone)]
@@ -37,19 +38,48 @@ impl File {
         fn read_stale(offset: u64, length: u64) -> ReadResult;
         fn read_selected(offset: u64, length: u64, selector: VersionSelector, allow_stale: bool)
             -> ReadResult;
+        fn add_tag(tag: NewTag, selector: VersionSelector) -> Version;
+        fn add_collective_tag(tag: NewTag, rank: u32, rank_count: u32, timeout: Option<Duration>)
+            -> Version;
+        fn remove_tag(name: &str) -> Version;
+        fn list_tags() -> Vec<Tag>;
+        fn wait_for_version(selector: VersionSelector, timeout: Option<Duration>) -> Version;
+        fn list_versions(before: Option<Version>, max_count: usize) -> Vec<VersionSummary>;
+        fn diff(old: VersionSelector, new: VersionSelector) -> Vec<ByteRange>;
+        fn restore(selector: VersionSelector, fence: bool) -> Version;
+        fn get_retention() -> RetentionPolicy;
+        fn set_retention(window: Option<Duration>, history_bytes: Option<u64>) -> ();
+    }
+
+    /// See [`crate::File::fence_count`].
+    pub fn get_fence_count(&self) -> Result<u64> {
+        Ok(self.get_handle()?.fence_count())
     }
 
     /// See [`crate::File::pin`].
     pub fn pin(&self, selector: VersionSelector) -> Result<Snapshot> {
-        let snapshot = self.run_operation(async |file| file.pin(selector).await)?;
-        Ok(Snapshot::new(self.clone(), snapshot))
+        self.open_snapshot_with(async |file| file.pin(selector).await)
     }
 
     /// See [`crate::File::open_unpinned`].
     pub fn open_unpinned(&self, selector: VersionSelector, allow_stale: bool) -> Result<Snapshot> {
-        let snapshot =
-            self.run_operation(async |file| file.open_unpinned(selector, allow_stale).await)?;
-        Ok(Snapshot::new(self.clone(), snapshot))
+        self.open_snapshot_with(async |file| file.open_unpinned(selector, allow_stale).await)
+    }
+
+    /// See [`crate::File::open_snapshot`].
+    pub fn open_snapshot(&self, selector: VersionSelector, allow_stale: bool) -> Result<Snapshot> {
+        self.open_snapshot_with(async |file| file.open_snapshot(selector, allow_stale).await)
+    }
+
+    /// See [`crate::File::watch`].
+    pub fn watch(&self, selector: VersionSelector, min_version: Version) -> Result<Watch> {
+        Ok(Watch::new(self.client.clone(), self.get_handle()?.watch(selector, min_version)))
+    }
+
+    /// See [`crate::File::clone_to`].
+    pub fn clone_to(&self, target_path: &str, selector: VersionSelector) -> Result<Self> {
+        let target = self.run_operation(async |file| file.clone_to(target_path, selector).await)?;
+        Ok(Self::new(self.client.clone(), target))
     }
 
     /// See [`crate::File::begin_transaction`].
@@ -77,7 +107,14 @@ impl File {
         self.client.run_future(operation(self.get_handle()?))
     }
 
-    pub(super) fn get_handle(&self) -> Result<&crate::File> {
+    fn open_snapshot_with(
+        &self,
+        open: impl AsyncFnOnce(&crate::File) -> Result<crate::Snapshot>,
+    ) -> Result<Snapshot> {
+        Ok(Snapshot::new(self.clone(), self.run_operation(open)?))
+    }
+
+    fn get_handle(&self) -> Result<&crate::File> {
         self.handle.get_or_replace(|inherited| {
             let session = self.client.get_handle()?.session.clone();
             Ok(crate::File::new(session, inherited.key(), inherited.fence_count()))

@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use super::File;
 use super::process_local::ProcessLocal;
-use crate::{Bytes, Result, Version, VersionSelector};
+use super::{File, Scan};
+use crate::{BufMut, Bytes, Result, StridedRange, Version, VersionSelector};
 
 #[derive(Clone)]
 pub struct Snapshot {
@@ -30,16 +30,19 @@ impl Snapshot {
         fn read_into(offset: u64, buffer: &mut [u8]) -> usize;
         fn readv(ranges: &[(u64, u64)]) -> Vec<Bytes>;
         fn read_strided(offset: u64, length: u64, stride: u64, count: u32) -> Bytes;
+        fn copy_range(offset: u64, length: u64, output: &mut impl BufMut) -> usize;
+        fn copy_rows(rows: StridedRange, output: &mut impl BufMut) -> ();
         fn count_fragments(offset: u64, length: u64) -> u64;
     }
 
     /// See [`crate::Snapshot::scan`].
-    pub fn scan(
-        &self,
-        offset: u64,
-        length: u64,
-    ) -> Result<impl Iterator<Item = Result<Bytes>> + Send + use<>> {
-        Ok(self.file.client.clone().iterate_stream(self.get_handle()?.scan(offset, length)))
+    pub fn scan(&self, offset: u64, length: u64) -> Result<Scan> {
+        Ok(Scan::new(self.file.client.clone(), self.get_handle()?.scan(offset, length)))
+    }
+
+    /// See [`crate::Snapshot::count_row_bytes`].
+    pub fn count_row_bytes(&self, rows: StridedRange) -> Result<u64> {
+        self.handle.get_original().count_row_bytes(rows)
     }
 
     /// Runs `operation` on the asynchronous snapshot, and blocks until it ends.

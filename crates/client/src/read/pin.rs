@@ -32,6 +32,19 @@ impl File {
         Ok(Snapshot::new(self.clone(), resolution.version, resolution.size))
     }
 
+    /// Returns a snapshot for a long read. It waits for a pin only if it needs a majority anyway.
+    pub async fn open_snapshot(
+        &self,
+        selector: VersionSelector,
+        allow_stale: bool,
+    ) -> Result<Snapshot> {
+        if allow_stale || matches!(selector, VersionSelector::Number(_)) {
+            self.open_unpinned(selector, allow_stale).await
+        } else {
+            self.pin(selector).await
+        }
+    }
+
     /// Holds `pin`, and pins `version` again whenever there is no pin or its lease has ended.
     pub(super) async fn maintain_pin(self, version: Version, mut pin: Option<SequenceGuard>) {
         loop {

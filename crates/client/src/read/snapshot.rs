@@ -106,6 +106,11 @@ impl Snapshot {
         self.copy_ranges(self.list_rows(rows)?, output).await
     }
 
+    /// Returns the number of bytes of `rows` that lie within the file.
+    pub fn count_row_bytes(&self, rows: StridedRange) -> Result<u64> {
+        Ok(self.list_rows(rows)?.map(ByteRange::len).sum())
+    }
+
     /// Returns the number of piece spans that a read of the range fetches.
     pub async fn count_fragments(&self, offset: u64, length: u64) -> Result<u64> {
         let options = &self.file.session.options;
@@ -232,7 +237,7 @@ impl std::fmt::Debug for Snapshot {
 }
 
 /// Sorts `ranges`, and merges those that overlap or are adjacent.
-fn merge_overlaps(mut ranges: Vec<ByteRange>) -> Vec<ByteRange> {
+pub(crate) fn merge_overlaps(mut ranges: Vec<ByteRange>) -> Vec<ByteRange> {
     ranges.sort_unstable();
     ranges.dedup_by(|next, previous| {
         let is_merged = next.start <= previous.end;
