@@ -23,6 +23,7 @@ mod range;
 pub mod reclamation;
 pub mod record;
 pub mod repair;
+pub mod statistics;
 pub mod storage;
 
 pub use error::{Error, ErrorKind, Result, RpcError};

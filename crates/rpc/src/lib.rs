@@ -16,6 +16,7 @@ mod responder;
 mod router;
 mod send_queue;
 mod server;
+mod statistics;
 mod tls;
 
 pub use authentication::{Authenticator, Grant, Peer};
@@ -28,3 +29,4 @@ pub use pool::{ConnectionPool, PoolOptions};
 pub use responder::Responder;
 pub use router::Router;
 pub use server::{Server, ServerIdentity, ServerOptions};
+pub use statistics::RequestStatistics;

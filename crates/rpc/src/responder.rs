@@ -8,17 +8,19 @@ use serde::Serialize;
 
 use crate::frame::{FrameHeader, OutboundFrame};
 use crate::send_queue::SendQueue;
+use crate::statistics::RequestTimer;
 use crate::{Payload, Peer};
 
 /// Answers a request of type `R`. Dropping it answers `Interrupted`.
 pub struct Responder<R> {
     channel: ResponseChannel,
+    timer: Option<RequestTimer>,
     request_type: PhantomData<fn(R)>,
 }
 
 impl<R: Request> Responder<R> {
-    pub(crate) fn new(channel: ResponseChannel) -> Self {
-        Self { channel, request_type: PhantomData }
+    pub(crate) fn new(channel: ResponseChannel, timer: Option<RequestTimer>) -> Self {
+        Self { channel, timer, request_type: PhantomData }
     }
 
     pub fn peer(&self) -> &Arc<Peer> {
@@ -31,15 +33,25 @@ impl<R: Request> Responder<R> {
     }
 
     /// Queues the response without blocking.
-    pub fn respond(self, result: Result<R::Response, RpcError>) {
+    pub fn respond(mut self, result: Result<R::Response, RpcError>) {
         match result {
             Ok(response) => self.respond_with_payload(response, Payload::default()),
-            Err(error) => self.channel.reject_request(error),
+            Err(error) => {
+                self.stop_timer(true);
+                self.channel.reject_request(error);
+            }
         }
     }
 
     pub fn respond_with_payload(mut self, response: R::Response, payload: impl Into<Payload>) {
+        self.stop_timer(false);
         self.channel.send_result(Ok(response), payload.into());
+    }
+
+    fn stop_timer(&mut self, is_error: bool) {
+        if let Some(timer) = self.timer.take() {
+            timer.record_response(is_error);
+        }
     }
 }
 

@@ -7,9 +7,9 @@ use piecelog_proto::{Request, Role, RpcError, codec, format_error};
 use piecelog_runtime::Environment;
 use rustc_hash::FxHashMap;
 
-use crate::Responder;
 use crate::frame::InboundFrame;
 use crate::responder::ResponseChannel;
+use crate::{RequestStatistics, Responder};
 
 struct Route {
     name: &'static str,
@@ -20,11 +20,16 @@ struct Route {
 pub struct Router {
     environment: Environment,
     routes: FxHashMap<u16, Route>,
+    statistics: Arc<RequestStatistics>,
 }
 
 impl Router {
     pub fn new(environment: Environment) -> Self {
-        Self { environment, routes: FxHashMap::default() }
+        Self { environment, routes: FxHashMap::default(), statistics: Arc::default() }
+    }
+
+    pub fn statistics(&self) -> &Arc<RequestStatistics> {
+        &self.statistics
     }
 
     /// Registers `handler(service, request, payload, responder)`. It runs on the task of the
@@ -35,9 +40,13 @@ impl Router {
         handler: impl Fn(&Arc<S>, R, Bytes, Responder<R>) + Send + Sync + 'static,
     ) {
         let service = service.clone();
+        let counters = self.statistics.add_method::<R>();
         let handler = Box::new(move |frame: InboundFrame, channel: ResponseChannel| {
+            let timer = counters.count_request(frame.payload.len());
             match codec::decode(&frame.body) {
-                Ok(request) => handler(&service, request, frame.payload, Responder::new(channel)),
+                Ok(request) => {
+                    handler(&service, request, frame.payload, Responder::new(channel, timer))
+                }
                 Err(error) => channel.reject_request(format_error!(
                     InvalidArgument,
                     "malformed {} request: {error}",
