@@ -1,0 +1,175 @@
+//! File handles that generate their payloads and record every outcome, errors included.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use piecelog_client::{File, Scan, Snapshot, VersionSelector};
+use piecelog_proto::{ByteRange, Error, ErrorKind, Result, StridedRange, Version};
+
+use crate::clock::Timestamp;
+use crate::content::{Content, compute_digest};
+use crate::operation::{Change, Outcome, ReadKind};
+use crate::recorder::{Recorder, RunningOperation};
+
+#[derive(Clone)]
+pub struct RecordedFile {
+    file: File,
+    file_index: u32,
+    recorder: Arc<Recorder>,
+}
+
+impl RecordedFile {
+    pub fn new(file: File, file_index: u32, recorder: Arc<Recorder>) -> Self {
+        Self { file, file_index, recorder }
+    }
+
+    pub fn now(&self) -> Timestamp {
+        self.recorder.clock().now()
+    }
+
+    fn start_operation(&self, due: Option<Timestamp>) -> RunningOperation<'_> {
+        self.recorder.start_operation(self.file_index, due)
+    }
+
+    pub async fn write(&self, rows: StridedRange, due: Option<Timestamp>) {
+        let content = Content::generate();
+        let data = content.build_payload(rows);
+        let operation = self.start_operation(due);
+        let result = if rows.count == 1 {
+            self.file.write(rows.offset, data).await
+        } else {
+            self.file.write_strided(rows.offset, rows.length, rows.stride, data).await
+        };
+        operation.finish(describe_commit(Change::Write { rows, content }, result));
+    }
+
+    pub async fn append(&self, length: u64) {
+        let content = Content::generate();
+        let data = content.build_payload(ByteRange::new(0, length).into());
+        let operation = self.start_operation(None);
+        let result = self.file.append(data).await.map(|result| result.version);
+        operation.finish(describe_commit(Change::Append { length, content }, result));
+    }
+
+    pub async fn truncate(&self, size: u64) {
+        let operation = self.start_operation(None);
+        let result = self.file.truncate(size).await;
+        operation.finish(describe_commit(Change::Truncate { size }, result));
+    }
+
+    pub async fn upload_orphan(&self, length: u64) {
+        let data = Content::generate().build_payload(ByteRange::new(0, length).into());
+        let operation = self.start_operation(None);
+        let result = self.file.upload_orphan(data).await;
+        operation.finish(result.map_or_else(describe_error, |()| Outcome::Orphaned));
+    }
+
+    pub async fn read_latest(&self, range: ByteRange, due: Option<Timestamp>) {
+        let operation = self.start_operation(due);
+        let result = self.file.read(range.start, range.len()).await;
+        operation.finish(result.map_or_else(describe_error, |result| {
+            describe_read(ReadKind::Latest, result.version, range, &result.data)
+        }));
+    }
+
+    /// Returns `None` after an error.
+    pub async fn pin_latest(&self) -> Option<RecordedSnapshot> {
+        let operation = self.start_operation(None);
+        match self.file.pin(VersionSelector::Latest).await {
+            Ok(snapshot) => {
+                let (version, size) = (snapshot.version(), snapshot.size());
+                operation.finish(Outcome::Pinned { version, size });
+                Some(RecordedSnapshot { file: self.clone(), snapshot })
+            }
+            Err(error) => {
+                operation.finish(describe_error(error));
+                None
+            }
+        }
+    }
+}
+
+pub struct RecordedSnapshot {
+    file: RecordedFile,
+    snapshot: Snapshot,
+}
+
+impl RecordedSnapshot {
+    pub fn size(&self) -> u64 {
+        self.snapshot.size()
+    }
+
+    pub async fn read(&self, range: ByteRange) {
+        let operation = self.file.start_operation(None);
+        let result = self.snapshot.read(range.start, range.len()).await;
+        operation.finish(result.map_or_else(describe_error, |data| {
+            describe_read(ReadKind::Pinned, self.snapshot.version(), range, &data)
+        }));
+    }
+
+    pub fn scan(&self, range: ByteRange) -> RecordedScan<'_> {
+        let remaining = range.intersect(ByteRange::new(0, self.size()));
+        RecordedScan { owner: self, scan: self.snapshot.scan(range.start, range.len()), remaining }
+    }
+}
+
+impl Drop for RecordedSnapshot {
+    fn drop(&mut self) {
+        let version = self.snapshot.version();
+        self.file.start_operation(None).finish(Outcome::Unpinned { version });
+    }
+}
+
+pub struct RecordedScan<'a> {
+    owner: &'a RecordedSnapshot,
+    scan: Scan,
+    remaining: ByteRange,
+}
+
+impl RecordedScan<'_> {
+    /// Returns the length of the next chunk, or `None` at the end or after an error.
+    pub async fn read_chunk(&mut self) -> Option<u64> {
+        if self.remaining.is_empty() {
+            return None;
+        }
+        let operation = self.owner.file.start_operation(None);
+        let message = match self.scan.next().await {
+            Some(Ok(data)) => {
+                let start = self.remaining.start;
+                self.remaining.start += data.len() as u64;
+                let range = ByteRange::new(start, self.remaining.start);
+                let version = self.owner.snapshot.version();
+                operation.finish(describe_read(ReadKind::Scan, version, range, &data));
+                return Some(range.len());
+            }
+            Some(Err(error)) => error.message,
+            None => format!("the scan ended {} bytes early", self.remaining.len()),
+        };
+        operation.finish(Outcome::Failed { message });
+        None
+    }
+
+    /// Reads until the end of the range, an error or `deadline`.
+    pub async fn read_until(mut self, deadline: Timestamp) {
+        while self.read_chunk().await.is_some() && self.owner.file.now() < deadline {}
+    }
+}
+
+fn describe_commit(change: Change, result: Result<Version>) -> Outcome {
+    match result {
+        Ok(version) => Outcome::Committed { version, change },
+        Err(Error { kind: ErrorKind::OutcomeUnknown, message }) => {
+            Outcome::Unknown { change, message }
+        }
+        Err(error) => describe_error(error),
+    }
+}
+
+fn describe_read(kind: ReadKind, version: Version, range: ByteRange, data: &Bytes) -> Outcome {
+    Outcome::Read { kind, version, range, length: data.len() as u64, digest: compute_digest(data) }
+}
+
+fn describe_error(error: Error) -> Outcome {
+    Outcome::Failed { message: error.message }
+}

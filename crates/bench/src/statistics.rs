@@ -1,0 +1,209 @@
+//! Rates, latency distributions and the per-second time series.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use hdrhistogram::Histogram;
+
+use crate::clock::Timestamp;
+use crate::operation::{Operation, Outcome, ReadKind};
+use crate::report::{LatencySummary, MAX_MESSAGE_COUNT, Report, Sample};
+
+/// Workloads give this file the largest share of their writes.
+pub const HOT_FILE_INDEX: u32 = 0;
+
+/// Latencies in microseconds, to three significant digits.
+struct LatencyHistogram(Histogram<u64>);
+
+impl Default for LatencyHistogram {
+    fn default() -> Self {
+        Self(Histogram::new(3).expect("3 is a valid precision"))
+    }
+}
+
+impl LatencyHistogram {
+    fn add_operation(&mut self, operation: &Operation) {
+        let latency_us = (operation.end - operation.due).as_micros() as u64;
+        self.0.record(latency_us).expect("the histogram grows as needed");
+    }
+
+    fn summarize(&self) -> LatencySummary {
+        let [p50, p99, p999, max] =
+            [0.5, 0.99, 0.999, 1.0].map(|quantile| self.0.value_at_quantile(quantile) as f64 / 1e3);
+        LatencySummary { count: self.0.len(), p50, p99, p999, max }
+    }
+}
+
+/// Totals of the measured operations of one second, or of the whole run.
+#[derive(Default)]
+struct Totals {
+    write_latency: LatencyHistogram,
+    write_bytes: u64,
+    hot_file_write_count: u64,
+    read_latency: LatencyHistogram,
+    read_bytes: u64,
+    scan_bytes: u64,
+    orphan_count: u64,
+    error_count: u64,
+}
+
+impl Totals {
+    fn add_operation(&mut self, operation: &Operation) {
+        match operation.outcome {
+            Outcome::Committed { change, .. } => {
+                self.write_latency.add_operation(operation);
+                self.write_bytes += change.count_bytes();
+                self.hot_file_write_count += u64::from(operation.file_index == HOT_FILE_INDEX);
+            }
+            Outcome::Read { kind: ReadKind::Scan, length, .. } => self.scan_bytes += length,
+            Outcome::Read { length, .. } => {
+                self.read_latency.add_operation(operation);
+                self.read_bytes += length;
+            }
+            Outcome::Orphaned => self.orphan_count += 1,
+            Outcome::Failed { .. } | Outcome::Unknown { .. } => self.error_count += 1,
+            _ => {}
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct Statistics {
+    start: Option<Timestamp>,
+    end: Timestamp,
+    totals: Totals,
+    /// The seconds that follow `report.time_series`, for which operations may still arrive.
+    open_seconds: VecDeque<Totals>,
+    disk_usage: BTreeMap<Timestamp, u64>,
+    phases: BTreeMap<String, LatencyHistogram>,
+    metrics: BTreeMap<String, Vec<f64>>,
+    /// The fields that need no final computation.
+    report: Report,
+}
+
+impl Statistics {
+    /// Only the first call has an effect.
+    pub fn set_start(&mut self, start: Timestamp) {
+        self.start.get_or_insert(start);
+    }
+
+    pub fn add_disk_usage(&mut self, time: Timestamp, used_bytes: u64) {
+        self.disk_usage.insert(time, used_bytes);
+    }
+
+    pub fn add_operation(&mut self, operation: &Operation) {
+        match &operation.outcome {
+            Outcome::Failed { message } => self.add_error(message),
+            Outcome::Unknown { message, .. } => {
+                self.report.unknown_outcome_count += 1;
+                self.add_error(message);
+            }
+            Outcome::Unsent { count } => self.report.unsent_write_count += count,
+            Outcome::Phase { name } => {
+                self.phases.entry(name.clone()).or_default().add_operation(operation);
+            }
+            Outcome::Metric { name, value } => {
+                self.metrics.entry(name.clone()).or_default().push(*value);
+            }
+            _ => {}
+        }
+        if let Some(start) = self.start.filter(|_| operation.is_measured) {
+            self.end = self.end.max(operation.end);
+            self.totals.add_operation(operation);
+            let second = (operation.end - start).as_secs() as usize;
+            let index = second.saturating_sub(self.report.time_series.len());
+            if index >= self.open_seconds.len() {
+                self.open_seconds.resize_with(index + 1, Totals::default);
+            }
+            self.open_seconds[index].add_operation(operation);
+        }
+    }
+
+    fn add_error(&mut self, message: &str) {
+        self.report.error_count += 1;
+        if self.report.errors.len() < MAX_MESSAGE_COUNT {
+            self.report.errors.push(message.to_owned());
+        }
+    }
+
+    /// Completes and returns the samples of the seconds that ended before `watermark`.
+    pub fn close_seconds(&mut self, watermark: Timestamp) -> &[Sample] {
+        let Some(start) = self.start else { return &[] };
+        let time_series = &mut self.report.time_series;
+        let first_index = time_series.len();
+        for second in first_index as u64..(watermark - start).as_secs() {
+            let Some(totals) = self.open_seconds.pop_front() else { break };
+            let end = start + std::time::Duration::from_secs(second + 1);
+            time_series.push(Sample {
+                second,
+                write_count: totals.write_latency.0.len(),
+                write_bytes: totals.write_bytes,
+                write_latency_ms: totals.write_latency.summarize(),
+                read_bytes: totals.read_bytes + totals.scan_bytes,
+                read_latency_ms: totals.read_latency.summarize(),
+                error_count: totals.error_count,
+                disk_used_bytes: self.disk_usage.range(..end).next_back().map(|(_, &bytes)| bytes),
+            });
+        }
+        &time_series[first_index..]
+    }
+
+    pub fn finish(mut self) -> Report {
+        self.close_seconds(Timestamp::MAX);
+        let duration_seconds = self.start.map_or(0.0, |start| (self.end - start).as_secs_f64());
+        let compute_rate = |count: u64| count as f64 / duration_seconds.max(f64::EPSILON);
+        let compute_mean = |values: Vec<f64>| values.iter().sum::<f64>() / values.len() as f64;
+        let Self { totals, phases, metrics, .. } = self;
+        Report {
+            duration_seconds,
+            write_count: totals.write_latency.0.len(),
+            writes_per_second: compute_rate(totals.write_latency.0.len()),
+            hot_file_writes_per_second: compute_rate(totals.hot_file_write_count),
+            write_bytes_per_second: compute_rate(totals.write_bytes),
+            write_latency_ms: totals.write_latency.summarize(),
+            orphan_count: totals.orphan_count,
+            reads_per_second: compute_rate(totals.read_latency.0.len()),
+            read_latency_ms: totals.read_latency.summarize(),
+            read_bytes_per_second: compute_rate(totals.read_bytes + totals.scan_bytes),
+            scan_bytes_per_second: compute_rate(totals.scan_bytes),
+            phase_latency_ms: phases
+                .into_iter()
+                .map(|(name, phase)| (name, phase.summarize()))
+                .collect(),
+            metrics: metrics
+                .into_iter()
+                .map(|(name, values)| (name, compute_mean(values)))
+                .collect(),
+            ..self.report
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use piecelog_proto::Version;
+
+    use super::*;
+    use crate::operation::Change;
+
+    fn create_commit(due_ms: u64, end_ms: u64, is_measured: bool) -> Operation {
+        let (due, end) = (Timestamp(due_ms * 1000), Timestamp(end_ms * 1000));
+        let outcome =
+            Outcome::Committed { version: Version(1), change: Change::Truncate { size: 0 } };
+        Operation { file_index: 0, due, start: end, end, is_measured, outcome }
+    }
+
+    #[test]
+    fn stall_counts_from_the_due_time_and_leaves_empty_seconds() {
+        let mut statistics = Statistics::default();
+        statistics.set_start(Timestamp(1_000_000));
+        statistics.add_operation(&create_commit(0, 1100, false));
+        statistics.add_operation(&create_commit(1200, 1201, true));
+        assert_eq!(statistics.close_seconds(Timestamp(2_000_000)).len(), 1);
+        statistics.add_operation(&create_commit(2000, 3500, true));
+        let report = statistics.finish();
+        let counts: Vec<u64> = report.time_series.iter().map(|sample| sample.write_count).collect();
+        assert_eq!(counts, [1, 0, 1]);
+        assert_eq!(report.writes_per_second, 0.8);
+        assert!((1500.0..1502.0).contains(&report.write_latency_ms.max));
+    }
+}

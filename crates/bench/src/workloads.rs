@@ -1,0 +1,67 @@
+//! The workloads. Each is a struct of command-line arguments that implements [`Workload`].
+
+mod commit;
+mod forecast;
+mod read;
+mod replay;
+
+use async_trait::async_trait;
+use clap::Subcommand;
+use serde::{Deserialize, Serialize};
+
+use crate::arguments::CommonArguments;
+use crate::worker::Worker;
+
+#[derive(Clone, Debug, Subcommand, Serialize, Deserialize)]
+pub enum WorkloadArguments {
+    /// Overlapping writes from many clients, with pinned scans, dashboards and orphans
+    Forecast(forecast::Forecast),
+    /// Replay a recorded I/O trace
+    Replay(replay::Replay),
+    /// Commits on one file, without piece uploads
+    Commit(commit::Commit),
+    /// Small reads of a pinned version
+    Read(read::Read),
+    /// Parallel scans of a pinned version
+    Scan(read::Scan),
+}
+
+impl WorkloadArguments {
+    pub fn as_workload(&self) -> &dyn Workload {
+        match self {
+            Self::Forecast(workload) => workload,
+            Self::Replay(workload) => workload,
+            Self::Commit(workload) => workload,
+            Self::Read(workload) => workload,
+            Self::Scan(workload) => workload,
+        }
+    }
+}
+
+/// The empty files that the coordinator creates, and the processes that it starts on each machine.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Layout {
+    pub file_count: u32,
+    pub main_process_count: u32,
+    /// Readers that accompany the main load get their own processes, so that they do not delay it.
+    pub reader_process_count: u32,
+}
+
+impl Layout {
+    /// Returns the layout of `client_count` clients of one file, without accompanying readers.
+    fn for_clients(common: &CommonArguments, client_count: u32) -> Self {
+        let main_process_count = common.count_processes(client_count);
+        Self { file_count: 1, main_process_count, reader_process_count: 0 }
+    }
+}
+
+#[async_trait]
+pub trait Workload: Sync {
+    fn common(&self) -> &CommonArguments;
+
+    /// Also validates the arguments.
+    fn plan_layout(&self) -> anyhow::Result<Layout>;
+
+    /// Runs one process's part. All processes must pass the same number of barriers.
+    async fn run(&self, worker: &Worker) -> anyhow::Result<()>;
+}
