@@ -1,0 +1,61 @@
+//! Checks what must fail without a majority (P5), and what must succeed after all faults (P1).
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use piecelog_proto::ErrorKind;
+
+use crate::{Call, CheckReport, Operation, Promise, Selector};
+
+/// The intervals during which each client was cut off from the majority.
+pub type Isolations = BTreeMap<u64, Vec<Range<u64>>>;
+
+pub fn check_isolated_clients(
+    operations: &[&Operation],
+    isolations: &Isolations,
+    report: &mut CheckReport,
+) {
+    for &operation in operations {
+        let mut intervals = isolations.get(&operation.client).into_iter().flatten();
+        if !intervals
+            .any(|interval| interval.start < operation.start_us && operation.end_us < interval.end)
+        {
+            continue;
+        }
+        report.isolated_operation_count += 1;
+        if operation.reply().is_some() && needs_majority(&operation.call) {
+            report.add_violation(Promise::P5, format!("{operation} succeeded without a majority"));
+        }
+    }
+}
+
+fn needs_majority(call: &Call) -> bool {
+    match call {
+        Call::Read { selector, .. } | Call::Stat { selector } => {
+            matches!(selector, Selector::Latest | Selector::Tag(_))
+        }
+        Call::Diff { .. } => false,
+        _ => true,
+    }
+}
+
+/// Covers the error kinds for which no other check looks for a cause.
+pub fn check_errors(operations: &[&Operation], report: &mut CheckReport) {
+    use ErrorKind::*;
+    for &operation in operations {
+        match operation.error_kind() {
+            Some(Unavailable | OutcomeUnknown | Corruption | NoSpace | WaitTimeout) => {
+                if operation.is_final {
+                    report.add_violation(
+                        Promise::P1,
+                        format!("{operation} after all faults had ended"),
+                    );
+                }
+            }
+            None | Some(NotFound | VersionNotFound | VersionExpired | Conflict | Fenced) => {}
+            Some(_) => {
+                report.add_violation(Promise::Errors, format!("{operation} for a valid call"))
+            }
+        }
+    }
+}

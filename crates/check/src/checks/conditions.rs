@@ -1,0 +1,96 @@
+//! Checks the two reasons for which a commit is rejected: a conflict and a fence.
+
+use piecelog_proto::{ByteRange, ErrorKind};
+
+use super::CheckOptions;
+use super::file_history::{FileHistory, Observation};
+use crate::{Call, CheckReport, Data, Operation, Promise};
+
+pub fn check_conditional_writes(
+    file: &FileHistory,
+    options: &CheckOptions,
+    report: &mut CheckReport,
+) {
+    for &operation in &file.operations {
+        let Call::Write { ref ranges, if_unchanged_since: Some(since) } = operation.call else {
+            continue;
+        };
+        if let Some(reply) = operation.reply() {
+            let commits = file.get_commits_after(since).iter();
+            let mut earlier_commits =
+                commits.take_while(|commit| commit.reply.version < reply.version);
+            if let Some(commit) = earlier_commits.find(|commit| is_certain_conflict(commit, ranges))
+            {
+                let message = format!(
+                    "{operation} with if_unchanged_since {since} ignored {}",
+                    commit.operation
+                );
+                report.add_violation(Promise::ConditionalWrite, message);
+            }
+        } else if operation.error_kind() == Some(ErrorKind::Conflict) {
+            let mut later_calls = file.list_later_calls(since, options.add_skew(operation.end_us));
+            if !later_calls.any(|call| is_possible_conflict(call, ranges)) {
+                let message =
+                    format!("{operation}, but no version after {since} touched its bytes");
+                report.add_violation(Promise::ConditionalWrite, message);
+            }
+        }
+    }
+}
+
+fn is_certain_conflict(commit: &Observation, ranges: &[(u64, Data)]) -> bool {
+    match (&commit.operation.call, commit.reply.size) {
+        (Call::Write { ranges: other_ranges, .. }, _) => do_writes_overlap(ranges, other_ranges),
+        (Call::Append { data }, Some(size)) => {
+            do_writes_overlap(ranges, &[(size.saturating_sub(data.len()), data.clone())])
+        }
+        (Call::Replace { data }, _) => do_writes_overlap(ranges, &[(0, data.clone())]),
+        _ => false,
+    }
+}
+
+fn is_possible_conflict(call: Option<&Call>, ranges: &[(u64, Data)]) -> bool {
+    match call {
+        Some(Call::Write { ranges: other_ranges, .. }) => do_writes_overlap(ranges, other_ranges),
+        _ => true,
+    }
+}
+
+fn do_writes_overlap(left: &[(u64, Data)], right: &[(u64, Data)]) -> bool {
+    let get_range =
+        |(offset, data): &(u64, Data)| ByteRange::new(*offset, offset.saturating_add(data.len()));
+    left.iter()
+        .map(get_range)
+        .any(|range| right.iter().any(|other| !range.intersect(get_range(other)).is_empty()))
+}
+
+pub fn check_fencing(file: &FileHistory, options: &CheckOptions, report: &mut CheckReport) {
+    let is_fence =
+        |operation: &Operation| matches!(operation.call, Call::Restore { fence: true, .. });
+    let mut last_fence: Option<&Operation> = None;
+    for &Observation { operation, .. } in file.get_commits_after(0) {
+        if let Some(fence) = last_fence
+            && (operation.client, operation.opened_us) != (fence.client, fence.opened_us)
+            && options.is_before(operation.clock, operation.opened_us, fence)
+        {
+            let message = format!("{operation} used a handle that was opened before {fence}");
+            report.add_violation(Promise::Fencing, message);
+        }
+        if is_fence(operation) {
+            last_fence = Some(operation);
+        }
+    }
+
+    let first_fence =
+        file.operations.iter().find(|operation| is_fence(operation) && operation.may_have_effect());
+    for operation in &file.operations {
+        if operation.error_kind() == Some(ErrorKind::Fenced)
+            && first_fence.is_none_or(|fence| options.add_skew(operation.end_us) < fence.start_us)
+        {
+            report.add_violation(
+                Promise::Fencing,
+                format!("{operation}, but no restore had fenced it"),
+            );
+        }
+    }
+}

@@ -1,0 +1,351 @@
+//! Each test builds a correct history, and a variant of it that breaks one promise.
+
+use piecelog_check::*;
+use piecelog_proto::{ErrorKind, Version};
+
+/// Operations of client 1 on one file, one per millisecond and each 500 µs long.
+#[derive(Clone, Default)]
+struct History(Vec<Entry>);
+
+impl History {
+    fn push(mut self, call: Call, outcome: Outcome) -> Self {
+        let start_us = 1000 * (self.0.len() as u64 + 1);
+        self.0.push(Entry::Operation(Box::new(Operation {
+            client: 1,
+            clock: 0,
+            start_us,
+            end_us: start_us + 500,
+            path: "/file".to_owned(),
+            opened_us: 0,
+            is_final: false,
+            call,
+            outcome,
+        })));
+        self
+    }
+
+    fn edit_last(mut self, edit: impl FnOnce(&mut Operation)) -> Self {
+        let Some(Entry::Operation(operation)) = self.0.last_mut() else { panic!("no operation") };
+        edit(operation);
+        self
+    }
+
+    fn on_path(self, path: &str) -> Self {
+        self.edit_last(|operation| operation.path = path.to_owned())
+    }
+
+    fn with_entry(mut self, entry: Entry) -> Self {
+        self.0.push(entry);
+        self
+    }
+
+    fn with_success(self, call: Call, version: u64) -> Self {
+        self.push(call, Outcome::Ok(Version(version).into()))
+    }
+
+    fn with_error(self, call: Call, kind: ErrorKind) -> Self {
+        self.push(call, Outcome::Error { kind, message: String::new() })
+    }
+
+    fn with_unknown(self, call: Call) -> Self {
+        self.with_error(call, ErrorKind::OutcomeUnknown)
+    }
+
+    fn with_read(self, selector: Selector, version: u64, text: &str) -> Self {
+        self.push(
+            create_read(selector),
+            Outcome::Ok(Reply { data: encode_text(text), ..Version(version).into() }),
+        )
+    }
+
+    #[track_caller]
+    fn assert_violations(&self, expected: &[Promise]) {
+        let history = parse_history(&format_history(&self.0)).expect("the history parses");
+        let options = CheckOptions { clock_skew: std::time::Duration::ZERO, ..Default::default() };
+        let report = check_history(&history, &options);
+        let promises: Vec<_> =
+            report.violations.iter().map(|violation| violation.promise).collect();
+        assert_eq!(promises, expected, "{report}");
+    }
+}
+
+fn encode_text(text: &str) -> Data {
+    Data::from_bytes(text.as_bytes())
+}
+
+fn create_write(offset: u64, text: &str) -> Call {
+    Call::Write { ranges: vec![(offset, encode_text(text))], if_unchanged_since: None }
+}
+
+fn create_append(text: &str) -> Call {
+    Call::Append { data: encode_text(text) }
+}
+
+fn create_read(selector: Selector) -> Call {
+    Call::Read { selector, offset: 0, length: 100 }
+}
+
+/// Version 1 is `aaaa` and version 2 is `aabbb`.
+fn create_history() -> History {
+    History::default()
+        .with_success(create_write(0, "aaaa"), 1)
+        .with_success(create_write(2, "bbb"), 2)
+}
+
+#[test]
+fn lost_write_violates_p1() {
+    let mark_final = |operation: &mut Operation| operation.is_final = true;
+    create_history()
+        .with_read(Selector::Latest, 2, "aabbb")
+        .edit_last(mark_final)
+        .assert_violations(&[]);
+    create_history()
+        .with_read(Selector::Latest, 1, "aaaa")
+        .edit_last(mark_final)
+        .assert_violations(&[Promise::P1]);
+    create_history().with_success(create_write(0, "c"), 2).assert_violations(&[Promise::P1]);
+    let unreadable =
+        create_history().with_error(create_read(Selector::Latest), ErrorKind::Unavailable);
+    unreadable.assert_violations(&[]);
+    unreadable.edit_last(mark_final).assert_violations(&[Promise::P1]);
+}
+
+#[test]
+fn wrong_content_violates_p2() {
+    create_history().with_read(Selector::Version(1), 1, "aaaa").assert_violations(&[]);
+    for text in ["aabab", "aabb", "aabbb\0", "aaaa"] {
+        create_history().with_read(Selector::Latest, 2, text).assert_violations(&[Promise::P2]);
+    }
+    create_history().with_read(Selector::Version(1), 2, "aabbb").assert_violations(&[Promise::P2]);
+}
+
+#[test]
+fn truncated_bytes_must_not_return() {
+    let history = create_history()
+        .with_success(Call::Truncate { size: 1 }, 3)
+        .with_success(create_write(3, "c"), 4);
+    history.clone().with_read(Selector::Latest, 4, "a\0\0c").assert_violations(&[]);
+    history.with_read(Selector::Latest, 4, "aabc").assert_violations(&[Promise::P2]);
+}
+
+#[test]
+fn wrong_append_offset_violates_p2() {
+    let append_at = |offset: u64| {
+        create_history()
+            .push(create_append("c"), Outcome::Ok(Reply::with_size(Version(3), offset + 1)))
+    };
+    append_at(5).assert_violations(&[]);
+    append_at(4).assert_violations(&[Promise::P2]);
+}
+
+#[test]
+fn writes_against_real_time_order_violate_p2() {
+    let history = History::default()
+        .with_success(create_write(0, "a"), 2)
+        .with_success(create_write(0, "b"), 1);
+    history.assert_violations(&[Promise::P2]);
+    history.edit_last(|operation| operation.start_us = 1400).assert_violations(&[]);
+}
+
+#[test]
+fn stale_latest_version_violates_p3() {
+    let history = create_history().with_read(Selector::Latest, 1, "aaaa");
+    history.assert_violations(&[Promise::P3]);
+    history.edit_last(|operation| operation.start_us = 2400).assert_violations(&[]);
+    let report_missing = |version| {
+        create_history()
+            .with_error(create_read(Selector::Version(version)), ErrorKind::VersionNotFound)
+    };
+    report_missing(3).assert_violations(&[]);
+    report_missing(2).assert_violations(&[Promise::P3]);
+}
+
+#[test]
+fn clock_skew_applies_only_between_clocks() {
+    let options =
+        CheckOptions { clock_skew: std::time::Duration::from_millis(1), ..Default::default() };
+    let history = create_history().with_read(Selector::Latest, 1, "aaaa");
+    assert!(!check_history(&history.0, &options).is_success());
+    assert!(
+        check_history(&history.edit_last(|operation| operation.clock = 1).0, &options).is_success()
+    );
+}
+
+#[test]
+fn stale_read_below_the_clients_own_version_violates_p3() {
+    let history = create_history().with_read(Selector::Stale, 1, "aaaa");
+    history.assert_violations(&[Promise::P3]);
+    history.edit_last(|operation| operation.client = 2).assert_violations(&[]);
+}
+
+#[test]
+fn unknown_writes_appear_whole_in_any_order_or_not_at_all() {
+    let history =
+        create_history().with_unknown(create_write(0, "ccc")).with_unknown(create_write(1, "dd"));
+    for (version, text) in [(2, "aabbb"), (3, "cccbb"), (3, "addbb"), (4, "cddbb"), (4, "cccbb")] {
+        history.clone().with_read(Selector::Latest, version, text).assert_violations(&[]);
+    }
+    for (version, text) in [(3, "cabbb"), (3, "cddbb"), (4, "addbb"), (5, "cccbb")] {
+        history
+            .clone()
+            .with_read(Selector::Latest, version, text)
+            .assert_violations(&[Promise::P4]);
+    }
+    let history = history.with_read(Selector::Latest, 3, "cccbb");
+    history.with_read(Selector::Latest, 3, "addbb").assert_violations(&[Promise::P2]);
+}
+
+#[test]
+fn unknown_write_may_apply_late_but_not_early() {
+    let late =
+        create_history().with_unknown(create_append("c")).with_success(create_append("d"), 3);
+    late.with_read(Selector::Latest, 4, "aabbbdc").assert_violations(&[]);
+    let early = create_history().with_read(Selector::Latest, 3, "aabbbc");
+    early.with_unknown(create_append("c")).assert_violations(&[Promise::P4]);
+}
+
+#[test]
+fn duplicated_append_and_applied_failure_violate_p4() {
+    create_history().with_success(create_append("c"), 4).assert_violations(&[Promise::P4]);
+    let history = create_history().with_error(create_write(0, "c"), ErrorKind::Unavailable);
+    history.with_read(Selector::Latest, 3, "cabbb").assert_violations(&[Promise::P4]);
+}
+
+#[test]
+fn verification_resumes_after_too_many_unknown_outcomes() {
+    let text = "abcdefghijkl";
+    let add_append =
+        |history: History, letter: char| history.with_unknown(create_append(&letter.to_string()));
+    let history =
+        text.chars().fold(History::default(), add_append).with_read(Selector::Latest, 12, text);
+    let report = check_history(&history.0, &CheckOptions::default());
+    assert_eq!((report.violation_count, report.unverified_read_count), (0, 1));
+    history.with_read(Selector::Latest, 12, "bacdefghijkl").assert_violations(&[Promise::P2]);
+}
+
+#[test]
+fn success_without_a_majority_violates_p5() {
+    let history =
+        create_history().with_entry(Entry::Isolation { client: 1, start_us: 3000, end_us: 9000 });
+    history.clone().with_read(Selector::Stale, 2, "aabbb").assert_violations(&[]);
+    history.clone().with_read(Selector::Latest, 2, "aabbb").assert_violations(&[Promise::P5]);
+    history.with_success(create_write(0, "c"), 3).assert_violations(&[Promise::P5]);
+}
+
+#[test]
+fn early_expiry_violates_retention() {
+    let expire_version = |retention_us, history_bytes, lease_timeout_us| {
+        let selector = Selector::Pinned { version: 1, since_us: 1600 };
+        let history = create_history().with_error(create_read(selector), ErrorKind::VersionExpired);
+        let history = history.with_read(Selector::Latest, 2, "aabbb");
+        history.with_entry(Entry::Settings { retention_us, history_bytes, lease_timeout_us })
+    };
+    expire_version(1500, 4096, 1500).assert_violations(&[]);
+    expire_version(1501, 4096, 1500).assert_violations(&[Promise::Retention]);
+    expire_version(1500, 4097, 1500).assert_violations(&[Promise::Retention]);
+    expire_version(1500, 4096, 1501).assert_violations(&[Promise::Retention]);
+}
+
+#[test]
+fn conditional_write_fails_exactly_on_an_overlap() {
+    let create_call = |offset| Call::Write {
+        ranges: vec![(offset, encode_text("cc"))],
+        if_unchanged_since: Some(1),
+    };
+    create_history().with_success(create_call(0), 3).assert_violations(&[]);
+    create_history()
+        .with_success(create_call(1), 3)
+        .assert_violations(&[Promise::ConditionalWrite]);
+    let reject_call = |offset| {
+        create_history().with_error(create_call(offset), ErrorKind::Conflict).with_read(
+            Selector::Latest,
+            2,
+            "aabbb",
+        )
+    };
+    reject_call(1).assert_violations(&[]);
+    reject_call(0).assert_violations(&[Promise::ConditionalWrite]);
+}
+
+#[test]
+fn restore_and_clone_have_the_content_of_their_source() {
+    let restored = create_history().with_success(Call::Restore { version: 1, fence: false }, 3);
+    let cloned = create_history()
+        .with_success(Call::Clone { source: "/file".to_owned(), version: 1 }, 1)
+        .on_path("/copy");
+    for (text, expected) in [("aaaa", &[][..]), ("aabbb", &[Promise::P2])] {
+        restored.clone().with_read(Selector::Latest, 3, text).assert_violations(expected);
+        cloned
+            .clone()
+            .with_read(Selector::Latest, 1, text)
+            .on_path("/copy")
+            .assert_violations(expected);
+    }
+}
+
+#[test]
+fn diff_covers_every_changed_byte() {
+    let return_ranges = |ranges| {
+        let call = Call::Diff { old_version: 1, new_version: 2 };
+        create_history().push(call, Outcome::Ok(Reply { ranges, ..Version(2).into() }))
+    };
+    return_ranges(vec![(1, 4)]).assert_violations(&[]);
+    return_ranges(vec![(3, 2)]).assert_violations(&[Promise::P2]);
+}
+
+#[test]
+fn write_through_an_older_handle_violates_fencing() {
+    let history = create_history()
+        .with_success(Call::Restore { version: 1, fence: true }, 3)
+        .with_success(create_write(0, "c"), 4);
+    history.assert_violations(&[]);
+    history.clone().edit_last(|operation| operation.opened_us = 3600).assert_violations(&[]);
+    history
+        .edit_last(|operation| operation.opened_us = 2600)
+        .assert_violations(&[Promise::Fencing]);
+    create_history()
+        .with_error(create_write(0, "c"), ErrorKind::Fenced)
+        .assert_violations(&[Promise::Fencing]);
+}
+
+#[test]
+fn paths_change_in_real_time_order() {
+    let created = History::default().with_success(Call::Create, 0);
+    created
+        .clone()
+        .with_error(Call::Remove, ErrorKind::NotFound)
+        .assert_violations(&[Promise::Naming]);
+    let renamed = created.with_success(Call::Rename { target: "/new".to_owned() }, 0);
+    let found = renamed.clone().with_success(Call::Lookup, 0);
+    let missing = renamed.with_error(Call::Lookup, ErrorKind::NotFound);
+    found.assert_violations(&[Promise::Naming]);
+    found.on_path("/new").assert_violations(&[]);
+    missing.assert_violations(&[]);
+    missing.on_path("/new").assert_violations(&[Promise::Naming]);
+    History::default()
+        .with_error(Call::Create, ErrorKind::AlreadyExists)
+        .assert_violations(&[Promise::Errors]);
+}
+
+#[test]
+fn tag_keeps_its_version_until_it_is_removed() {
+    let (name, selector) = ("step".to_owned(), Selector::Tag("step".to_owned()));
+    let history = create_history()
+        .with_success(Call::AddTag { name: name.clone(), selector: Selector::Version(1) }, 1);
+    history.clone().with_read(selector.clone(), 1, "aaaa").assert_violations(&[]);
+    history.clone().with_read(selector.clone(), 2, "aabbb").assert_violations(&[Promise::Naming]);
+    let add_miss = |history: History| {
+        history.with_error(create_read(selector.clone()), ErrorKind::VersionNotFound)
+    };
+    add_miss(history.clone()).assert_violations(&[Promise::Naming]);
+    add_miss(history.with_unknown(Call::RemoveTag { name })).assert_violations(&[]);
+}
+
+#[test]
+fn edited_file_parses_and_a_bad_line_is_named() {
+    let history = create_history().0;
+    let text = format!("\u{feff}{}", format_history(&history).replace('\n', " \r\n\r\n"));
+    assert_eq!(parse_history(&text).expect("the history parses"), history);
+    let error = parse_history(&(text + "{}")).expect_err("line 5 is invalid");
+    assert!(error.to_string().starts_with("line 5 "), "{error}");
+}
