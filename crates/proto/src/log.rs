@@ -11,7 +11,7 @@ use smallvec::SmallVec;
 
 use crate::plan::ReadPlan;
 use crate::record::Record;
-use crate::{ByteRange, FileKey, GroupId, LeaseId, Sequence, Version, define_methods};
+use crate::{ByteRange, FileId, FileKey, GroupId, LeaseId, Sequence, Version, define_methods};
 
 define_methods! {
     300, Reader: OpenLease => LeaseId;
@@ -185,7 +185,7 @@ pub struct DeleteHistory {
 pub struct CloneHistory {
     pub source: FileKey,
     pub version: Version,
-    pub target: FileKey,
+    pub target: FileId,
 }
 
 /// Describes every log replica on the recipient.

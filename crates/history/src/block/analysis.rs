@@ -30,11 +30,10 @@ impl Block {
         });
         let (archived_count, image_run_count) =
             (self.archive.entry_count, self.usage.image_run_count);
-        match row_count {
-            Some(row_count) if row_count == self.entries[step.start].row_count as usize => {}
-            Some(_) => self.replay_entries(step.clone(), is_near, &mut context.owner_map),
-            None => self.hide_beneath_full_block(step.clone(), block_bytes),
+        if row_count.is_some_and(|count| count > self.entries[step.start].row_count as usize) {
+            self.replay_entries(step.clone(), is_near, &mut context.owner_map);
         }
+        self.hide_beneath_full_block(step.clone(), block_bytes);
         context.budget.consume_units(row_count.unwrap_or(max_rows / 16) + step.end / 8 + 1);
 
         let hidden_count = self.archive.entry_count - archived_count;
@@ -83,12 +82,14 @@ impl Block {
         owner_map.clear();
     }
 
-    /// Without a replay, only an entry that fills the block is known to hide others.
+    /// An entry that fills the block also hides the entries whose visible bytes are overestimated.
     fn hide_beneath_full_block(&mut self, step: Range<usize>, block_bytes: u32) {
         if let Some(index) = step.rev().find(|&i| self.entries[i].count_bytes() == block_bytes) {
             let entry = self.entries[index];
             for owner in 0..index {
-                self.overwrite_bytes(owner, self.entries[owner].visible_bytes, &entry);
+                if let byte_count @ 1.. = self.entries[owner].visible_bytes {
+                    self.overwrite_bytes(owner, byte_count, &entry);
+                }
             }
         }
     }
