@@ -53,7 +53,29 @@ impl ClusterRouter {
         request: &R,
         deadline: Instant,
     ) -> Result<R::Response, CallError> {
+        self.run_group_call(group, request, deadline, MIN_PROBE_DELAY).await
+    }
+
+    /// Like [`Self::call_group`], for a long poll: a request that the leader holds until an event.
+    /// The other members are asked only about once a second.
+    pub async fn poll_group<R: Request>(
+        &self,
+        group: GroupId,
+        request: &R,
+        deadline: Instant,
+    ) -> Result<R::Response, CallError> {
+        self.run_group_call(group, request, deadline, MAX_DELAY).await
+    }
+
+    async fn run_group_call<R: Request>(
+        &self,
+        group: GroupId,
+        request: &R,
+        deadline: Instant,
+        min_probe_delay: Duration,
+    ) -> Result<R::Response, CallError> {
         let mut call = GroupCall {
+            min_probe_delay,
             router: self,
             group,
             request,
@@ -79,6 +101,7 @@ struct GroupCall<'a, R> {
     request: &'a R,
     start_time: Instant,
     deadline: Instant,
+    min_probe_delay: Duration,
     /// The unanswered attempts, at most one per node.
     attempts: SmallVec<[(NodeId, Call<R>); 1]>,
     last_chosen_member: Option<NodeId>,
@@ -133,7 +156,8 @@ impl<R: Request> GroupCall<'_, R> {
     }
 
     fn compute_delay(&self) -> Duration {
-        let min_delay = if self.attempts.is_empty() { MIN_RETRY_DELAY } else { MIN_PROBE_DELAY };
+        let min_delay =
+            if self.attempts.is_empty() { MIN_RETRY_DELAY } else { self.min_probe_delay };
         (self.start_time.elapsed() / 8).clamp(min_delay, MAX_DELAY)
     }
 

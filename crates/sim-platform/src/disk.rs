@@ -111,6 +111,23 @@ impl Disk {
         self.state.lock().faults = faults;
     }
 
+    pub fn update_faults(&self, update: impl FnOnce(&mut DiskFaults)) {
+        update(&mut self.state.lock().faults);
+    }
+
+    /// Returns the position of a random nonzero byte of a random file, which avoids padding.
+    pub fn choose_written_byte(&self) -> Option<(PathBuf, u64)> {
+        let (path, _) = self.random.choose_value(&self.list_files());
+        let state = self.state.lock();
+        let inode = state.files[&path].lock();
+        let offsets: Vec<u64> = (0..)
+            .zip(inode.content())
+            .filter(|(_, byte)| **byte != 0)
+            .map(|(offset, _)| offset)
+            .collect();
+        (!offsets.is_empty()).then(|| (path, self.random.choose_value(&offsets)))
+    }
+
     /// Returns the path and length of every file.
     pub fn list_files(&self) -> Vec<(PathBuf, u64)> {
         let state = self.state.lock();

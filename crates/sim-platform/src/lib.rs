@@ -11,7 +11,7 @@ mod random;
 mod simulation;
 
 pub use disk::{Disk, DiskFaults, DiskImage};
-pub use machine::{Machine, get_running_machine};
+pub use machine::Machine;
 pub use network::{MessageFaults, SimulatedNetwork};
 pub use random::Random;
-pub use simulation::Simulation;
+pub use simulation::{Simulation, describe_current_task};

@@ -1,6 +1,5 @@
 //! A simulated machine, which has a disk and a wall clock and runs one process at a time.
 
-use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::sync::Arc;
@@ -14,18 +13,10 @@ use piecelog_runtime::{Environment, FileSystem, Network, Platform};
 use tokio::task::AbortHandle;
 
 use crate::network::NetworkInterface;
+use crate::simulation::RUNNING_HOST;
 use crate::{Disk, Simulation};
 
 const INITIAL_UNIX_MS: i64 = 1_800_000_000_000;
-
-thread_local! {
-    static RUNNING_MACHINE: RefCell<Option<Arc<str>>> = const { RefCell::new(None) };
-}
-
-/// Returns the host name of the machine whose task is being polled, for labeling log output.
-pub fn get_running_machine() -> Option<Arc<str>> {
-    RUNNING_MACHINE.with_borrow(Clone::clone)
-}
 
 /// Clones refer to the same machine.
 #[derive(Clone)]
@@ -149,9 +140,9 @@ impl Platform for Process {
         #[expect(clippy::disallowed_methods, reason = "this implements Environment::spawn")]
         let task = tokio::spawn(poll_fn(move |context| {
             std::task::ready!(scheduler.lock().poll_running(context));
-            RUNNING_MACHINE.set(Some(host.clone()));
+            RUNNING_HOST.set(Some(host.clone()));
             let result = future.as_mut().poll(context);
-            RUNNING_MACHINE.set(None);
+            RUNNING_HOST.set(None);
             result.map(|()| drop(scheduler.lock().tasks.remove(&task_number)))
         }));
         let mut scheduler = self.scheduler.lock();

@@ -2,12 +2,13 @@
 
 use std::fs;
 use std::io::{self, IoSlice, IoSliceMut};
-use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::Path;
 use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::{Bytes, BytesMut};
+use rustix::buffer::spare_capacity;
 use rustix::io::{ReadWriteFlags, retry_on_intr};
 
 use crate::{DiskSpace, File, FileMetadata, FileSystem, OpenMode};
@@ -165,16 +166,15 @@ fn read_cached_range(file: &fs::File, (offset, length): (u64, usize)) -> Option<
 }
 
 fn read_range(file: &fs::File, (offset, length): (u64, usize)) -> io::Result<Bytes> {
-    let mut buffer = BytesMut::zeroed(length);
-    let mut filled_length = 0;
-    while filled_length < length {
-        match file.read_at(&mut buffer[filled_length..], offset + filled_length as u64)? {
-            0 => break,
-            byte_count => filled_length += byte_count,
+    let mut buffer = Vec::with_capacity(length);
+    while buffer.len() < length {
+        let position = offset + buffer.len() as u64;
+        if retry_on_intr(|| rustix::io::pread(file, spare_capacity(&mut buffer), position))? == 0 {
+            break;
         }
     }
-    buffer.truncate(filled_length);
-    Ok(buffer.freeze())
+    buffer.truncate(length);
+    Ok(buffer.into())
 }
 
 fn write_buffers(file: &fs::File, mut offset: u64, buffers: &[Bytes]) -> io::Result<()> {
