@@ -11,7 +11,7 @@ use piecelog_proto::checksum::compute_checksum;
 pub const ALIGNMENT_BYTES: u64 = 4096;
 /// The first two blocks each hold a copy of the segment header.
 pub const FIRST_BATCH_OFFSET: u64 = 2 * ALIGNMENT_BYTES;
-pub(crate) const BATCH_HEADER_BYTES: usize = 40;
+pub(crate) const BATCH_HEADER_BYTES: usize = 41;
 
 const MAGIC: [u8; 8] = *b"PLSEGMNT";
 const SEGMENT_HEADER_BYTES: usize = 40;
@@ -82,6 +82,7 @@ pub(crate) struct BatchHeader {
     pub body_length: u32,
     pub attachment_length: u32,
     pub body_checksum: u32,
+    pub is_footer: bool,
 }
 
 impl BatchHeader {
@@ -93,6 +94,7 @@ impl BatchHeader {
         bytes.put_u32_le(self.body_length);
         bytes.put_u32_le(self.attachment_length);
         bytes.put_u32_le(self.body_checksum);
+        bytes.put_u8(self.is_footer.into());
         bytes.put_u32_le(compute_checksum(&bytes));
         bytes.into()
     }
@@ -107,6 +109,7 @@ impl BatchHeader {
             body_length: fields.get_u32_le(),
             attachment_length: fields.get_u32_le(),
             body_checksum: fields.get_u32_le(),
+            is_footer: fields.get_u8() != 0,
         };
         (header.nonce == nonce && header.offset == offset).then_some(header)
     }

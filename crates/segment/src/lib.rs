@@ -7,7 +7,7 @@
 //! Invariants (I7):
 //! - A writer refuses every operation after one that failed or was cancelled.
 //! - A segment has one writer in its life, so a batch behind a torn one never becomes valid.
-//! - Opening a segment fsyncs it, so everything that recovery reads is durable.
+//! - Everything that recovery returns is durable, even if an fsync failed before the restart.
 
 mod directory;
 mod format;

@@ -79,17 +79,18 @@ impl SegmentReader {
         Ok(self.decode_batch(bytes, offset).map(|(_, batch)| batch.body))
     }
 
-    /// Reads every batch except the footer.
+    /// Reads every batch except the footer, and makes sure that they are durable.
     pub async fn scan_batches(&self) -> io::Result<SegmentScan> {
         let footer_offset = self.header.footer_offset;
         let content = self.file.read_at(0, footer_offset.unwrap_or(self.file_length) as usize);
-        let intact_batches = self.find_intact_batches(&content.await?);
+        let content = content.await?;
+        let intact_batches = self.find_intact_batches(&content);
         let recorded_offsets = intact_batches.iter().map(|(header, _)| header.synced_offset);
         let synced_offset = footer_offset.or(recorded_offsets.max()).unwrap_or(FIRST_BATCH_OFFSET);
 
         let (mut batches, mut corrupt_ranges) = (Vec::new(), Vec::new());
         let mut end_offset = FIRST_BATCH_OFFSET;
-        for (header, batch) in intact_batches {
+        for (header, batch) in intact_batches.into_iter().filter(|(header, _)| !header.is_footer) {
             if batch.offset > end_offset {
                 if end_offset >= synced_offset {
                     break;
@@ -102,6 +103,13 @@ impl SegmentReader {
         if end_offset < synced_offset {
             corrupt_ranges.push(end_offset..synced_offset);
             end_offset = synced_offset;
+        }
+        if end_offset > synced_offset {
+            // Linux marks pages clean when their fsync fails, so these batches may exist only in
+            // the page cache. Another fsync would not write them unless they are dirtied again.
+            let tail =
+                content.slice(synced_offset as usize..content.len().min(end_offset as usize));
+            self.file.write_and_sync_at(synced_offset, vec![tail]).await?;
         }
         Ok(SegmentScan { batches, corrupt_ranges, end_offset, synced_offset })
     }

@@ -76,6 +76,7 @@ impl SegmentWriter {
             body_length: sum_lengths(&body),
             attachment_length: sum_lengths(&attachment),
             body_checksum: compute_body_checksum(&body),
+            is_footer: self.header.footer_offset.is_some(),
         };
         let content_end = header.get_attachment_offset() + u64::from(header.attachment_length);
         let padding = &PADDING[..(header.get_end_offset() - content_end) as usize];
@@ -84,21 +85,15 @@ impl SegmentWriter {
 
         // The flag stays set if the write fails or this future is dropped.
         self.has_failed = true;
-        let result = match durability {
-            Durability::Synced => self.file.write_and_sync_at(header.offset, buffers).await,
-            Durability::Buffered => self.file.write_at(header.offset, buffers).await,
-        };
-        if let Err(error) = result {
-            // Linux marks pages clean when their write fails. Unless they are dropped, a restarted
-            // process would read them from the page cache and take them for durable.
-            self.file.set_length(self.synced_offset).await.ok();
-            return Err(error);
+        match durability {
+            Durability::Synced => {
+                self.file.write_and_sync_at(header.offset, buffers).await?;
+                self.synced_offset = header.get_end_offset();
+            }
+            Durability::Buffered => self.file.write_at(header.offset, buffers).await?,
         }
         self.has_failed = false;
         self.end_offset = header.get_end_offset();
-        if durability == Durability::Synced {
-            self.synced_offset = self.end_offset;
-        }
         Ok(header.get_attachment_offset())
     }
 

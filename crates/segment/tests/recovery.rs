@@ -75,7 +75,7 @@ async fn body_attachment_and_footer_are_read_back() {
 #[tokio::test]
 async fn damage_below_the_synced_offset_is_corruption() {
     let (fixture, _writer) = Fixture::create(&[Synced; 3]).await;
-    for offset in get_batch_offset(1)..=get_batch_offset(1) + 40 {
+    for offset in get_batch_offset(1)..=get_batch_offset(1) + 41 {
         fixture.corrupt_byte(offset);
         let scan = fixture.scan_batches().await;
         assert_eq!(list_indexes(&scan), [0, 2]);

@@ -1,0 +1,72 @@
+//! Damage to stored data, which must be reported and never returned or taken for absence (I7).
+
+use piecelog_proto::storage::{Fragment, FragmentStatus};
+use piecelog_segment::FIRST_BATCH_OFFSET;
+use piecelog_sim_platform::DiskFaults;
+use piecelog_storage::PieceError;
+
+use crate::fixture::{Fixture, Setup, build_id, build_piece_with_length, wait_for_cleaner};
+
+/// Writes pieces 0 to 2 in separate batches, and flips a bit at `offset` of the first batch.
+async fn corrupt_first_batch(fixture: &mut Fixture, offset: u64) {
+    for number in 0..3 {
+        fixture.put_piece(build_piece_with_length(number, 10_000)).await.unwrap();
+    }
+    let disk = fixture.machine.disk();
+    let (path, _) = disk.list_files().into_iter().max_by_key(|(_, length)| *length).unwrap();
+    disk.flip_bit(&path, FIRST_BATCH_OFFSET + offset);
+}
+
+#[test]
+fn a_corrupt_piece_stays_listed_until_it_is_replaced() {
+    Setup::default().run(1, async |mut fixture| {
+        corrupt_first_batch(&mut fixture, 1000).await;
+        let fragments = [0, 5000].map(|offset| Fragment { piece: build_id(0), offset, length: 10 });
+        let (statuses, buffers) = fixture.store.read_fragments(&fragments).await.unwrap();
+        assert!(matches!(statuses[..], [FragmentStatus::Corrupt, FragmentStatus::Found { .. }]));
+        assert_eq!(buffers, [fixture.expected[&0].data.slice(5000..5010)]);
+
+        fixture.restart_process().await;
+        wait_for_cleaner().await;
+        let info = fixture.store.get_piece_info(build_id(0)).unwrap();
+        assert_eq!(fixture.store.list_corrupt_pieces(), [info]);
+        assert_eq!(fixture.store.list_pieces(info.storage_group, None, 10), [info]);
+
+        fixture.put_piece(build_piece_with_length(0, 10_000)).await.unwrap();
+        fixture.verify_pieces().await;
+        fixture.machine.cut_power();
+        fixture.restart_process().await;
+        fixture.verify_pieces().await;
+    });
+}
+
+#[test]
+fn lost_piece_ids_are_reported_until_the_node_has_caught_up() {
+    Setup::default().run(1, async |mut fixture| {
+        corrupt_first_batch(&mut fixture, 0).await;
+        for _ in 0..2 {
+            fixture.restart_process().await;
+            wait_for_cleaner().await;
+            assert!(fixture.store.has_lost_pieces());
+        }
+        fixture.put_piece(build_piece_with_length(0, 10_000)).await.unwrap();
+        fixture.store.clear_lost_pieces();
+        wait_for_cleaner().await;
+        fixture.restart_process().await;
+        fixture.verify_pieces().await;
+    });
+}
+
+#[test]
+fn a_transient_read_error_destroys_nothing() {
+    Setup::default().run(1, async |mut fixture| {
+        assert_eq!(fixture.put_pieces(0..200).await, []);
+        let disk = fixture.machine.disk().clone();
+        disk.set_faults(DiskFaults { read_error_rate: 1.0, ..DiskFaults::default() });
+        fixture.delete_pieces(|number| number % 2 == 0);
+        wait_for_cleaner().await;
+        assert_eq!(fixture.store.read_piece(build_id(1)).await, Err(PieceError::Corrupt));
+        disk.set_faults(DiskFaults::default());
+        fixture.verify_pieces().await;
+    });
+}

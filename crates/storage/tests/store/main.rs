@@ -1,0 +1,8 @@
+//! Runs the piece store on a simulated disk, and compares it with a map of acknowledged pieces.
+#![cfg(test)]
+
+mod corruption;
+mod crashes;
+mod fixture;
+mod operations;
+mod space;

@@ -1,0 +1,123 @@
+//! Puts, reads and listings on a healthy disk.
+
+use piecelog_proto::checksum::compute_checksum;
+use piecelog_proto::limits::MAX_PIECE_BYTES;
+use piecelog_proto::storage::{Fragment, FragmentStatus};
+use piecelog_proto::{ErrorKind, RpcError, StorageGroupId};
+use piecelog_storage::PieceError;
+
+use crate::fixture::{Setup, build_id, build_piece, build_piece_with_length, get_error_kind};
+
+#[test]
+fn fragments_match_the_written_bytes() {
+    Setup::default().run(1, async |mut fixture| {
+        assert_eq!(fixture.put_pieces(0..100).await, []);
+        for (number, length) in [(100, 0), (101, 4096), (102, MAX_PIECE_BYTES)] {
+            fixture.put_piece(build_piece_with_length(number, length)).await.unwrap();
+        }
+        let mut fragments = vec![Fragment { piece: build_id(999), offset: 0, length: 1 }];
+        let (mut statuses, mut buffers) = (vec![FragmentStatus::NotFound], Vec::new());
+        for piece in fixture.expected.values().rev().cycle().take(500) {
+            let start = fixture.simulation.random.sample_range(0..=piece.data.len());
+            let end = fixture.simulation.random.sample_range(start..=piece.data.len());
+            let data = piece.data.slice(start..end);
+            let (offset, length) = (start as u32, data.len() as u32);
+            fragments.push(Fragment { piece: piece.id, offset, length });
+            statuses.push(FragmentStatus::Found { checksum: compute_checksum(&data) });
+            buffers.push(data);
+        }
+        assert!(fixture.store.read_fragments(&fragments).await.unwrap() == (statuses, buffers));
+    });
+}
+
+#[test]
+fn invalid_requests_are_rejected() {
+    Setup::default().run(1, async |mut fixture| {
+        let mut damaged_piece = build_piece(0);
+        damaged_piece.checksums[0] ^= 1;
+        assert_eq!(get_error_kind(fixture.put_piece(damaged_piece).await), ErrorKind::Corruption);
+        let result = fixture.put_piece(build_piece_with_length(0, MAX_PIECE_BYTES + 1)).await;
+        assert_eq!(get_error_kind(result), ErrorKind::InvalidArgument);
+        assert_eq!(fixture.store.read_piece(build_id(0)).await, Err(PieceError::NotFound));
+
+        fixture.put_piece(build_piece_with_length(0, 100)).await.unwrap();
+        for (offset, length) in [(0, 101), (101, 0), (u32::MAX, 2)] {
+            let fragments = [Fragment { piece: build_id(0), offset, length }];
+            let error = fixture.store.read_fragments(&fragments).await.unwrap_err();
+            assert_eq!(error.kind, ErrorKind::InvalidArgument);
+        }
+    });
+}
+
+#[test]
+fn a_known_id_accepts_only_the_same_content() {
+    Setup::default().run(1, async |mut fixture| {
+        let piece = build_piece_with_length(0, 5000);
+        let mut conflicting_piece = build_piece_with_length(15, 5000);
+        conflicting_piece.id = piece.id;
+        for _ in 0..2 {
+            let results = futures::join!(
+                fixture.store.put_piece(piece.clone()),
+                fixture.store.put_piece(conflicting_piece.clone()),
+                fixture.store.put_piece(piece.clone()),
+            );
+            assert_eq!((results.0, results.2), (Ok(()), Ok(())));
+            assert_eq!(get_error_kind(results.1), ErrorKind::InvalidArgument);
+            assert_eq!(fixture.store.read_piece(piece.id).await.as_ref(), Ok(&piece));
+            assert_eq!(fixture.store.get_statistics().piece_bytes, 5000);
+            fixture.restart_process().await;
+        }
+    });
+}
+
+#[test]
+fn flush_waits_for_earlier_puts_and_a_full_queue_refuses_more() {
+    let mut setup = Setup::default();
+    setup.options.max_queued_bytes = 10_000;
+    setup.run(1, async |fixture| {
+        for number in 0..10 {
+            let piece = build_piece_with_length(number, 1000);
+            fixture.store.submit_put(piece, |result| result.unwrap());
+        }
+        let piece = build_piece_with_length(10, 1000);
+        assert_eq!(fixture.store.put_piece(piece.clone()).await, Err(RpcError::Overloaded));
+        fixture.store.flush().await;
+        assert_eq!(fixture.store.get_statistics().piece_count, 10);
+        assert_eq!(fixture.store.put_piece(piece).await, Ok(()));
+    });
+}
+
+#[test]
+fn pages_list_a_storage_group_in_id_order() {
+    Setup::default().run(1, async |mut fixture| {
+        assert_eq!(fixture.put_pieces(0..200).await, []);
+        fixture.delete_pieces(|number| number % 5 == 1 || number % 7 == 0);
+        assert_eq!(fixture.store.list_storage_groups(), [0, 2, 3, 4].map(StorageGroupId));
+        for group in (0..5).map(StorageGroupId) {
+            let pieces = fixture.expected.values().filter(|piece| piece.storage_group == group);
+            let mut expected: Vec<_> = pieces.map(|piece| piece.id).collect();
+            expected.sort();
+            let mut actual = Vec::new();
+            for _ in 0..10 {
+                let page = fixture.store.list_pieces(group, actual.last().copied(), 6);
+                actual.extend(page.iter().map(|info| info.id));
+            }
+            assert_eq!(actual, expected);
+        }
+    });
+}
+
+#[test]
+fn pieces_spread_over_all_disks() {
+    let setup = Setup { directories: vec!["/a".into(), "/b".into()], ..Setup::default() };
+    setup.run(1, async |mut fixture| {
+        assert_eq!(fixture.put_pieces(0..400).await, []);
+        let files = fixture.machine.disk().list_files();
+        let first_bytes: u64 =
+            files.iter().filter(|(path, _)| path.starts_with("/a")).map(|file| file.1).sum();
+        let percentage = first_bytes * 100 / fixture.machine.disk().count_used_bytes();
+        assert!((40..60).contains(&percentage), "{percentage}% are on the first disk");
+        fixture.restart_process().await;
+        fixture.verify_pieces().await;
+    });
+}

@@ -1,0 +1,93 @@
+//! Cleaning, the return of space, and full disks.
+
+use std::time::Duration;
+
+use piecelog_proto::ErrorKind;
+use piecelog_sim_platform::DiskFaults;
+
+use crate::fixture::{
+    Fixture, SEGMENT_BYTES, Setup, build_piece, get_error_kind, wait_for_cleaner,
+};
+
+/// Three open segments, a spare one and two reserved files.
+const FIXED_BYTES: u64 = 6 * SEGMENT_BYTES;
+
+fn assert_usage_at_most(fixture: &Fixture, max_ratio: f64) {
+    let piece_bytes = fixture.store.get_statistics().piece_bytes;
+    let used_bytes = fixture.machine.disk().count_used_bytes();
+    let max_bytes = (piece_bytes as f64 * max_ratio) as u64 + FIXED_BYTES;
+    assert!(used_bytes <= max_bytes, "used_bytes {used_bytes} for piece_bytes {piece_bytes}");
+}
+
+#[test]
+fn an_idle_store_returns_its_garbage() {
+    Setup::default().run(1, async |mut fixture| {
+        assert_eq!(fixture.put_pieces(0..3000).await, []);
+        for divisor in [4, 2, 1] {
+            fixture.delete_pieces(|number| number % divisor == 0);
+            wait_for_cleaner().await;
+            assert_usage_at_most(&fixture, 1.2);
+            fixture.verify_pieces().await;
+            let statistics = fixture.store.get_statistics();
+            assert_eq!(statistics.used_bytes, fixture.machine.disk().count_used_bytes());
+            wait_for_cleaner().await;
+            assert_eq!(fixture.store.get_statistics(), statistics, "the cleaner keeps running");
+        }
+    });
+}
+
+#[test]
+fn usage_and_write_amplification_stay_bounded_under_random_overwrites() {
+    let mut setup = Setup::default();
+    setup.options.idle_window = Duration::from_secs(1);
+    setup.run(1, async |mut fixture| {
+        let random = fixture.simulation.random.clone();
+        for round in 0..200 {
+            assert_eq!(fixture.put_pieces(round * 50..(round + 1) * 50).await, []);
+            fixture.delete_pieces(|_| random.sample_bool(0.05));
+            tokio::time::sleep(Duration::from_millis(500)).await;
+            assert_usage_at_most(&fixture, 2.2);
+        }
+        let statistics = fixture.store.get_statistics();
+        assert!(statistics.written_bytes < 2 * statistics.put_bytes, "{statistics:?}");
+        fixture.verify_pieces().await;
+    });
+}
+
+#[test]
+fn a_full_disk_refuses_puts_until_pieces_are_deleted() {
+    let capacity_bytes = 16 << 20;
+    let faults = DiskFaults { capacity_bytes, ..DiskFaults::default() };
+    Setup { faults, ..Setup::default() }.run(1, async |mut fixture| {
+        for error in fixture.put_pieces(0..2000).await {
+            assert_eq!(get_error_kind(Err(error)), ErrorKind::NoSpace);
+        }
+        wait_for_cleaner().await;
+        let used_bytes = fixture.machine.disk().count_used_bytes();
+        assert!((80..97).contains(&(used_bytes * 100 / capacity_bytes)), "{used_bytes}");
+
+        fixture.restart_process().await;
+        fixture.verify_pieces().await;
+        fixture.delete_pieces(|number| number % 2 == 0);
+        wait_for_cleaner().await;
+        assert_eq!(fixture.put_pieces(2000..2400).await, []);
+        fixture.verify_pieces().await;
+    });
+}
+
+#[test]
+fn cleaning_works_after_another_program_has_filled_the_disk() {
+    Setup::default().run(1, async |mut fixture| {
+        assert_eq!(fixture.put_pieces(0..1500).await, []);
+        wait_for_cleaner().await;
+        let capacity_bytes = fixture.machine.disk().count_used_bytes();
+        fixture.machine.disk().set_faults(DiskFaults { capacity_bytes, ..DiskFaults::default() });
+        fixture.restart_process().await;
+        assert_eq!(get_error_kind(fixture.put_piece(build_piece(1500)).await), ErrorKind::NoSpace);
+
+        fixture.delete_pieces(|number| number % 2 == 0);
+        wait_for_cleaner().await;
+        assert_eq!(fixture.put_pieces(1500..1700).await, []);
+        fixture.verify_pieces().await;
+    });
+}
