@@ -56,6 +56,10 @@ impl Client {
         &self.session.router
     }
 
+    pub fn options(&self) -> &ClientOptions {
+        &self.session.options
+    }
+
     /// Ends the client's leases, which releases its pins and uncommitted pieces at once instead of
     /// after the lease timeout. Later writes and pins fail.
     pub async fn close(&self) {
