@@ -44,10 +44,10 @@ pub enum Command {
     /// Gives [`Output::Pinned`].
     AcquirePin(AcquirePin),
     CommitImage(CommitImage),
-    /// Expires versions, tags and results, and does a bounded amount of pruning. `elapsed_ms` is
-    /// the monotonic time since this leader last proposed the command, or since it began to lead.
+    /// Expires versions, tags and results, and does a bounded amount of pruning. `now_ms` is
+    /// the clock at the start of the leader's term plus the monotonic time since then.
     AdvanceClock {
-        elapsed_ms: u64,
+        now_ms: u64,
         unix_ms: u64,
     },
     /// Gives [`Output::Tagged`].

@@ -55,9 +55,7 @@ impl LogState {
             }
             Command::SettleLease { lease, settled } => self.settle_lease(lease, &settled)?,
             Command::EndLeases { leases } => leases.into_iter().for_each(|id| self.end_lease(id)),
-            Command::AdvanceClock { elapsed_ms, unix_ms } => {
-                self.advance_clock(elapsed_ms, unix_ms)
-            }
+            Command::AdvanceClock { now_ms, unix_ms } => self.advance_clock(now_ms, unix_ms),
             Command::OpenLease => return Ok(Output::Lease(self.context.leases.open_lease())),
             Command::Commit(request) => return self.apply_commit(&request),
             Command::AcquirePin(request) => return self.acquire_pin(&request),

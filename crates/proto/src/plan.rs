@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ByteRange, PieceId, StorageGroupId, StridedRange, Version};
+use crate::{PieceId, StorageGroupId, StridedRange, Version};
 
 /// A piece and the storage group that holds it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -21,16 +21,15 @@ pub enum RunSource {
     },
 }
 
-/// A run of which only the bytes within `clip` apply.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PlanRun {
     pub rows: StridedRange,
-    pub clip: ByteRange,
     pub source: RunSource,
 }
 
 /// Applying `runs` in order to zeros gives the requested bytes below `resolved_end` and `size`.
-/// Runs may extend beyond those bytes, where the result is meaningless.
+/// Runs may extend beyond those bytes, where the result is meaningless. The piece of a run that
+/// later runs overwrite entirely may be reclaimed at any time.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReadPlan {
     pub version: Version,

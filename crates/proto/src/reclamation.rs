@@ -5,7 +5,9 @@
 use serde::{Deserialize, Serialize};
 
 use crate::plan::PieceLocation;
-use crate::{FileId, GroupId, LeaseId, Sequence, StorageGroupId, define_methods};
+use crate::{
+    FileId, GroupId, LeaseId, Result, Sequence, StorageGroupId, define_methods, format_error,
+};
 
 define_methods! {
     500, Reader: GetPieceStates => Vec<PieceState>;
@@ -24,6 +26,19 @@ pub struct GetPieceStates {
     /// The caller's death queue cursors. A replica that has not reached one of them answers
     /// `Unsettled` instead of `Live`, because the caller may already have passed the piece's death.
     pub min_cursors: Vec<(StorageGroupId, u64)>,
+}
+
+impl GetPieceStates {
+    pub fn validate(&self) -> Result<()> {
+        let piece_count = self.pieces.len();
+        if piece_count > MAX_PIECES_PER_QUERY {
+            return Err(format_error!(
+                InvalidArgument,
+                "{piece_count} pieces exceed the limit of {MAX_PIECES_PER_QUERY} per query"
+            ));
+        }
+        Ok(())
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

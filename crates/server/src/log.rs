@@ -1,1 +1,105 @@
-//! The log service: leases, commits, pins and read plans.
+//! The log service, which connects the replicas of log groups on this node to the network.
+//!
+//! A request that changes state becomes a command, and is answered by a callback once the command
+//! is applied. A query reads the applied state, after a quorum check where I3 requires one. Only
+//! long polls have a task of their own.
+
+mod commands;
+mod group;
+mod leader;
+mod long_polls;
+mod machine;
+mod queries;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::RwLock;
+use piecelog_proto::log::{GetLogStatus, LogGroupStatus};
+use piecelog_proto::{GroupId, Request, RpcError};
+use piecelog_raft::Replica;
+use piecelog_rpc::{Responder, Router};
+use piecelog_runtime::Task;
+
+use self::group::LogGroup;
+pub use self::machine::LogMachine;
+use crate::NodeContext;
+
+pub struct LogService {
+    context: NodeContext,
+    /// Each attached group, and the task that runs its background work.
+    groups: RwLock<BTreeMap<GroupId, (Arc<LogGroup>, Task)>>,
+}
+
+impl LogService {
+    pub fn new(context: NodeContext) -> Arc<Self> {
+        Arc::new(Self { context, groups: RwLock::default() })
+    }
+
+    pub fn register(self: &Arc<Self>, router: &mut Router) {
+        router.add_handler(self, |service, GetLogStatus, _, responder| {
+            responder.respond(Ok(service.list_statuses()));
+        });
+        let mut routes = GroupRoutes { service: self, router };
+        routes.add_commands();
+        routes.add_queries();
+        routes.add_long_polls();
+    }
+
+    /// Starts to serve `group`.
+    pub fn attach_replica(&self, group: GroupId, replica: Replica<LogMachine>) {
+        let log_group = Arc::new(LogGroup::new(self.context.clone(), replica));
+        let task = self.context.environment.spawn(log_group.clone().run_background_work());
+        self.groups.write().insert(group, (log_group, task));
+    }
+
+    pub fn detach_replica(&self, group: GroupId) {
+        self.groups.write().remove(&group);
+    }
+
+    pub fn list_statuses(&self) -> Vec<LogGroupStatus> {
+        self.groups.read().values().map(|(group, _)| group.get_status()).collect()
+    }
+
+    fn get_group(&self, group: GroupId) -> Option<Arc<LogGroup>> {
+        self.groups.read().get(&group).map(|(group, _)| group.clone())
+    }
+}
+
+/// Registers the handlers of requests that address one log group.
+struct GroupRoutes<'a> {
+    service: &'a Arc<LogService>,
+    router: &'a mut Router,
+}
+
+impl GroupRoutes<'_> {
+    /// `handler` runs on the task of the connection, so it must return quickly.
+    fn add_handler<R: Request>(
+        &mut self,
+        handler: impl Fn(Arc<LogGroup>, R, Responder<R>) + Send + Sync + 'static,
+        get_group_id: fn(&R) -> GroupId,
+    ) {
+        self.router.add_handler(self.service, move |service, request, _, responder| match service
+            .get_group(get_group_id(&request))
+        {
+            Some(group) => handler(group, request, responder),
+            None => responder.respond(Err(RpcError::StaleMap)),
+        });
+    }
+
+    /// The future of `handler` runs on a task of its own.
+    fn add_async_handler<R: Request, F>(
+        &mut self,
+        handler: fn(Arc<LogGroup>, R) -> F,
+        get_group_id: fn(&R) -> GroupId,
+    ) where
+        F: Future<Output = Result<R::Response, RpcError>> + Send + 'static,
+    {
+        let environment = self.service.context.environment.clone();
+        let spawn_handler = move |group, request, responder: Responder<R>| {
+            let response = handler(group, request);
+            environment.spawn(async move { responder.respond(response.await) }).detach();
+        };
+        self.add_handler(spawn_handler, get_group_id);
+    }
+}

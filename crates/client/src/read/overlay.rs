@@ -147,7 +147,7 @@ pub(super) mod tests {
                 piece_offset,
             })
         });
-        (rows, source).prop_map(|(rows, source)| PlanRun { rows, clip: rows.get_bounds(), source })
+        (rows, source).prop_map(|(rows, source)| PlanRun { rows, source })
     }
 
     fn replay_runs(plan: &ReadPlan, ranges: &[ByteRange]) -> ByteSources {

@@ -30,6 +30,8 @@ struct StoredTag {
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct TagTable {
+    /// Rises whenever a tag is added or a collective tag ends.
+    pub revision: u64,
     by_name: OrdMap<Arc<str>, StoredTag>,
     by_version: OrdSet<(Version, Arc<str>)>,
 }
@@ -102,6 +104,7 @@ impl File {
         self.remove_tag(&name);
         let timer_ms = tag.ttl.map(|_| 0);
         self.timers.extend(timer_ms.map(|timer_ms| (timer_ms, Timer::Tag(name.clone()))));
+        self.tags.revision += 1;
         self.tags.by_version.insert((version, name.clone()));
         self.tags.by_name.insert(name, StoredTag { version, pending_ttl: tag.ttl, timer_ms });
         Ok(version)

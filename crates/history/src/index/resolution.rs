@@ -97,7 +97,7 @@ impl<'a> PlanBuilder<'a> {
             RunSource::Piece { piece_index, piece_offset: entry.piece_offset }
         });
         let rows = entry.get_rows(block_start);
-        self.plan.runs.push(PlanRun { rows, clip: rows.get_bounds(), source });
+        self.plan.runs.push(PlanRun { rows, source });
     }
 }
 

@@ -23,6 +23,11 @@ pub(super) enum Timer {
 }
 
 impl LogState {
+    /// Returns the replicated monotonic clock.
+    pub fn get_clock_ms(&self) -> u64 {
+        self.context.clock.now_ms
+    }
+
     /// Returns how long after the last `AdvanceClock` the next has work, if any is scheduled.
     pub fn get_maintenance_delay(&self) -> Option<Duration> {
         let now_ms = self.context.clock.now_ms;
@@ -38,8 +43,8 @@ impl LogState {
         self.has_maintenance_backlog
     }
 
-    pub(super) fn advance_clock(&mut self, elapsed_ms: u64, unix_ms: u64) {
-        let now_ms = self.context.clock.now_ms + elapsed_ms;
+    pub(super) fn advance_clock(&mut self, now_ms: u64, unix_ms: u64) {
+        let now_ms = self.context.clock.now_ms.max(now_ms);
         self.context.clock = Clock { now_ms, unix_ms };
         while let Some(timer) = self.context.pop_due_timer(&mut self.timers) {
             match timer {

@@ -54,6 +54,11 @@ impl LogState {
         Ok(reached.map(|version| ReachedVersion { version, status }))
     }
 
+    /// Returns a number that rises whenever a tag is added or a collective tag ends.
+    pub fn get_tag_revision(&self, file: FileId) -> Result<u64> {
+        Ok(self.get_file(file)?.tags.revision)
+    }
+
     pub fn list_tags(&self, request: &ListTags) -> Result<TagPage> {
         let tags = &self.get_file(request.file.id)?.tags;
         Ok(tags.list_tags(request.start_after.as_deref(), self.context.clock.now_ms))

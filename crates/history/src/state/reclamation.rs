@@ -2,21 +2,15 @@
 
 use piecelog_proto::reclamation::{
     DeadPieces, GetPieceStates, ListDeadPieces, ListLivePieces, LivePieceCursor, LivePieces,
-    MAX_PIECES_PER_QUERY, PieceState,
+    PieceState,
 };
-use piecelog_proto::{FileId, Result, Version, format_error};
+use piecelog_proto::{FileId, Result, Version};
 
 use super::LogState;
 
 impl LogState {
     pub fn get_piece_states(&self, request: &GetPieceStates) -> Result<Vec<PieceState>> {
-        let piece_count = request.pieces.len();
-        if piece_count > MAX_PIECES_PER_QUERY {
-            return Err(format_error!(
-                InvalidArgument,
-                "{piece_count} pieces exceed the limit of {MAX_PIECES_PER_QUERY} per query"
-            ));
-        }
+        request.validate()?;
         let (leases, pieces) = (&self.context.leases, &self.context.pieces);
         let mut cursors = request.min_cursors.iter();
         let is_lagging = cursors.any(|&(group, cursor)| pieces.count_deaths(group) < cursor);

@@ -167,11 +167,17 @@ impl Harness {
         self.apply(Command::RemoveTag(RemoveTag { header, file, name: name.into() }))
     }
 
+    /// Applies one `AdvanceClock`, which may leave a backlog.
+    pub fn advance_clock_once(&mut self, elapsed_ms: u64) {
+        let now_ms = self.state.get_clock_ms() + elapsed_ms;
+        self.apply(Command::AdvanceClock { now_ms, unix_ms: 0 }).unwrap();
+    }
+
     /// Advances the clock and completes all work that is then due.
     pub fn advance_clock(&mut self, elapsed_ms: u64) {
-        self.apply(Command::AdvanceClock { elapsed_ms, unix_ms: 0 }).unwrap();
+        self.advance_clock_once(elapsed_ms);
         while self.state.has_maintenance_backlog() {
-            self.apply(Command::AdvanceClock { elapsed_ms: 0, unix_ms: 0 }).unwrap();
+            self.advance_clock_once(0);
         }
     }
 

@@ -1,6 +1,6 @@
 //! Sizes of plans and of the index for large, hot and extreme inputs, at the default options.
 
-use piecelog_history::{Command, HistoryOptions};
+use piecelog_history::HistoryOptions;
 use piecelog_proto::compaction::BLOCK_BYTES;
 use piecelog_proto::limits::{MAX_FILE_BYTES, MAX_RUNS_PER_VERSION};
 use piecelog_proto::log::{Change, VersionSelector};
@@ -101,7 +101,7 @@ fn pruning_keeps_up_when_clock_commands_have_no_budget() {
     let mut harness = Harness::new(HistoryOptions { maintenance_budget: 33, ..Default::default() });
     for _ in 0..20 {
         (0..2000).for_each(|index| _ = harness.write_range(index * BLOCK_BYTES, 100));
-        harness.apply(Command::AdvanceClock { elapsed_ms: WINDOW_MS, unix_ms: 0 }).unwrap();
+        harness.advance_clock_once(WINDOW_MS);
     }
     assert!(harness.state.get_status().live_piece_count <= 3 * 2000);
 }

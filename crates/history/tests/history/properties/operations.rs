@@ -125,10 +125,9 @@ impl Scenario {
         record
     }
 
-    /// Applies one `AdvanceClock`, which may leave a backlog.
     pub fn advance_clock_once(&mut self) {
         let elapsed_ms = self.rng.random_range(0..self.max_clock_step_ms);
-        self.harness.apply(Command::AdvanceClock { elapsed_ms, unix_ms: 0 }).unwrap();
+        self.harness.advance_clock_once(elapsed_ms);
     }
 
     pub fn acquire_random_pin(&mut self, file: FileKey) {

@@ -1,0 +1,125 @@
+//! The requests that change a log group.
+//!
+//! The state machine validates them, so that every final answer is a replicated result (I2).
+
+use std::sync::Arc;
+
+use piecelog_history::{Command, Output};
+use piecelog_proto::log::{
+    AcquirePin, CloneHistory, CloseLease, Commit, CommitImage, CommitResult, CreateHistory,
+    DeleteHistory, OpenLease, PinnedVersion, RenewLease,
+};
+use piecelog_proto::publication::{AddTag, RemoveTag, SetRetention};
+use piecelog_proto::{LeaseId, Request, Version};
+use piecelog_rpc::Responder;
+
+use super::{GroupRoutes, LogGroup};
+
+/// A response type that is the content of one [`Output`] variant.
+trait FromOutput {
+    fn from_output(output: Output) -> Self;
+}
+
+macro_rules! implement_from_output {
+    ($($response:ty: $variant:pat => $value:expr;)*) => {$(
+        impl FromOutput for $response {
+            fn from_output(output: Output) -> Self {
+                match output {
+                    $variant => $value,
+                    _ => unreachable!("output {output:?} is no {}", stringify!($response)),
+                }
+            }
+        }
+    )*};
+}
+
+implement_from_output! {
+    (): Output::Done => ();
+    LeaseId: Output::Lease(lease) => lease;
+    CommitResult: Output::Committed(result) => result;
+    PinnedVersion: Output::Pinned(pinned) => pinned;
+    Version: Output::Tagged(version) => version;
+}
+
+/// Registers requests that have a `header` and a `file`, and a [`Command`] variant of their name.
+macro_rules! add_lease_requests {
+    ($routes:expr, $($name:ident),*) => {$(
+        let handler = |group: Arc<LogGroup>, request: $name, responder| {
+            group.renew_lease(request.header.lease);
+            group.propose_command(Command::$name(request), responder);
+        };
+        $routes.add_handler(handler, |request| request.file.group);
+    )*};
+}
+
+impl GroupRoutes<'_> {
+    pub(super) fn add_commands(&mut self) {
+        add_lease_requests!(self, Commit, AcquirePin, CommitImage, AddTag, RemoveTag, SetRetention);
+        self.add_handler(open_lease, |request| request.group);
+        self.add_handler(renew_lease, |request| request.group);
+        self.add_handler(close_lease, |request| request.group);
+        self.add_handler(create_history, |request| request.file.group);
+        self.add_handler(delete_history, |request| request.file.group);
+        self.add_handler(clone_history, |request| request.source.group);
+    }
+}
+
+impl LogGroup {
+    fn propose_command<R: Request<Response: FromOutput>>(
+        &self,
+        command: Command,
+        responder: Responder<R>,
+    ) {
+        self.refresh_clock();
+        self.replica.propose(command, |result| {
+            responder.respond(result.flatten().map(FromOutput::from_output));
+        });
+    }
+}
+
+fn open_lease(group: Arc<LogGroup>, _: OpenLease, responder: Responder<OpenLease>) {
+    group.replica.clone().propose(Command::OpenLease, move |result| {
+        let lease = result.flatten().map(LeaseId::from_output);
+        responder.respond(lease.inspect(|&lease| group.track_lease(lease)));
+    });
+}
+
+/// Only the log decides that a lease has ended, so an unknown lease is also proposed.
+fn renew_lease(group: Arc<LogGroup>, request: RenewLease, responder: Responder<RenewLease>) {
+    let RenewLease { lease, settled, .. } = request;
+    if group.renew_lease(lease) && settled.is_empty() {
+        return responder.respond(Ok(()));
+    }
+    group.propose_command(Command::SettleLease { lease, settled }, responder);
+}
+
+fn close_lease(group: Arc<LogGroup>, request: CloseLease, responder: Responder<CloseLease>) {
+    let command = Command::EndLeases { leases: vec![request.lease] };
+    group.replica.clone().propose(command, move |result| {
+        responder.respond(result.flatten().map(|_| group.untrack_lease(request.lease)));
+    });
+}
+
+fn create_history(
+    group: Arc<LogGroup>,
+    request: CreateHistory,
+    responder: Responder<CreateHistory>,
+) {
+    let retention = group.get_settings().retention;
+    group.propose_command(Command::CreateFile { file: request.file.id, retention }, responder);
+}
+
+fn delete_history(
+    group: Arc<LogGroup>,
+    request: DeleteHistory,
+    responder: Responder<DeleteHistory>,
+) {
+    group.propose_command(Command::DeleteFile { file: request.file.id }, responder);
+}
+
+fn clone_history(group: Arc<LogGroup>, request: CloneHistory, responder: Responder<CloneHistory>) {
+    let CloneHistory { source, version, target } = request;
+    let retention = group.get_settings().retention;
+    let command = Command::CloneFile { source: source.id, version, target, retention };
+    group.propose_command(command, responder);
+}

@@ -1,0 +1,45 @@
+//! This node's replica of one log group, with the unreplicated state that serves it.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use piecelog_proto::cluster::ClusterSettings;
+use piecelog_proto::log::LogGroupStatus;
+use piecelog_raft::Replica;
+
+use super::LogMachine;
+use super::leader::LeaderState;
+use super::long_polls::Subscriptions;
+use crate::NodeContext;
+
+pub(super) struct LogGroup {
+    pub context: NodeContext,
+    pub replica: Replica<LogMachine>,
+    /// `Some` while this node leads, but it follows a change of leadership with a short delay.
+    pub leader_state: Mutex<Option<LeaderState>>,
+    pub subscriptions: Subscriptions,
+}
+
+impl LogGroup {
+    pub fn new(context: NodeContext, replica: Replica<LogMachine>) -> Self {
+        Self {
+            context,
+            replica,
+            leader_state: Mutex::default(),
+            subscriptions: Subscriptions::default(),
+        }
+    }
+
+    pub async fn run_background_work(self: Arc<Self>) {
+        futures::join!(self.run_leader_terms(), self.notify_subscribers());
+    }
+
+    pub fn get_settings(&self) -> ClusterSettings {
+        self.context.cluster_router.get_map().settings
+    }
+
+    pub fn get_status(&self) -> LogGroupStatus {
+        let is_leader = self.replica.get_leadership().is_leading;
+        LogGroupStatus { is_leader, ..self.replica.read_state().get_status() }
+    }
+}

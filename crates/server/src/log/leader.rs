@@ -1,0 +1,148 @@
+//! The duties of a log group's leader: advancing the replicated clock and expiring leases.
+//!
+//! Both count only monotonic time within one term, so neither a clock step nor a failover makes
+//! anything expire early. Renewals are not logged, and a new leader restarts every lease timeout.
+
+use std::time::Duration;
+
+use piecelog_history::Command;
+use piecelog_proto::LeaseId;
+use rustc_hash::FxHashMap;
+use tokio::time::{Instant, sleep};
+
+use super::LogGroup;
+
+/// How often the leader checks whether the clock must advance.
+const CLOCK_POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// A command advances an older clock first, which bounds the error of modification times.
+const MAX_CLOCK_AGE_FOR_COMMANDS: Duration = Duration::from_millis(100);
+/// The most time that a failover loses while any timeout is running.
+const MAX_CLOCK_AGE: Duration = Duration::from_secs(10);
+const MAX_LEASE_SCAN_INTERVAL: Duration = Duration::from_secs(1);
+/// Bounds the time for which one `EndLeases` command delays commits.
+const MAX_LEASES_PER_COMMAND: usize = 1024;
+
+pub(super) struct LeaderState {
+    term: u64,
+    start_time: Instant,
+    /// The replicated clock at `start_time`.
+    start_clock_ms: u64,
+    /// When `AdvanceClock` was last proposed in this term.
+    clock_time: Option<Instant>,
+    /// For each active lease, the sum of the scan intervals that began since its last renewal.
+    /// A pause of this process therefore counts as one interval at most.
+    lease_ages: FxHashMap<LeaseId, Duration>,
+}
+
+impl LogGroup {
+    pub(super) async fn run_leader_terms(&self) {
+        let mut changes = self.replica.watch_leadership();
+        while let Ok(leadership) =
+            changes.wait_for(|current| current.is_leading).await.map(|current| *current)
+        {
+            self.start_term(leadership.term);
+            tokio::select! {
+                biased;
+                _ = changes.wait_for(|current| *current != leadership) => {}
+                () = self.drive_clock(leadership.term) => {}
+                () = self.expire_leases(leadership.term) => {}
+            }
+            *self.leader_state.lock() = None;
+        }
+    }
+
+    fn start_term(&self, term: u64) {
+        // While the state is locked, no lease can be opened and miss the new table.
+        let state = self.replica.read_state();
+        let leases = state.list_active_leases().into_iter();
+        *self.leader_state.lock() = Some(LeaderState {
+            term,
+            start_time: Instant::now(),
+            start_clock_ms: state.get_clock_ms(),
+            clock_time: None,
+            lease_ages: leases.map(|lease| (lease, Duration::ZERO)).collect(),
+        });
+    }
+
+    /// Does nothing unless this node leads.
+    fn update_leader_state<T>(&self, update: impl FnOnce(&mut LeaderState) -> T) -> Option<T> {
+        self.leader_state.lock().as_mut().map(update)
+    }
+
+    async fn drive_clock(&self, term: u64) {
+        loop {
+            let delay = self.replica.read_state().get_maintenance_delay();
+            if let Some(command) = delay.and_then(|delay| self.create_clock_command(delay))
+                && self.replica.execute_in_term(term, command).await.is_ok()
+                && self.replica.read_state().has_maintenance_backlog()
+            {
+                continue;
+            }
+            sleep(CLOCK_POLL_INTERVAL).await;
+        }
+    }
+
+    /// Brings the clock up to date for a command that is proposed next.
+    pub(super) fn refresh_clock(&self) {
+        if let Some(command) = self.create_clock_command(MAX_CLOCK_AGE_FOR_COMMANDS) {
+            self.replica.propose(command, drop);
+        }
+    }
+
+    /// Returns `None` unless this node leads and its last clock command is `max_age` old.
+    fn create_clock_command(&self, max_age: Duration) -> Option<Command> {
+        let (now, max_age) = (Instant::now(), max_age.min(MAX_CLOCK_AGE));
+        self.update_leader_state(|leader| {
+            let is_due = leader.clock_time.is_none_or(|clock_time| now - clock_time >= max_age);
+            (is_due && leader.term == self.replica.get_leadership().term).then(|| {
+                leader.clock_time = Some(now);
+                Command::AdvanceClock {
+                    now_ms: leader.start_clock_ms + (now - leader.start_time).as_millis() as u64,
+                    unix_ms: self.context.environment.get_unix_ms(),
+                }
+            })
+        })?
+    }
+
+    pub(super) fn track_lease(&self, lease: LeaseId) {
+        self.update_leader_state(|leader| leader.lease_ages.insert(lease, Duration::ZERO));
+    }
+
+    pub(super) fn untrack_lease(&self, lease: LeaseId) {
+        self.update_leader_state(|leader| leader.lease_ages.remove(&lease));
+    }
+
+    /// Restarts the timeout of `lease`. Returns false unless this node leads and tracks the lease.
+    pub(super) fn renew_lease(&self, lease: LeaseId) -> bool {
+        let reset_age =
+            |leader: &mut LeaderState| leader.lease_ages.get_mut(&lease).map(std::mem::take);
+        self.update_leader_state(reset_age).flatten().is_some()
+    }
+
+    async fn expire_leases(&self, term: u64) {
+        loop {
+            let timeout = self.get_settings().lease_timeout;
+            let interval = (timeout / 8).clamp(CLOCK_POLL_INTERVAL, MAX_LEASE_SCAN_INTERVAL);
+            let expired = self.update_leader_state(|leader| leader.scan_leases(timeout, interval));
+            for leases in expired.unwrap_or_default().chunks(MAX_LEASES_PER_COMMAND) {
+                let command = Command::EndLeases { leases: leases.to_vec() };
+                if self.replica.execute_in_term(term, command).await.is_ok() {
+                    leases.iter().for_each(|&lease| self.untrack_lease(lease));
+                }
+            }
+            sleep(interval).await;
+        }
+    }
+}
+
+impl LeaderState {
+    /// Returns the leases whose age has reached `timeout`, and adds `next_interval` to every age.
+    fn scan_leases(&mut self, timeout: Duration, next_interval: Duration) -> Vec<LeaseId> {
+        let mut expired = Vec::new();
+        for (&lease, age) in &mut self.lease_ages {
+            expired.extend((*age >= timeout).then_some(lease));
+            *age += next_interval;
+        }
+        expired
+    }
+}

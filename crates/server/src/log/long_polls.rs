@@ -1,0 +1,141 @@
+//! Long polls: waiting for a version, a tag, or the other ranks of a collective tag.
+//!
+//! A poll subscribes to a topic, and evaluates its condition whenever the revision of that topic
+//! changes. A commit therefore costs one comparison per topic, however many polls are waiting.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use piecelog_history::{Command, LogState, Output};
+use piecelog_proto::log::VersionSelector;
+use piecelog_proto::publication::{
+    JoinCollectiveTag, MAX_POLL_TIMEOUT, ReachedVersion, WaitForVersion,
+};
+use piecelog_proto::{FileId, RpcError, Version};
+use rustc_hash::FxHashMap;
+use tokio::sync::{Notify, watch};
+
+use super::{GroupRoutes, LogGroup};
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Topic {
+    /// The file reaches the version.
+    Version(FileId, Version),
+    /// A tag is added to the file, or a collective tag ends.
+    Tags(FileId),
+}
+
+/// `None` if the file does not exist.
+type Revision = Option<u64>;
+
+impl Topic {
+    fn get_revision(self, state: &LogState) -> Revision {
+        match self {
+            Self::Version(file, version) => {
+                Some((state.get_file_status(file).ok()?.version >= version).into())
+            }
+            Self::Tags(file) => state.get_tag_revision(file).ok(),
+        }
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Subscriptions {
+    topics: Mutex<FxHashMap<Topic, watch::Sender<Revision>>>,
+    new_topic: Notify,
+}
+
+impl GroupRoutes<'_> {
+    pub(super) fn add_long_polls(&mut self) {
+        self.add_async_handler(wait_for_version, |request| request.file.group);
+        self.add_async_handler(join_collective_tag, |request| request.file.group);
+    }
+}
+
+impl LogGroup {
+    /// Publishes the revisions after each applied entry. Without topics, no entry wakes this task.
+    pub(super) async fn notify_subscribers(&self) {
+        let mut applied_index = self.replica.watch_applied_index();
+        loop {
+            self.subscriptions.new_topic.notified().await;
+            while self.publish_revisions() && applied_index.changed().await.is_ok() {}
+        }
+    }
+
+    /// Returns whether any topic still has subscribers.
+    fn publish_revisions(&self) -> bool {
+        let state = self.replica.read_state();
+        let mut topics = self.subscriptions.topics.lock();
+        topics.retain(|topic, sender| {
+            let revision = topic.get_revision(&state);
+            sender.send_if_modified(|current| std::mem::replace(current, revision) != revision);
+            !sender.is_closed()
+        });
+        !topics.is_empty()
+    }
+
+    fn subscribe_topic(&self, topic: Topic) -> watch::Receiver<Revision> {
+        let revision = topic.get_revision(&self.replica.read_state());
+        let mut topics = self.subscriptions.topics.lock();
+        let sender = topics.entry(topic).or_insert_with(|| {
+            self.subscriptions.new_topic.notify_one();
+            watch::Sender::new(revision)
+        });
+        sender.subscribe()
+    }
+
+    /// Waits until `find_result` returns a result or an error. Returns `None` after `timeout`.
+    async fn poll_topic<T>(
+        &self,
+        topic: Topic,
+        timeout: Duration,
+        find_result: impl Fn(&LogState) -> Result<Option<T>, RpcError>,
+    ) -> Result<Option<T>, RpcError> {
+        let deadline = tokio::time::Instant::now() + timeout.min(MAX_POLL_TIMEOUT);
+        let mut revisions = self.subscribe_topic(topic);
+        loop {
+            if let Some(result) = find_result(&self.replica.read_state())? {
+                return Ok(Some(result));
+            }
+            if tokio::time::timeout_at(deadline, revisions.changed()).await.is_err() {
+                return Ok(None);
+            }
+        }
+    }
+}
+
+/// After the first quorum check, every applied state was current at some time during the request.
+/// Only the negative answer needs a second check.
+async fn wait_for_version(
+    group: Arc<LogGroup>,
+    request: WaitForVersion,
+) -> Result<Option<ReachedVersion>, RpcError> {
+    let topic = match request.selector {
+        VersionSelector::Latest => Topic::Version(request.file.id, request.min_version),
+        VersionSelector::Number(version) => Topic::Version(request.file.id, version),
+        VersionSelector::Tag(_) => Topic::Tags(request.file.id),
+    };
+    let find_version = |state: &LogState| Ok(state.find_reached_version(&request)?);
+    group.replica.wait_for_read_barrier().await?;
+    if let Some(reached) = group.poll_topic(topic, request.poll_timeout, find_version).await? {
+        return Ok(Some(reached));
+    }
+    group.replica.wait_for_read_barrier().await?;
+    find_version(&group.replica.read_state())
+}
+
+async fn join_collective_tag(
+    group: Arc<LogGroup>,
+    request: JoinCollectiveTag,
+) -> Result<Option<Version>, RpcError> {
+    let (lease, sequence) = (request.header.lease, request.header.sequence);
+    let (topic, timeout) = (Topic::Tags(request.file.id), request.poll_timeout);
+    group.renew_lease(lease);
+    group.replica.execute(Command::JoinCollectiveTag(request)).await??;
+    let find_version = |state: &LogState| match state.find_response(lease, sequence).transpose()? {
+        Some(Output::Tagged(version)) => Ok(Some(version)),
+        _ => Ok(None),
+    };
+    group.poll_topic(topic, timeout, find_version).await
+}

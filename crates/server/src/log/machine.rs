@@ -1,0 +1,41 @@
+//! Adapts the state of a log group to the Raft host.
+
+use std::ops::Deref;
+
+use piecelog_history::{Command, HistoryOptions, LogState, Output};
+use piecelog_proto::codec::DecodeError;
+use piecelog_proto::{GroupId, RpcError};
+use piecelog_raft::{SnapshotChunks, StateMachine};
+
+pub struct LogMachine(LogState);
+
+impl LogMachine {
+    pub fn new(group: GroupId, options: HistoryOptions) -> Self {
+        Self(LogState::new(group, options))
+    }
+}
+
+impl Deref for LogMachine {
+    type Target = LogState;
+
+    fn deref(&self) -> &LogState {
+        &self.0
+    }
+}
+
+impl StateMachine for LogMachine {
+    type Command = Command;
+    type Output = Result<Output, RpcError>;
+
+    fn apply(&mut self, command: Command) -> Self::Output {
+        self.0.apply(command)
+    }
+
+    fn create_snapshot(&mut self) -> SnapshotChunks {
+        self.0.create_snapshot()
+    }
+
+    fn restore_chunk(&mut self, chunk: &[u8]) -> Result<(), DecodeError> {
+        self.0.restore_chunk(chunk)
+    }
+}

@@ -1,0 +1,116 @@
+//! The requests that read a log group, and the quorum checks that they need (I3).
+
+use std::sync::Arc;
+
+use piecelog_history::LogState;
+use piecelog_proto::log::{Consistency, GetFileStatus, ResolveRead, VersionSelector};
+use piecelog_proto::publication::GetRetention;
+use piecelog_proto::reclamation::{GetPieceStates, ListDeadPieces, PieceState};
+use piecelog_proto::{FileId, GroupId, Request, Result, RpcError};
+use piecelog_rpc::Responder;
+
+use super::{GroupRoutes, LogGroup};
+
+/// Bounds the time for which a query about piece states delays commits.
+const PIECES_PER_STATE_LOCK: usize = 512;
+
+type Query<R> = fn(&LogState, &R) -> Result<<R as Request>::Response>;
+
+impl GroupRoutes<'_> {
+    pub(super) fn add_queries(&mut self) {
+        self.add_handler(get_file_status, |request| request.file.group);
+        self.add_handler(resolve_read, |request| request.file.group);
+        self.add_linearizable(LogState::list_tags, |request| request.file.group);
+        self.add_linearizable(LogState::list_versions, |request| request.file.group);
+        self.add_linearizable(LogState::diff_versions, |request| request.file.group);
+        self.add_linearizable::<GetRetention>(
+            |state, request| state.get_retention(request.file.id),
+            |request| request.file.group,
+        );
+        self.add_linearizable(LogState::list_live_pieces, |request| request.group);
+        self.add_async_handler(get_piece_states, |request| request.group);
+        self.add_handler(list_dead_pieces, |request| request.group);
+    }
+
+    fn add_linearizable<R: Request>(&mut self, query: Query<R>, get_group_id: fn(&R) -> GroupId) {
+        let handler = move |group: Arc<LogGroup>, request, responder| {
+            group.answer_after_quorum_check(request, query, responder);
+        };
+        self.add_handler(handler, get_group_id);
+    }
+}
+
+impl LogGroup {
+    fn answer_after_quorum_check<R: Request>(
+        self: Arc<Self>,
+        request: R,
+        query: Query<R>,
+        responder: Responder<R>,
+    ) {
+        self.replica.clone().request_read_barrier(move |result| {
+            let result = result.and_then(|()| Ok(query(&self.replica.read_state(), &request)?));
+            responder.respond(result);
+        });
+    }
+
+    /// Answers without a quorum check if the local state `is_sufficient` and the query succeeds.
+    fn answer_locally_if<R: Request>(
+        self: Arc<Self>,
+        is_sufficient: bool,
+        request: R,
+        query: Query<R>,
+        responder: Responder<R>,
+    ) {
+        match is_sufficient.then(|| query(&self.replica.read_state(), &request)) {
+            Some(Ok(response)) => responder.respond(Ok(response)),
+            _ => self.answer_after_quorum_check(request, query, responder),
+        }
+    }
+
+    fn permits_stale_answer(&self, file: FileId, consistency: Consistency) -> bool {
+        let Consistency::Stale { min_version } = consistency else { return false };
+        let status = self.replica.read_state().get_file_status(file);
+        status.is_ok_and(|status| status.version >= min_version)
+    }
+}
+
+fn get_file_status(
+    group: Arc<LogGroup>,
+    request: GetFileStatus,
+    responder: Responder<GetFileStatus>,
+) {
+    let is_sufficient = group.permits_stale_answer(request.file.id, request.consistency);
+    let query: Query<GetFileStatus> = |state, request| state.get_file_status(request.file.id);
+    group.answer_locally_if(is_sufficient, request, query, responder);
+}
+
+fn resolve_read(group: Arc<LogGroup>, request: ResolveRead, responder: Responder<ResolveRead>) {
+    let is_sufficient = matches!(request.selector, VersionSelector::Number(_))
+        || group.permits_stale_answer(request.file.id, request.consistency);
+    let query: Query<ResolveRead> =
+        |state, request| state.resolve_read(request.file.id, &request.selector, &request.ranges);
+    group.answer_locally_if(is_sufficient, request, query, responder);
+}
+
+async fn get_piece_states(
+    group: Arc<LogGroup>,
+    mut request: GetPieceStates,
+) -> Result<Vec<PieceState>, RpcError> {
+    request.validate()?;
+    let mut states = Vec::with_capacity(request.pieces.len());
+    for pieces in std::mem::take(&mut request.pieces).chunks(PIECES_PER_STATE_LOCK) {
+        pieces.clone_into(&mut request.pieces);
+        states.extend(group.replica.read_state().get_piece_states(&request)?);
+        tokio::task::yield_now().await;
+    }
+    Ok(states)
+}
+
+fn list_dead_pieces(
+    group: Arc<LogGroup>,
+    request: ListDeadPieces,
+    responder: Responder<ListDeadPieces>,
+) {
+    let pages = group.replica.read_state().list_dead_pieces(&request);
+    responder.respond(Ok(pages));
+}
