@@ -61,8 +61,9 @@ pub struct ListPieces {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PiecePage {
-    /// Empty at the end of the listing.
     pub pieces: Vec<PieceId>,
+    /// `None` on the last page.
+    pub next_start_after: Option<PieceId>,
     /// The first epoch since the recipient's last restart. It may have lost pieces of earlier ones.
     pub first_epoch: Epoch,
     /// The cursor from which [`ListRecentPieces`] returns the pieces stored after this page.

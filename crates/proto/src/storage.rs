@@ -1,9 +1,11 @@
 //! Requests from clients to storage nodes.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 
 use crate::checksum::ChunkChecksums;
-use crate::{Epoch, PieceId, StorageGroupId, define_methods};
+use crate::{Epoch, NodeId, PieceId, StorageGroupId, define_methods};
 
 define_methods! {
     400, Writer: UploadPiece => ();
@@ -12,7 +14,7 @@ define_methods! {
 }
 
 /// Stores the frame's payload as a piece. Success means that it is durable on the recipient under
-/// `epoch`. An epoch that the recipient has sealed gives `StaleMap`.
+/// `epoch`. A recipient whose map has a later epoch answers `StaleMap`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct UploadPiece {
     pub piece: PieceId,
@@ -60,4 +62,17 @@ pub struct StorageStatus {
     pub free_bytes: u64,
     /// The number of pieces that the node knows it must still copy from other members.
     pub repair_backlog_count: u64,
+    /// The number of pieces that failed a checksum and have not been replaced yet.
+    pub corrupt_piece_count: u64,
+    /// The peers whose pieces the node must still obtain before its groups can complete a change.
+    /// For a peer that is down, that lasts until it returns or an operator declares it lost.
+    pub awaited_nodes: BTreeSet<NodeId>,
+    /// Whether the node accepts uploads. After a start, that needs one answer from the root group.
+    pub has_rejoined: bool,
+    /// The length of the pieces stored since the process started.
+    pub put_bytes: u64,
+    /// The length of the pieces copied from peers since the process started.
+    pub repaired_bytes: u64,
+    /// The bytes written to disk since the process started, including padding and cleaning.
+    pub written_bytes: u64,
 }

@@ -1,1 +1,61 @@
-//! The storage service: uploads, fetches, reclamation and repair.
+//! The storage role: serves pieces, keeps three copies of each, and deletes the dead ones.
+//!
+//! The role has no durable state besides the pieces. After every start, the node rejoins its groups
+//! under new epochs, compares its pieces with its peers', and asks which of them are dead.
+
+mod arrivals;
+mod commands;
+mod coverage;
+mod epoch_gate;
+mod handlers;
+mod membership;
+mod node;
+mod options;
+mod placement;
+mod reclamation;
+mod scrub;
+mod synchronizer;
+mod throttle;
+mod transfer;
+
+use std::io;
+use std::sync::Arc;
+
+use piecelog_proto::storage::StorageStatus;
+use piecelog_rpc::Router;
+use piecelog_runtime::Task;
+
+pub use self::commands::apply_storage_commands;
+use self::node::StorageNode;
+pub use self::options::StorageOptions;
+pub use self::placement::plan_storage_commands;
+use crate::NodeContext;
+
+/// Dropping the service stops its background work.
+pub struct StorageService {
+    node: Arc<StorageNode>,
+    _tasks: [Task; 4],
+}
+
+impl StorageService {
+    /// Recovers the piece store. Reads work at once, and uploads once the root group has answered.
+    pub async fn start(context: &NodeContext, options: StorageOptions) -> io::Result<Self> {
+        let node = Arc::new(StorageNode::open(context, options).await?);
+        let environment = &context.environment;
+        let tasks = [
+            environment.spawn(membership::follow_membership(node.clone())),
+            environment.spawn(reclamation::reclaim_pieces(node.clone())),
+            environment.spawn(scrub::scrub_pieces(node.clone())),
+            environment.spawn(scrub::replace_corrupt_pieces(node.clone())),
+        ];
+        Ok(Self { node, _tasks: tasks })
+    }
+
+    pub fn register(&self, router: &mut Router) {
+        handlers::register_handlers(&self.node, router);
+    }
+
+    pub fn get_status(&self) -> StorageStatus {
+        handlers::get_status(&self.node)
+    }
+}

@@ -1,0 +1,93 @@
+//! The pieces that the node has stored recently. Reclamation and repair start from these, so their
+//! cost follows the rate of change and not the stored volume.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use piecelog_proto::{GroupId, PieceId, StorageGroupId};
+use rustc_hash::FxHashMap;
+use tokio::time::Instant;
+
+#[derive(Default)]
+pub struct Arrivals {
+    /// The pieces that the reclaimer of each log group has not taken yet.
+    unchecked: FxHashMap<GroupId, Vec<PieceId>>,
+    recent: FxHashMap<StorageGroupId, RecentQueue>,
+}
+
+#[derive(Default)]
+struct RecentQueue {
+    /// The number of entries that have been discarded.
+    start_cursor: u64,
+    entries: VecDeque<(Instant, PieceId)>,
+}
+
+impl Arrivals {
+    pub fn record_piece(&mut self, storage_group: StorageGroupId, piece: PieceId) {
+        self.unchecked.entry(piece.group).or_default().push(piece);
+        self.recent.entry(storage_group).or_default().entries.push_back((Instant::now(), piece));
+    }
+
+    pub fn take_unchecked(&mut self, log_group: GroupId) -> Vec<PieceId> {
+        self.unchecked.remove(&log_group).unwrap_or_default()
+    }
+
+    pub fn get_end_cursor(&self, storage_group: StorageGroupId) -> u64 {
+        let queue = self.recent.get(&storage_group);
+        queue.map_or(0, |queue| queue.start_cursor + queue.entries.len() as u64)
+    }
+
+    /// Returns up to `max_count` pieces from `cursor` that are at least `min_age` old, or `None` if
+    /// some have been discarded.
+    pub fn list_recent(
+        &mut self,
+        storage_group: StorageGroupId,
+        cursor: u64,
+        min_age: Duration,
+        max_count: usize,
+    ) -> Option<Vec<PieceId>> {
+        let queue = self.recent.entry(storage_group).or_default();
+        let now = Instant::now();
+        let entries = queue.entries.iter().skip(cursor.checked_sub(queue.start_cursor)? as usize);
+        let entries = entries.take(max_count).take_while(|(time, _)| *time + min_age <= now);
+        Some(entries.map(|&(_, piece)| piece).collect())
+    }
+
+    pub fn discard_older_than(&mut self, max_age: Duration) {
+        for RecentQueue { start_cursor, entries } in self.recent.values_mut() {
+            let count = entries.partition_point(|(time, _)| time.elapsed() > max_age);
+            entries.drain(..count);
+            entries.shrink_to(4 * entries.len());
+            *start_cursor += count as u64;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use piecelog_proto::{LeaseId, Sequence};
+
+    use super::*;
+
+    const GROUP: StorageGroupId = StorageGroupId(7);
+    const SECOND: Duration = Duration::from_secs(1);
+
+    #[tokio::test(start_paused = true)]
+    async fn a_listing_omits_new_pieces_and_reports_discarded_ones() {
+        let pieces = [0, 1, 2].map(|number| PieceId {
+            group: GroupId(1),
+            lease: LeaseId(1),
+            sequence: Sequence(number),
+        });
+        let mut arrivals = Arrivals::default();
+        for piece in pieces {
+            tokio::time::advance(SECOND).await;
+            arrivals.record_piece(GROUP, piece);
+        }
+        assert_eq!(arrivals.list_recent(GROUP, 0, SECOND, 10).unwrap(), pieces[..2]);
+        arrivals.discard_older_than(SECOND);
+        assert_eq!(arrivals.list_recent(GROUP, 0, SECOND, 10), None);
+        assert_eq!(arrivals.list_recent(GROUP, 1, Duration::ZERO, 1).unwrap(), pieces[1..2]);
+        assert_eq!(arrivals.get_end_cursor(GROUP), 3);
+    }
+}

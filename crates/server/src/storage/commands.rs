@@ -1,0 +1,115 @@
+//! Applies storage commands to the cluster map, as part of the root state machine.
+//!
+//! An epoch is the version of the map in which it began. One number therefore tells a restarted
+//! node which epochs began after its restart, in all of its groups.
+
+use std::collections::btree_map::Entry;
+
+use piecelog_proto::cluster::{ClusterMap, REPLICA_COUNT, StorageGroup, StorageMembership};
+use piecelog_proto::repair::StorageCommand;
+use piecelog_proto::{Epoch, NodeId, StorageGroupId};
+
+use super::placement::is_active_storage_node;
+
+/// Applies `commands`, and increments the version of `map` if they changed it. Returns the number
+/// of any epoch that they began.
+pub fn apply_storage_commands(map: &mut ClusterMap, commands: &[StorageCommand]) -> Epoch {
+    let new_epoch = Epoch(map.version + 1);
+    for &command in commands {
+        if apply_command(map, command, new_epoch).is_some() {
+            map.version = new_epoch.0;
+        }
+    }
+    new_epoch
+}
+
+/// Returns `None` if the command has no effect.
+fn apply_command(map: &mut ClusterMap, command: StorageCommand, new_epoch: Epoch) -> Option<()> {
+    match command {
+        StorageCommand::CreateGroup { storage_group, members } => {
+            members.iter().try_for_each(|&member| require_active(map, member))?;
+            let Entry::Vacant(entry) = map.storage_groups.entry(storage_group) else { return None };
+            let current = StorageMembership { epoch: new_epoch, members };
+            entry.insert(StorageGroup { current, previous: Vec::new() });
+        }
+        StorageCommand::ReplaceMember { storage_group, epoch, old_member, new_member } => {
+            require_active(map, new_member)?;
+            let group = find_group(map, storage_group, epoch)
+                .filter(|group| !group.current.members.contains(&new_member))?;
+            let mut members = group.current.members;
+            *members.iter_mut().find(|member| **member == old_member)? = new_member;
+            begin_epoch(group, new_epoch, members);
+        }
+        StorageCommand::Rejoin { node } => {
+            let groups = map.storage_groups.values_mut();
+            let mut groups =
+                groups.filter(|group| group.current.members.contains(&node)).peekable();
+            groups.peek()?;
+            groups.for_each(|group| begin_epoch(group, new_epoch, group.current.members));
+        }
+        StorageCommand::CompleteChange { storage_group, epoch } => {
+            let group = find_group(map, storage_group, epoch);
+            group.filter(|group| !group.previous.is_empty())?.previous.clear();
+        }
+    }
+    Some(())
+}
+
+fn require_active(map: &ClusterMap, node: NodeId) -> Option<()> {
+    is_active_storage_node(map.nodes.get(&node)?).then_some(())
+}
+
+fn find_group(map: &mut ClusterMap, id: StorageGroupId, epoch: Epoch) -> Option<&mut StorageGroup> {
+    map.storage_groups.get_mut(&id).filter(|group| group.current.epoch == epoch)
+}
+
+/// Of several epochs with the same members, `previous` keeps only the oldest, because the listings
+/// that cover it also cover the later ones. Repeated restarts thus do not grow the map.
+pub(super) fn begin_epoch(
+    group: &mut StorageGroup,
+    epoch: Epoch,
+    members: [NodeId; REPLICA_COUNT],
+) {
+    let ended = std::mem::replace(&mut group.current, StorageMembership { epoch, members });
+    if group.previous.iter().all(|membership| membership.members != ended.members) {
+        group.previous.push(ended);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::storage::placement::tests::create_cluster;
+
+    const GROUP: StorageGroupId = StorageGroupId(0);
+
+    #[test]
+    fn restarts_begin_epochs_without_growing_the_map() {
+        let mut map = create_cluster(3, 3);
+        let first_epoch = map.storage_groups[&GROUP].current.epoch;
+        for node in [1, 2, 1].map(NodeId) {
+            let epoch = apply_storage_commands(&mut map, &[StorageCommand::Rejoin { node }]);
+            let group = &map.storage_groups[&GROUP];
+            assert_eq!((group.current.epoch, map.version), (epoch, epoch.0));
+            assert_eq!(Vec::from_iter(group.previous.iter().map(|old| old.epoch)), [first_epoch]);
+        }
+    }
+
+    #[test]
+    fn commands_for_a_superseded_epoch_have_no_effect() {
+        let mut map = create_cluster(4, 4);
+        let StorageMembership { epoch, members } = map.storage_groups[&GROUP].current;
+        let new_member = *map.nodes.keys().find(|node| !members.contains(node)).unwrap();
+        apply_storage_commands(&mut map, &[StorageCommand::Rejoin { node: members[0] }]);
+        let expected = map.clone();
+        let (storage_group, old_member) = (GROUP, members[1]);
+        let commands = [
+            StorageCommand::CreateGroup { storage_group, members },
+            StorageCommand::ReplaceMember { storage_group, epoch, old_member, new_member },
+            StorageCommand::CompleteChange { storage_group, epoch },
+            StorageCommand::Rejoin { node: NodeId(99) },
+        ];
+        apply_storage_commands(&mut map, &commands);
+        assert_eq!(map, expected);
+    }
+}

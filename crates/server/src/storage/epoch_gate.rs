@@ -1,0 +1,83 @@
+//! Decides under which epochs the node accepts pieces, and when it may drop a group (I8, I9).
+//!
+//! An epoch is sealed as soon as the node's cluster map has a later one, because the map never goes
+//! back while the process runs. A restart seals every epoch that began before it. Seals are thus
+//! permanent without being stored, and an old disk cannot undo them.
+
+use std::sync::OnceLock;
+
+use parking_lot::Mutex;
+use piecelog_proto::{Epoch, NodeId, RpcError, StorageGroupId};
+use piecelog_rpc::ClusterRouter;
+use rustc_hash::FxHashMap;
+
+pub struct EpochGate {
+    node_id: NodeId,
+    cluster_router: ClusterRouter,
+    first_epoch: OnceLock<Epoch>,
+    /// The highest epoch under which each group has received pieces. It can be ahead of the map.
+    entered_epochs: Mutex<FxHashMap<StorageGroupId, Epoch>>,
+}
+
+impl EpochGate {
+    pub fn new(node_id: NodeId, cluster_router: ClusterRouter) -> Self {
+        Self {
+            node_id,
+            cluster_router,
+            first_epoch: OnceLock::new(),
+            entered_epochs: Mutex::default(),
+        }
+    }
+
+    /// Records that epochs from `first_epoch` began after this process started. The map must
+    /// already have every earlier epoch.
+    pub fn set_first_epoch(&self, first_epoch: Epoch) {
+        self.first_epoch.set(first_epoch).expect("a process rejoins its groups once");
+    }
+
+    pub fn get_first_epoch(&self) -> Result<Epoch, RpcError> {
+        self.first_epoch.get().copied().ok_or_else(|| self.create_rejoin_error())
+    }
+
+    /// Fails if `epoch` is sealed. An epoch that the map lacks is open, so that a client that
+    /// learns of a change from one member need not wait for the others to learn of it.
+    pub fn check_epoch(&self, storage_group: StorageGroupId, epoch: Epoch) -> Result<(), RpcError> {
+        let map = self.cluster_router.get_map();
+        if map.storage_groups.get(&storage_group).is_some_and(|group| epoch < group.current.epoch) {
+            return Err(RpcError::StaleMap);
+        }
+        if epoch < self.get_first_epoch()? {
+            return Err(self.create_rejoin_error());
+        }
+        Ok(())
+    }
+
+    /// Cancels any drop of the group that a map before `epoch` justifies.
+    pub fn enter_epoch(&self, storage_group: StorageGroupId, epoch: Epoch) {
+        let mut entered_epochs = self.entered_epochs.lock();
+        let entered_epoch = entered_epochs.entry(storage_group).or_default();
+        *entered_epoch = epoch.max(*entered_epoch);
+    }
+
+    /// Calls `drop_pieces` if a complete change has removed the node from the group, and returns
+    /// the number of dropped pieces. The node enters no epoch during the call.
+    pub fn drop_if_removed(
+        &self,
+        storage_group: StorageGroupId,
+        drop_pieces: impl FnOnce() -> usize,
+    ) -> usize {
+        let entered_epochs = self.entered_epochs.lock();
+        let is_removed = self.first_epoch.get().is_some()
+            && self.cluster_router.get_map().storage_groups.get(&storage_group).is_some_and(
+                |group| {
+                    !group.list_holders().contains(&self.node_id)
+                        && entered_epochs.get(&storage_group) <= Some(&group.current.epoch)
+                },
+            );
+        if is_removed { drop_pieces() } else { 0 }
+    }
+
+    fn create_rejoin_error(&self) -> RpcError {
+        RpcError::Refused(format!("node {} has not rejoined its storage groups yet", self.node_id))
+    }
+}

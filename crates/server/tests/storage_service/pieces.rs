@@ -1,0 +1,73 @@
+//! Fetches, and the repair of missing and corrupt copies within one epoch.
+
+use std::os::unix::fs::FileExt;
+
+use bytes::Bytes;
+use piecelog_proto::checksum::compute_checksum;
+use piecelog_proto::storage::{FetchFragments, Fragment, FragmentStatus};
+
+use crate::fixture::*;
+
+fn create_fragment(sequence: u64, offset: u32, length: u32) -> Fragment {
+    Fragment { piece: create_piece_id(sequence), offset, length }
+}
+
+/// Changes one byte of a stored piece.
+pub fn corrupt_piece(fixture: &Fixture, number: u64, sequence: u64) {
+    let data = create_piece_data(sequence);
+    for entry in fixture.get_directory(number).join("pieces").read_dir().unwrap() {
+        let path = entry.unwrap().path();
+        let content = std::fs::read(&path).unwrap_or_default();
+        if let Some(offset) = content.windows(data.len()).position(|window| window == data) {
+            let file = std::fs::File::options().write(true).open(path).unwrap();
+            return file.write_all_at(b"!", offset as u64).unwrap();
+        }
+    }
+    panic!("node {number} does not store piece {sequence}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_fetch_returns_the_fragments_that_exist() {
+    let fixture = Fixture::start(3).await;
+    fixture.upload_pieces([1], &[1]).await;
+    let fragments = vec![create_fragment(0, 0, 1), create_fragment(1, 4090, 20)];
+    let response = fixture.call_node(1, FetchFragments { fragments }, Bytes::new()).await.unwrap();
+    let data = create_piece_data(1).slice(4090..4110);
+    let found = FragmentStatus::Found { checksum: compute_checksum(&data) };
+    assert_eq!(response, (vec![FragmentStatus::NotFound, found], data));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_fetch_past_a_limit_is_rejected() {
+    let fixture = Fixture::start(3).await;
+    for (length, count, expected) in [
+        (1, 4097, "fragment count 4097 exceeds the limit 4096"),
+        (u32::MAX, 2, "total fragment length 8589934590 exceeds the limit 8388608"),
+    ] {
+        let request = FetchFragments { fragments: vec![create_fragment(0, 0, length); count] };
+        let error = fixture.call_node(1, request, Bytes::new()).await.unwrap_err();
+        assert_eq!(error.to_string(), expected);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn each_missing_third_copy_is_transferred_once() {
+    let fixture = Fixture::start(3).await;
+    fixture.upload_pieces(0..30, &[1, 2]).await;
+    fixture.wait_for_pieces(&[3], 0..30).await;
+    fixture.wait_for_rounds().await;
+    fixture.wait_for_status(3, |status| status.repaired_bytes == 30 * PIECE_BYTES as u64).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_scrubber_replaces_corrupt_copies_that_no_client_reads() {
+    let fixture = Fixture::start(3).await;
+    fixture.upload_pieces([0], &[3]).await;
+    fixture.wait_for_pieces(&[1, 2], [0]).await;
+    corrupt_piece(&fixture, 1, 0);
+    corrupt_piece(&fixture, 2, 0);
+    for number in [1, 2] {
+        fixture.wait_for_status(number, |status| status.repaired_bytes > PIECE_BYTES as u64).await;
+        assert_eq!(fixture.list_valid_pieces(number).await, [0]);
+    }
+}
