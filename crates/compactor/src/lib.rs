@@ -1,0 +1,18 @@
+//! Compaction, which rewrites fragmented blocks as images.
+//!
+//! The leader of each log group runs a [`Scheduler`], which ranks blocks and spends a byte budget.
+//! Each storage node runs a worker, which takes tasks from the schedulers and performs them as an
+//! ordinary client. An image changes no content, so neither has state that must survive a crash,
+//! and a repeated or abandoned task only wastes work.
+
+mod ranking;
+mod read_heat;
+mod scheduler;
+mod survey;
+mod worker;
+
+pub use scheduler::{Scheduler, SchedulerOptions};
+pub use worker::{WorkerOptions, start_worker};
+
+/// A file and the index of one of its blocks.
+type BlockKey = (piecelog_proto::FileId, u64);

@@ -1,0 +1,209 @@
+//! Assigns the most rewarding blocks of one log group to workers, within a byte budget.
+//!
+//! A fixed fragment threshold would rewrite a block of small writes dozens of times per byte
+//! written. The budget instead follows ingest, which bounds write amplification for any workload.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use piecelog_history::{BlockStatistics, LogState};
+use piecelog_proto::compaction::{
+    BLOCK_BYTES, CompactionBacklog, CompactionTask, TakeCompactionTasks,
+};
+use piecelog_proto::{ByteRange, FileId, FileKey, GroupId, NodeId};
+use tokio::time::Instant;
+
+use crate::BlockKey;
+use crate::ranking::{Candidate, rate_block};
+use crate::read_heat::ReadHeat;
+use crate::survey::Survey;
+
+const MAX_CANDIDATE_COUNT: usize = 1024;
+/// Limits the share of the leader's time that the survey takes, however many workers ask.
+const MIN_SURVEY_INTERVAL: Duration = Duration::from_millis(40);
+const MAX_RECORDED_BLOCKS_PER_READ: usize = 64;
+
+#[derive(Clone, Debug)]
+pub struct SchedulerOptions {
+    /// The block size of the index.
+    pub block_bytes: u64,
+    /// The bytes that compaction may write per byte committed.
+    pub budget_ratio: f64,
+    /// The additional bytes that it may write per commit, because small writes fragment the most.
+    pub budget_bytes_per_commit: u64,
+    /// The most unspent budget that is kept for later.
+    pub max_budget_bytes: u64,
+    /// Fetching from one more piece costs a reader as much as transferring this many bytes.
+    pub fetch_cost_bytes: u64,
+    /// A file without a commit for this long is compacted fully.
+    pub idle_delay: Duration,
+    /// The blocks of a failed or unreported task are assigned again after this time.
+    pub task_timeout: Duration,
+}
+
+impl Default for SchedulerOptions {
+    fn default() -> Self {
+        Self {
+            block_bytes: BLOCK_BYTES,
+            budget_ratio: 0.25,
+            budget_bytes_per_commit: 3 << 10,
+            max_budget_bytes: 512 << 20,
+            fetch_cost_bytes: 8 << 10,
+            idle_delay: Duration::from_secs(10),
+            task_timeout: Duration::from_secs(15),
+        }
+    }
+}
+
+struct Assignment {
+    /// `None` after the task has failed.
+    worker: Option<NodeId>,
+    expiry_time: Instant,
+}
+
+#[derive(Default)]
+struct SchedulerState {
+    survey: Survey,
+    last_survey_time: Option<Instant>,
+    /// The best blocks that the survey has found, in ascending order of their last known score.
+    candidates: Vec<Candidate>,
+    assignments: BTreeMap<BlockKey, Assignment>,
+    budget_bytes: u64,
+    /// The budget for all commits of the group, when it was last credited.
+    credited_bytes: Option<u64>,
+}
+
+pub struct Scheduler {
+    options: SchedulerOptions,
+    state: Mutex<SchedulerState>,
+    read_heat: Mutex<ReadHeat>,
+}
+
+impl Scheduler {
+    pub fn new(options: SchedulerOptions) -> Self {
+        Self { options, state: Mutex::default(), read_heat: Mutex::new(ReadHeat::new()) }
+    }
+
+    /// Raises the priority of the blocks that the ascending `ranges` touch.
+    pub fn record_read(&self, file: FileId, ranges: &[ByteRange]) {
+        let block_bytes = self.options.block_bytes;
+        let list_indexes =
+            |range: &ByteRange| range.start / block_bytes..range.end.div_ceil(block_bytes);
+        let mut read_heat = self.read_heat.lock();
+        let mut previous_index = None;
+        for index in ranges.iter().flat_map(list_indexes).take(MAX_RECORDED_BLOCKS_PER_READ) {
+            if previous_index.replace(index) != Some(index) {
+                read_heat.record_read((file, index));
+            }
+        }
+    }
+
+    pub fn get_backlog(&self) -> CompactionBacklog {
+        self.state.lock().survey.backlog
+    }
+
+    pub fn take_tasks(&self, log: &LogState, request: &TakeCompactionTasks) -> Vec<CompactionTask> {
+        let state = &mut *self.state.lock();
+        state.release_assignments(request);
+        self.credit_budget(state, log);
+        if state.last_survey_time.is_none_or(|time| time.elapsed() >= MIN_SURVEY_INTERVAL) {
+            state.last_survey_time = Some(Instant::now());
+            self.read_heat.lock().decay_counts();
+            let candidates = state.survey.find_candidates(log, |block| self.rate_block(log, block));
+            state.merge_candidates(candidates);
+        }
+        let blocks = self.select_blocks(state, log, request.max_block_count as usize);
+        let expiry_time = Instant::now() + self.options.task_timeout;
+        for &block in &blocks {
+            let assignment = Assignment { worker: Some(request.worker), expiry_time };
+            state.assignments.insert(block, assignment);
+        }
+        self.build_tasks(request.group, blocks)
+    }
+
+    fn credit_budget(&self, state: &mut SchedulerState, log: &LogState) {
+        let total_bytes = (log.get_ingested_bytes() as f64 * self.options.budget_ratio) as u64
+            + log.get_commit_count() * self.options.budget_bytes_per_commit;
+        let previous_bytes = state.credited_bytes.replace(total_bytes).unwrap_or(total_bytes);
+        state.budget_bytes += total_bytes.saturating_sub(previous_bytes);
+        state.budget_bytes = state.budget_bytes.min(self.options.max_budget_bytes);
+    }
+
+    fn rate_block(&self, log: &LogState, block: &BlockStatistics) -> Option<Candidate> {
+        let has_elapsed = |idle_ms| Duration::from_millis(idle_ms) >= self.options.idle_delay;
+        let is_idle = has_elapsed(block.idle_ms)
+            && log.get_file_statistics(block.file).is_some_and(|file| has_elapsed(file.idle_ms));
+        let read_count = self.read_heat.lock().get_read_count((block.file, block.block_index));
+        rate_block(block, read_count, is_idle, &self.options)
+    }
+
+    /// Takes the best candidates that are still due, and charges them to the budget.
+    fn select_blocks(
+        &self,
+        state: &mut SchedulerState,
+        log: &LogState,
+        max_count: usize,
+    ) -> Vec<BlockKey> {
+        let (mut blocks, mut deferred) = (Vec::new(), Vec::new());
+        while blocks.len() < max_count
+            && let Some(known) = state.candidates.pop()
+        {
+            // Cheaper blocks must not spend the budget for which a better one waits.
+            if !known.is_idle && (!deferred.is_empty() || known.cost_bytes > state.budget_bytes) {
+                deferred.push(known);
+                continue;
+            }
+            let (file, index) = known.block;
+            let statistics = log.list_blocks(file, index..index + 1, 1).pop();
+            if let Some(current) = statistics.and_then(|block| self.rate_block(log, &block))
+                && (current.is_idle || !known.is_idle)
+            {
+                let cost_bytes = if current.is_idle { 0 } else { current.cost_bytes };
+                state.budget_bytes = state.budget_bytes.saturating_sub(cost_bytes);
+                blocks.push(current.block);
+            }
+        }
+        state.candidates.extend(deferred.into_iter().rev());
+        blocks
+    }
+
+    fn build_tasks(&self, group: GroupId, mut blocks: Vec<BlockKey>) -> Vec<CompactionTask> {
+        let block_bytes = self.options.block_bytes;
+        let get_range =
+            |&(_, index): &BlockKey| ByteRange::new(index * block_bytes, (index + 1) * block_bytes);
+        let build_task = |blocks: &[BlockKey]| CompactionTask {
+            file: FileKey { group, id: blocks[0].0 },
+            ranges: blocks.iter().map(get_range).collect(),
+        };
+        blocks.sort_unstable();
+        blocks.chunk_by(|left, right| left.0 == right.0).map(build_task).collect()
+    }
+}
+
+impl SchedulerState {
+    fn release_assignments(&mut self, request: &TakeCompactionTasks) {
+        let now = Instant::now();
+        self.assignments.retain(|_, assignment| {
+            let has_ended = assignment.worker.take_if(|node| *node == request.worker).is_some();
+            assignment.expiry_time > now && (request.has_failed || !has_ended)
+        });
+    }
+
+    /// Keeps the best blocks of busy files and, separately, of idle files, which need no budget.
+    fn merge_candidates(&mut self, mut candidates: Vec<Candidate>) {
+        candidates.retain(|candidate| !self.assignments.contains_key(&candidate.block));
+        candidates.append(&mut self.candidates);
+        // The sort is stable, so the newest rating of each block remains.
+        candidates.sort_by_key(|candidate| candidate.block);
+        candidates.dedup_by_key(|candidate| candidate.block);
+        candidates.sort_by(|left, right| right.score.total_cmp(&left.score));
+        let mut counts = [0; 2];
+        candidates.retain(|candidate| {
+            counts[usize::from(candidate.is_idle)] += 1;
+            counts[usize::from(candidate.is_idle)] <= MAX_CANDIDATE_COUNT
+        });
+        candidates.reverse();
+        self.candidates = candidates;
+    }
+}

@@ -1,0 +1,133 @@
+//! Takes tasks from the leader of each log group, and performs them at a limited rate.
+
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use piecelog_client::{Client, ClientOptions};
+use piecelog_proto::compaction::{BLOCK_BYTES, CompactionTask, TakeCompactionTasks};
+use piecelog_proto::log::VersionSelector;
+use piecelog_proto::{GroupId, NodeId, Result};
+use piecelog_rpc::ClusterRouter;
+use piecelog_runtime::Task;
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, sleep, sleep_until};
+
+#[derive(Clone, Debug)]
+pub struct WorkerOptions {
+    /// The block size of the index, which is also the size of an image piece.
+    pub block_bytes: u64,
+    pub blocks_per_request: u32,
+    /// The most that one node uploads, which bounds the interference with other requests.
+    pub max_bytes_per_second: u64,
+    /// The first delay after a log group had no task. It doubles up to `max_poll_interval`.
+    pub min_poll_interval: Duration,
+    pub max_poll_interval: Duration,
+    /// The timeout of each step of a task.
+    pub timeout: Duration,
+}
+
+impl Default for WorkerOptions {
+    fn default() -> Self {
+        Self {
+            block_bytes: BLOCK_BYTES,
+            blocks_per_request: 4,
+            max_bytes_per_second: 128 << 20,
+            min_poll_interval: Duration::from_millis(50),
+            max_poll_interval: Duration::from_secs(1),
+            timeout: Duration::from_secs(10),
+        }
+    }
+}
+
+/// Runs the worker of a storage node until the task is dropped.
+pub fn start_worker(node_id: NodeId, router: ClusterRouter, options: WorkerOptions) -> Task {
+    let environment = router.pool().environment().clone();
+    let client_options = ClientOptions {
+        timeout: options.timeout,
+        piece_bytes: options.block_bytes as usize,
+        ..ClientOptions::default()
+    };
+    let client = Client::from_router(router, client_options).expect("the options are valid");
+    environment.spawn(Worker { node_id, client, options, execution_slot: Semaphore::new(1) }.run())
+}
+
+struct Worker {
+    node_id: NodeId,
+    client: Client,
+    options: WorkerOptions,
+    /// The log groups take turns. They are polled independently, because one may be unreachable.
+    execution_slot: Semaphore,
+}
+
+impl Worker {
+    async fn run(self) {
+        let mut maps = self.client.router().subscribe_map();
+        let mut groups = Vec::new();
+        let mut group_loops = FuturesUnordered::new();
+        loop {
+            for group in maps.borrow_and_update().list_log_groups() {
+                if !groups.contains(&group) {
+                    groups.push(group);
+                    group_loops.push(self.serve_group(group));
+                }
+            }
+            tokio::select! {
+                biased;
+                _ = maps.changed() => {}
+                Some(()) = group_loops.next() => {}
+            }
+        }
+    }
+
+    async fn serve_group(&self, group: GroupId) {
+        let WorkerOptions { min_poll_interval, max_poll_interval, .. } = self.options;
+        let router = self.client.router();
+        let mut request = TakeCompactionTasks {
+            group,
+            worker: self.node_id,
+            max_block_count: self.options.blocks_per_request,
+            has_failed: false,
+        };
+        let mut poll_interval = max_poll_interval;
+        loop {
+            sleep(router.pool().environment().add_jitter(poll_interval)).await;
+            poll_interval = max_poll_interval.min(poll_interval * 2);
+            while let Ok(tasks) =
+                router.call_group(group, &request, Instant::now() + self.options.timeout).await
+                && !tasks.is_empty()
+            {
+                request.has_failed = !self.perform_tasks(&tasks).await;
+                if request.has_failed {
+                    break;
+                }
+                poll_interval = min_poll_interval;
+            }
+        }
+    }
+
+    /// Returns whether all tasks succeeded.
+    async fn perform_tasks(&self, tasks: &[CompactionTask]) -> bool {
+        let _permit = self.execution_slot.acquire().await;
+        let start_time = Instant::now();
+        let (mut byte_count, mut is_success) = (0, true);
+        for task in tasks {
+            match self.compact_blocks(task).await {
+                Ok(uploaded_bytes) => byte_count += uploaded_bytes,
+                Err(error) => {
+                    tracing::debug!(file = %task.file.id, %error, "a compaction task failed");
+                    is_success = false;
+                }
+            }
+        }
+        let seconds = byte_count as f64 / self.options.max_bytes_per_second as f64;
+        sleep_until(start_time + Duration::from_secs_f64(seconds)).await;
+        is_success
+    }
+
+    async fn compact_blocks(&self, task: &CompactionTask) -> Result<u64> {
+        // Fencing applies only to commits that create a version.
+        let file = self.client.attach_file(task.file, 0);
+        file.pin(VersionSelector::Latest).await?.commit_image(&task.ranges).await
+    }
+}
