@@ -1,11 +1,16 @@
 //! The configuration file of a node.
 
+#[cfg(test)]
+mod tests;
+
 use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use bytesize::ByteSize;
-use piecelog_proto::cluster::{ClusterSettings, NodeRoles, REPLICA_COUNT, RetentionPolicy};
+use piecelog_proto::cluster::{
+    ClusterSettings, NodeInfo, NodeRoles, NodeState, REPLICA_COUNT, RetentionPolicy,
+};
 use piecelog_proto::limits::MAX_NAME_BYTES;
 use piecelog_proto::{Result, format_error};
 use piecelog_rpc::{ClusterAccess, NodeCertificate};
@@ -117,7 +122,7 @@ impl NodeConfig {
             format_error!(InvalidArgument, "line {line_number}: {}", error.message())
         })?;
         for (key, value) in overrides {
-            set_value(&mut table, key, value.parse().unwrap_or_else(|_| value.as_str().into()))?;
+            set_value(&mut table, key, parse_value(key, value))?;
         }
         let config: Self = table.try_into().map_err(|error| {
             format_error!(InvalidArgument, "{}", error.to_string().trim().replace('\n', " "))
@@ -175,9 +180,26 @@ impl NodeConfig {
         Ok(())
     }
 
+    /// Returns the node's entry in the cluster map at the time that it joins.
+    pub(crate) fn describe_node(&self) -> NodeInfo {
+        NodeInfo {
+            name: self.name.clone(),
+            address: self.address.as_str().into(),
+            roles: self.roles,
+            failure_domain: self.get_failure_domain().into(),
+            is_up: true,
+            state: NodeState::Active,
+        }
+    }
+
     pub fn get_failure_domain(&self) -> &str {
         self.failure_domain.as_ref().unwrap_or(&self.name)
     }
+}
+
+fn parse_value(key: &str, text: &str) -> toml::Value {
+    let is_free_text = matches!(key, "name" | "failure_domain");
+    text.parse().ok().filter(|_| !is_free_text).unwrap_or_else(|| text.into())
 }
 
 fn set_value(table: &mut toml::Table, key: &str, value: toml::Value) -> Result<()> {

@@ -2,10 +2,20 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
-use piecelog_proto::NodeId;
-use piecelog_rpc::ClusterRouter;
+use piecelog_proto::cluster::Endpoint;
+use piecelog_proto::{GroupId, NodeId, Request, Result, RpcError};
+use piecelog_rpc::{ClusterRouter, ConnectionPool, PoolOptions};
 use piecelog_runtime::Environment;
+use tokio::time::Instant;
+
+use crate::NodeConfig;
+
+/// Covers a node's storage peers and all log nodes. Beyond it, idle connections are closed.
+const MAX_PEER_CONNECTION_COUNT: usize = 256;
+/// The timeout of the calls that a node's control loops make and repeat.
+pub(crate) const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Clone)]
 pub struct NodeContext {
@@ -17,4 +27,39 @@ pub struct NodeContext {
     /// Has node credentials. Its map is the one that the node serves. The map's version never
     /// decreases while the process runs, but a restart may begin with an older or the empty map.
     pub cluster_router: ClusterRouter,
+}
+
+impl NodeContext {
+    /// Sends an idempotent request to the leader of `group`, with retries for a few seconds.
+    pub(crate) async fn call_group<R: Request>(
+        &self,
+        group: GroupId,
+        request: &R,
+    ) -> Result<R::Response, RpcError> {
+        let call = self.cluster_router.call_group(group, request, Instant::now() + CALL_TIMEOUT);
+        call.await.map_err(|failure| failure.error)
+    }
+
+    pub(crate) fn call_node<R: Request>(
+        &self,
+        endpoint: &Endpoint,
+        request: &R,
+    ) -> impl Future<Output = Result<R::Response, RpcError>> + use<R> {
+        self.cluster_router.pool().call(endpoint, request, Instant::now() + CALL_TIMEOUT)
+    }
+}
+
+/// Returns a router with node credentials and connections of its own.
+pub(crate) fn create_cluster_router(
+    environment: &Environment,
+    config: &NodeConfig,
+    node_id: NodeId,
+) -> Result<ClusterRouter> {
+    let options = PoolOptions {
+        max_connection_count: MAX_PEER_CONNECTION_COUNT,
+        sender: Some(Endpoint { node: Some(node_id), address: config.address.as_str().into() }),
+        ..PoolOptions::default()
+    };
+    let pool = ConnectionPool::new(environment.clone(), &config.cluster, options)?;
+    Ok(ClusterRouter::new(pool, &config.cluster.seeds))
 }

@@ -1,15 +1,31 @@
 //! The piecelog node: one process with the storage role, the log role or both.
+//!
+//! [`generate_cluster_configs`] creates the [`NodeConfig`] of every node, and [`Node::start`] runs
+//! one. Nodes form the cluster, join it and replace failed members without an operator.
 
-pub mod compaction;
+mod authentication;
 mod config;
 mod context;
+mod data_directories;
+mod error;
+mod formation;
 pub mod log;
+mod map_service;
+mod monitoring;
+mod node;
+mod protocol;
 mod provisioning;
+mod replicas;
+mod root;
+mod services;
 pub mod storage;
 mod token;
 
 pub use config::{InitialSettings, NodeConfig};
 pub use context::NodeContext;
+pub use error::NodeError;
+pub use node::{Node, NodeOptions};
 pub use provisioning::{
     ClusterConfigs, ClusterSpec, NodeSpec, generate_cluster_configs, generate_node_config,
 };
+pub use root::RootOptions;

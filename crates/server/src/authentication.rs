@@ -1,0 +1,65 @@
+//! Authenticates connections, and ends their permissions when a token expires or is revoked.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use piecelog_proto::{Result, Role, RpcError, format_error};
+use piecelog_rpc::{Authenticator, Grant, Secret};
+
+use crate::NodeContext;
+use crate::token::{TokenClaims, is_node_token};
+
+const EXPIRY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+pub(crate) struct TokenAuthenticator {
+    context: NodeContext,
+    node_token: Secret,
+    /// The grants of the client tokens that have connected.
+    grants: Mutex<BTreeMap<TokenClaims, Arc<Grant>>>,
+}
+
+impl TokenAuthenticator {
+    pub(crate) fn new(context: NodeContext, node_token: Secret) -> Arc<Self> {
+        Arc::new(Self { context, node_token, grants: Mutex::default() })
+    }
+
+    pub(crate) async fn run_revocations(&self) -> Infallible {
+        let mut maps = self.context.cluster_router.subscribe_map();
+        loop {
+            let _ = tokio::time::timeout(EXPIRY_CHECK_INTERVAL, maps.changed()).await;
+            let mut grants = self.grants.lock();
+            let ended = grants.extract_if(.., |claims, _| self.check_claims(claims).is_err());
+            ended.for_each(|(_, grant)| grant.revoke());
+        }
+    }
+
+    fn check_claims(&self, claims: &TokenClaims) -> Result<()> {
+        if self.context.cluster_router.get_map().revoked_tokens.contains(&claims.id) {
+            Err(format_error!(PermissionDenied, "the token was revoked"))
+        } else if claims.has_expired(self.context.environment.get_unix_ms()) {
+            Err(format_error!(PermissionDenied, "the token has expired"))
+        } else {
+            Ok(())
+        }
+    }
+}
+
+impl Authenticator for TokenAuthenticator {
+    fn authenticate(&self, token: &Secret) -> Result<Arc<Grant>, RpcError> {
+        if is_node_token(token, &self.node_token) {
+            return Ok(Grant::new(Role::Node));
+        }
+        let claims = TokenClaims::verify(token, &self.node_token).ok_or_else(|| {
+            format_error!(PermissionDenied, "the token is not valid for this cluster")
+        })?;
+        // Until then, the node's map may lack any number of revocations.
+        if !self.context.cluster_router.get_map().nodes.contains_key(&self.context.node_id) {
+            return Err(RpcError::Refused("the node has not joined the cluster yet".into()));
+        }
+        self.check_claims(&claims)?;
+        Ok(self.grants.lock().entry(claims).or_insert_with(|| Grant::new(claims.role)).clone())
+    }
+}

@@ -1,1 +1,0 @@
-//! The compaction worker of a storage node.

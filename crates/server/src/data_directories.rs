@@ -1,0 +1,202 @@
+//! Locks a node's data directories, checks whose they are, and stores the node's identity.
+//!
+//! The Raft logs and the disk generation are in a directory that is named after the node ID. A new
+//! identity can therefore never vote with the log of an old one.
+
+use std::fmt;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use piecelog_proto::cluster::{ClusterMap, NodeRoles};
+use piecelog_proto::{ClusterId, NodeId};
+use piecelog_runtime::control_file::{ControlValue, read_control_file, write_control_file};
+use piecelog_runtime::{Environment, File, FileSystem, OpenMode};
+use serde::{Deserialize, Serialize};
+
+use crate::protocol::FoundingRecord;
+use crate::provisioning::generate_id;
+use crate::{NodeConfig, NodeError};
+
+const LOCK_FILE: &str = "lock";
+const LABEL_FILE: &str = "label";
+const IDENTITY_FILE: &str = "identity";
+const MAP_FILE: &str = "cluster-map";
+const IDENTITY_DIRECTORY_PREFIX: &str = "node-";
+
+/// Names the owner of a data directory.
+#[derive(PartialEq, Serialize, Deserialize)]
+struct Label {
+    cluster_id: ClusterId,
+    name: String,
+    roles: NodeRoles,
+}
+
+impl ControlValue for Label {
+    const MAGIC: [u8; 8] = *b"PLGLABEL";
+}
+
+impl fmt::Display for Label {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let NodeRoles { storage, log } = self.roles;
+        write!(formatter, "node {:?} (roles.storage = {storage}, roles.log = {log})", self.name)
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Identity {
+    pub(crate) node_id: NodeId,
+    /// `None` until the node has learned that the cluster exists.
+    pub(crate) founding: Option<FoundingRecord>,
+    /// Whether the node has created its replicas of the groups in which it is a first voter.
+    pub(crate) has_founded_groups: bool,
+}
+
+impl ControlValue for Identity {
+    const MAGIC: [u8; 8] = *b"PLGIDENT";
+}
+
+#[derive(Serialize, Deserialize)]
+struct CachedMap(Arc<ClusterMap>);
+
+impl ControlValue for CachedMap {
+    const MAGIC: [u8; 8] = *b"PLGCLMAP";
+}
+
+/// Holds the lock of every data directory until it is dropped.
+pub(crate) struct DataDirectories {
+    environment: Environment,
+    first_directory: PathBuf,
+    _locks: Vec<Arc<dyn File>>,
+}
+
+impl DataDirectories {
+    pub(crate) async fn open(
+        environment: Environment,
+        config: &NodeConfig,
+    ) -> Result<Self, NodeError> {
+        let file_system = environment.file_system();
+        let (cluster_id, name) = (config.cluster.cluster_id, config.name.clone());
+        let label = Label { cluster_id, name, roles: config.roles };
+        let mut locks = Vec::new();
+        for (index, directory) in config.data_directories.iter().enumerate() {
+            locks.push(lock_directory(file_system, directory).await?);
+            check_label(file_system, directory, &label).await?;
+            if index > 0
+                && file_system.list_directory(directory).await?.contains(&IDENTITY_FILE.into())
+            {
+                return Err(NodeError::MisplacedIdentity(directory.clone()));
+            }
+        }
+        Ok(Self { environment, first_directory: config.data_directories[0].clone(), _locks: locks })
+    }
+
+    /// Returns the stored identity. If it is missing or damaged, stores a new one.
+    pub(crate) async fn load_identity(&self) -> io::Result<Identity> {
+        if let Some(identity) = self.read_value(IDENTITY_FILE).await? {
+            return Ok(identity);
+        }
+        let node_id = NodeId(generate_id(&self.environment));
+        let identity = Identity { node_id, founding: None, has_founded_groups: false };
+        self.store_identity(&identity).await?;
+        Ok(identity)
+    }
+
+    pub(crate) async fn store_identity(&self, identity: &Identity) -> io::Result<()> {
+        self.write_value(IDENTITY_FILE, identity).await
+    }
+
+    /// Makes the next start take a new identity.
+    pub(crate) async fn discard_identity(&self) -> io::Result<()> {
+        let file_system = self.environment.file_system();
+        file_system.remove_file(&self.first_directory.join(IDENTITY_FILE)).await?;
+        file_system.sync_directory(&self.first_directory).await
+    }
+
+    pub(crate) async fn load_map(&self) -> io::Result<Option<Arc<ClusterMap>>> {
+        Ok(self.read_value(MAP_FILE).await?.map(|CachedMap(map)| map))
+    }
+
+    pub(crate) async fn store_map(&self, map: Arc<ClusterMap>) -> io::Result<()> {
+        self.write_value(MAP_FILE, &CachedMap(map)).await
+    }
+
+    pub(crate) fn get_identity_directory(&self, node: NodeId) -> PathBuf {
+        self.first_directory.join(format!("{IDENTITY_DIRECTORY_PREFIX}{node}"))
+    }
+
+    /// Deletes the directories of the earlier identities of `node` that have left `map`.
+    pub(crate) async fn remove_former_identities(
+        &self,
+        node: NodeId,
+        map: &ClusterMap,
+    ) -> io::Result<()> {
+        if !map.nodes.contains_key(&node) {
+            return Ok(());
+        }
+        let file_system = self.environment.file_system();
+        for name in file_system.list_directory(&self.first_directory).await? {
+            let owner = name.strip_prefix(IDENTITY_DIRECTORY_PREFIX).and_then(|id| id.parse().ok());
+            if owner.is_some_and(|owner| !map.nodes.contains_key(&NodeId(owner))) {
+                file_system.remove_directory(&self.first_directory.join(name)).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn read_value<T: ControlValue>(&self, name: &str) -> io::Result<Option<T>> {
+        read_undamaged_value(self.environment.file_system(), &self.first_directory.join(name)).await
+    }
+
+    async fn write_value(&self, name: &str, value: &impl ControlValue) -> io::Result<()> {
+        let path = self.first_directory.join(name);
+        write_control_file(self.environment.file_system(), &path, value).await
+    }
+}
+
+async fn lock_directory(
+    file_system: &dyn FileSystem,
+    directory: &Path,
+) -> Result<Arc<dyn File>, NodeError> {
+    file_system.create_directory(directory).await?;
+    let file = file_system.open_file(&directory.join(LOCK_FILE), OpenMode::Create).await?;
+    file.try_lock().map_err(|error| match error.kind() {
+        io::ErrorKind::WouldBlock => NodeError::DirectoryInUse(directory.into()),
+        _ => error.into(),
+    })?;
+    Ok(file)
+}
+
+/// Fails if `directory` has another label, and writes `expected` if it has none.
+async fn check_label(
+    file_system: &dyn FileSystem,
+    directory: &Path,
+    expected: &Label,
+) -> Result<(), NodeError> {
+    let path = directory.join(LABEL_FILE);
+    let directory = directory.to_owned();
+    match read_undamaged_value::<Label>(file_system, &path).await? {
+        None => Ok(write_control_file(file_system, &path, expected).await?),
+        Some(label) if label == *expected => Ok(()),
+        Some(Label { cluster_id: actual, .. }) if actual != expected.cluster_id => {
+            Err(NodeError::OtherCluster { directory, actual, expected: expected.cluster_id })
+        }
+        Some(label) => {
+            let (actual, expected) = (label.to_string(), expected.to_string());
+            Err(NodeError::OtherNode { directory, actual, expected })
+        }
+    }
+}
+
+async fn read_undamaged_value<T: ControlValue>(
+    file_system: &dyn FileSystem,
+    path: &Path,
+) -> io::Result<Option<T>> {
+    match read_control_file(file_system, path).await {
+        Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+            tracing::warn!(%error, "replacing a damaged control file");
+            Ok(None)
+        }
+        result => result,
+    }
+}

@@ -1,0 +1,39 @@
+//! Why a node does not start, or stops.
+
+use std::io;
+use std::path::PathBuf;
+
+use piecelog_proto::ClusterId;
+
+#[derive(Debug, thiserror::Error)]
+pub enum NodeError {
+    #[error("invalid configuration: {0}")]
+    Config(piecelog_proto::Error),
+    #[error("cannot listen on {address}: {cause}")]
+    Listen { address: String, cause: io::Error },
+    #[error("data directory {0:?} is in use by another process")]
+    DirectoryInUse(PathBuf),
+    #[error("data directory {directory:?} belongs to cluster {actual}, not to cluster {expected}")]
+    OtherCluster { directory: PathBuf, actual: ClusterId, expected: ClusterId },
+    #[error(
+        "data directory {directory:?} belongs to {actual}, but the configuration is of {expected}"
+    )]
+    OtherNode { directory: PathBuf, actual: String, expected: String },
+    #[error(
+        "data directory {0:?} holds the node's identity, so it must be first in data_directories"
+    )]
+    MisplacedIdentity(PathBuf),
+    #[error(transparent)]
+    Disk(#[from] io::Error),
+    /// The caller should start the node again at once.
+    #[error("the node ID is no longer usable, and the next start will take a new one")]
+    IdentityLost,
+    #[error("the node was removed from the cluster; empty its data directories to add it again")]
+    Removed,
+}
+
+impl From<piecelog_proto::Error> for NodeError {
+    fn from(error: piecelog_proto::Error) -> Self {
+        Self::Config(error)
+    }
+}

@@ -1,0 +1,187 @@
+//! Forms the cluster exactly once, and gives every node the founding record.
+//!
+//! The first seed is the coordinator. It forms the cluster only when every seed, itself included,
+//! answers that it has no founding record. A wiped node, even the coordinator, therefore never
+//! starts a second cluster: it waits for a seed that has the record, and joins under a new ID.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use piecelog_proto::cluster::{ClusterMap, Endpoint, NodeInfo};
+use piecelog_proto::{NodeId, Result, RpcError};
+use piecelog_rpc::Router;
+use rand::seq::IndexedRandom;
+use tokio::sync::Mutex;
+use tokio::time::Instant;
+
+use crate::config::{are_distinct, require};
+use crate::data_directories::{DataDirectories, Identity};
+use crate::protocol::{FormationState, FoundingRecord, GetFormationState};
+use crate::provisioning::validate_role_counts;
+use crate::root::place_initial_groups;
+use crate::storage::{apply_storage_commands, plan_storage_commands};
+use crate::{NodeConfig, NodeContext, NodeError};
+
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(50);
+const MAX_POLL_INTERVAL: Duration = Duration::from_secs(1);
+const REPORT_INTERVAL: Duration = Duration::from_secs(5);
+/// How many seeds, besides the coordinator, another node asks at a time.
+const SEED_SAMPLE_COUNT: usize = 2;
+
+pub(crate) struct Formation {
+    context: NodeContext,
+    config: NodeConfig,
+    directories: Arc<DataDirectories>,
+    /// Stays locked while the identity is written, so that no answer precedes durability.
+    state: Mutex<State>,
+}
+
+struct State {
+    identity: Identity,
+    /// The number of times that this node has told a coordinator that it has no record.
+    denial_count: u64,
+}
+
+/// What one round of requests to the seeds found.
+enum PollResult {
+    Formed(FoundingRecord),
+    Unformed { nodes: BTreeMap<NodeId, NodeInfo>, errors: Vec<String> },
+}
+
+impl Formation {
+    pub(crate) fn new(
+        context: NodeContext,
+        config: NodeConfig,
+        directories: Arc<DataDirectories>,
+        identity: Identity,
+    ) -> Arc<Self> {
+        let state = Mutex::new(State { identity, denial_count: 0 });
+        Arc::new(Self { context, config, directories, state })
+    }
+
+    pub(crate) fn register(self: &Arc<Self>, router: &mut Router) {
+        router.add_async_handler(self, Self::get_state);
+    }
+
+    async fn get_state(
+        self: Arc<Self>,
+        request: GetFormationState,
+    ) -> Result<FormationState, RpcError> {
+        let mut state = self.state.lock().await;
+        if let Some(founding) = &state.identity.founding {
+            return Ok(FormationState::Formed(founding.clone()));
+        }
+        state.denial_count += u64::from(request.is_from_coordinator);
+        Ok(FormationState::Unformed {
+            node: self.context.node_id,
+            info: self.config.describe_node(),
+        })
+    }
+
+    /// Returns the founding record once it is durable on this node.
+    pub(crate) async fn obtain_record(&self) -> Result<FoundingRecord, NodeError> {
+        let start_time = Instant::now();
+        let mut report_time = start_time + REPORT_INTERVAL;
+        loop {
+            let denial_count = match &*self.state.lock().await {
+                State { identity: Identity { founding: Some(founding), .. }, .. } => {
+                    return Ok(founding.clone());
+                }
+                state => state.denial_count,
+            };
+            match self.poll_seeds().await {
+                PollResult::Formed(founding) => self.adopt_record(founding, denial_count).await?,
+                PollResult::Unformed { nodes, errors }
+                    if self.is_coordinator() && errors.is_empty() =>
+                {
+                    self.adopt_record(self.create_record(nodes)?, denial_count).await?;
+                }
+                PollResult::Unformed { errors, .. } => {
+                    if Instant::now() >= report_time {
+                        report_time = Instant::now() + REPORT_INTERVAL;
+                        tracing::warn!(
+                            ?errors,
+                            "waiting for one seed that has joined, or all seeds"
+                        );
+                    }
+                    let interval = start_time.elapsed() / 8;
+                    tokio::time::sleep(interval.clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL)).await;
+                }
+            }
+        }
+    }
+
+    pub(crate) async fn has_founded_groups(&self) -> bool {
+        self.state.lock().await.identity.has_founded_groups
+    }
+
+    pub(crate) async fn record_founded_groups(&self) -> io::Result<()> {
+        let identity = &mut self.state.lock().await.identity;
+        identity.has_founded_groups = true;
+        self.directories.store_identity(identity).await
+    }
+
+    fn is_coordinator(&self) -> bool {
+        self.config.address == self.config.cluster.seeds[0]
+    }
+
+    async fn poll_seeds(&self) -> PollResult {
+        let request = GetFormationState { is_from_coordinator: self.is_coordinator() };
+        let mut calls: FuturesUnordered<_> = self
+            .select_seeds()
+            .into_iter()
+            .map(|seed| Endpoint { node: None, address: seed.as_str().into() })
+            .map(|endpoint| self.context.call_node(&endpoint, &request))
+            .collect();
+        let (mut nodes, mut errors) = (BTreeMap::new(), Vec::new());
+        while let Some(result) = calls.next().await {
+            match result {
+                Ok(FormationState::Formed(founding)) => return PollResult::Formed(founding),
+                Ok(FormationState::Unformed { node, info }) => drop(nodes.insert(node, info)),
+                Err(error) => errors.push(error.to_string()),
+            }
+        }
+        PollResult::Unformed { nodes, errors }
+    }
+
+    fn select_seeds(&self) -> Vec<&String> {
+        let (coordinator, others) = self.config.cluster.seeds.split_at(1);
+        if self.is_coordinator() {
+            return others.iter().collect();
+        }
+        let mut rng = self.context.environment.create_rng();
+        others.choose_multiple(&mut rng, SEED_SAMPLE_COUNT).chain(coordinator).collect()
+    }
+
+    fn create_record(&self, other_seeds: BTreeMap<NodeId, NodeInfo>) -> Result<FoundingRecord> {
+        let mut map = ClusterMap { nodes: other_seeds, ..ClusterMap::default() };
+        let settings = &self.config.initial_settings;
+        map.nodes.insert(self.context.node_id, self.config.describe_node());
+        let names: Vec<_> = map.nodes.values().map(|info| &info.name).collect();
+        require!(are_distinct(&names), "the names {names:?} of the seeds must be distinct");
+        validate_role_counts(map.nodes.values().map(|info| info.roles))?;
+        map.settings = settings.to_cluster_settings();
+        map.raft_groups = place_initial_groups(&map, settings.log_group_count);
+        let commands = plan_storage_commands(&map, &BTreeSet::new());
+        apply_storage_commands(&mut map, &commands);
+        map.record_changes(&ClusterMap::default());
+        tracing::info!(node_count = map.nodes.len(), "forming the cluster");
+        Ok(FoundingRecord { map: Arc::new(map), unix_ms: self.context.environment.get_unix_ms() })
+    }
+
+    /// Has no effect if this node has denied having a record since it asked for `founding`. The
+    /// sender may have been wiped in between, and its successor may be forming the cluster anew.
+    async fn adopt_record(&self, founding: FoundingRecord, denial_count: u64) -> io::Result<()> {
+        let mut state = self.state.lock().await;
+        if state.denial_count == denial_count {
+            let identity = Identity { founding: Some(founding), ..state.identity };
+            self.directories.store_identity(&identity).await?;
+            state.identity = identity;
+        }
+        Ok(())
+    }
+}

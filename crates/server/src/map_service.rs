@@ -1,0 +1,130 @@
+//! Keeps the node's cluster map current and durable, and serves it to others.
+//!
+//! Each node sends heartbeats to the root leader, and between them waits at the leader for map
+//! updates, which hold only what changed. The traffic is therefore linear in the number of nodes.
+//! While the root is unavailable, the failing heartbeats make the router ask other nodes.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use piecelog_proto::cluster::{MapUpdate, NodeInfo};
+use piecelog_proto::membership::GetMapUpdate;
+use piecelog_proto::{GroupId, RpcError};
+use piecelog_rpc::Router;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::NodeContext;
+use crate::data_directories::DataDirectories;
+use crate::protocol::{Heartbeat, Standing, WaitForMapUpdate};
+
+/// After an update, a node waits this long for each node of the cluster before it asks again. That
+/// bounds the root leader's load at 5,000 updates a second, however fast the map changes.
+const UPDATE_SPACING_PER_NODE: Duration = Duration::from_micros(200);
+const WARNING_INTERVAL: Duration = Duration::from_secs(30);
+const MAP_STORE_INTERVAL: Duration = Duration::from_millis(250);
+
+pub(crate) struct MapService {
+    context: NodeContext,
+    info: NodeInfo,
+    heartbeat_interval: Duration,
+    is_map_current: AtomicBool,
+}
+
+impl MapService {
+    pub(crate) fn new(
+        context: NodeContext,
+        info: NodeInfo,
+        heartbeat_interval: Duration,
+    ) -> Arc<Self> {
+        Arc::new(Self { context, info, heartbeat_interval, is_map_current: false.into() })
+    }
+
+    pub(crate) fn register(self: &Arc<Self>, router: &mut Router) {
+        router.add_handler(self, |service, request: GetMapUpdate, _, responder| {
+            responder.respond(Ok(service.create_update(request.known_version)));
+        });
+        router.add_async_handler(self, Self::wait_for_update);
+    }
+
+    fn create_update(&self, known_version: u64) -> Option<MapUpdate> {
+        self.context.cluster_router.get_map().create_update(known_version)
+    }
+
+    async fn wait_for_update(
+        self: Arc<Self>,
+        WaitForMapUpdate { known_version }: WaitForMapUpdate,
+    ) -> Result<Option<MapUpdate>, RpcError> {
+        let mut maps = self.context.cluster_router.subscribe_map();
+        let newer_map = maps.wait_for(|map| map.version > known_version);
+        let _ = timeout(self.heartbeat_interval, newer_map).await;
+        Ok(self.create_update(known_version))
+    }
+
+    /// Returns whether the last exchange with the root leader succeeded.
+    pub(crate) fn is_map_current(&self) -> bool {
+        self.is_map_current.load(Ordering::Acquire)
+    }
+
+    /// Returns once this identity is no longer a member.
+    pub(crate) async fn run_heartbeats(&self) -> Standing {
+        let mut next_warning_time = Instant::now();
+        loop {
+            let next_time = Instant::now() + self.heartbeat_interval;
+            let result = match self.send_heartbeat(true).await {
+                Ok(Standing::Member) => self.receive_updates(next_time).await,
+                Ok(standing) => return standing,
+                Err(error) => Err(error),
+            };
+            self.is_map_current.store(result.is_ok(), Ordering::Release);
+            if let Err(error) = result
+                && Instant::now() >= next_warning_time
+            {
+                tracing::warn!(%error, "the exchange with the root leader failed");
+                next_warning_time = Instant::now() + WARNING_INTERVAL;
+            }
+            tokio::time::sleep_until(next_time).await;
+        }
+    }
+
+    pub(crate) async fn send_heartbeat(&self, is_up: bool) -> Result<Standing, RpcError> {
+        let info = NodeInfo { is_up, ..self.info.clone() };
+        self.context
+            .call_group(GroupId::ROOT, &Heartbeat { node: self.context.node_id, info })
+            .await
+    }
+
+    async fn receive_updates(&self, end_time: Instant) -> Result<(), RpcError> {
+        let router = &self.context.cluster_router;
+        let leader = router.get_presumed_leader(GroupId::ROOT);
+        let leader = leader.and_then(|node| router.get_endpoint(node)).ok_or(RpcError::StaleMap)?;
+        loop {
+            let map = router.get_map();
+            let request = WaitForMapUpdate { known_version: map.version };
+            let deadline = Instant::now() + 2 * self.heartbeat_interval;
+            let update = router.pool().call(&leader, &request, deadline).await?;
+            if let Some(newer_map) = update.and_then(|update| map.apply_update(update)) {
+                router.install_map(newer_map);
+                sleep(UPDATE_SPACING_PER_NODE * map.nodes.len() as u32).await;
+            }
+            if Instant::now() >= end_time {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Stores each map, so that a restarted node finds its peers without the root group.
+    pub(crate) async fn run_map_cache(&self, directories: &DataDirectories) -> Infallible {
+        let mut maps = self.context.cluster_router.subscribe_map();
+        loop {
+            let map = maps.borrow_and_update().clone();
+            let removal = directories.remove_former_identities(self.context.node_id, &map).await;
+            if let Err(error) = directories.store_map(map).await.and(removal) {
+                tracing::warn!(%error, "cannot update the data directory for a new cluster map");
+            }
+            sleep(MAP_STORE_INTERVAL).await;
+            maps.changed().await.expect("the context keeps the router");
+        }
+    }
+}

@@ -1,0 +1,161 @@
+//! Encodes the metrics of a node in the OpenMetrics text format.
+
+use std::fmt;
+
+use piecelog_proto::cluster::NodeState;
+use piecelog_proto::consensus::ReplicaStatus;
+use piecelog_proto::log::LogGroupStatus;
+use piecelog_proto::statistics::{MethodStatistics, get_bucket_bound};
+use piecelog_proto::storage::StorageStatus;
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, NoLabelSet, text};
+use prometheus_client::metrics::MetricType;
+use prometheus_client::metrics::counter::ConstCounter;
+use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::registry::Registry;
+
+use super::report::NodeReport;
+
+/// A name, a help text, and how to get the value from a `T`.
+type Metric<T> = (&'static str, &'static str, fn(&T) -> u64);
+
+const NODE_GAUGES: &[Metric<NodeReport>] = &[
+    ("ready", "Whether /health/ready succeeds", |report| report.list_problems().is_empty().into()),
+    ("map_version", "Version of the node's cluster map", |report| report.map.version),
+    ("cluster_nodes", "Nodes in the map", |report| report.map.nodes.len() as u64),
+    ("cluster_down_nodes", "Active nodes that send no heartbeats", |report| {
+        let nodes = report.map.nodes.values();
+        nodes.filter(|info| !info.is_up && info.state == NodeState::Active).count() as u64
+    }),
+    ("cluster_synchronizing_groups", "Storage groups with an incomplete change", |report| {
+        report.map.storage_groups.values().filter(|group| !group.previous.is_empty()).count() as u64
+    }),
+];
+
+const CONNECTION_GAUGE: Metric<usize> =
+    ("connections", "Open inbound connections", |&count| count as u64);
+
+const REPLICA_GAUGES: &[Metric<ReplicaStatus>] = &[
+    ("raft_has_leader", "Whether the replica knows a leader", |status| {
+        status.leader.is_some().into()
+    }),
+    ("raft_term", "Current term", |status| status.term),
+    ("raft_committed_index", "Last entry known to be committed", |status| status.committed_index),
+    ("raft_applied_index", "Last applied entry", |status| status.applied_index),
+    ("raft_snapshot_index", "Last entry in the latest snapshot", |status| status.snapshot_index),
+    ("raft_awaited_nodes", "Members that must answer before the replica votes", |status| {
+        status.awaited_nodes.len() as u64
+    }),
+];
+
+const LOG_GAUGES: &[Metric<LogGroupStatus>] = &[
+    ("log_is_leader", "Whether this node leads the group", |status| status.is_leader.into()),
+    ("log_files", "Files", |status| status.file_count),
+    ("log_leases", "Leases", |status| status.lease_count),
+    ("log_pins", "Pinned versions", |status| status.pin_count),
+    ("log_live_pieces", "Pieces that retained versions need", |status| status.live_piece_count),
+    ("log_live_piece_bytes", "Length of those pieces", |status| status.live_piece_bytes),
+    ("log_index_bytes", "Memory of the index", |status| status.index_bytes),
+];
+
+const STORAGE_GAUGES: &[Metric<StorageStatus>] = &[
+    ("storage_pieces", "Stored pieces", |status| status.piece_count),
+    ("storage_piece_bytes", "Length of the stored pieces", |status| status.piece_bytes),
+    ("storage_used_bytes", "Size of all segment files", |status| status.used_bytes),
+    ("storage_free_bytes", "Space available for pieces", |status| status.free_bytes),
+    ("storage_repair_backlog", "Pieces still to copy", |status| status.repair_backlog_count),
+    ("storage_corrupt_pieces", "Pieces with a checksum mismatch", |status| {
+        status.corrupt_piece_count
+    }),
+];
+
+const STORAGE_COUNTERS: &[Metric<StorageStatus>] = &[
+    ("storage_repaired_bytes", "Pieces copied from peers", |status| status.repaired_bytes),
+    ("storage_written_bytes", "Writes to disk, including cleaning", |status| status.written_bytes),
+];
+
+const METHOD_COUNTERS: &[Metric<MethodStatistics>] = &[
+    ("requests", "Received requests", |method| method.request_count),
+    ("request_payload_bytes", "Bulk data in the requests", |method| method.payload_bytes),
+    ("sampled_request_errors", "Errors among the timed requests", |method| {
+        method.sample.error_count
+    }),
+];
+
+#[derive(Debug)]
+pub(super) struct Metrics {
+    pub(super) report: NodeReport,
+    pub(super) connection_count: usize,
+    pub(super) methods: Vec<MethodStatistics>,
+}
+
+impl Metrics {
+    pub(super) fn encode_text(self) -> String {
+        let mut registry = Registry::with_prefix("piecelog");
+        registry.register_collector(Box::new(self));
+        let mut output = String::new();
+        text::encode(&mut output, &registry).expect("writing to a string succeeds");
+        output
+    }
+}
+
+impl Collector for Metrics {
+    fn encode(&self, mut encoder: DescriptorEncoder<'_>) -> fmt::Result {
+        let (encoder, report) = (&mut encoder, &self.report);
+        let (gauge, counter) = (ConstGauge::new, ConstCounter::new);
+        encode_table(encoder, gauge, NODE_GAUGES, std::slice::from_ref(report), |_| None)?;
+        encode_table(encoder, gauge, &[CONNECTION_GAUGE], &[self.connection_count], |_| None)?;
+        encode_table(encoder, gauge, REPLICA_GAUGES, &report.replicas, |status| {
+            Some(("group", status.group.to_string()))
+        })?;
+        encode_table(encoder, gauge, LOG_GAUGES, &report.log_groups, |status| {
+            Some(("group", status.group.to_string()))
+        })?;
+        encode_table(encoder, gauge, STORAGE_GAUGES, report.storage.as_slice(), |_| None)?;
+        encode_table(encoder, counter, STORAGE_COUNTERS, report.storage.as_slice(), |_| None)?;
+        encode_table(encoder, counter, METHOD_COUNTERS, &self.methods, |method| {
+            Some(("method", method.name.clone()))
+        })?;
+        encode_method_durations(encoder, &self.methods)
+    }
+}
+
+fn encode_method_durations(
+    encoder: &mut DescriptorEncoder<'_>,
+    methods: &[MethodStatistics],
+) -> fmt::Result {
+    let (name, help) = ("request_duration_seconds", "Time to answer, for a sample of the requests");
+    let mut metric = encoder.encode_descriptor(name, help, None, MetricType::Histogram)?;
+    // The encoder writes `f64::MAX` as `+Inf`.
+    let bounds =
+        (0..).map(|index| get_bucket_bound(index).map_or(f64::MAX, |bound| bound.as_secs_f64()));
+    for MethodStatistics { name, sample, .. } in methods {
+        let (sum, count) = (sample.total_duration.as_secs_f64(), sample.count_requests());
+        if count > 0 {
+            let buckets: Vec<_> = bounds.clone().zip(sample.bucket_counts).collect();
+            metric
+                .encode_family(&[("method", name.as_str())])?
+                .encode_histogram::<NoLabelSet>(sum, count, &buckets, None)?;
+        }
+    }
+    Ok(())
+}
+
+/// Encodes each of `metrics` once per source, with the type that `create_metric` returns.
+fn encode_table<T, M: EncodeMetric>(
+    encoder: &mut DescriptorEncoder<'_>,
+    create_metric: fn(f64) -> M,
+    metrics: &[Metric<T>],
+    sources: &[T],
+    get_label: fn(&T) -> Option<(&'static str, String)>,
+) -> fmt::Result {
+    for (name, help, get_value) in metrics {
+        let mut family =
+            encoder.encode_descriptor(name, help, None, create_metric(0.0).metric_type())?;
+        for source in sources {
+            let labels = Vec::from_iter(get_label(source));
+            create_metric(get_value(source) as f64).encode(family.encode_family(&labels)?)?;
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,78 @@
+//! Collects the state of a node, and decides whether it is ready.
+//!
+//! A node is ready when it counts fully toward every one of its groups, so that another node may
+//! be stopped.
+
+use std::sync::Arc;
+
+use piecelog_proto::NodeId;
+use piecelog_proto::cluster::ClusterMap;
+use piecelog_proto::consensus::ReplicaStatus;
+use piecelog_proto::log::LogGroupStatus;
+use piecelog_proto::storage::StorageStatus;
+
+use crate::services::Services;
+
+#[derive(Debug)]
+pub(crate) struct NodeReport {
+    pub(super) node: NodeId,
+    pub(super) map: Arc<ClusterMap>,
+    /// Whether the root leader has recently confirmed that `map` is current.
+    pub(super) is_map_current: bool,
+    pub(super) replicas: Vec<ReplicaStatus>,
+    pub(super) log_groups: Vec<LogGroupStatus>,
+    pub(super) storage: Option<StorageStatus>,
+}
+
+impl NodeReport {
+    pub(crate) fn collect(services: &Services) -> Self {
+        let log_role = services.replicas.as_ref();
+        Self {
+            node: services.context.node_id,
+            is_map_current: services.maps.is_map_current(),
+            map: services.context.cluster_router.get_map(),
+            replicas: log_role.map(|role| role.host.list_replica_statuses()).unwrap_or_default(),
+            log_groups: log_role.map(|role| role.log_service.list_statuses()).unwrap_or_default(),
+            storage: services.storage.as_ref().map(|storage| storage.get_status()),
+        }
+    }
+
+    /// Returns the reasons why the node is not ready.
+    pub(crate) fn list_problems(&self) -> Vec<String> {
+        let mut problems = Vec::new();
+        if !self.is_map_current || !self.map.is_node_up(self.node) {
+            problems.push("the root group has not confirmed the node".into());
+        }
+        for (&group, _) in
+            self.map.raft_groups.iter().filter(|(_, hosts)| hosts.contains(&self.node))
+        {
+            let replica = self.replicas.iter().find(|replica| replica.group == group);
+            problems.extend(
+                self.find_replica_problem(replica).map(|text| format!("Raft group {group} {text}")),
+            );
+        }
+        if self.storage.as_ref().is_some_and(|storage| !storage.has_rejoined) {
+            problems.push("the node has not rejoined its storage groups".into());
+        }
+        for (id, group) in &self.map.storage_groups {
+            if group.current.members.contains(&self.node) && !group.previous.is_empty() {
+                problems.push(format!("storage group {id} is synchronizing"));
+            }
+        }
+        problems
+    }
+
+    fn find_replica_problem(&self, replica: Option<&ReplicaStatus>) -> Option<String> {
+        let Some(replica) = replica else { return Some("is not open".into()) };
+        if !replica.awaited_nodes.is_empty() {
+            let nodes = replica.awaited_nodes.iter().filter_map(|node| self.map.nodes.get(node));
+            Some(format!("waits for {:?}", Vec::from_iter(nodes.map(|info| &info.name))))
+        } else if replica.leader.is_none() {
+            Some("has no leader".into())
+        } else if !replica.voters.contains(&self.node) {
+            Some("is changing its voters".into())
+        } else {
+            None
+        }
+    }
+}

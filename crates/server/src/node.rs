@@ -1,0 +1,120 @@
+//! Starts and stops a node.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use piecelog_history::HistoryOptions;
+use piecelog_raft::RaftOptions;
+use piecelog_rpc::{Server, ServerIdentity, ServerOptions};
+use piecelog_runtime::{Environment, Listener, Task};
+use piecelog_witness::WitnessOptions;
+use tokio::time::timeout;
+
+use crate::monitoring::{Monitor, NodeReport};
+use crate::services::Services;
+use crate::storage::StorageOptions;
+use crate::{NodeConfig, NodeContext, NodeError, RootOptions};
+
+/// The limit for each step of a graceful shutdown.
+const SHUTDOWN_STEP_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// Sizes and intervals that the configuration file does not expose. Tests make them small.
+#[derive(Clone, Debug, Default)]
+pub struct NodeOptions {
+    pub server: ServerOptions,
+    pub raft: RaftOptions,
+    pub witness: WitnessOptions,
+    pub root: RootOptions,
+    pub history: HistoryOptions,
+    pub storage: StorageOptions,
+}
+
+/// A running node. Dropping it stops it abruptly.
+pub struct Node {
+    server: Arc<Server>,
+    main_task: Task<Result<Infallible, NodeError>>,
+    _monitor_task: Option<Task>,
+    services: Arc<Services>,
+}
+
+impl Node {
+    /// Returns once the node listens. It then forms or joins the cluster in the background.
+    pub async fn start(
+        environment: Environment,
+        config: NodeConfig,
+        options: NodeOptions,
+    ) -> Result<Self, NodeError> {
+        config.validate()?;
+        let services = Services::open(&environment, &config, &options).await?;
+        let address = config.listen_address.as_ref().unwrap_or(&config.address);
+        let (cluster_id, node_id) = (config.cluster.cluster_id, services.context.node_id);
+        let router = services.create_router();
+        let statistics = router.statistics().clone();
+        let server = Arc::new(Server::start(
+            open_listener(&environment, address).await?,
+            ServerIdentity { cluster_id, node_id, certificate: config.tls },
+            services.authenticator.clone(),
+            router,
+            options.server,
+        )?);
+        let mut monitor_task = None;
+        if let Some(address) = &config.metrics_address {
+            let listener = open_listener(&environment, address).await?;
+            let monitor = Arc::new(Monitor {
+                services: services.clone(),
+                server: server.clone(),
+                statistics,
+            });
+            monitor_task = Some(environment.spawn(monitor.serve_connections(listener)));
+        }
+        tracing::info!(%node_id, name = config.name, address, "the node is listening");
+        let main_task = environment.spawn(services.clone().run());
+        Ok(Self { server, main_task, _monitor_task: monitor_task, services })
+    }
+
+    pub fn context(&self) -> &NodeContext {
+        &self.services.context
+    }
+
+    /// Returns why the node does not count fully toward all of its groups, or nothing if it does.
+    pub fn list_problems(&self) -> Vec<String> {
+        NodeReport::collect(&self.services).list_problems()
+    }
+
+    /// Resolves, once, when the node cannot continue. The process should then exit.
+    pub async fn wait_for_failure(&mut self) -> NodeError {
+        let Err(error) = (&mut self.main_task).await;
+        error
+    }
+
+    /// Uses the certificate and the trusted CAs of `config` for all later connections.
+    pub fn reload_certificates(&self, config: &NodeConfig) -> Result<(), NodeError> {
+        if let (Some(certificate), Some(trusted)) = (&config.tls, &config.cluster.ca_certificate) {
+            self.server.set_certificate(certificate)?;
+            self.context().cluster_router.pool().set_ca_certificate(trusted)?;
+            if let Some(replicas) = &self.services.replicas {
+                replicas.raft_router.pool().set_ca_certificate(trusted)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Passes the leadership of all groups to other nodes, reports the node as down, and stops.
+    pub async fn shut_down(self) {
+        if let Some(replicas) = &self.services.replicas {
+            let _ = timeout(SHUTDOWN_STEP_TIMEOUT, replicas.hand_over_leadership()).await;
+        }
+        drop(self.main_task);
+        let _ = timeout(SHUTDOWN_STEP_TIMEOUT, self.services.maps.send_heartbeat(false)).await;
+        tracing::info!("the node has stopped");
+    }
+}
+
+async fn open_listener(
+    environment: &Environment,
+    address: &str,
+) -> Result<Box<dyn Listener>, NodeError> {
+    let listener = environment.network().listen(address).await;
+    listener.map_err(|cause| NodeError::Listen { address: address.into(), cause })
+}

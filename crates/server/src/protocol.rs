@@ -1,0 +1,92 @@
+//! The membership requests that only nodes exchange.
+
+use std::sync::Arc;
+
+use piecelog_proto::cluster::{ClusterMap, MapUpdate, NodeInfo};
+use piecelog_proto::{GroupId, NodeId, define_methods};
+use serde::{Deserialize, Serialize};
+
+define_methods! {
+    150, Node: GetFormationState => FormationState;
+    151, Node: Heartbeat => Standing;
+    152, Node: WaitForMapUpdate => Option<MapUpdate>;
+    153, Node: GetGroupAssignment => GroupAssignment;
+    154, Node: WaitForReplicas => ();
+    155, Node: FinishVoterChange => ();
+}
+
+/// The state from which the root group starts. It is the same on all nodes and never changes.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct FoundingRecord {
+    /// Version 1, whose Raft groups list their first voters.
+    pub(crate) map: Arc<ClusterMap>,
+    pub(crate) unix_ms: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct GetFormationState {
+    /// Whether the sender will form the cluster if no seed has a founding record.
+    pub(crate) is_from_coordinator: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum FormationState {
+    Unformed { node: NodeId, info: NodeInfo },
+    Formed(FoundingRecord),
+}
+
+/// Tells the root leader that a node is up, and adds or updates its entry in the map.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Heartbeat {
+    pub(crate) node: NodeId,
+    /// The node's configuration. `is_up` is false if it is shutting down, and `state` is ignored.
+    pub(crate) info: NodeInfo,
+}
+
+/// The relation of an identity to the cluster. Any value but `Member` is permanent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Standing {
+    Member,
+    Lost,
+    Removed,
+}
+
+/// Returns an update as soon as the recipient has one, or `None` after a heartbeat interval.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct WaitForMapUpdate {
+    pub(crate) known_version: u64,
+}
+
+/// A linearizable read from the root group.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct GetGroupAssignment {
+    pub(crate) group: GroupId,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct GroupAssignment {
+    /// Includes every node that is a voter, or that a change may make one.
+    pub(crate) hosts: Vec<NodeId>,
+    pub(crate) change: Option<VoterChange>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct VoterChange {
+    /// The map version that began the change, which identifies it.
+    pub(crate) map_version: u64,
+    pub(crate) voters: Vec<NodeId>,
+}
+
+/// Succeeds once the recipient has opened the replicas that `map_version`, or a later version,
+/// assigns to it, and will remove none because of an earlier version.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct WaitForReplicas {
+    pub(crate) map_version: u64,
+}
+
+/// Tells the root that the committed membership of `group` is that of its [`VoterChange`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct FinishVoterChange {
+    pub(crate) group: GroupId,
+    pub(crate) map_version: u64,
+}

@@ -1,0 +1,252 @@
+//! Opens and removes Raft replicas, so that a node hosts those that the cluster map assigns to it.
+//!
+//! A replica is removed only after a linearizable read from the root group shows that the node is
+//! not a host, because a restarted node's map can be older than its replicas.
+
+mod leader;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use piecelog_proto::cluster::ClusterMap;
+use piecelog_proto::{GroupId, RpcError};
+use piecelog_raft::{GroupOrigin, RaftHost, Replica, StateMachine};
+use piecelog_rpc::{ClusterRouter, Router};
+use piecelog_runtime::Task;
+use piecelog_witness::DiskWitness;
+use tokio::sync::watch;
+use tokio::time::timeout;
+
+use self::leader::LeaderDuties;
+pub(crate) use self::leader::run_while_leading;
+use crate::context::{CALL_TIMEOUT, create_cluster_router};
+use crate::formation::Formation;
+use crate::log::{LogMachine, LogService};
+use crate::protocol::{FoundingRecord, GetGroupAssignment, WaitForReplicas};
+use crate::root::{RootMachine, RootService};
+use crate::{NodeConfig, NodeContext, NodeError, NodeOptions};
+
+const REMOVAL_RETRY_INTERVAL: Duration = Duration::from_secs(5);
+
+/// The services of the log role.
+pub(crate) struct ReplicaManager {
+    context: NodeContext,
+    options: NodeOptions,
+    pub(crate) host: RaftHost,
+    /// Has connections that only Raft uses, so that bulk data never delays its messages.
+    pub(crate) raft_router: ClusterRouter,
+    witness: DiskWitness,
+    root_service: Arc<RootService>,
+    pub(crate) log_service: Arc<LogService>,
+    /// The latest map version whose assignments are in effect.
+    reconciled_version: watch::Sender<u64>,
+    /// Every replica has a receiver, which it drops once this is true and it does not lead.
+    is_stopping: watch::Sender<bool>,
+}
+
+/// The background tasks of each open replica.
+type OpenReplicas = BTreeMap<GroupId, Vec<Task>>;
+
+impl ReplicaManager {
+    /// Recovers the write-ahead log under `directory`. [`Self::run`] opens the replicas.
+    pub(crate) async fn open(
+        context: &NodeContext,
+        config: &NodeConfig,
+        options: &NodeOptions,
+        directory: &Path,
+    ) -> Result<Arc<Self>, NodeError> {
+        let (environment, node) = (&context.environment, context.node_id);
+        let raft_router = create_cluster_router(environment, config, node)?;
+        raft_router.install_map(context.cluster_router.get_map());
+        let witness = DiskWitness::open(
+            environment.clone(),
+            &directory.join("witness"),
+            node,
+            raft_router.clone(),
+            options.witness.clone(),
+        )
+        .await?;
+        let host = RaftHost::open(
+            environment.clone(),
+            &directory.join("raft"),
+            node,
+            raft_router.clone(),
+            witness.clone(),
+            options.raft.clone(),
+        )
+        .await?;
+        let node_token = config.cluster.token.clone();
+        Ok(Arc::new(Self {
+            root_service: RootService::new(
+                context.clone(),
+                host.clone(),
+                options.root.clone(),
+                node_token,
+            ),
+            log_service: LogService::new(context.clone()),
+            context: context.clone(),
+            options: options.clone(),
+            host,
+            witness,
+            raft_router,
+            reconciled_version: watch::Sender::default(),
+            is_stopping: watch::Sender::default(),
+        }))
+    }
+
+    pub(crate) fn register(self: &Arc<Self>, router: &mut Router) {
+        self.host.register_methods(router);
+        self.witness.register_methods(router);
+        self.root_service.register(router);
+        self.log_service.register(router);
+        router.add_async_handler(self, Self::wait_for_replicas);
+    }
+
+    async fn wait_for_replicas(
+        self: Arc<Self>,
+        WaitForReplicas { map_version }: WaitForReplicas,
+    ) -> Result<(), RpcError> {
+        let mut versions = self.reconciled_version.subscribe();
+        match timeout(CALL_TIMEOUT, versions.wait_for(|&version| version >= map_version)).await {
+            Ok(_) => Ok(()),
+            Err(_) => Err(RpcError::Refused(format!("map version {map_version} has not arrived"))),
+        }
+    }
+
+    /// Returns once other nodes lead all groups.
+    pub(crate) async fn hand_over_leadership(&self) {
+        self.is_stopping.send_replace(true);
+        self.is_stopping.closed().await;
+    }
+
+    /// Fails when the disk does.
+    pub(crate) async fn run(
+        &self,
+        formation: &Formation,
+        founding: &FoundingRecord,
+    ) -> io::Result<Infallible> {
+        tokio::select! {
+            biased;
+            error = self.host.wait_for_failure() => Err(error),
+            result = self.forward_maps() => result,
+            result = self.follow_map(formation, founding) => result,
+        }
+    }
+
+    async fn forward_maps(&self) -> io::Result<Infallible> {
+        let mut maps = self.context.cluster_router.subscribe_map();
+        loop {
+            self.raft_router.install_map(maps.borrow_and_update().clone());
+            maps.changed().await.expect("the context keeps the router");
+        }
+    }
+
+    async fn follow_map(
+        &self,
+        formation: &Formation,
+        founding: &FoundingRecord,
+    ) -> io::Result<Infallible> {
+        let mut replicas = OpenReplicas::new();
+        if !formation.has_founded_groups().await {
+            let groups = self.list_assigned_groups(&founding.map).into_iter().map(|group| {
+                (group, GroupOrigin::Founder { voters: founding.map.raft_groups[&group].clone() })
+            });
+            self.open_replicas(&mut replicas, groups.collect(), founding).await?;
+            formation.record_founded_groups().await?;
+        }
+        let mut maps = self.context.cluster_router.subscribe_map();
+        loop {
+            let map = maps.borrow_and_update().clone();
+            let assigned_groups = self.list_assigned_groups(&map);
+            let stored_groups = BTreeSet::from_iter(self.host.list_groups());
+            let groups = assigned_groups.union(&stored_groups);
+            let groups = groups.map(|&group| (group, GroupOrigin::Learner)).collect();
+            self.open_replicas(&mut replicas, groups, founding).await?;
+            self.reconciled_version.send_replace(map.version);
+            for &group in stored_groups.difference(&assigned_groups) {
+                if !self.remove_unassigned_replica(&mut replicas, group).await? {
+                    break;
+                }
+            }
+            let _ = timeout(REMOVAL_RETRY_INTERVAL, maps.changed()).await;
+        }
+    }
+
+    fn list_assigned_groups(&self, map: &ClusterMap) -> BTreeSet<GroupId> {
+        let groups = map.raft_groups.iter();
+        let assigned = groups.filter(|(_, hosts)| hosts.contains(&self.context.node_id));
+        assigned.map(|(&group, _)| group).collect()
+    }
+
+    /// Opens those of `groups` that are not open yet, in parallel.
+    async fn open_replicas(
+        &self,
+        replicas: &mut OpenReplicas,
+        mut groups: Vec<(GroupId, GroupOrigin)>,
+        founding: &FoundingRecord,
+    ) -> io::Result<()> {
+        groups.retain(|(group, _)| !replicas.contains_key(group));
+        let openings = groups.into_iter().map(|(group, origin)| async move {
+            let tasks = match group {
+                GroupId::ROOT => self.open_root_replica(origin, founding).await?,
+                _ => self.open_log_replica(group, origin).await?,
+            };
+            io::Result::Ok((group, tasks))
+        });
+        replicas.extend(futures::future::try_join_all(openings).await?);
+        Ok(())
+    }
+
+    async fn open_root_replica(
+        &self,
+        origin: GroupOrigin,
+        founding: &FoundingRecord,
+    ) -> io::Result<Vec<Task>> {
+        let state = RootMachine::new(founding, &self.options.root);
+        let replica = self.host.open_group(GroupId::ROOT, origin, move || state.clone()).await?;
+        self.root_service.set_replica(Some(replica.clone()));
+        let root_duties = self.root_service.clone().run_replica(replica.clone());
+        Ok(vec![self.context.environment.spawn(root_duties), self.spawn_leader_duties(replica)])
+    }
+
+    async fn open_log_replica(&self, group: GroupId, origin: GroupOrigin) -> io::Result<Vec<Task>> {
+        let options = self.options.history.clone();
+        let create_state = move || LogMachine::new(group, options.clone());
+        let replica = self.host.open_group(group, origin, create_state).await?;
+        self.log_service.attach_replica(group, replica.clone());
+        Ok(vec![self.spawn_leader_duties(replica)])
+    }
+
+    fn spawn_leader_duties<S: StateMachine>(&self, replica: Replica<S>) -> Task {
+        let duties = LeaderDuties {
+            context: self.context.clone(),
+            replica,
+            leader_return_delay: self.options.root.leader_return_delay,
+        };
+        self.context.environment.spawn(duties.run(self.is_stopping.subscribe()))
+    }
+
+    /// Returns false if the root group does not confirm that this node is no longer a host.
+    async fn remove_unassigned_replica(
+        &self,
+        replicas: &mut OpenReplicas,
+        group: GroupId,
+    ) -> io::Result<bool> {
+        let assignment =
+            self.context.call_group(GroupId::ROOT, &GetGroupAssignment { group }).await;
+        if !assignment.is_ok_and(|assignment| !assignment.hosts.contains(&self.context.node_id)) {
+            return Ok(false);
+        }
+        tracing::info!(%group, "removing a replica");
+        replicas.remove(&group);
+        match group {
+            GroupId::ROOT => self.root_service.set_replica(None),
+            _ => self.log_service.detach_replica(group),
+        }
+        self.host.remove_group(group).await.map(|()| true)
+    }
+}

@@ -1,0 +1,162 @@
+//! What the leader of any Raft group does for the cluster: it carries out the voter changes that
+//! the root group has recorded, and passes leadership to the preferred node.
+//!
+//! A leader reads the pending change from the root within its term, and confirms its leadership
+//! before it reports completion. No leader can therefore apply an older change after the root has
+//! recorded a newer one as complete, which is when former voters delete their replicas.
+
+use std::time::Duration;
+
+use piecelog_proto::cluster::{ClusterMap, NodeState, QUORUM_COUNT, REPLICA_COUNT};
+use piecelog_proto::{GroupId, RpcError};
+use piecelog_raft::{Replica, StateMachine};
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+
+use crate::NodeContext;
+use crate::protocol::{FinishVoterChange, GetGroupAssignment, VoterChange, WaitForReplicas};
+
+const RETRY_DELAY: Duration = Duration::from_millis(200);
+const CHANGE_POLL_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Runs `lead(term)` during each term in which `replica` leads, and cancels it when that ends.
+pub(crate) async fn run_while_leading<S: StateMachine, F: Future<Output = ()>>(
+    replica: &Replica<S>,
+    lead: impl Fn(u64) -> F,
+) {
+    let mut leadership = replica.watch_leadership();
+    while let Ok(term) = leadership.wait_for(|state| state.is_leading).await.map(|state| state.term)
+    {
+        let wait_for_end = async {
+            drop(leadership.wait_for(|state| !state.is_leading || state.term != term).await)
+        };
+        let lead_until_cancelled = async {
+            lead(term).await;
+            std::future::pending().await
+        };
+        tokio::select! {
+            biased;
+            () = wait_for_end => {}
+            () = lead_until_cancelled => {}
+        }
+    }
+}
+
+pub(super) struct LeaderDuties<S: StateMachine> {
+    pub(super) context: NodeContext,
+    pub(super) replica: Replica<S>,
+    pub(super) leader_return_delay: Duration,
+}
+
+impl<S: StateMachine> LeaderDuties<S> {
+    /// Returns once the node is stopping and another node leads the group.
+    pub(super) async fn run(self, mut is_stopping: watch::Receiver<bool>) {
+        let duties = &self;
+        let lead = run_while_leading(&self.replica, |term| async move {
+            tokio::join!(duties.run_voter_changes(term), duties.run_leader_returns());
+        });
+        tokio::select! {
+            biased;
+            _ = is_stopping.wait_for(|&is_stopping| is_stopping) => {}
+            () = lead => {}
+        }
+        self.hand_over_leadership().await;
+    }
+
+    async fn run_voter_changes(&self, term: u64) {
+        let group = self.replica.get_group();
+        let mut maps = self.context.cluster_router.subscribe_map();
+        while maps.wait_for(|map| map.raft_groups[&group].len() > REPLICA_COUNT).await.is_ok() {
+            if let Err(error) = self.execute_pending_change(term).await {
+                tracing::debug!(%error, %group, "a voter change will be repeated");
+            }
+            sleep(RETRY_DELAY).await;
+        }
+    }
+
+    async fn execute_pending_change(&self, term: u64) -> Result<(), RpcError> {
+        let Some(change) = self.get_pending_change().await? else { return Ok(()) };
+        let wait_until_superseded = async {
+            loop {
+                sleep(CHANGE_POLL_INTERVAL).await;
+                if self
+                    .get_pending_change()
+                    .await
+                    .is_ok_and(|other| other.as_ref() != Some(&change))
+                {
+                    return Ok(());
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            result = self.change_voters(term, &change) => result,
+            result = wait_until_superseded => result,
+        }
+    }
+
+    async fn get_pending_change(&self) -> Result<Option<VoterChange>, RpcError> {
+        let request = GetGroupAssignment { group: self.replica.get_group() };
+        Ok(self.context.call_group(GroupId::ROOT, &request).await?.change)
+    }
+
+    async fn change_voters(&self, term: u64, change: &VoterChange) -> Result<(), RpcError> {
+        let (group, map_version) = (self.replica.get_group(), change.map_version);
+        let current_voters = self.replica.get_status().voters;
+        for &voter in change.voters.iter().filter(|voter| !current_voters.contains(voter)) {
+            let endpoint = self.context.cluster_router.get_endpoint(voter);
+            let request = WaitForReplicas { map_version };
+            self.context.call_node(&endpoint.ok_or(RpcError::StaleMap)?, &request).await?;
+        }
+        self.replica.change_voters(term, change.voters.clone()).await?;
+        self.replica.wait_for_read_barrier().await?;
+        if self.replica.get_leadership().term != term {
+            return Err(RpcError::NotLeader { leader: None });
+        }
+        tracing::info!(%group, voters = ?change.voters, "changed the voters of a group");
+        self.context.call_group(GroupId::ROOT, &FinishVoterChange { group, map_version }).await
+    }
+
+    /// Passes leadership to the preferred node whenever that has been usable for the whole delay.
+    async fn run_leader_returns(&self) {
+        let group = self.replica.get_group();
+        let mut maps = self.context.cluster_router.subscribe_map();
+        let find_target = |map: &ClusterMap| {
+            let preferred = map.raft_groups[&group][0];
+            let is_usable =
+                map.is_node_up(preferred) && map.nodes[&preferred].state == NodeState::Active;
+            (is_usable && preferred != self.context.node_id).then_some(preferred)
+        };
+        loop {
+            let target = find_target(&maps.borrow_and_update());
+            let change = maps.wait_for(|map| find_target(map) != target);
+            if timeout(self.leader_return_delay, change).await.is_err()
+                && let Some(target) = target
+            {
+                tracing::info!(%group, %target, "passing leadership to the preferred node");
+                self.replica.transfer_leadership(target);
+            }
+        }
+    }
+
+    /// Tries the other voters in turn. The first choice depends on the group, to spread the load.
+    async fn hand_over_leadership(&self) {
+        let map = self.context.cluster_router.get_map();
+        let mut targets = self.replica.get_status().voters;
+        targets.retain(|&voter| voter != self.context.node_id && map.is_node_up(voter));
+        // The remaining voters could not keep a leader.
+        if targets.len() < QUORUM_COUNT {
+            return;
+        }
+        let mut leadership = self.replica.watch_leadership();
+        for &target in targets.iter().cycle().skip(self.replica.get_group().0.into()) {
+            self.replica.transfer_leadership(target);
+            let other_leader = leadership.wait_for(|state| {
+                state.leader.is_some_and(|leader| leader != self.context.node_id)
+            });
+            if timeout(RETRY_DELAY, other_leader).await.is_ok() {
+                return;
+            }
+        }
+    }
+}

@@ -1,0 +1,145 @@
+//! The root group, which holds the namespace, the membership and the cluster map.
+//!
+//! It is not on the data path: open files stay usable while it is unavailable.
+
+mod administration;
+mod controller;
+mod idle_timers;
+mod intents;
+mod machine;
+mod membership;
+mod namespace;
+mod path_requests;
+mod placement;
+mod tokens;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::RwLock;
+use piecelog_proto::{NodeId, RpcError};
+use piecelog_raft::{RaftHost, Replica};
+use piecelog_rpc::{Router, Secret};
+
+use self::controller::Controller;
+use self::idle_timers::IdleTimers;
+pub(crate) use self::machine::RootMachine;
+use self::machine::{RootCommand, RootOutput};
+pub(crate) use self::placement::place_initial_groups;
+use crate::NodeContext;
+use crate::replicas::run_while_leading;
+
+#[derive(Clone, Debug)]
+pub struct RootOptions {
+    pub heartbeat_interval: Duration,
+    /// A node without a heartbeat for this long is marked as down.
+    pub down_timeout: Duration,
+    /// A preferred leader gets its groups back once it has been up for this long.
+    pub leader_return_delay: Duration,
+    /// The most entries in one page of a directory listing.
+    pub max_page_length: usize,
+    /// The number of namespace results that are kept for retries. It must be equal on all nodes.
+    pub max_result_count: usize,
+}
+
+impl Default for RootOptions {
+    fn default() -> Self {
+        Self {
+            heartbeat_interval: Duration::from_millis(500),
+            down_timeout: Duration::from_secs(3),
+            leader_return_delay: Duration::from_secs(10),
+            max_page_length: 2048,
+            max_result_count: 100_000,
+        }
+    }
+}
+
+/// Serves the requests to the root group, on every node that may host a replica of it.
+pub(crate) struct RootService {
+    context: NodeContext,
+    host: RaftHost,
+    options: RootOptions,
+    node_token: Secret,
+    replica: RwLock<Option<Replica<RootMachine>>>,
+    node_timers: IdleTimers<NodeId>,
+    holder_timers: IdleTimers<u64>,
+}
+
+impl RootService {
+    pub(crate) fn new(
+        context: NodeContext,
+        host: RaftHost,
+        options: RootOptions,
+        node_token: Secret,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            context,
+            host,
+            options,
+            node_token,
+            replica: RwLock::default(),
+            node_timers: IdleTimers::default(),
+            holder_timers: IdleTimers::default(),
+        })
+    }
+
+    pub(crate) fn register(self: &Arc<Self>, router: &mut Router) {
+        self.register_path_requests(router);
+        self.register_administration(router);
+    }
+
+    pub(crate) fn set_replica(&self, replica: Option<Replica<RootMachine>>) {
+        *self.replica.write() = replica;
+    }
+
+    /// Publishes each map that `replica` applies, and performs the duties of the root leader.
+    pub(crate) async fn run_replica(self: Arc<Self>, replica: Replica<RootMachine>) {
+        let publish_maps = async {
+            let mut applied_index = replica.watch_applied_index();
+            applied_index.mark_changed();
+            while applied_index.changed().await.is_ok() {
+                self.publish_map(&replica);
+            }
+        };
+        let (service, replica) = (&*self, &replica);
+        let lead = run_while_leading(replica, |term| async move {
+            tokio::join!(
+                Controller::new(service, replica, term).run(),
+                intents::drive_intents(&service.context, replica)
+            );
+        });
+        tokio::join!(publish_maps, lead);
+    }
+
+    fn publish_map(&self, replica: &Replica<RootMachine>) {
+        let map = replica.read_state().membership.map.clone();
+        self.context.cluster_router.install_map(map);
+    }
+
+    fn get_replica(&self) -> Result<Replica<RootMachine>, RpcError> {
+        self.replica.read().clone().ok_or(RpcError::StaleMap)
+    }
+
+    /// Returns the replica if it believes that it leads, which takes no round trip.
+    fn get_leading_replica(&self) -> Result<Replica<RootMachine>, RpcError> {
+        let replica = self.get_replica()?;
+        let leadership = replica.get_leadership();
+        let leader = leadership.leader.filter(|&leader| leader != self.context.node_id);
+        if leadership.is_leading { Ok(replica) } else { Err(RpcError::NotLeader { leader }) }
+    }
+
+    /// Runs `query` on a state that reflects every command committed before the call.
+    async fn query_latest<T>(&self, query: impl FnOnce(&RootMachine) -> T) -> Result<T, RpcError> {
+        let replica = self.get_replica()?;
+        replica.wait_for_read_barrier().await?;
+        Ok(query(&replica.read_state()))
+    }
+
+    /// When this returns, the map that the node serves reflects `command`.
+    async fn execute_command(&self, command: RootCommand) -> Result<RootOutput, RpcError> {
+        let replica = self.get_replica()?;
+        let output = replica.execute(command).await?;
+        self.publish_map(&replica);
+        output
+    }
+}

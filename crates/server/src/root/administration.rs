@@ -1,0 +1,136 @@
+//! Serves the requests with which nodes and operators change the membership and the tokens.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use piecelog_proto::cluster::Endpoint;
+use piecelog_proto::membership::{
+    ChangeNode, CreateToken, GetMapUpdate, ListTokens, NodeChange, RevokeToken, SetClusterSettings,
+    TokenInfo,
+};
+use piecelog_proto::repair::ChangeStorageGroups;
+use piecelog_proto::{Epoch, Request, RpcError};
+use piecelog_rpc::Router;
+
+use super::RootService;
+use super::machine::{RootCommand, RootOutput};
+use super::membership::MembershipCommand;
+use crate::config::require;
+use crate::protocol::{
+    FinishVoterChange, GetGroupAssignment, GroupAssignment, Heartbeat, Standing,
+};
+
+impl RootService {
+    pub(super) fn register_administration(self: &Arc<Self>, router: &mut Router) {
+        router.add_async_handler(self, Self::receive_heartbeat);
+        router.add_async_handler(self, Self::change_node);
+        router.add_async_handler(self, Self::get_group_assignment);
+        router.add_async_handler(self, Self::change_storage_groups);
+        router.add_async_handler(self, Self::create_token);
+        router.add_async_handler(self, Self::list_tokens);
+        self.register_command(router, |request: FinishVoterChange| {
+            RootCommand::Membership(MembershipCommand::FinishVoterChange(request))
+        });
+        self.register_command(router, |SetClusterSettings { settings }| {
+            RootCommand::Membership(MembershipCommand::SetSettings(settings))
+        });
+        self.register_command(router, |RevokeToken { name }| RootCommand::RevokeTokens { name });
+    }
+
+    /// Serves a request by executing one command that has no output.
+    fn register_command<R: Request<Response = ()>>(
+        self: &Arc<Self>,
+        router: &mut Router,
+        create_command: fn(R) -> RootCommand,
+    ) {
+        router.add_async_handler(self, move |service, request: R| async move {
+            service.execute_command(create_command(request)).await.map(drop)
+        });
+    }
+
+    async fn receive_heartbeat(
+        self: Arc<Self>,
+        heartbeat: Heartbeat,
+    ) -> Result<Standing, RpcError> {
+        let node = heartbeat.node;
+        let idle_time =
+            if heartbeat.info.is_up { Duration::ZERO } else { self.options.down_timeout };
+        let replica = self.get_leading_replica()?;
+        if replica.read_state().membership.needs_registration(node, &heartbeat.info) {
+            self.register_node(heartbeat).await?;
+        }
+        self.node_timers.set_idle_time(node, idle_time);
+        replica.read_state().membership.get_standing(node).ok_or(RpcError::StaleMap)
+    }
+
+    /// Checks that the node answers at its address after reading the owner of its name. A delayed
+    /// heartbeat from a wiped identity can therefore not displace that identity's successor.
+    async fn register_node(&self, Heartbeat { node, info }: Heartbeat) -> Result<(), RpcError> {
+        let name_owner = self.get_replica()?.read_state().membership.find_name_owner(&info.name);
+        let endpoint = Endpoint { node: Some(node), address: info.address.clone() };
+        self.probe_node(&endpoint).await.map_err(|error| {
+            RpcError::Refused(format!("the root group cannot reach the node's address: {error}"))
+        })?;
+        let (name, command) =
+            (info.name.clone(), MembershipCommand::RegisterNode { node, info, name_owner });
+        self.execute_command(RootCommand::Membership(command)).await?;
+        tracing::info!(%node, name, %endpoint, "registered a node");
+        Ok(())
+    }
+
+    async fn change_node(self: Arc<Self>, request: ChangeNode) -> Result<(), RpcError> {
+        // If the root group is waiting for the node, it cannot commit the declaration first.
+        if request.change == NodeChange::DeclareLost
+            && let Some(endpoint) = self.context.cluster_router.get_endpoint(request.node)
+        {
+            require!(
+                self.probe_node(&endpoint).await.is_err(),
+                "the node answers at {endpoint}, so it cannot be declared lost"
+            );
+            if self.get_replica()?.get_leadership().leader.is_none() {
+                self.host.declare_lost(request.node);
+            }
+        }
+        let command = RootCommand::Membership(MembershipCommand::ChangeNode(request));
+        self.execute_command(command).await.map(drop)
+    }
+
+    async fn probe_node(&self, endpoint: &Endpoint) -> Result<(), RpcError> {
+        self.context.call_node(endpoint, &GetMapUpdate { known_version: u64::MAX }).await.map(drop)
+    }
+
+    async fn get_group_assignment(
+        self: Arc<Self>,
+        GetGroupAssignment { group }: GetGroupAssignment,
+    ) -> Result<GroupAssignment, RpcError> {
+        self.query_latest(|state| state.membership.get_assignment(group)).await
+    }
+
+    async fn change_storage_groups(
+        self: Arc<Self>,
+        request: ChangeStorageGroups,
+    ) -> Result<Epoch, RpcError> {
+        match self.execute_command(RootCommand::Storage(request.commands)).await? {
+            RootOutput::Epoch(epoch) => Ok(epoch),
+            output => unreachable!("storage commands have the output {output:?}"),
+        }
+    }
+
+    async fn create_token(self: Arc<Self>, request: CreateToken) -> Result<String, RpcError> {
+        let CreateToken { id, name, role, lifetime } = request;
+        let created_unix_ms = self.context.environment.get_unix_ms();
+        let expires_unix_ms = lifetime.map(|lifetime| {
+            created_unix_ms.saturating_add(lifetime.as_millis().try_into().unwrap_or(u64::MAX))
+        });
+        let token =
+            TokenInfo { id, name, role, created_unix_ms, expires_unix_ms, is_revoked: false };
+        match self.execute_command(RootCommand::AddToken(token)).await? {
+            RootOutput::Claims(claims) => Ok(claims.sign(&self.node_token).as_str().into()),
+            output => unreachable!("adding a token has the output {output:?}"),
+        }
+    }
+
+    async fn list_tokens(self: Arc<Self>, _: ListTokens) -> Result<Vec<TokenInfo>, RpcError> {
+        self.query_latest(|state| state.tokens.list_tokens()).await
+    }
+}

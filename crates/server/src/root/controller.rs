@@ -1,0 +1,121 @@
+//! The root leader's control loop: it detects failures and moves groups to healthy nodes.
+//!
+//! It keeps no durable state of its own. A new leader restarts every timeout.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use piecelog_proto::cluster::{ClusterMap, NodeState};
+use piecelog_proto::{NodeId, RpcError};
+use piecelog_raft::Replica;
+
+use super::machine::RootCommand;
+use super::membership::MembershipCommand;
+use super::namespace::NamespaceCommand;
+use super::placement::plan_raft_commands;
+use super::{RootMachine, RootService};
+use crate::storage::plan_storage_commands;
+
+const TICK: Duration = Duration::from_millis(100);
+
+pub(super) struct Controller<'a> {
+    service: &'a RootService,
+    replica: &'a Replica<RootMachine>,
+    term: u64,
+    /// The map version and the expired nodes of the last plan that was executed.
+    planned_inputs: (u64, BTreeSet<NodeId>),
+}
+
+impl<'a> Controller<'a> {
+    pub(super) fn new(
+        service: &'a RootService,
+        replica: &'a Replica<RootMachine>,
+        term: u64,
+    ) -> Self {
+        service.node_timers.clear();
+        service.holder_timers.clear();
+        Self { service, replica, term, planned_inputs: Default::default() }
+    }
+
+    pub(super) async fn run(mut self) {
+        loop {
+            tokio::time::sleep(TICK).await;
+            if let Err(error) = self.run_tick().await {
+                tracing::debug!(%error, "a controller command failed");
+            }
+        }
+    }
+
+    async fn run_tick(&mut self) -> Result<(), RpcError> {
+        let map = self.replica.read_state().membership.map.clone();
+        let down_timeout = self.service.options.down_timeout;
+        let nodes = map
+            .nodes
+            .iter()
+            .map(|(&node, info)| (node, if info.is_up { Duration::ZERO } else { down_timeout }));
+        let mut idle_times = self.service.node_timers.advance(nodes, TICK);
+        self.update_liveness(&map, &idle_times).await?;
+        let replacement_timeout = down_timeout.max(map.settings.replacement_timeout);
+        idle_times.retain(|_, idle_time| *idle_time > replacement_timeout);
+        self.update_placement(idle_times.into_keys().collect()).await?;
+        self.expire_holders(map.settings.lease_timeout).await
+    }
+
+    async fn update_liveness(
+        &self,
+        map: &ClusterMap,
+        idle_times: &BTreeMap<NodeId, Duration>,
+    ) -> Result<(), RpcError> {
+        let mut changes = Vec::new();
+        for (node, info) in &map.nodes {
+            let is_up = idle_times[node] <= self.service.options.down_timeout;
+            if is_up != info.is_up && info.state != NodeState::Lost {
+                tracing::info!(%node, name = info.name, is_up, "the liveness of a node changed");
+                changes.push((*node, is_up));
+            }
+        }
+        if changes.is_empty() {
+            return Ok(());
+        }
+        self.execute_command(RootCommand::Membership(MembershipCommand::SetLiveness(changes))).await
+    }
+
+    async fn update_placement(&mut self, expired_nodes: BTreeSet<NodeId>) -> Result<(), RpcError> {
+        let inputs = (self.replica.read_state().membership.map.version, expired_nodes);
+        if inputs == self.planned_inputs {
+            return Ok(());
+        }
+        let membership = self.replica.read_state().membership.clone();
+        let mut commands = plan_raft_commands(&membership, &inputs.1);
+        if !membership.list_droppable_nodes().is_empty() {
+            commands.push(MembershipCommand::DropDepartedNodes);
+        }
+        for command in commands {
+            tracing::info!(?command, "changing the membership");
+            self.execute_command(RootCommand::Membership(command)).await?;
+        }
+        let storage_commands = plan_storage_commands(&membership.map, &inputs.1);
+        if !storage_commands.is_empty() {
+            tracing::info!(group_count = storage_commands.len(), "changing storage groups");
+            self.execute_command(RootCommand::Storage(storage_commands)).await?;
+        }
+        self.planned_inputs = inputs;
+        Ok(())
+    }
+
+    async fn expire_holders(&self, timeout: Duration) -> Result<(), RpcError> {
+        let holders = self.replica.read_state().namespace.holds.list_holders();
+        let holders = holders.into_iter().map(|holder| (holder, Duration::ZERO));
+        for (holder, idle_time) in self.service.holder_timers.advance(holders, TICK) {
+            if idle_time > timeout {
+                let command = NamespaceCommand::ExpireHolder { holder };
+                self.execute_command(RootCommand::Namespace(command)).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn execute_command(&self, command: RootCommand) -> Result<(), RpcError> {
+        self.replica.execute_in_term(self.term, command).await?.map(drop)
+    }
+}

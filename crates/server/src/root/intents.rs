@@ -1,0 +1,95 @@
+//! Drives the namespace's intents to completion, on the root leader.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use piecelog_proto::log::{CloneHistory, CreateHistory, DeleteHistory};
+use piecelog_proto::{FileKey, RpcError};
+use piecelog_raft::Replica;
+
+use super::RootMachine;
+use super::machine::RootCommand;
+use super::namespace::{Creation, Intent, NamespaceCommand};
+use crate::NodeContext;
+
+/// The limit is per log group, so that an unavailable group delays no other.
+const MAX_RUNNING_INTENTS_PER_GROUP: usize = 64;
+const RETRY_DELAY: Duration = Duration::from_millis(100);
+
+pub(super) async fn drive_intents(context: &NodeContext, replica: &Replica<RootMachine>) {
+    let mut applied_index = replica.watch_applied_index();
+    let mut running_files = BTreeSet::new();
+    let mut attempts = FuturesUnordered::new();
+    loop {
+        for (file, intent) in select_intents(&replica.read_state(), &mut running_files) {
+            attempts.push(async move {
+                if let Err(error) = execute_intent(context, replica, file, intent).await {
+                    tracing::debug!(%error, ?file, "an intent will be repeated");
+                    tokio::time::sleep(RETRY_DELAY).await;
+                }
+                file
+            });
+        }
+        let mut finished_file = tokio::select! {
+            biased;
+            Some(file) = attempts.next() => Some(file),
+            Ok(()) = applied_index.changed() => None,
+            else => return,
+        };
+        while let Some(file) = finished_file {
+            running_files.remove(&file);
+            finished_file = attempts.next().now_or_never().flatten();
+        }
+    }
+}
+
+/// Returns the intents to start, and adds their files to `running_files`.
+fn select_intents(
+    state: &RootMachine,
+    running_files: &mut BTreeSet<FileKey>,
+) -> Vec<(FileKey, Intent)> {
+    let groups = state.membership.map.list_log_groups();
+    groups
+        .flat_map(|group| state.namespace.list_intents(group).take(MAX_RUNNING_INTENTS_PER_GROUP))
+        .filter(|&(&file, _)| running_files.insert(file))
+        .map(|(&file, intent)| (file, intent.clone()))
+        .collect()
+}
+
+async fn execute_intent(
+    context: &NodeContext,
+    replica: &Replica<RootMachine>,
+    file: FileKey,
+    intent: Intent,
+) -> Result<(), RpcError> {
+    let command = match intent {
+        Intent::Create(creation) => {
+            let result = match create_history(context, file, creation).await {
+                Err(RpcError::Failed(error)) => Err(error),
+                result => Ok(result?),
+            };
+            let unix_ms = context.environment.get_unix_ms();
+            NamespaceCommand::FinishCreation { file, result, unix_ms }
+        }
+        Intent::Delete => {
+            context.call_group(file.group, &DeleteHistory { file }).await?;
+            NamespaceCommand::FinishDeletion { file }
+        }
+    };
+    replica.execute(RootCommand::Namespace(command)).await?.map(drop)
+}
+
+async fn create_history(
+    context: &NodeContext,
+    file: FileKey,
+    creation: Creation,
+) -> Result<(), RpcError> {
+    match creation.clone_source {
+        None => context.call_group(file.group, &CreateHistory { file }).await,
+        Some((source, version)) => {
+            context.call_group(file.group, &CloneHistory { source, version, target: file.id }).await
+        }
+    }
+}

@@ -1,0 +1,147 @@
+//! The state machine of the root group.
+
+use piecelog_proto::codec::{self, DecodeError};
+use piecelog_proto::membership::TokenInfo;
+use piecelog_proto::repair::StorageCommand;
+use piecelog_proto::{Epoch, RpcError};
+use piecelog_raft::{SnapshotChunks, StateMachine};
+use serde::{Deserialize, Serialize};
+
+use super::RootOptions;
+use super::membership::{Membership, MembershipCommand};
+use super::namespace::{ChangeProgress, EntryKey, Inode, Namespace, NamespaceCommand};
+use super::tokens::TokenRegistry;
+use crate::protocol::FoundingRecord;
+use crate::storage::apply_storage_commands;
+use crate::token::TokenClaims;
+
+const INODES_PER_CHUNK: usize = 16_384;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum RootCommand {
+    Namespace(NamespaceCommand),
+    Membership(MembershipCommand),
+    Storage(Vec<StorageCommand>),
+    AddToken(TokenInfo),
+    RevokeTokens { name: String },
+}
+
+#[derive(Debug)]
+pub(crate) enum RootOutput {
+    Done,
+    Progress(ChangeProgress),
+    Epoch(Epoch),
+    Claims(TokenClaims),
+}
+
+/// Its large parts are shared or persistent, so a clone is cheap.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct RootMachine {
+    pub(crate) namespace: Namespace,
+    pub(crate) membership: Membership,
+    pub(crate) tokens: TokenRegistry,
+}
+
+/// A snapshot is one `State`, which lacks the inodes, followed by `Inodes`.
+#[derive(Serialize, Deserialize)]
+enum SnapshotChunk {
+    State(Box<RootMachine>),
+    Inodes(Vec<(EntryKey, Inode)>),
+}
+
+impl RootMachine {
+    pub(crate) fn new(founding: &FoundingRecord, options: &RootOptions) -> Self {
+        Self {
+            namespace: Namespace::new(options.max_result_count, founding.unix_ms),
+            membership: Membership::new(founding.map.clone()),
+            tokens: TokenRegistry::new(founding.unix_ms),
+        }
+    }
+
+    fn publish_revocations(&mut self) {
+        self.membership.update_map(|map| {
+            map.revoked_tokens = self.tokens.list_revoked_ids().collect();
+        });
+    }
+}
+
+impl StateMachine for RootMachine {
+    type Command = RootCommand;
+    type Output = Result<RootOutput, RpcError>;
+
+    fn apply(&mut self, command: RootCommand) -> Self::Output {
+        Ok(match command {
+            RootCommand::Namespace(command) => {
+                let progress = self.namespace.apply(command, &self.membership.map)?;
+                progress.map_or(RootOutput::Done, RootOutput::Progress)
+            }
+            RootCommand::Membership(command) => {
+                self.membership.apply(command)?;
+                RootOutput::Done
+            }
+            RootCommand::Storage(commands) => RootOutput::Epoch(
+                self.membership.update_map(|map| apply_storage_commands(map, &commands)),
+            ),
+            RootCommand::AddToken(token) => {
+                let claims = self.tokens.add_token(token)?;
+                self.publish_revocations();
+                RootOutput::Claims(claims)
+            }
+            RootCommand::RevokeTokens { name } => {
+                self.tokens.revoke_tokens(&name)?;
+                self.publish_revocations();
+                RootOutput::Done
+            }
+        })
+    }
+
+    fn create_snapshot(&mut self) -> SnapshotChunks {
+        let state = SnapshotChunk::State(Box::new(self.clone()));
+        let mut inodes = self.namespace.tree.inodes.clone().into_iter();
+        let inode_chunks = std::iter::from_fn(move || {
+            let chunk: Vec<_> = inodes.by_ref().take(INODES_PER_CHUNK).collect();
+            (!chunk.is_empty()).then_some(SnapshotChunk::Inodes(chunk))
+        });
+        Box::new(std::iter::once(state).chain(inode_chunks).map(|chunk| codec::encode(&chunk)))
+    }
+
+    fn restore_chunk(&mut self, chunk: &[u8]) -> Result<(), DecodeError> {
+        match codec::decode(chunk)? {
+            SnapshotChunk::State(state) => *self = *state,
+            SnapshotChunk::Inodes(inodes) => self.namespace.tree.inodes.extend(inodes),
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use piecelog_proto::namespace::{ChangeNamespace, NamespaceChange};
+    use piecelog_proto::path::StorePath;
+
+    use super::*;
+    use crate::root::placement::tests::create_map;
+
+    #[test]
+    fn a_snapshot_restores_the_same_state() {
+        let founding = FoundingRecord { map: create_map(3, 3).into(), unix_ms: 1 };
+        let mut restored = RootMachine::new(&founding, &RootOptions::default());
+        let mut machine = restored.clone();
+        for index in 0..2 * INODES_PER_CHUNK {
+            let path = StorePath::parse(&format!("/run/{index}")).unwrap();
+            let change = match index % 10 {
+                0 => NamespaceChange::CreateFile { path, exist_ok: false },
+                _ => NamespaceChange::CreateDirectory { path, exist_ok: false },
+            };
+            let request = ChangeNamespace { request_id: index as u128, known_revision: 0, change };
+            let command = NamespaceCommand::Change { request, unix_ms: 2 };
+            machine.apply(RootCommand::Namespace(command)).unwrap();
+        }
+        let (expected, chunks) = (machine.clone(), machine.create_snapshot());
+        machine.apply(RootCommand::RevokeTokens { name: "admin".into() }).unwrap();
+        let chunks: Vec<_> = chunks.collect();
+        chunks.iter().for_each(|chunk| restored.restore_chunk(chunk).unwrap());
+        assert_eq!(chunks.len(), 3);
+        assert!(restored == expected && restored != machine);
+    }
+}

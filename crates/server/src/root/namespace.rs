@@ -1,0 +1,293 @@
+//! The replicated namespace: paths, and the intents that tie them to histories in log groups.
+//!
+//! Creating a file takes two commands. The first allocates the file ID and records an intent. Once
+//! the log group has the history, the second links the path, and only then does the change take
+//! effect. Removing a path records an intent to delete the history. Every path therefore names an
+//! existing history, and every history has a path, a hold or an intent.
+
+mod holds;
+mod results;
+#[cfg(test)]
+mod tests;
+mod tree;
+
+use std::collections::BTreeMap;
+
+use imbl::OrdMap;
+use piecelog_proto::cluster::{ClusterMap, QUORUM_COUNT};
+use piecelog_proto::namespace::{ChangeNamespace, Entry, EntryKind, HoldFiles, NamespaceChange};
+use piecelog_proto::path::StorePath;
+use piecelog_proto::{FileId, FileKey, GroupId, Result, RpcError, Version, format_error};
+use serde::{Deserialize, Serialize};
+
+use self::holds::Holds;
+use self::results::RecentResults;
+use self::tree::{DirectoryTree, describe_existing_path};
+pub(crate) use self::tree::{EntryKey, Inode};
+use crate::config::require;
+
+/// A file ID is its log group's ID followed by a counter of this many bits. The IDs of a group are
+/// therefore dense, and its tombstones merge into few ranges.
+const FILE_COUNTER_BITS: u32 = 40;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum NamespaceCommand {
+    Change {
+        request: ChangeNamespace,
+        unix_ms: u64,
+    },
+    /// Reports the log group's final answer to an [`Intent::Create`].
+    FinishCreation {
+        file: FileKey,
+        result: Result<()>,
+        unix_ms: u64,
+    },
+    FinishDeletion {
+        file: FileKey,
+    },
+    HoldFiles(HoldFiles),
+    ExpireHolder {
+        holder: u64,
+    },
+}
+
+/// How far a [`ChangeNamespace`] request has got.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum ChangeProgress {
+    Applied {
+        entry: Entry,
+        unlinked_file: Option<FileKey>,
+    },
+    /// This request or another one is creating `file` at the same path. Once that intent is
+    /// finished, the request either has a result or can be applied again.
+    Pending {
+        file: FileKey,
+    },
+}
+
+/// An idempotent step in a log group, which the leader repeats until it is answered.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Intent {
+    Create(Creation),
+    Delete,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Creation {
+    request_id: u128,
+    path: StorePath,
+    exist_ok: bool,
+    pub(crate) clone_source: Option<(FileKey, Version)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Namespace {
+    pub(crate) tree: DirectoryTree,
+    pub(crate) results: RecentResults,
+    pub(crate) holds: Holds,
+    intents: OrdMap<FileKey, Intent>,
+    /// The paths of the creations in `intents`.
+    pending_paths: OrdMap<StorePath, FileKey>,
+    allocated_file_counts: BTreeMap<GroupId, u64>,
+    last_chosen_group: GroupId,
+}
+
+impl Namespace {
+    pub(crate) fn new(max_result_count: usize, unix_ms: u64) -> Self {
+        Self {
+            tree: DirectoryTree::new(unix_ms),
+            results: RecentResults::new(max_result_count),
+            holds: Holds::default(),
+            intents: OrdMap::new(),
+            pending_paths: OrdMap::new(),
+            allocated_file_counts: BTreeMap::new(),
+            last_chosen_group: GroupId::ROOT,
+        }
+    }
+
+    pub(crate) fn has_intent(&self, file: FileKey) -> bool {
+        self.intents.contains_key(&file)
+    }
+
+    pub(crate) fn is_creating(&self, file: FileKey) -> bool {
+        matches!(self.intents.get(&file), Some(Intent::Create(_)))
+    }
+
+    pub(crate) fn list_intents(&self, group: GroupId) -> impl Iterator<Item = (&FileKey, &Intent)> {
+        self.intents
+            .range(FileKey { group, id: FileId(0) }..=FileKey { group, id: FileId(u64::MAX) })
+    }
+
+    /// Only a `Change` has an output.
+    pub(crate) fn apply(
+        &mut self,
+        command: NamespaceCommand,
+        map: &ClusterMap,
+    ) -> Result<Option<ChangeProgress>, RpcError> {
+        match command {
+            NamespaceCommand::Change { request, unix_ms } => {
+                return self.apply_request(request, map, unix_ms).map(Some);
+            }
+            NamespaceCommand::FinishCreation { file, result, unix_ms } => {
+                self.finish_creation(file, result, unix_ms);
+            }
+            NamespaceCommand::FinishDeletion { file } => drop(self.intents.remove(&file)),
+            NamespaceCommand::HoldFiles(request) => {
+                let released_files = self.holds.set_files(request);
+                self.delete_files(released_files);
+            }
+            NamespaceCommand::ExpireHolder { holder } => {
+                let released_files = self.holds.remove_holder(holder);
+                self.delete_files(released_files);
+            }
+        }
+        Ok(None)
+    }
+
+    fn apply_request(
+        &mut self,
+        request: ChangeNamespace,
+        map: &ClusterMap,
+        unix_ms: u64,
+    ) -> Result<ChangeProgress, RpcError> {
+        let request_id = request.request_id;
+        if let Some(result) = self.results.find_result(&request)? {
+            return Ok(ChangeProgress::Applied { entry: result?, unlinked_file: None });
+        }
+        let progress = self.apply_change(request, map, unix_ms);
+        match &progress {
+            Ok(ChangeProgress::Pending { .. }) => {}
+            Ok(ChangeProgress::Applied { entry, .. }) => {
+                self.results.record_result(request_id, Ok(*entry));
+            }
+            Err(error) => self.results.record_result(request_id, Err(error.clone())),
+        }
+        Ok(progress?)
+    }
+
+    fn apply_change(
+        &mut self,
+        ChangeNamespace { request_id, change, .. }: ChangeNamespace,
+        map: &ClusterMap,
+        unix_ms: u64,
+    ) -> Result<ChangeProgress> {
+        let (entry, unlinked_entry) = match change {
+            NamespaceChange::CreateFile { path, exist_ok } => {
+                let creation = Creation { request_id, path, exist_ok, clone_source: None };
+                return self.begin_creation(creation, map);
+            }
+            NamespaceChange::CloneFile { source, version, target: path } => {
+                let clone_source = Some((source, version));
+                let creation = Creation { request_id, path, exist_ok: false, clone_source };
+                return self.begin_creation(creation, map);
+            }
+            NamespaceChange::CreateDirectory { path, exist_ok } => {
+                (self.create_directory(&path, exist_ok, unix_ms)?, None)
+            }
+            NamespaceChange::Rename { source, target, replace } => {
+                self.tree.rename_entry(&source, &target, replace, unix_ms)?
+            }
+            NamespaceChange::Remove { path } => {
+                let entry = self.tree.remove_entry(&path, unix_ms)?;
+                (entry, Some(entry))
+            }
+            NamespaceChange::SetAttributes { path, mode, modified } => {
+                (self.tree.set_attributes(&path, mode, modified)?, None)
+            }
+        };
+        let unlinked_file = unlinked_entry.and_then(|entry| self.release_entry(entry));
+        Ok(ChangeProgress::Applied { entry, unlinked_file })
+    }
+
+    fn create_directory(
+        &mut self,
+        path: &StorePath,
+        exist_ok: bool,
+        unix_ms: u64,
+    ) -> Result<Entry> {
+        match self.tree.find_entry(path)? {
+            None => Ok(self.tree.create_entry(path, EntryKind::Directory, unix_ms)),
+            Some(entry) if exist_ok && entry.kind == EntryKind::Directory => Ok(entry),
+            Some(_) => Err(describe_existing_path(path)),
+        }
+    }
+
+    /// Returns the file that already satisfies `creation`, or `None` if its path is free.
+    fn find_existing_file(&self, creation: &Creation) -> Result<Option<Entry>> {
+        let path = &creation.path;
+        match self.tree.find_entry(path)? {
+            Some(_) if !creation.exist_ok => Err(describe_existing_path(path)),
+            Some(entry) if entry.kind == EntryKind::Directory => {
+                Err(format_error!(IsADirectory, "{:?} is a directory", path.as_str()))
+            }
+            entry => Ok(entry),
+        }
+    }
+
+    fn begin_creation(&mut self, creation: Creation, map: &ClusterMap) -> Result<ChangeProgress> {
+        // This comes first, because the pending creation may be an earlier attempt of this one.
+        if let Some(&file) = self.pending_paths.get(&creation.path) {
+            return Ok(ChangeProgress::Pending { file });
+        }
+        if let Some(entry) = self.find_existing_file(&creation)? {
+            return Ok(ChangeProgress::Applied { entry, unlinked_file: None });
+        }
+        let group = match creation.clone_source {
+            Some((source, _)) => source.group,
+            None => self.choose_group(map),
+        };
+        require!(map.list_log_groups().any(|id| id == group), "log group {group} does not exist");
+        let file = self.allocate_file(group);
+        self.pending_paths.insert(creation.path.clone(), file);
+        self.intents.insert(file, Intent::Create(creation));
+        Ok(ChangeProgress::Pending { file })
+    }
+
+    /// Rotates through the groups that have a majority, because the files that are created
+    /// together tend to be busy together.
+    fn choose_group(&mut self, map: &ClusterMap) -> GroupId {
+        let next_group = map.list_log_groups().min_by_key(|&group| {
+            let up_hosts = map.raft_groups[&group].iter().filter(|&&host| map.is_node_up(host));
+            (up_hosts.count() < QUORUM_COUNT, group <= self.last_chosen_group)
+        });
+        self.last_chosen_group = next_group.expect("a cluster has a log group");
+        self.last_chosen_group
+    }
+
+    fn allocate_file(&mut self, group: GroupId) -> FileKey {
+        let count = self.allocated_file_counts.entry(group).or_default();
+        *count += 1;
+        assert!(*count < 1 << FILE_COUNTER_BITS, "log group {group} has used all of its file IDs");
+        FileKey { group, id: FileId(u64::from(group.0) << FILE_COUNTER_BITS | *count) }
+    }
+
+    fn finish_creation(&mut self, file: FileKey, result: Result<()>, unix_ms: u64) {
+        let Some(Intent::Create(creation)) = self.intents.get(&file).cloned() else { return };
+        self.pending_paths.remove(&creation.path);
+        // A rename may have taken the path since the creation began.
+        let result = match result.and_then(|()| self.find_existing_file(&creation)).transpose() {
+            Some(result) => {
+                self.delete_files([file]);
+                result
+            }
+            None => {
+                self.intents.remove(&file);
+                Ok(self.tree.create_entry(&creation.path, EntryKind::File(file), unix_ms))
+            }
+        };
+        self.results.record_result(creation.request_id, result);
+    }
+
+    /// Returns the file of an entry that has lost its path, and deletes it unless it is held.
+    fn release_entry(&mut self, entry: Entry) -> Option<FileKey> {
+        let EntryKind::File(file) = entry.kind else { return None };
+        if !self.holds.retain_file(file) {
+            self.delete_files([file]);
+        }
+        Some(file)
+    }
+
+    fn delete_files(&mut self, files: impl IntoIterator<Item = FileKey>) {
+        self.intents.extend(files.into_iter().map(|file| (file, Intent::Delete)));
+    }
+}

@@ -1,0 +1,65 @@
+//! Holds, which defer the deletion of a file that has lost its path while it is open.
+
+use imbl::{OrdMap, OrdSet};
+use piecelog_proto::FileKey;
+use piecelog_proto::namespace::HoldFiles;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Holds {
+    by_holder: OrdMap<u64, HeldFiles>,
+    /// The held files that have no path.
+    unlinked_files: OrdSet<FileKey>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct HeldFiles {
+    revision: u64,
+    files: OrdSet<FileKey>,
+}
+
+impl Holds {
+    pub(crate) fn list_holders(&self) -> Vec<u64> {
+        self.by_holder.keys().copied().collect()
+    }
+
+    pub(crate) fn is_applied(&self, request: &HoldFiles) -> bool {
+        self.by_holder.get(&request.holder).is_some_and(|held| held.revision >= request.revision)
+    }
+
+    /// Records that `file` has lost its path, and returns whether a hold keeps it.
+    pub(super) fn retain_file(&mut self, file: FileKey) -> bool {
+        let is_held = self.is_held(file);
+        if is_held {
+            self.unlinked_files.insert(file);
+        }
+        is_held
+    }
+
+    /// Returns the files that must now be deleted.
+    pub(super) fn set_files(&mut self, request: HoldFiles) -> Vec<FileKey> {
+        if self.is_applied(&request) {
+            return Vec::new();
+        }
+        let held = HeldFiles { revision: request.revision, files: request.files.into() };
+        let previous = self.by_holder.insert(request.holder, held);
+        self.release_files(previous)
+    }
+
+    /// Returns the files that must now be deleted.
+    pub(super) fn remove_holder(&mut self, holder: u64) -> Vec<FileKey> {
+        let previous = self.by_holder.remove(&holder);
+        self.release_files(previous)
+    }
+
+    fn release_files(&mut self, previous: Option<HeldFiles>) -> Vec<FileKey> {
+        let files = previous.into_iter().flat_map(|held| held.files);
+        files
+            .filter(|file| self.unlinked_files.remove(file).is_some() && !self.retain_file(*file))
+            .collect()
+    }
+
+    fn is_held(&self, file: FileKey) -> bool {
+        self.by_holder.values().any(|held| held.files.contains(&file))
+    }
+}

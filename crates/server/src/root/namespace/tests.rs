@@ -1,0 +1,221 @@
+use piecelog_proto::ErrorKind;
+
+use super::*;
+use crate::root::placement::tests::create_map;
+
+struct Fixture {
+    namespace: Namespace,
+    map: ClusterMap,
+    last_request_id: u128,
+}
+
+impl Fixture {
+    fn new() -> Self {
+        Self { namespace: Namespace::new(8, 0), map: create_map(3, 3), last_request_id: 0 }
+    }
+
+    fn create_request(&mut self, change: NamespaceChange) -> ChangeNamespace {
+        self.last_request_id += 1;
+        let known_revision = self.namespace.results.get_revision();
+        ChangeNamespace { request_id: self.last_request_id, known_revision, change }
+    }
+
+    fn apply_command(&mut self, command: NamespaceCommand) {
+        self.namespace.apply(command, &self.map).unwrap();
+    }
+
+    fn send_request(&mut self, request: &ChangeNamespace) -> Result<ChangeProgress, RpcError> {
+        self.namespace.apply_request(request.clone(), &self.map, 1)
+    }
+
+    fn begin_creation(&mut self, request: &ChangeNamespace) -> FileKey {
+        match self.send_request(request) {
+            Ok(ChangeProgress::Pending { file }) => file,
+            progress => panic!("expected a pending creation, got {progress:?}"),
+        }
+    }
+
+    /// Completes `request` as if every log group answered at once.
+    fn complete_request(&mut self, request: &ChangeNamespace) -> Result<EntryKind, ErrorKind> {
+        loop {
+            match self.send_request(request) {
+                Ok(ChangeProgress::Applied { entry, .. }) => return Ok(entry.kind),
+                Ok(ChangeProgress::Pending { file }) => {
+                    self.namespace.finish_creation(file, Ok(()), 1)
+                }
+                Err(RpcError::Failed(error)) => return Err(error.kind),
+                Err(error) => panic!("unexpected error {error:?}"),
+            }
+        }
+    }
+
+    fn apply_change(&mut self, change: NamespaceChange) -> Result<EntryKind, ErrorKind> {
+        let request = self.create_request(change);
+        self.complete_request(&request)
+    }
+
+    fn create_file(&mut self, path: &str) -> FileKey {
+        match self.apply_change(build_create(path, false)) {
+            Ok(EntryKind::File(file)) => file,
+            result => panic!("expected a file, got {result:?}"),
+        }
+    }
+
+    fn get_kind(&self, path: &str) -> Result<EntryKind, ErrorKind> {
+        let entry = self.namespace.tree.get_entry(&parse_path(path));
+        entry.map(|entry| entry.kind).map_err(|error| error.kind)
+    }
+
+    fn list_deletions(&self) -> Vec<FileKey> {
+        let deletions =
+            self.namespace.intents.iter().filter(|(_, intent)| **intent == Intent::Delete);
+        deletions.map(|(&file, _)| file).collect()
+    }
+}
+
+fn parse_path(path: &str) -> StorePath {
+    StorePath::parse(path).unwrap()
+}
+
+fn build_create(path: &str, exist_ok: bool) -> NamespaceChange {
+    NamespaceChange::CreateFile { path: parse_path(path), exist_ok }
+}
+
+fn build_rename(source: &str, target: &str, replace: bool) -> NamespaceChange {
+    NamespaceChange::Rename { source: parse_path(source), target: parse_path(target), replace }
+}
+
+fn build_remove(path: &str) -> NamespaceChange {
+    NamespaceChange::Remove { path: parse_path(path) }
+}
+
+#[test]
+fn a_path_appears_only_once_its_history_exists() {
+    let mut fixture = Fixture::new();
+    let requests =
+        [false, true, false].map(|exist_ok| fixture.create_request(build_create("/a/b", exist_ok)));
+    let file = fixture.begin_creation(&requests[0]);
+    assert_eq!(requests.each_ref().map(|request| fixture.begin_creation(request)), [file; 3]);
+    assert_eq!(fixture.get_kind("/a"), Err(ErrorKind::NotFound));
+    let expected = Ok(EntryKind::File(file));
+    assert_eq!(
+        requests.map(|request| fixture.complete_request(&request)),
+        [expected, expected, Err(ErrorKind::AlreadyExists)]
+    );
+    assert!(fixture.namespace.intents.is_empty());
+}
+
+#[test]
+fn a_creation_that_fails_or_loses_its_path_deletes_its_history() {
+    let mut fixture = Fixture::new();
+    let source = fixture.create_file("/source");
+    let target = parse_path("/clone");
+    let request =
+        fixture.create_request(NamespaceChange::CloneFile { source, version: Version(1), target });
+    let clone = fixture.begin_creation(&request);
+    assert_eq!(clone.group, source.group);
+    fixture.namespace.finish_creation(clone, Err(format_error!(VersionExpired, "expired")), 1);
+    assert_eq!(fixture.complete_request(&request), Err(ErrorKind::VersionExpired));
+
+    let request = fixture.create_request(build_create("/target", false));
+    let displaced = fixture.begin_creation(&request);
+    fixture.apply_change(build_rename("/source", "/target", false)).unwrap();
+    assert_eq!(fixture.complete_request(&request), Err(ErrorKind::AlreadyExists));
+    assert_eq!(fixture.list_deletions(), [clone, displaced]);
+}
+
+#[test]
+fn a_retry_returns_the_first_result_until_that_expires() {
+    let mut fixture = Fixture::new();
+    let first = fixture.create_file("/file");
+    let removal = fixture.create_request(build_remove("/file"));
+    fixture.complete_request(&removal).unwrap();
+    let second = fixture.create_file("/file");
+    for index in 0..7 {
+        assert_eq!(fixture.complete_request(&removal), Ok(EntryKind::File(first)));
+        fixture.create_file(&format!("/other{index}"));
+    }
+    assert_eq!(fixture.send_request(&removal), Err(RpcError::ResultExpired));
+    assert_eq!(fixture.get_kind("/file"), Ok(EntryKind::File(second)));
+}
+
+#[test]
+fn invalid_changes_leave_the_tree_unchanged() {
+    let mut fixture = Fixture::new();
+    for path in ["/a/file", "/b/file"] {
+        fixture.create_file(path);
+    }
+    let expected_tree = fixture.namespace.tree.clone();
+    let set_mode = NamespaceChange::SetAttributes {
+        path: parse_path("/a"),
+        mode: Some(0o10000),
+        modified: None,
+    };
+    for (change, expected) in [
+        (build_create("/a/file/x/y", true), ErrorKind::NotADirectory),
+        (build_create("/a", true), ErrorKind::IsADirectory),
+        (build_create("/", false), ErrorKind::AlreadyExists),
+        (build_remove("/"), ErrorKind::InvalidArgument),
+        (build_remove("/a"), ErrorKind::DirectoryNotEmpty),
+        (build_remove("/c/file"), ErrorKind::NotFound),
+        (build_rename("/c", "/d/e", true), ErrorKind::NotFound),
+        (build_rename("/a/file", "/b/file", false), ErrorKind::AlreadyExists),
+        (build_rename("/a/file", "/b", true), ErrorKind::IsADirectory),
+        (build_rename("/a", "/b/file", true), ErrorKind::NotADirectory),
+        (build_rename("/a", "/b", true), ErrorKind::DirectoryNotEmpty),
+        (build_rename("/a", "/a/x/y", true), ErrorKind::InvalidArgument),
+        (build_rename("/", "/x", true), ErrorKind::InvalidArgument),
+        (set_mode, ErrorKind::InvalidArgument),
+    ] {
+        assert_eq!(fixture.apply_change(change.clone()), Err(expected), "{change:?}");
+        assert_eq!(fixture.namespace.tree, expected_tree);
+    }
+}
+
+#[test]
+fn a_rename_moves_a_subtree_and_deletes_a_replaced_file() {
+    let mut fixture = Fixture::new();
+    let [moved, replaced] = ["/a/b/moved", "/replaced"].map(|path| fixture.create_file(path));
+    fixture.apply_change(build_rename("/a", "/x/y", false)).unwrap();
+    fixture.apply_change(build_rename("/x/y/b/moved", "/replaced", true)).unwrap();
+    fixture.apply_change(build_rename("/replaced", "/replaced", true)).unwrap();
+    assert_eq!(fixture.get_kind("/a"), Err(ErrorKind::NotFound));
+    assert_eq!(fixture.get_kind("/replaced"), Ok(EntryKind::File(moved)));
+    assert_eq!(fixture.list_deletions(), [replaced]);
+}
+
+#[test]
+fn a_removed_file_is_deleted_when_its_last_hold_ends() {
+    let mut fixture = Fixture::new();
+    let [removed, kept] = ["/removed", "/kept"].map(|path| fixture.create_file(path));
+    let build_hold = |holder, revision, files: &[FileKey]| {
+        NamespaceCommand::HoldFiles(HoldFiles { holder, revision, files: files.to_vec() })
+    };
+    fixture.apply_command(build_hold(1, 5, &[removed, kept]));
+    fixture.apply_command(build_hold(2, 5, &[removed]));
+    fixture.apply_change(build_remove("/removed")).unwrap();
+    fixture.apply_command(NamespaceCommand::ExpireHolder { holder: 1 });
+    fixture.apply_command(build_hold(2, 4, &[]));
+    assert_eq!(fixture.list_deletions(), []);
+    fixture.apply_command(build_hold(2, 6, &[]));
+    assert_eq!(fixture.list_deletions(), [removed]);
+}
+
+#[test]
+fn files_rotate_through_the_groups_and_list_in_pages() {
+    let mut fixture = Fixture::new();
+    let names: Vec<_> = (0..80).map(|index| format!("{index:03}")).collect();
+    for name in &names {
+        fixture.create_file(&format!("/directory/{name}"));
+    }
+    assert_eq!(Vec::from_iter(fixture.namespace.allocated_file_counts.values()), [&10; 8]);
+    fixture.create_file("/other/file");
+    let (tree, path) = (&fixture.namespace.tree, parse_path("/directory"));
+    let mut listed = Vec::<String>::new();
+    for has_more in [true, true, true, false] {
+        let page = tree.list_directory(&path, listed.last().cloned(), 20).unwrap();
+        assert_eq!(page.has_more, has_more);
+        listed.extend(page.entries.into_iter().map(|(name, _)| name));
+    }
+    assert_eq!(listed, names);
+}

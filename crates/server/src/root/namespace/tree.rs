@@ -1,0 +1,233 @@
+//! The directory tree.
+//!
+//! Entries are keyed by `(parent directory, name)` in a persistent map. A page of a listing is one
+//! range scan, renaming a directory moves one entry, and a copy for a snapshot takes constant time.
+//! An operation that fails changes nothing.
+
+use std::ops::Bound;
+
+use imbl::OrdMap;
+use piecelog_proto::namespace::{DirectoryPage, Entry, EntryKind, ModificationTime};
+use piecelog_proto::path::StorePath;
+use piecelog_proto::{Error, Result, format_error};
+use serde::{Deserialize, Serialize};
+
+use crate::config::require;
+
+const MAX_MODE: u16 = 0o7777;
+
+/// The ID of the parent directory's inode, and a name. The root directory has the default key.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct EntryKey(u64, String);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Inode {
+    id: u64,
+    entry: Entry,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct DirectoryTree {
+    /// A snapshot stores these separately, in chunks.
+    #[serde(skip)]
+    pub(crate) inodes: OrdMap<EntryKey, Inode>,
+    last_inode_id: u64,
+}
+
+impl DirectoryTree {
+    pub(crate) fn new(unix_ms: u64) -> Self {
+        let root = Inode { id: 1, entry: Entry::new(EntryKind::Directory, unix_ms) };
+        Self { inodes: OrdMap::unit(EntryKey::default(), root), last_inode_id: root.id }
+    }
+
+    /// Returns `None` if `path` or one of its parents is missing.
+    pub(crate) fn find_entry(&self, path: &StorePath) -> Result<Option<Entry>> {
+        Ok(self.find_location(path)?.map(|location| location.inode.entry))
+    }
+
+    pub(crate) fn get_entry(&self, path: &StorePath) -> Result<Entry> {
+        Ok(self.get_location(path)?.inode.entry)
+    }
+
+    pub(crate) fn list_directory(
+        &self,
+        path: &StorePath,
+        start_after: Option<String>,
+        max_count: usize,
+    ) -> Result<DirectoryPage> {
+        let directory = self.get_location(path)?.inode;
+        if !directory.is_directory() {
+            return Err(format_error!(NotADirectory, "{:?} is not a directory", path.as_str()));
+        }
+        let mut children = self.list_children(directory, start_after.unwrap_or_default());
+        let entries = children.by_ref().take(max_count).collect();
+        Ok(DirectoryPage { entries, has_more: children.next().is_some() })
+    }
+
+    /// Creates `path` and its missing parents. [`Self::find_entry`] must return `None` for it.
+    pub(crate) fn create_entry(
+        &mut self,
+        path: &StorePath,
+        kind: EntryKind,
+        unix_ms: u64,
+    ) -> Entry {
+        let inode = self.allocate_inode(kind, unix_ms);
+        self.link_inode(path, inode, unix_ms);
+        inode.entry
+    }
+
+    /// Returns the moved entry, and the entry that it replaced.
+    pub(crate) fn rename_entry(
+        &mut self,
+        source: &StorePath,
+        target: &StorePath,
+        replace: bool,
+        unix_ms: u64,
+    ) -> Result<(Entry, Option<Entry>)> {
+        let moved = self.get_location(source)?;
+        let replaced = self.find_location(target)?.map(|location| location.inode);
+        if replaced.is_some() && !replace {
+            return Err(describe_existing_path(target));
+        }
+        if source == target {
+            return Ok((moved.inode.entry, None));
+        }
+        let source_depth = source.components().count();
+        require!(
+            !target.components().take(source_depth).eq(source.components()),
+            "cannot move {:?} into itself, to {:?}",
+            source.as_str(),
+            target.as_str()
+        );
+        if let Some(replaced) = replaced {
+            self.check_replacement(moved.inode, replaced, target)?;
+        }
+        self.unlink_inode(&moved, unix_ms);
+        self.link_inode(target, moved.inode, unix_ms);
+        Ok((moved.inode.entry, replaced.map(|inode| inode.entry)))
+    }
+
+    pub(crate) fn remove_entry(&mut self, path: &StorePath, unix_ms: u64) -> Result<Entry> {
+        let location = self.get_location(path)?;
+        require!(location.key != EntryKey::default(), "cannot remove the root directory");
+        self.check_empty(location.inode, path)?;
+        self.unlink_inode(&location, unix_ms);
+        Ok(location.inode.entry)
+    }
+
+    pub(crate) fn set_attributes(
+        &mut self,
+        path: &StorePath,
+        mode: Option<u16>,
+        modified: Option<ModificationTime>,
+    ) -> Result<Entry> {
+        let key = self.get_location(path)?.key;
+        let entry = &mut self.inodes[&key].entry;
+        let mode = mode.unwrap_or(entry.mode);
+        require!(mode <= MAX_MODE, "mode {mode:#o} exceeds {MAX_MODE:#o}");
+        entry.mode = mode;
+        entry.modified = modified.unwrap_or(entry.modified);
+        Ok(*entry)
+    }
+
+    fn get_root_location(&self) -> Location {
+        let key = EntryKey::default();
+        Location { inode: self.inodes[&key], parent_key: key.clone(), key }
+    }
+
+    fn find_location(&self, path: &StorePath) -> Result<Option<Location>> {
+        let mut location = self.get_root_location();
+        for name in path.components() {
+            if !location.inode.is_directory() {
+                let (file_name, path) = (location.key.1, path.as_str());
+                return Err(format_error!(NotADirectory, "{file_name:?} in {path:?} is a file"));
+            }
+            let key = EntryKey(location.inode.id, name.into());
+            let Some(&inode) = self.inodes.get(&key) else { return Ok(None) };
+            location = Location { parent_key: location.key, key, inode };
+        }
+        Ok(Some(location))
+    }
+
+    fn get_location(&self, path: &StorePath) -> Result<Location> {
+        self.find_location(path)?
+            .ok_or_else(|| format_error!(NotFound, "{:?} does not exist", path.as_str()))
+    }
+
+    fn list_children(
+        &self,
+        directory: Inode,
+        start_after: String,
+    ) -> impl Iterator<Item = (String, Entry)> {
+        let start = Bound::Excluded(EntryKey(directory.id, start_after));
+        let end = Bound::Excluded(EntryKey(directory.id + 1, String::new()));
+        self.inodes.range((start, end)).map(|(key, inode)| (key.1.clone(), inode.entry))
+    }
+
+    fn check_empty(&self, inode: Inode, path: &StorePath) -> Result<()> {
+        match self.list_children(inode, String::new()).next() {
+            None => Ok(()),
+            Some(_) => {
+                Err(format_error!(DirectoryNotEmpty, "directory {:?} is not empty", path.as_str()))
+            }
+        }
+    }
+
+    fn check_replacement(&self, moved: Inode, replaced: Inode, target: &StorePath) -> Result<()> {
+        let name = target.as_str();
+        match (moved.is_directory(), replaced.is_directory()) {
+            (false, true) => Err(format_error!(IsADirectory, "target {name:?} is a directory")),
+            (true, false) => Err(format_error!(NotADirectory, "target {name:?} is a file")),
+            _ => self.check_empty(replaced, target),
+        }
+    }
+
+    fn allocate_inode(&mut self, kind: EntryKind, unix_ms: u64) -> Inode {
+        self.last_inode_id += 1;
+        Inode { id: self.last_inode_id, entry: Entry::new(kind, unix_ms) }
+    }
+
+    fn link_inode(&mut self, path: &StorePath, inode: Inode, unix_ms: u64) {
+        let mut parent_key = EntryKey::default();
+        let mut names = path.components().peekable();
+        while let Some(name) = names.next() {
+            let key = EntryKey(self.inodes[&parent_key].id, name.into());
+            let is_last = names.peek().is_none();
+            if is_last || !self.inodes.contains_key(&key) {
+                let child = if is_last {
+                    inode
+                } else {
+                    self.allocate_inode(EntryKind::Directory, unix_ms)
+                };
+                self.inodes.insert(key.clone(), child);
+                self.record_modification(&parent_key, unix_ms);
+            }
+            parent_key = key;
+        }
+    }
+
+    fn unlink_inode(&mut self, location: &Location, unix_ms: u64) {
+        self.inodes.remove(&location.key);
+        self.record_modification(&location.parent_key, unix_ms);
+    }
+
+    fn record_modification(&mut self, key: &EntryKey, unix_ms: u64) {
+        self.inodes[key].entry.modified = ModificationTime::from_unix_ms(unix_ms);
+    }
+}
+
+impl Inode {
+    fn is_directory(&self) -> bool {
+        self.entry.kind == EntryKind::Directory
+    }
+}
+
+struct Location {
+    parent_key: EntryKey,
+    key: EntryKey,
+    inode: Inode,
+}
+
+pub(super) fn describe_existing_path(path: &StorePath) -> Error {
+    format_error!(AlreadyExists, "{:?} already exists", path.as_str())
+}

@@ -1,0 +1,127 @@
+//! Serves the requests about paths.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use piecelog_proto::namespace::{
+    ChangeNamespace, DirectoryPage, Entry, GetNamespaceRevision, HoldFiles, ListDirectory,
+    LookupPath, MAX_HELD_FILES,
+};
+use piecelog_proto::{FileKey, Result, RpcError};
+use piecelog_rpc::Router;
+
+use super::RootService;
+use super::machine::{RootCommand, RootOutput};
+use super::namespace::{ChangeProgress, Namespace, NamespaceCommand};
+use crate::config::require;
+
+/// How long one attempt of a request waits for an intent.
+const INTENT_TIMEOUT: Duration = Duration::from_secs(2);
+
+impl RootService {
+    pub(super) fn register_path_requests(self: &Arc<Self>, router: &mut Router) {
+        router.add_async_handler(self, Self::look_up_path);
+        router.add_async_handler(self, Self::list_directory);
+        router.add_async_handler(self, Self::get_revision);
+        router.add_async_handler(self, Self::change_namespace);
+        router.add_async_handler(self, Self::hold_files);
+    }
+
+    async fn look_up_path(self: Arc<Self>, request: LookupPath) -> Result<Entry, RpcError> {
+        if request.allow_stale
+            && let Ok(entry) =
+                self.read_namespace(|namespace| namespace.tree.get_entry(&request.path))?
+        {
+            return Ok(entry);
+        }
+        Ok(self.query_latest(|state| state.namespace.tree.get_entry(&request.path)).await??)
+    }
+
+    async fn list_directory(
+        self: Arc<Self>,
+        ListDirectory { path, start_after }: ListDirectory,
+    ) -> Result<DirectoryPage, RpcError> {
+        let tree = self.query_latest(|state| state.namespace.tree.clone()).await?;
+        Ok(tree.list_directory(&path, start_after, self.options.max_page_length)?)
+    }
+
+    /// Any applied revision is correct. An older one only makes `ResultExpired` likelier.
+    async fn get_revision(self: Arc<Self>, _: GetNamespaceRevision) -> Result<u64, RpcError> {
+        Ok(self.get_leading_replica()?.read_state().namespace.results.get_revision())
+    }
+
+    async fn change_namespace(
+        self: Arc<Self>,
+        request: ChangeNamespace,
+    ) -> Result<Entry, RpcError> {
+        loop {
+            match self.propose_change(request.clone()).await? {
+                ChangeProgress::Applied { entry, unlinked_file } => {
+                    // The change stands in any case. Waiting makes open handles fail from now on.
+                    if let Some(file) = unlinked_file {
+                        let _ = self.wait_until(|namespace| !namespace.has_intent(file)).await;
+                    }
+                    return Ok(entry);
+                }
+                ChangeProgress::Pending { file } => {
+                    // The request may own the intent, so a failure to wait is not a refusal.
+                    match self.wait_for_result(&request, file).await {
+                        Ok(Some(result)) => return Ok(result?),
+                        Ok(None) => {}
+                        Err(error) => return Err(RpcError::Interrupted(error.to_string())),
+                    }
+                }
+            }
+        }
+    }
+
+    async fn propose_change(&self, request: ChangeNamespace) -> Result<ChangeProgress, RpcError> {
+        let unix_ms = self.context.environment.get_unix_ms();
+        let command = RootCommand::Namespace(NamespaceCommand::Change { request, unix_ms });
+        match self.execute_command(command).await? {
+            RootOutput::Progress(progress) => Ok(progress),
+            output => unreachable!("a namespace change has the output {output:?}"),
+        }
+    }
+
+    /// Waits for the creation of `file`. Returns `None` if it belonged to another request.
+    async fn wait_for_result(
+        &self,
+        request: &ChangeNamespace,
+        file: FileKey,
+    ) -> Result<Option<Result<Entry>>, RpcError> {
+        self.wait_until(|namespace| !namespace.is_creating(file)).await?;
+        self.read_namespace(|namespace| namespace.results.find_result(request))?
+    }
+
+    async fn hold_files(self: Arc<Self>, request: HoldFiles) -> Result<(), RpcError> {
+        let file_count = request.files.len();
+        require!(
+            file_count <= MAX_HELD_FILES,
+            "{file_count} held files exceed the limit of {MAX_HELD_FILES}"
+        );
+        self.get_leading_replica()?;
+        self.holder_timers.set_idle_time(request.holder, Duration::ZERO);
+        if !self.query_latest(|state| state.namespace.holds.is_applied(&request)).await? {
+            let command = NamespaceCommand::HoldFiles(request);
+            self.execute_command(RootCommand::Namespace(command)).await?;
+        }
+        Ok(())
+    }
+
+    fn read_namespace<T>(&self, query: impl FnOnce(&Namespace) -> T) -> Result<T, RpcError> {
+        Ok(query(&self.get_replica()?.read_state().namespace))
+    }
+
+    async fn wait_until(&self, condition: impl Fn(&Namespace) -> bool) -> Result<(), RpcError> {
+        let mut applied_index = self.get_replica()?.watch_applied_index();
+        let deadline = tokio::time::Instant::now() + INTENT_TIMEOUT;
+        while !self.read_namespace(&condition)? {
+            let Ok(Ok(())) = tokio::time::timeout_at(deadline, applied_index.changed()).await
+            else {
+                return Err(RpcError::Interrupted("the file's log group has not answered".into()));
+            };
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,82 @@
+//! The replicated list of client tokens. It holds no secrets.
+
+use imbl::OrdMap;
+use piecelog_proto::membership::TokenInfo;
+use piecelog_proto::{Result, Role, format_error};
+use serde::{Deserialize, Serialize};
+
+use crate::config::{require, validate_name};
+use crate::token::TokenClaims;
+
+const MAX_TOKEN_COUNT: usize = 10_000;
+/// An expired token stays listed, and stays revoked on a node whose clock is behind, for a week.
+const EXPIRED_TOKEN_RETENTION_MS: u64 = 7 * 24 * 3600 * 1000;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct TokenRegistry(OrdMap<u64, TokenInfo>);
+
+impl TokenRegistry {
+    /// Starts with the token that was generated with the cluster.
+    pub(crate) fn new(created_unix_ms: u64) -> Self {
+        let TokenClaims { id, role, expires_unix_ms } = TokenClaims::FIRST_ADMIN;
+        let name = "admin".into();
+        let token =
+            TokenInfo { id, name, role, created_unix_ms, expires_unix_ms, is_revoked: false };
+        Self(OrdMap::unit(id, token))
+    }
+
+    /// Returns the tokens, oldest first.
+    pub(crate) fn list_tokens(&self) -> Vec<TokenInfo> {
+        let mut tokens: Vec<_> = self.0.values().cloned().collect();
+        tokens.sort_by_key(|token| token.created_unix_ms);
+        tokens
+    }
+
+    pub(crate) fn list_revoked_ids(&self) -> impl Iterator<Item = u64> {
+        self.0.values().filter(|token| token.is_revoked).map(|token| token.id)
+    }
+
+    /// Returns the claims that the first attempt with this ID registered.
+    pub(crate) fn add_token(&mut self, token: TokenInfo) -> Result<TokenClaims> {
+        let (name, now_unix_ms) = (&token.name, token.created_unix_ms);
+        if let Some(known) = self.0.get(&token.id) {
+            require!((&known.name, known.role) == (name, token.role), "id {} is in use", token.id);
+            return Ok(known.into());
+        }
+        validate_name("token name", name)?;
+        require!(token.role != Role::Node, "role must be reader, writer or admin");
+        let is_valid = |known: &TokenInfo| {
+            !known.is_revoked && !TokenClaims::from(known).has_expired(now_unix_ms)
+        };
+        if self.0.values().any(|known| known.name == *name && is_valid(known)) {
+            return Err(format_error!(AlreadyExists, "a token called {name:?} already exists"));
+        }
+        self.discard_expired_tokens(now_unix_ms.saturating_sub(EXPIRED_TOKEN_RETENTION_MS));
+        require!(
+            self.0.len() < MAX_TOKEN_COUNT,
+            "the limit of {MAX_TOKEN_COUNT} tokens is reached"
+        );
+        let claims = TokenClaims::from(&token);
+        self.0.insert(token.id, token);
+        Ok(claims)
+    }
+
+    pub(crate) fn revoke_tokens(&mut self, name: &str) -> Result<()> {
+        let ids = self.find_ids(|token| token.name == name);
+        if ids.is_empty() {
+            return Err(format_error!(NotFound, "no token is called {name:?}"));
+        }
+        ids.iter().for_each(|id| self.0[id].is_revoked = true);
+        Ok(())
+    }
+
+    fn discard_expired_tokens(&mut self, unix_ms: u64) {
+        for id in self.find_ids(|token| TokenClaims::from(token).has_expired(unix_ms)) {
+            self.0.remove(&id);
+        }
+    }
+
+    fn find_ids(&self, predicate: impl Fn(&TokenInfo) -> bool) -> Vec<u64> {
+        self.0.values().filter(|token| predicate(token)).map(|token| token.id).collect()
+    }
+}

@@ -1,0 +1,114 @@
+//! Opens the services of a node's roles, and runs their background work.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use futures::future::{OptionFuture, join};
+use piecelog_proto::statistics::GetRequestStatistics;
+use piecelog_rpc::Router;
+use piecelog_runtime::Environment;
+
+use crate::authentication::TokenAuthenticator;
+use crate::context::create_cluster_router;
+use crate::data_directories::DataDirectories;
+use crate::formation::Formation;
+use crate::map_service::MapService;
+use crate::protocol::Standing;
+use crate::replicas::ReplicaManager;
+use crate::storage::StorageService;
+use crate::{NodeConfig, NodeContext, NodeError, NodeOptions};
+
+pub(crate) struct Services {
+    pub(crate) context: NodeContext,
+    pub(crate) authenticator: Arc<TokenAuthenticator>,
+    pub(crate) maps: Arc<MapService>,
+    /// `None` without the log role.
+    pub(crate) replicas: Option<Arc<ReplicaManager>>,
+    /// `None` without the storage role.
+    pub(crate) storage: Option<StorageService>,
+    formation: Arc<Formation>,
+    directories: Arc<DataDirectories>,
+}
+
+impl Services {
+    pub(crate) async fn open(
+        environment: &Environment,
+        config: &NodeConfig,
+        options: &NodeOptions,
+    ) -> Result<Arc<Self>, NodeError> {
+        let directories = Arc::new(DataDirectories::open(environment.clone(), config).await?);
+        let identity = directories.load_identity().await?;
+        let context = NodeContext {
+            environment: environment.clone(),
+            node_id: identity.node_id,
+            data_directories: config.data_directories.as_slice().into(),
+            cluster_router: create_cluster_router(environment, config, identity.node_id)?,
+        };
+        if let Some(map) = directories.load_map().await? {
+            context.cluster_router.install_map(map);
+        }
+        let directory = directories.get_identity_directory(context.node_id);
+        let roles = config.roles;
+        let (replicas, storage) = join(
+            OptionFuture::from(
+                roles.log.then(|| ReplicaManager::open(&context, config, options, &directory)),
+            ),
+            OptionFuture::from(
+                roles.storage.then(|| StorageService::start(&context, options.storage.clone())),
+            ),
+        )
+        .await;
+        let heartbeat_interval = options.root.heartbeat_interval;
+        Ok(Arc::new(Self {
+            replicas: replicas.transpose()?,
+            storage: storage.transpose()?,
+            authenticator: TokenAuthenticator::new(context.clone(), config.cluster.token.clone()),
+            formation: Formation::new(
+                context.clone(),
+                config.clone(),
+                directories.clone(),
+                identity,
+            ),
+            maps: MapService::new(context.clone(), config.describe_node(), heartbeat_interval),
+            context,
+            directories,
+        }))
+    }
+
+    pub(crate) fn create_router(&self) -> Router {
+        let mut router = Router::new(self.context.environment.clone());
+        router.add_handler(
+            &router.statistics().clone(),
+            |statistics, GetRequestStatistics, _, responder| {
+                responder.respond(Ok(statistics.list_methods()));
+            },
+        );
+        self.formation.register(&mut router);
+        self.maps.register(&mut router);
+        if let Some(replicas) = &self.replicas {
+            replicas.register(&mut router);
+        }
+        if let Some(storage) = &self.storage {
+            storage.register(&mut router);
+        }
+        router
+    }
+
+    pub(crate) async fn run(self: Arc<Self>) -> Result<Infallible, NodeError> {
+        let founding = self.formation.obtain_record().await?;
+        self.context.cluster_router.install_map(founding.map.clone());
+        let run_replicas = self.replicas.as_ref().map(|role| role.run(&self.formation, &founding));
+        tokio::select! {
+            biased;
+            Some(result) = OptionFuture::from(run_replicas) => {
+                Ok(result?)
+            }
+            standing = self.maps.run_heartbeats() => match standing {
+                Standing::Removed => Err(NodeError::Removed),
+                _ => { self.directories.discard_identity().await?; Err(NodeError::IdentityLost) }
+            },
+            never = self.maps.run_map_cache(&self.directories) => Ok(never),
+            never = self.authenticator.run_revocations() => Ok(never),
+        }
+    }
+}

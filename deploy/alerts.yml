@@ -1,0 +1,55 @@
+# Example Prometheus alert rules. They assume that the job "piecelog" scrapes the metrics_address
+# of every node.
+groups:
+  - name: piecelog
+    rules:
+      - alert: PiecelogGroupWithoutLeader
+        expr: max by (group) (piecelog_raft_has_leader) == 0
+        for: 15s
+        labels: { severity: critical }
+        annotations:
+          summary: Raft group {{ $labels.group }} has no leader. Run `piecelog status`.
+
+      - alert: PiecelogNodeDown
+        expr: up{job="piecelog"} == 0 or max(piecelog_cluster_down_nodes) > 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: A node is down, so its groups tolerate no further failure until it is replaced.
+
+      - alert: PiecelogNodeNotReady
+        expr: piecelog_ready == 0
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has not caught up. /health/ready lists the reasons."
+
+      - alert: PiecelogDiskAlmostFull
+        expr: >
+          piecelog_storage_free_bytes
+          / (piecelog_storage_free_bytes + piecelog_storage_used_bytes) < 0.1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} will soon refuse writes. Remove files or tags, or add nodes."
+
+      - alert: PiecelogSlowWrites
+        expr: >
+          histogram_quantile(0.99, sum by (instance, method, le)
+          (rate(piecelog_request_duration_seconds_bucket{method=~"Commit|UploadPiece"}[5m]))) > 0.05
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: The p99 of {{ $labels.method }} on {{ $labels.instance }} is above 50 ms.
+
+      - alert: PiecelogFrequentElections
+        expr: max by (group) (changes(piecelog_raft_term[10m])) > 5
+        labels: { severity: warning }
+        annotations:
+          summary: Raft group {{ $labels.group }} keeps changing its leader.
+
+      - alert: PiecelogRepairBacklog
+        expr: min_over_time(piecelog_storage_repair_backlog[15m]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has lacked copies of pieces for 15 minutes."
