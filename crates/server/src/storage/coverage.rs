@@ -30,3 +30,6 @@ pub fn is_covered(previous: &[StorageMembership], get_listing: impl Fn(NodeId) -
             || !listings.contains(&Listing::Pending)
     })
 }
+
+#[cfg(test)]
+mod model;
