@@ -10,10 +10,14 @@ mod pin;
 mod snapshot;
 mod window;
 
-use bytes::Bytes;
+use std::time::Duration;
+
+use bytes::{BufMut, Bytes};
 use piecelog_proto::limits::MAX_FILE_BYTES;
-use piecelog_proto::log::{ResolveRead, VersionSelector};
-use piecelog_proto::{ByteRange, ErrorKind, Result, Version, format_error};
+use piecelog_proto::log::{
+    Consistency, GetFileStatus, PinnedVersion, ResolveRead, VersionSelector,
+};
+use piecelog_proto::{ByteRange, Error, ErrorKind, Result, Version, format_error};
 use tokio::time::Instant;
 
 use crate::File;
@@ -27,6 +31,7 @@ pub use snapshot::{Scan, Snapshot};
 
 /// A read reports corruption once this many of its attempts have found no intact copy.
 const MAX_CORRUPT_ATTEMPT_COUNT: u32 = 3;
+const LEADER_SEARCH_TIMEOUT: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ReadResult {
@@ -75,34 +80,64 @@ impl File {
         selector: VersionSelector,
         allow_stale: bool,
     ) -> Result<ReadResult> {
-        let range = clamp_range(offset, length, MAX_FILE_BYTES)?;
-        let is_number = matches!(selector, VersionSelector::Number(_));
-        if range.len() <= self.session.options.read_window_bytes as u64 {
-            match self.read_short_range(range, selector.clone(), allow_stale).await {
-                // The selected version was superseded and expired during the read.
-                Err(error) if error.kind == ErrorKind::VersionExpired && !is_number => {}
-                result => return result,
-            }
+        if let Some((PinnedVersion { version, size }, window)) =
+            self.try_short_read(offset, length, &selector, allow_stale).await?
+        {
+            return Ok(ReadResult { version, size, data: window.into_bytes() });
         }
-        Box::pin(async {
-            let snapshot = self.open_snapshot(selector, allow_stale).await?;
-            let data = snapshot.read(offset, length).await?;
-            Ok(ReadResult { version: snapshot.version(), size: snapshot.size(), data })
-        })
-        .await
+        let snapshot = Box::pin(self.open_snapshot(selector, allow_stale)).await?;
+        let data = Box::pin(snapshot.read(offset, length)).await?;
+        Ok(ReadResult { version: snapshot.version(), size: snapshot.size(), data })
     }
 
-    async fn read_short_range(
+    /// Like [`Self::read_selected`], but writes the data to `output`, which must have room for it.
+    pub async fn copy_range(
         &self,
-        range: ByteRange,
+        offset: u64,
+        length: u64,
         selector: VersionSelector,
         allow_stale: bool,
-    ) -> Result<ReadResult> {
+        output: &mut impl BufMut,
+    ) -> Result<Version> {
+        if let Some((selected, window)) =
+            self.try_short_read(offset, length, &selector, allow_stale).await?
+        {
+            window.copy_content(output);
+            return Ok(selected.version);
+        }
+        let snapshot = Box::pin(self.open_snapshot(selector, allow_stale)).await?;
+        Box::pin(snapshot.copy_range(offset, length, output)).await?;
+        Ok(snapshot.version())
+    }
+
+    /// Reads one window without a pin. Returns `None` if the read needs a snapshot, because it is
+    /// longer, or because the version that it selected expired while it ran.
+    async fn try_short_read(
+        &self,
+        offset: u64,
+        length: u64,
+        selector: &VersionSelector,
+        allow_stale: bool,
+    ) -> Result<Option<(PinnedVersion, Window)>> {
+        let range = clamp_range(offset, length, MAX_FILE_BYTES)?;
+        if range.len() > self.session.options.read_window_bytes as u64 {
+            return Ok(None);
+        }
         let deadline = self.session.compute_deadline();
-        let resolution = self.resolve_ranges(&[range], selector, allow_stale, deadline).await?;
-        let (version, size) = (resolution.version, resolution.size);
-        let data = self.fetch_window(resolution, deadline).await?.into_bytes();
-        Ok(ReadResult { version, size, data })
+        let read = async {
+            let resolution =
+                self.resolve_ranges(&[range], selector.clone(), allow_stale, deadline).await?;
+            let selected = PinnedVersion { version: resolution.version, size: resolution.size };
+            Ok(Some((selected, self.fetch_window(resolution, deadline).await?)))
+        };
+        match read.await {
+            Err(Error { kind: ErrorKind::VersionExpired, .. })
+                if !matches!(selector, VersionSelector::Number(_)) =>
+            {
+                Ok(None)
+            }
+            result => result,
+        }
     }
 
     /// Resolves ascending and disjoint `ranges`, with several requests if a replica limits a plan.
@@ -165,9 +200,20 @@ impl File {
             if Instant::now() >= deadline {
                 return Err(error);
             }
+            if start_time.elapsed() >= session.options.min_hedge_delay {
+                Box::pin(self.locate_leader(deadline)).await;
+            }
             let selector = VersionSelector::Number(version);
             resolution = Box::pin(self.resolve_ranges(&ranges, selector, false, deadline)).await?;
         }
+    }
+
+    /// Directs later requests to the leader, if there is one. Any replica resolves a version
+    /// number, and one that lags or is cut off keeps naming pieces that have been reclaimed.
+    async fn locate_leader(&self, deadline: Instant) {
+        let request = GetFileStatus { file: self.key, consistency: Consistency::Linearizable };
+        let deadline = deadline.min(Instant::now() + LEADER_SEARCH_TIMEOUT);
+        let _ = self.session.router.call_group(self.key.group, &request, deadline).await;
     }
 }
 

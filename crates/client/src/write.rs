@@ -14,7 +14,7 @@ use crate::File;
 use crate::lease::LeaseError;
 
 pub(crate) use builder::RecordBuilder;
-pub use range::{WriteData, WriteRange};
+pub use range::{WriteData, WriteRange, count_rows};
 pub use transaction::{Transaction, TransactionMode};
 
 /// How many leases may end during one write before it fails.

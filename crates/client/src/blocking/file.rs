@@ -6,8 +6,9 @@ use std::time::Duration;
 use super::process_local::ProcessLocal;
 use super::{Client, PendingWrite, Snapshot, Transaction, Watch};
 use crate::{
-    AppendResult, ByteRange, Bytes, CommitResult, FileKey, FileStatus, NewTag, ReadResult, Result,
-    RetentionPolicy, Tag, TransactionMode, Version, VersionSelector, VersionSummary, WriteRange,
+    AppendResult, BufMut, ByteRange, Bytes, CommitResult, FileKey, FileStatus, NewTag, ReadResult,
+    Result, RetentionPolicy, Tag, TransactionMode, Version, VersionSelector, VersionSummary,
+    WriteRange,
 };
 
 #[derive(Clone)]
@@ -38,6 +39,13 @@ impl File {
         fn read_stale(offset: u64, length: u64) -> ReadResult;
         fn read_selected(offset: u64, length: u64, selector: VersionSelector, allow_stale: bool)
             -> ReadResult;
+        fn copy_range(
+            offset: u64,
+            length: u64,
+            selector: VersionSelector,
+            allow_stale: bool,
+            output: &mut impl BufMut
+        ) -> Version;
         fn add_tag(tag: NewTag, selector: VersionSelector) -> Version;
         fn add_collective_tag(tag: NewTag, rank: u32, rank_count: u32, timeout: Option<Duration>)
             -> Version;

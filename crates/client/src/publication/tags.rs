@@ -56,7 +56,7 @@ impl File {
         let mut has_joined = false;
         loop {
             let deadline = session.compute_deadline() + request.poll_timeout;
-            match session.router.call_group(self.key.group, &request, deadline).await {
+            match session.router.poll_group(self.key.group, &request, deadline).await {
                 Ok(Some(version)) => {
                     session.observe_version(self.key, version);
                     return Ok(version);

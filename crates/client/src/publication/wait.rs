@@ -54,7 +54,7 @@ impl File {
             let deadline =
                 (session.compute_deadline() + poll_timeout).min(end_time + RESPONSE_ALLOWANCE);
             if let Some(reached) =
-                session.router.call_group(self.key.group, &request, deadline).await?
+                session.router.poll_group(self.key.group, &request, deadline).await?
             {
                 session.observe_version(self.key, reached.status.version);
                 return Ok(reached);

@@ -70,23 +70,18 @@ impl<'a> WriteRange<'a> {
         data: impl Into<WriteData<'a>>,
     ) -> Result<Self> {
         let data = data.into();
-        let data_length = data.len() as u64;
-        if length == 0 || !data_length.is_multiple_of(length) {
-            return Err(format_error!(
-                InvalidArgument,
-                "length {length} must be positive and divide the data length {data_length}"
-            ));
-        }
-        if data_length == 0 || stride == length {
+        let count = count_rows(data.len(), length)?;
+        if count == 0 || stride == length {
             return Self::new(offset, data);
         }
-        let row_count = data_length / length;
-        let count = u32::try_from(row_count).map_err(|_| {
-            format_error!(InvalidArgument, "row count {row_count} exceeds the limit {}", u32::MAX)
-        })?;
         let rows = StridedRange { offset, length, stride, count };
         rows.validate()?;
         Ok(Self { rows, data })
+    }
+
+    /// Copies the data if it is borrowed.
+    pub fn into_owned(self) -> WriteRange<'static> {
+        WriteRange { rows: self.rows, data: self.data.share_range(0..self.data.len()).into() }
     }
 
     /// Builds one contiguous range for each `(offset, data)`.
@@ -95,4 +90,18 @@ impl<'a> WriteRange<'a> {
     ) -> Result<Vec<Self>> {
         pairs.into_iter().map(|(offset, data)| Self::new(offset, data)).collect()
     }
+}
+
+/// Returns how many rows of `length` bytes make up a buffer of `byte_count` bytes.
+pub fn count_rows(byte_count: usize, length: u64) -> Result<u32> {
+    if length == 0 || !(byte_count as u64).is_multiple_of(length) {
+        return Err(format_error!(
+            InvalidArgument,
+            "length {length} must be positive and divide the buffer size {byte_count}"
+        ));
+    }
+    let row_count = byte_count as u64 / length;
+    u32::try_from(row_count).map_err(|_| {
+        format_error!(InvalidArgument, "row count {row_count} exceeds the limit {}", u32::MAX)
+    })
 }
