@@ -1,0 +1,284 @@
+"""The fsspec file system `piecelog://`.
+
+A file opened for reading is one pinned version, also after pickling. A file opened for writing
+becomes one version when it is closed. `PATH@SELECTOR` names a version or tag.
+"""
+
+from __future__ import annotations
+
+import io
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, suppress
+from datetime import UTC, datetime
+from functools import cache, cached_property
+from glob import has_magic
+from typing import TYPE_CHECKING, Any
+
+from fsspec.spec import AbstractBufferedFile, AbstractFileSystem
+
+import piecelog
+
+if TYPE_CHECKING:
+    from typing_extensions import Buffer
+
+_STAT_THREAD_COUNT = 16
+
+
+class PiecelogFileSystem(AbstractFileSystem):
+    """`config` and `timeout` are the arguments of `piecelog.connect`."""
+
+    protocol = "piecelog"
+    root_marker = "/"
+
+    def __init__(self, config: str | None = None, timeout: float = 60.0, **options: Any) -> None:
+        super().__init__(**options)
+        self._config = config
+        self._timeout = timeout
+
+    @cached_property
+    def client(self) -> piecelog.Client:
+        return piecelog.connect(self._config, self._timeout)
+
+    @classmethod
+    def _strip_protocol(cls, path: Any) -> Any:
+        if isinstance(path, list):
+            return [cls._strip_protocol(item) for item in path]
+        return "/" + super()._strip_protocol(path).lstrip("/")
+
+    def info(self, path: str, **options: Any) -> dict[str, Any]:
+        path = self._strip_protocol(path)
+        try:
+            file = self.client.open(path)
+            status = file.stat()
+            return _describe_file(file, status.version, status.size)
+        except IsADirectoryError:
+            return {"name": path, "type": "directory", "size": 0}
+        except NotADirectoryError as error:
+            raise piecelog.NotFoundError(str(error)) from error
+        except FileNotFoundError:
+            if "@" not in path:
+                raise
+        with self.client.pin(path) as snapshot:
+            return _describe_file(snapshot.file, snapshot.version, snapshot.size)
+
+    def exists(self, path: str, **options: Any) -> bool:
+        """Unlike the base method, report an unreachable cluster as an error."""
+        return self._find_info(path) is not None
+
+    def ls(self, path: str, detail: bool = True, **options: Any) -> list[Any]:
+        path = self._strip_protocol(path)
+        try:
+            paths = [f"{path.rstrip('/')}/{entry.name}" for entry in self.client.list(path)]
+        except (NotADirectoryError, FileNotFoundError):
+            paths = [self.info(path)["name"]]
+        if not detail:
+            return paths
+        with ThreadPoolExecutor(_STAT_THREAD_COUNT) as executor:
+            return [info for info in executor.map(self._find_info, paths) if info is not None]
+
+    def modified(self, path: str) -> datetime:
+        status = self.client.stat(self._strip_protocol(path))
+        return datetime.fromtimestamp(status.modified_time, UTC)
+
+    def mkdir(self, path: str, create_parents: bool = True, **options: Any) -> None:
+        if not create_parents:
+            self.info(self._parent(path))
+        self.makedirs(path)
+
+    def makedirs(self, path: str, exist_ok: bool = False) -> None:
+        self.client.create_directory(self._strip_protocol(path), exist_ok)
+
+    def rmdir(self, path: str) -> None:
+        if self.info(path)["type"] != "directory":
+            raise piecelog.NotADirectoryError(f"{path!r} is not a directory")
+        self.rm_file(path)
+
+    def rm_file(self, path: str) -> None:
+        self.client.remove(self._strip_protocol(path))
+
+    def cp_file(self, path1: str, path2: str, **options: Any) -> None:
+        """Clone the source without copying data, or write a new version of an existing target."""
+        source, target = self._strip_protocol([path1, path2])
+        if self.isdir(source):
+            self.makedirs(target, exist_ok=True)
+            return
+        with self.client.pin(source) as snapshot:
+            try:
+                snapshot.file.clone(target, snapshot.version)
+            except FileExistsError:
+                with self.open(target, "wb") as writer:
+                    writer.writelines(snapshot.scan())
+
+    def mv(
+        self,
+        path1: Any,
+        path2: Any,
+        recursive: bool = False,
+        maxdepth: int | None = None,
+        **options: Any,
+    ) -> None:
+        """Rename one path with its versions and tags. Lists and patterns move latest versions."""
+        source, target = self._strip_protocol([path1, path2])
+        is_single = isinstance(source, str) and isinstance(target, str) and not has_magic(source)
+        if not is_single or maxdepth is not None or str(path1).endswith("/"):
+            super().mv(path1, path2, recursive, maxdepth, **options)
+        elif source != target:
+            if str(path2).endswith("/") or self.isdir(target):
+                target += source[source.rindex("/") :]
+            self.client.rename(source, target, replace=True)
+
+    def cat_ranges(
+        self,
+        paths: list[str],
+        starts: Any,
+        ends: Any,
+        max_gap: int | None = None,
+        on_error: str = "return",
+        **options: Any,
+    ) -> list[bytes | Exception]:
+        """Read all ranges of each path from one version."""
+        starts = starts if isinstance(starts, list) else [starts] * len(paths)
+        ends = ends if isinstance(ends, list) else [ends] * len(paths)
+        results: list[bytes | Exception] = []
+        with ExitStack() as stack:
+            pin_once = cache(lambda path: stack.enter_context(self.client.pin(path)))
+            for path, start, end in zip(paths, starts, ends, strict=True):
+                try:
+                    snapshot = pin_once(self._strip_protocol(path))
+                    offsets = range(snapshot.size)[start:end]
+                    results.append(snapshot.read(offsets.start, len(offsets)))
+                except piecelog.Error as error:
+                    if on_error != "return":
+                        raise
+                    results.append(error)
+        return results
+
+    def pipe_file(self, path: str, value: Buffer, mode: str = "overwrite", **options: Any) -> None:
+        with self.open(path, "xb" if mode == "create" else "wb", **options) as writer:
+            writer.write(value)
+
+    def _open(self, path: str, mode: str = "rb", **options: Any) -> AbstractBufferedFile:
+        if mode == "rb":
+            return SnapshotReader(self, self.client.pin(path), **options)
+        return TransactionWriter(self, path, mode, **options)
+
+    def _find_info(self, path: str) -> dict[str, Any] | None:
+        with suppress(
+            FileNotFoundError, piecelog.VersionNotFoundError, piecelog.VersionExpiredError
+        ):
+            return self.info(path)
+        return None
+
+
+class SnapshotReader(AbstractBufferedFile):
+    """One pinned version. Reads of at least `block_size` bytes bypass the cache."""
+
+    DEFAULT_BLOCK_SIZE = 128 << 10
+    loc: int
+
+    def __init__(self, fs: PiecelogFileSystem, snapshot: piecelog.Snapshot, **options: Any) -> None:
+        self.snapshot = snapshot
+        self.version = snapshot.version
+        self.details = _describe_file(snapshot.file, snapshot.version, snapshot.size)
+        self._options = options
+        if options.get("cache_type") == "blockcache":
+            # By default, this cache fetches through the path, which may name a newer version.
+            cache_options = options.get("cache_options") or {}
+            options["cache_options"] = {**cache_options, "multi_fetcher": None}
+        super().__init__(fs, snapshot.file.path, **{**options, "size": snapshot.size})
+
+    def read(self, length: int | None = -1) -> Any:
+        if self.closed or (length is not None and 0 <= length < self.blocksize):
+            return super().read(length)
+        data = self.snapshot.read(self.loc, None if length is None or length < 0 else length)
+        self.loc += len(data)
+        return data
+
+    def readinto(self, buffer: Buffer) -> Any:
+        if self.closed or memoryview(buffer).nbytes < self.blocksize:
+            return super().readinto(buffer)
+        byte_count = self.snapshot.read_into(self.loc, buffer)
+        self.loc += byte_count
+        return byte_count
+
+    def close(self) -> None:
+        super().close()
+        self.snapshot.close()
+
+    def _fetch_range(self, start: int, end: int) -> bytes:
+        return self.snapshot.read(start, max(end - start, 0))
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return _reopen_reader, (self.fs, self.snapshot, self._options), {"loc": self.loc}
+
+    def __dask_tokenize__(self) -> Any:
+        return self.fs, self.details
+
+
+class TransactionWriter(AbstractBufferedFile):
+    """A seekable stream that `close` commits. An exception in a `with` block discards it."""
+
+    loc: int
+
+    def __init__(self, fs: PiecelogFileSystem, path: str, mode: str, **options: Any) -> None:
+        if mode not in ("wb", "xb", "ab"):
+            raise NotImplementedError(f"mode {mode!r} must be 'rb', 'wb', 'xb' or 'ab'")
+        file = fs.client.create(path, exist_ok=mode != "xb")
+        self.transaction = file.begin_transaction("append" if mode == "ab" else "replace")
+        self.size = 0
+        super().__init__(fs, path, mode, **options)
+
+    @property
+    def version(self) -> int | None:
+        """The committed version, or `None` before the commit."""
+        return self.transaction.version
+
+    def write(self, data: Buffer) -> int:
+        if self.closed:
+            raise ValueError("I/O operation on closed file.")
+        self.transaction.write(self.loc, data)
+        byte_count = memoryview(data).nbytes
+        self.loc += byte_count
+        self.size = max(self.size, self.loc)
+        return byte_count
+
+    def seekable(self) -> bool:
+        return bool(self.mode != "ab")
+
+    def seek(self, loc: int, whence: int = io.SEEK_SET) -> int:
+        if not self.seekable():
+            raise io.UnsupportedOperation("a file in mode 'ab' is not seekable")
+        position = int(loc) + (0, self.loc, self.size)[whence]
+        if position < 0:
+            raise ValueError(f"position {position} must not be negative")
+        self.loc = position
+        return position
+
+    def commit(self) -> None:
+        self.transaction.commit()
+
+    def discard(self) -> None:
+        self.transaction.abort()
+
+    def _upload_chunk(self, final: bool = False) -> None:
+        if final and self.autocommit:
+            self.commit()
+
+    def __exit__(self, exception_type: type[BaseException] | None, *details: object) -> None:
+        if exception_type is not None:
+            self.autocommit = False
+            self.discard()
+        self.close()
+
+    def __hash__(self) -> int:
+        return id(self)
+
+
+def _describe_file(file: piecelog.File, version: int, size: int) -> dict[str, Any]:
+    return {"name": file.path, "type": "file", "size": size, "id": file.id, "version": version}
+
+
+def _reopen_reader(
+    fs: PiecelogFileSystem, snapshot: piecelog.Snapshot, options: dict[str, Any]
+) -> SnapshotReader:
+    return SnapshotReader(fs, snapshot, **options)

@@ -1,0 +1,50 @@
+"""The values that operations return. Sizes are in bytes, and times and durations in seconds."""
+
+from typing import NamedTuple
+
+
+class ReadResult(NamedTuple):
+    version: int
+    data: bytes
+
+
+class AppendResult(NamedTuple):
+    version: int
+    offset: int
+
+
+class FileStatus(NamedTuple):
+    version: int
+    size: int
+    oldest_contiguous_version: int
+    """Every version from this one to `version` is retained."""
+    modified_time: float
+
+
+class DirectoryEntry(NamedTuple):
+    name: str
+    is_directory: bool
+
+
+class Tag(NamedTuple):
+    name: str
+    version: int
+    ttl: float | None
+    """The time until the tag expires."""
+
+
+class VersionSummary(NamedTuple):
+    version: int
+    kind: str
+    """One of create, write, append, truncate, replace, restore and clone."""
+    size: int
+    written_bytes: int
+    commit_time: float
+    tags: list[str]
+
+
+class RetentionPolicy(NamedTuple):
+    window: float
+    """A version is retained for this long after it is superseded."""
+    history_bytes: int
+    """It is retained for up to 24 hours while fewer bytes than this have been written since."""

@@ -1,0 +1,134 @@
+//! `piecelog.connect` and `piecelog.Client`.
+
+use std::path::{self, PathBuf};
+
+use piecelog_client::{
+    ClientOptions, FileId, FileKey, GroupId, blocking, find_config_path, load_config,
+};
+use pyo3::prelude::*;
+use pyo3::types::PyTuple;
+
+use crate::arguments::convert_seconds;
+use crate::call::{run_detached, run_signal_handlers};
+use crate::file::File;
+use crate::results::{NamedTuple, convert_entry, convert_status};
+use crate::snapshot::Snapshot;
+
+/// Connect to the cluster that the configuration file `config` describes.
+///
+/// The default is the file that PIECELOG_CONFIG names, or else the default local cluster.
+/// Operations are retried for `timeout` seconds.
+#[pyfunction]
+#[pyo3(signature = (config=None, timeout=60.0))]
+pub(crate) fn connect(py: Python<'_>, config: Option<PathBuf>, timeout: f64) -> PyResult<Client> {
+    let config_path = path::absolute(run_detached(py, || find_config_path(config.as_deref()))?)?;
+    let options = ClientOptions {
+        timeout: convert_seconds("timeout", Some(timeout))?.unwrap_or_default(),
+        ..ClientOptions::default()
+    };
+    let handle = run_detached(py, || {
+        let access = load_config(Some(&config_path))?;
+        blocking::Client::connect_interruptible(access, options, run_signal_handlers)
+    })?;
+    Ok(Client { handle, config_path, timeout })
+}
+
+/// A connection to a cluster. It is thread-safe, usable after fork, and picklable.
+#[pyclass(module = "piecelog", frozen)]
+pub(crate) struct Client {
+    handle: blocking::Client,
+    config_path: PathBuf,
+    timeout: f64,
+}
+
+#[pymethods]
+impl Client {
+    /// Create an empty file, at version 0, and its missing parent directories.
+    #[pyo3(signature = (path, exist_ok=false))]
+    fn create(this: Py<Self>, py: Python<'_>, path: &str, exist_ok: bool) -> PyResult<File> {
+        let handle = run_detached(py, || this.get().handle.create(path, exist_ok))?;
+        Ok(File::new(this, path, handle))
+    }
+
+    /// Open a file. With `allow_stale`, this works without a majority.
+    #[pyo3(signature = (path, allow_stale=false))]
+    fn open(this: Py<Self>, py: Python<'_>, path: &str, allow_stale: bool) -> PyResult<File> {
+        let open = if allow_stale { blocking::Client::open_stale } else { blocking::Client::open };
+        let handle = run_detached(py, || open(&this.get().handle, path))?;
+        Ok(File::new(this, path, handle))
+    }
+
+    /// Pin `PATH@SELECTOR`, or the latest version of `PATH`.
+    fn pin(this: Py<Self>, py: Python<'_>, path: &str) -> PyResult<Snapshot> {
+        let (handle, selector) =
+            run_detached(py, || this.get().handle.open_versioned(path, false))?;
+        Snapshot::acquire(py, Py::new(py, File::new(this, path, handle))?, selector)
+    }
+
+    /// Describe the latest version of a file.
+    fn stat<'py>(&self, py: Python<'py>, path: &str) -> PyResult<NamedTuple<'py>> {
+        convert_status(py, run_detached(py, || self.handle.stat(path))?)
+    }
+
+    /// Return the entries of a directory, ordered by name.
+    #[pyo3(signature = (path="/"))]
+    fn list<'py>(&self, py: Python<'py>, path: &str) -> PyResult<Vec<NamedTuple<'py>>> {
+        let entries = run_detached(py, || self.handle.list(path))?;
+        entries.into_iter().map(|entry| convert_entry(py, entry)).collect()
+    }
+
+    /// Move a file or directory. An existing target is an error unless `replace` is set.
+    #[pyo3(signature = (source, target, replace=false))]
+    fn rename(&self, py: Python<'_>, source: &str, target: &str, replace: bool) -> PyResult<()> {
+        run_detached(py, || self.handle.rename(source, target, replace))
+    }
+
+    /// Remove a file, with all of its versions, or an empty directory.
+    fn remove(&self, py: Python<'_>, path: &str) -> PyResult<()> {
+        run_detached(py, || self.handle.remove(path))
+    }
+
+    /// Create a directory and its missing parents.
+    #[pyo3(signature = (path, exist_ok=false))]
+    fn create_directory(&self, py: Python<'_>, path: &str, exist_ok: bool) -> PyResult<()> {
+        run_detached(py, || self.handle.create_directory(path, exist_ok))
+    }
+
+    /// Release the client's pins and uncommitted data. Later writes and pins fail.
+    fn close(&self, py: Python<'_>) {
+        py.detach(|| self.handle.close());
+    }
+
+    /// Rebuild a pickled file.
+    fn _attach_file(
+        this: Py<Self>,
+        py: Python<'_>,
+        path: &str,
+        group: u16,
+        id: u64,
+        fence_count: u64,
+    ) -> PyResult<File> {
+        let key = FileKey { group: GroupId(group), id: FileId(id) };
+        let handle = run_detached(py, || this.get().handle.attach_file(key, fence_count))?;
+        Ok(File::new(this, path, handle))
+    }
+
+    /// A pickle holds the path of the configuration, and never the token.
+    fn __reduce__<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyTuple>> {
+        let connect_shared = py.import("piecelog")?.getattr("_connect_shared")?;
+        (connect_shared, (&self.config_path, self.timeout)).into_pyobject(py)
+    }
+
+    fn __enter__(this: Py<Self>) -> Py<Self> {
+        this
+    }
+
+    #[pyo3(signature = (*_exception))]
+    fn __exit__(&self, py: Python<'_>, _exception: &Bound<'_, PyTuple>) {
+        self.close(py);
+    }
+
+    fn __repr__(&self) -> String {
+        format!("<piecelog.Client config={:?}>", self.config_path)
+    }
+}

@@ -1,0 +1,27 @@
+//! The native module of the Python package, a thin layer over the blocking client.
+//!
+//! Every call that waits releases the GIL and runs Python's signal handlers while it waits.
+//! `piecelog/_native.pyi` declares the types.
+
+mod arguments;
+mod buffer;
+mod call;
+mod client;
+mod file;
+mod results;
+mod snapshot;
+mod transaction;
+
+#[pyo3::pymodule(name = "_native")]
+mod native {
+    #[pymodule_export]
+    use crate::{
+        client::{Client, connect},
+        file::{File, Watch},
+        snapshot::{Scan, Snapshot},
+        transaction::Transaction,
+    };
+
+    #[pymodule_export]
+    const VERSION: &str = env!("CARGO_PKG_VERSION");
+}

@@ -1,0 +1,44 @@
+//! Builds the named tuples of `piecelog.results`.
+
+use piecelog_client::{DirectoryEntry, EntryKind, FileStatus, Tag, VersionSummary};
+use pyo3::call::PyCallArgs;
+use pyo3::prelude::*;
+use pyo3::sync::PyOnceLock;
+
+/// An instance of a class of `piecelog.results`.
+pub(crate) type NamedTuple<'py> = Bound<'py, PyAny>;
+
+pub(crate) fn build_tuple<'py>(
+    py: Python<'py>,
+    class_name: &str,
+    fields: impl PyCallArgs<'py>,
+) -> PyResult<NamedTuple<'py>> {
+    static MODULE: PyOnceLock<Py<PyModule>> = PyOnceLock::new();
+    let module = MODULE.get_or_try_init(py, || py.import("piecelog.results").map(Bound::unbind))?;
+    module.bind(py).call_method1(class_name, fields)
+}
+
+pub(crate) fn convert_status(py: Python<'_>, status: FileStatus) -> PyResult<NamedTuple<'_>> {
+    let modified_time = convert_unix_ms(status.modified_unix_ms);
+    let fields = (status.version.0, status.size, status.oldest_contiguous_version.0, modified_time);
+    build_tuple(py, "FileStatus", fields)
+}
+
+pub(crate) fn convert_entry(py: Python<'_>, entry: DirectoryEntry) -> PyResult<NamedTuple<'_>> {
+    build_tuple(py, "DirectoryEntry", (entry.name, entry.kind == EntryKind::Directory))
+}
+
+pub(crate) fn convert_tag(py: Python<'_>, tag: Tag) -> PyResult<NamedTuple<'_>> {
+    build_tuple(py, "Tag", (tag.name, tag.version.0, tag.ttl.map(|ttl| ttl.as_secs_f64())))
+}
+
+pub(crate) fn convert_summary(py: Python<'_>, summary: VersionSummary) -> PyResult<NamedTuple<'_>> {
+    let VersionSummary { version, kind, size, written_bytes, tags, .. } = summary;
+    let kind = format!("{kind:?}").to_lowercase();
+    let commit_time = convert_unix_ms(summary.committed_unix_ms);
+    build_tuple(py, "VersionSummary", (version.0, kind, size, written_bytes, commit_time, tags))
+}
+
+fn convert_unix_ms(unix_ms: u64) -> f64 {
+    unix_ms as f64 / 1000.0
+}

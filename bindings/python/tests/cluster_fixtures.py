@@ -1,0 +1,105 @@
+"""A pytest plugin for all bindings. It runs real clusters with the `piecelog` binary on PATH."""
+
+import json
+import os
+import signal
+import subprocess
+import time
+import uuid
+from pathlib import Path
+
+import pytest
+
+import piecelog
+
+
+class Cluster:
+    def __init__(self, directory, *options):
+        self.directory = directory
+        self.config = directory / "client.toml"
+        self.start(*options)
+
+    def start(self, *options):
+        subprocess.run(["piecelog", "cluster", "up", "--dir", self.directory, *options], check=True)
+
+    def stop(self):
+        subprocess.run(["piecelog", "cluster", "down", "--dir", self.directory], check=True)
+
+    def kill_node(self, index):
+        nodes = json.loads((self.directory / "cluster.json").read_text())["nodes"]
+        os.kill(nodes[index]["pid"], signal.SIGKILL)
+
+    def get_environment(self):
+        return {**os.environ, "PIECELOG_CONFIG": str(self.config)}
+
+
+def wait_until(condition, timeout=60):
+    deadline = time.monotonic() + timeout
+    while not condition():
+        assert time.monotonic() < deadline, f"the condition is still false after {timeout} s"
+        time.sleep(0.05)
+
+
+def is_expired(file, version):
+    try:
+        file.read(0, 1, version=version)
+    except piecelog.VersionExpiredError:
+        return True
+    return False
+
+
+@pytest.fixture(scope="session")
+def cluster(tmp_path_factory):
+    cluster = Cluster(tmp_path_factory.mktemp("cluster"))
+    yield cluster
+    cluster.stop()
+
+
+@pytest.fixture
+def private_cluster(tmp_path):
+    """A cluster with a short lease timeout, which the test may stop."""
+    cluster = Cluster(tmp_path / "cluster", "--lease-timeout", "2s")
+    yield cluster
+    cluster.stop()
+
+
+@pytest.fixture
+def client(cluster):
+    with piecelog.connect(cluster.config) as client:
+        yield client
+
+
+@pytest.fixture
+def directory():
+    return f"/{uuid.uuid4()}"
+
+
+@pytest.fixture
+def file(client, directory):
+    return client.create(f"{directory}/grid")
+
+
+@pytest.fixture(scope="session")
+def native_environment(cluster, tmp_path_factory):
+    """The environment in which to compile and run C and Fortran programs."""
+    prefix = tmp_path_factory.mktemp("prefix")
+    command = ["make", "install-fortran", "PROFILE=dev", f"PREFIX={prefix}"]
+    command += ["FFLAGS=-O2 -std=f2018 -Wall -Werror"]
+    subprocess.run(command, cwd=Path(__file__).parents[2], check=True)
+    return {**cluster.get_environment(), "PKG_CONFIG_PATH": f"{prefix}/lib/pkgconfig"}
+
+
+@pytest.fixture
+def run_program(native_environment, tmp_path):
+    """A function that compiles a source file with the flags of a pkg-config package and runs it."""
+
+    def compile_and_run(compiler_command, source, package, *arguments):
+        query = ["pkg-config", "--cflags", "--libs", package]
+        flags = subprocess.check_output(query, env=native_environment).split()
+        subprocess.run([*compiler_command, source, *flags], cwd=tmp_path, check=True)
+        command = [tmp_path / "a.out", *arguments]
+        return subprocess.run(
+            command, env=native_environment, capture_output=True, text=True, check=False
+        )
+
+    return compile_and_run

@@ -1,0 +1,74 @@
+"""Invalid configurations, lost majorities, restarts and expired leases."""
+
+import multiprocessing
+import os
+import signal
+import tomllib
+
+import pytest
+from cluster_fixtures import is_expired, wait_until
+
+import piecelog
+
+
+def test_missing_configuration_is_named(tmp_path):
+    with pytest.raises(piecelog.InvalidArgumentError, match="absent.toml"):
+        piecelog.connect(tmp_path / "absent.toml")
+
+
+def test_wrong_token_is_denied(cluster, tmp_path):
+    text = cluster.config.read_text()
+    (tmp_path / "client.toml").write_text(text.replace(tomllib.loads(text)["token"], "wrong"))
+    with pytest.raises(piecelog.PermissionDeniedError):
+        piecelog.connect(tmp_path / "client.toml")
+
+
+def test_minority_serves_stale_reads_and_refuses_writes(private_cluster):
+    file = piecelog.connect(private_cluster.config).create("/grid")
+    file.write(0, b"saved")
+    # The traffic of these versions follows that of version 1 to every replica.
+    for _ in range(200):
+        file.write(5, b"-")
+    private_cluster.kill_node(0)
+    private_cluster.kill_node(1)
+
+    stale_file = piecelog.connect(private_cluster.config, timeout=1).open("/grid", allow_stale=True)
+    assert stale_file.read(0, 5, allow_stale=True).data == b"saved"
+    assert stale_file.read(version=1) == (1, b"saved")
+    with pytest.raises(piecelog.UnavailableError):
+        stale_file.read(0, 5)
+    with pytest.raises(piecelog.UnavailableError):
+        stale_file.write(0, b"refused")
+
+    private_cluster.start()
+    assert file.append(b"!") == (202, 6)
+    assert file.read().data == b"saved-!"
+
+
+def test_paused_client_replaces_its_expired_lease(private_cluster):
+    file = piecelog.connect(private_cluster.config).create("/grid")
+    file.set_retention(window=0, history_bytes=0)
+    file.write(0, b"first")
+
+    def write_across_pause():
+        snapshot = file.pin()
+        transaction = file.begin_transaction()
+        transaction.write(0, bytes(3 << 20))
+        os.kill(os.getpid(), signal.SIGSTOP)
+        assert file.write(0, b"third") == 3
+        with pytest.raises(piecelog.UnavailableError, match="lease"):
+            transaction.commit()
+        with pytest.raises(piecelog.VersionExpiredError):
+            snapshot.read()
+
+    process = multiprocessing.get_context("fork").Process(target=write_across_pause)
+    process.start()
+    os.waitid(os.P_PID, process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+    try:
+        file.write(0, b"other")
+        wait_until(lambda: is_expired(file, 1))
+    finally:
+        os.kill(process.pid, signal.SIGCONT)
+    process.join()
+    assert process.exitcode == 0
+    assert file.read() == (3, b"third")

@@ -1,0 +1,114 @@
+"""The fsspec file system, including the abstract test suite of fsspec."""
+
+import pickle
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import distributed
+import fsspec
+import numpy as np
+import pytest
+import xarray as xr
+from fsspec.tests import abstract
+
+
+@pytest.fixture
+def fs(cluster):
+    return fsspec.filesystem("piecelog", config=str(cluster.config))
+
+
+class TestAbstractSuite(
+    abstract.AbstractFixtures,
+    abstract.AbstractCopyTests,
+    abstract.AbstractGetTests,
+    abstract.AbstractOpenTests,
+    abstract.AbstractPipeTests,
+    abstract.AbstractPutTests,
+):
+    @pytest.fixture
+    def fs(self, cluster):
+        return fsspec.filesystem("piecelog", config=str(cluster.config))
+
+    @pytest.fixture
+    def fs_path(self, fs, directory):
+        fs.mkdir(directory)
+        return directory
+
+
+@pytest.mark.parametrize("cache_type", ["readahead", "blockcache", "none"])
+def test_open_file_and_its_pickle_keep_one_version(fs, file, cache_type):
+    file.write(0, b"old content")
+    with fs.open(f"piecelog://{file.path}", cache_type=cache_type, block_size=8) as reader:
+        assert reader.read(4) == b"old "
+        file.write(0, b"new and longer content")
+        assert pickle.loads(pickle.dumps(reader)).read() == b"content"
+        assert reader.read(7) == b"content"
+
+
+def test_path_names_a_version_or_tag(fs, file):
+    file.write(0, b"one")
+    file.add_tag("step-1")
+    file.write(0, b"three")
+    assert fs.cat_file(f"{file.path}@step-1") == b"one"
+    assert fs.size(f"{file.path}@1") == 3
+    assert not fs.exists(f"{file.path}@9")
+    assert fs.cat_ranges([file.path] * 2, [1, -2], [3, None]) == [b"hr", b"ee"]
+    fs.pipe_file(f"{file.path}@1", b"own name")
+    assert fs.cat_file(f"{file.path}@1") == b"own name"
+
+
+def test_written_file_is_one_version(fs, file):
+    file.write(0, b"old")
+    with fs.open(file.path, "wb") as writer:
+        writer.writelines([bytes(1 << 20)] * 7)
+        writer.seek(0)
+        writer.write(b"header")
+        writer.flush()
+        assert file.read() == (1, b"old")
+    with fs.open(file.path, "ab") as writer:
+        writer.write(b"end")
+    with pytest.raises(KeyError), fs.open(file.path, "wb") as writer:
+        writer.write(b"discarded")
+        raise KeyError
+    assert file.read() == (3, b"header".ljust(7 << 20, b"\0") + b"end")
+
+
+def test_move_keeps_tags(fs, file, directory):
+    file.add_tag("step-0")
+    fs.mv(file.path, f"{directory}/archive/")
+    assert fs.find(directory) == [f"{directory}/archive/grid"]
+    assert fs.exists(f"{directory}/archive/grid@step-0")
+
+
+def test_dask_workers_read_one_version_during_overwrites(cluster, file):
+    def write_step(step):
+        values = np.full((16, 90, 180), step, np.float32)
+        dataset = xr.Dataset({"temperature": (("level", "y", "x"), values)}, attrs={"step": step})
+        with file.begin_transaction("replace") as transaction:
+            transaction.write(0, dataset.to_netcdf(engine="h5netcdf"))
+
+    def overwrite_until_stopped():
+        while not stop_event.wait(0.02):
+            write_step(file.stat().version + 1)
+
+    file.set_retention(window=0, history_bytes=0)
+    write_step(1)
+    stop_event = threading.Event()
+    with (
+        distributed.Client(n_workers=2, threads_per_worker=1, dashboard_address=None),
+        ThreadPoolExecutor(1) as executor,
+    ):
+        writer = executor.submit(overwrite_until_stopped)
+        try:
+            dataset = xr.open_dataset(
+                f"piecelog://{file.path}",
+                engine="h5netcdf",
+                chunks={"level": 1},
+                storage_options={"config": str(cluster.config)},
+            )
+            file.wait_for_version(dataset.step + 3, timeout=60)
+            values = dataset.temperature.compute()
+        finally:
+            stop_event.set()
+        writer.result()
+    assert np.unique(values).tolist() == [dataset.step]
