@@ -1,0 +1,33 @@
+# Installs the C library (`make install`) and the Fortran module (`make install-fortran`).
+
+PREFIX ?= /usr/local
+PROFILE ?= release
+FFLAGS ?= -O2
+CARGO_TARGET_DIR ?= ../target
+ifeq ($(origin FC),default)
+FC := gfortran
+endif
+
+BUILD_DIRECTORY := $(CARGO_TARGET_DIR)/$(PROFILE:dev=debug)
+VERSION := $(lastword $(subst @, ,$(shell cargo pkgid piecelog-c)))
+TARGET := $(DESTDIR)$(PREFIX)
+EXPAND_TEMPLATE := sed -e 's|@PREFIX@|$(abspath $(PREFIX))|' -e 's|@VERSION@|$(VERSION)|'
+
+.PHONY: library install install-fortran
+
+library:
+	cargo build --locked --profile $(PROFILE) -p piecelog-c
+
+install: library
+	install -d $(TARGET)/include $(TARGET)/lib/pkgconfig
+	install -m 644 c/include/piecelog.h $(TARGET)/include
+	install $(BUILD_DIRECTORY)/libpiecelog_c.so $(TARGET)/lib/libpiecelog.so
+	$(EXPAND_TEMPLATE) c/piecelog.pc.in > $(TARGET)/lib/pkgconfig/piecelog.pc
+
+install-fortran: install
+	install -d $(BUILD_DIRECTORY)/fortran $(TARGET)/include/piecelog
+	cd $(BUILD_DIRECTORY)/fortran && \
+		$(FC) $(FFLAGS) -fPIC -c $(CURDIR)/fortran/piecelog_c.f90 $(CURDIR)/fortran/piecelog.f90
+	$(AR) rcs $(TARGET)/lib/libpiecelog_fortran.a $(BUILD_DIRECTORY)/fortran/*.o
+	install -m 644 $(BUILD_DIRECTORY)/fortran/*.mod $(TARGET)/include/piecelog
+	$(EXPAND_TEMPLATE) fortran/piecelog-fortran.pc.in > $(TARGET)/lib/pkgconfig/piecelog-fortran.pc

@@ -1,0 +1,18 @@
+//! Support for the Fortran module, which accepts arrays of any type and rank.
+
+use std::ffi::c_void;
+
+/// The first members of a `CFI_cdesc_t`, whose order the Fortran 2018 standard fixes.
+#[repr(C)]
+pub struct ArrayDescriptor {
+    base_address: *const c_void,
+    element_bytes: usize,
+}
+
+/// Returns the element size of an assumed-type array, which Fortran itself cannot query.
+///
+/// cbindgen:ignore
+#[unsafe(no_mangle)]
+pub extern "C" fn piecelog_get_element_bytes(descriptor: &ArrayDescriptor) -> usize {
+    descriptor.element_bytes
+}
