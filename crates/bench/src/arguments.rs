@@ -10,6 +10,9 @@ use clap::Args;
 use piecelog_proto::limits::MAX_FILE_BYTES;
 use serde::{Deserialize, Serialize};
 
+/// The largest number of clients, files or repetitions.
+pub const MAX_COUNT: u32 = 1_000_000;
+
 #[derive(Clone, Debug, Args, Serialize, Deserialize)]
 #[command(next_help_heading = "Options of all workloads")]
 pub struct CommonArguments {
@@ -33,7 +36,7 @@ pub struct CommonArguments {
     #[arg(long)]
     pub keep_files: bool,
     /// The number of machines that run this command together
-    #[arg(long, default_value_t = 1, requires_all = ["directory", "record"])]
+    #[arg(long, default_value = "1", value_parser = parse_count, requires_all = ["directory", "record"])]
     pub machine_count: u32,
     /// This machine's index, from 0
     #[arg(long, default_value_t = 0)]
@@ -79,7 +82,6 @@ pub fn parse_size(text: &str) -> Result<u64, String> {
 }
 
 pub fn parse_count(text: &str) -> Result<u32, String> {
-    const MAX_COUNT: u32 = 1_000_000;
     match text.parse() {
         Ok(count @ 1..=MAX_COUNT) => Ok(count),
         _ => Err(format!("expected an integer from 1 to {MAX_COUNT}")),

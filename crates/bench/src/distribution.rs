@@ -106,6 +106,14 @@ impl RangeDistribution {
         Ok(Self { arguments, sizes, file_size, slot_count, ranks })
     }
 
+    /// Returns `length` bytes around an offset of this distribution.
+    pub fn generate_surrounding_range(&self, length: u64, rng: &mut impl Rng) -> ByteRange {
+        let mut cursor = Cursor::new(rng.random_range(0..self.slot_count), self.slot_count);
+        let center = self.generate_range(&mut cursor, rng).start;
+        let start = center.saturating_sub(length / 2).min(self.file_size.saturating_sub(length));
+        ByteRange::new(start, start + length)
+    }
+
     pub fn generate_range(&self, cursor: &mut Cursor, rng: &mut impl Rng) -> ByteRange {
         let length = self.sizes.generate_size(rng);
         let (slot_bytes, max_offset) = (self.sizes.max, self.file_size - length);

@@ -58,6 +58,11 @@ pub enum Outcome {
     Unpinned {
         version: Version,
     },
+    /// `version` was created with the content of the pinned `source_version`.
+    Restored {
+        version: Version,
+        source_version: Version,
+    },
     /// A piece was uploaded without a commit.
     Orphaned,
     /// An overloaded open loop ended before it sent `count` writes that were due.

@@ -7,12 +7,13 @@ use piecelog_proto::ByteRange;
 use rand::prelude::*;
 
 use crate::clock::{PreciseTimer, Timestamp};
-use crate::distribution::{Cursor, RangeDistribution};
+use crate::distribution::RangeDistribution;
 use crate::recorded_file::RecordedFile;
 use crate::worker::Worker;
 
 /// The shortest time between the starts of two scans, which matters for tiny files and errors.
 const MIN_SCAN_INTERVAL: Duration = Duration::from_millis(50);
+const FRAGMENT_SAMPLE_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Pins the latest version and reads all of it, repeatedly, until `deadline`.
 pub async fn run_scans(file: &RecordedFile, deadline: Timestamp, bytes_per_second: Option<u64>) {
@@ -43,6 +44,22 @@ pub struct DashboardLoad {
 }
 
 impl DashboardLoad {
+    /// Counts the fragments of ranges that a dashboard might read, until `deadline`.
+    pub async fn sample_fragments(
+        self,
+        file: &RecordedFile,
+        deadline: Timestamp,
+        mut rng: SmallRng,
+    ) {
+        while file.now() < deadline {
+            let range = self.write_ranges.generate_surrounding_range(self.read_size, &mut rng);
+            if let Some(snapshot) = file.pin_latest().await {
+                snapshot.count_fragments("fragments_per_mib", range).await;
+            }
+            tokio::time::sleep(FRAGMENT_SAMPLE_INTERVAL).await;
+        }
+    }
+
     /// Sends one read at a time. Latency counts from the due time, so a stall delays later reads.
     pub async fn run(
         self,
@@ -52,14 +69,13 @@ impl DashboardLoad {
         mut rng: SmallRng,
     ) -> anyhow::Result<()> {
         let mut timer = PreciseTimer::new(worker.recorder.clock())?;
-        let mut cursor = Cursor::new(0, 1);
+
         let period = Duration::from_secs(1) / self.reads_per_second;
         let mut due = interval.start + period.mul_f64(rng.random());
         while due.max(worker.now()) < interval.end {
-            let center = self.write_ranges.generate_range(&mut cursor, &mut rng).start;
-            let start = center.saturating_sub(self.read_size / 2);
+            let range = self.write_ranges.generate_surrounding_range(self.read_size, &mut rng);
             timer.sleep_until(due).await?;
-            file.read_latest(ByteRange::new(start, start + self.read_size), Some(due)).await;
+            file.read_latest(range, Some(due)).await;
             due = due + period;
         }
         Ok(())

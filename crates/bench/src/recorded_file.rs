@@ -5,6 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::StreamExt;
 use piecelog_client::{File, Scan, Snapshot, VersionSelector};
+use piecelog_proto::publication::NewTag;
 use piecelog_proto::{ByteRange, Error, ErrorKind, Result, StridedRange, Version};
 
 use crate::clock::Timestamp;
@@ -75,18 +76,30 @@ impl RecordedFile {
 
     /// Returns `None` after an error.
     pub async fn pin_latest(&self) -> Option<RecordedSnapshot> {
+        self.pin_version(VersionSelector::Latest).await.ok()
+    }
+
+    /// Waits for a tag and pins it. The verifier expects it to name the latest version.
+    pub async fn pin_new_tag(&self, name: String) -> Result<RecordedSnapshot> {
+        let selector = VersionSelector::Tag(name);
+        self.file.wait_for_version(selector.clone(), None).await?;
+        self.pin_version(selector).await
+    }
+
+    async fn pin_version(&self, selector: VersionSelector) -> Result<RecordedSnapshot> {
         let operation = self.start_operation(None);
-        match self.file.pin(VersionSelector::Latest).await {
-            Ok(snapshot) => {
-                let (version, size) = (snapshot.version(), snapshot.size());
-                operation.finish(Outcome::Pinned { version, size });
-                Some(RecordedSnapshot { file: self.clone(), snapshot })
-            }
-            Err(error) => {
-                operation.finish(describe_error(error));
-                None
-            }
-        }
+        let result = self.file.pin(selector).await;
+        operation.finish(result.clone().map_or_else(describe_error, |snapshot| Outcome::Pinned {
+            version: snapshot.version(),
+            size: snapshot.size(),
+        }));
+        result.map(|snapshot| RecordedSnapshot { file: self.clone(), snapshot })
+    }
+
+    pub async fn join_tag(&self, name: String, rank: u32, rank_count: u32) -> anyhow::Result<()> {
+        let tag = NewTag { name, replace: true, ..NewTag::default() };
+        self.file.add_collective_tag(tag, rank, rank_count, None).await?;
+        Ok(())
     }
 }
 
@@ -105,6 +118,24 @@ impl RecordedSnapshot {
         let result = self.snapshot.read(range.start, range.len()).await;
         operation.finish(result.map_or_else(describe_error, |data| {
             describe_read(ReadKind::Pinned, self.snapshot.version(), range, &data)
+        }));
+    }
+
+    pub async fn restore_with_fence(&self) -> Result<()> {
+        let source_version = self.snapshot.version();
+        let operation = self.file.start_operation(None);
+        let version = self.file.file.restore(VersionSelector::Number(source_version), true).await?;
+        operation.finish(Outcome::Restored { version, source_version });
+        Ok(())
+    }
+
+    /// Records the fragments per MiB of `range` as the metric `name`.
+    pub async fn count_fragments(&self, name: &str, range: ByteRange) {
+        let operation = self.file.start_operation(None);
+        let result = self.snapshot.count_fragments(range.start, range.len()).await;
+        operation.finish(result.map_or_else(describe_error, |count| Outcome::Metric {
+            name: name.to_owned(),
+            value: (count * bytesize::MIB) as f64 / range.len() as f64,
         }));
     }
 
@@ -148,6 +179,10 @@ impl RecordedScan<'_> {
         };
         operation.finish(Outcome::Failed { message });
         None
+    }
+
+    pub async fn read_to_end(self) {
+        self.read_until(Timestamp::MAX).await;
     }
 
     /// Reads until the end of the range, an error or `deadline`.

@@ -65,6 +65,20 @@ impl Recorder {
         self.start_operation(0, Some(due)).finish(outcome);
     }
 
+    pub fn record_phase(&self, name: &str, start: Timestamp) {
+        self.record_event(start, Outcome::Phase { name: name.to_owned() });
+    }
+
+    /// Records the duration and the bandwidth of a phase that has just ended.
+    pub fn record_transfer(&self, name: &str, start: Timestamp, length_bytes: u64) {
+        self.record_phase(name, start);
+        let value = length_bytes as f64 / (self.clock.now() - start).as_secs_f64();
+        self.record_event(
+            start,
+            Outcome::Metric { name: format!("{name}_bytes_per_second"), value },
+        );
+    }
+
     pub fn take_batch(&self) -> Batch {
         let mut state = self.state.lock();
         let capacity = state.completed.len();

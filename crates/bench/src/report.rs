@@ -60,7 +60,7 @@ pub struct LatencySummary {
 }
 
 /// The operations that completed in one second of the measurement.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Sample {
     pub second: u64,
     pub write_count: u64,
@@ -69,6 +69,7 @@ pub struct Sample {
     pub read_bytes: u64,
     pub read_latency_ms: LatencySummary,
     pub error_count: u64,
+    pub metrics: BTreeMap<String, f64>,
     /// The size of the segment files of all storage nodes, as last reported by each.
     pub disk_used_bytes: Option<u64>,
 }
@@ -101,7 +102,9 @@ impl Report {
         rows.extend(
             self.phase_latency_ms.iter().map(|(name, value)| (&name[..], value.to_string())),
         );
-        rows.extend(self.metrics.iter().map(|(name, value)| (&name[..], format!("{value:.2}"))));
+        rows.extend(
+            self.metrics.iter().map(|(name, value)| (&name[..], format_metric(name, *value))),
+        );
         let counts = [("unsent writes", self.unsent_write_count), ("orphans", self.orphan_count)];
         rows.extend(counts.iter().filter(|row| row.1 > 0).map(|row| (row.0, row.1.to_string())));
         if let Some(bytes) =
@@ -127,6 +130,10 @@ fn format_bytes(bytes: u64) -> String {
 
 fn format_bandwidth(bytes_per_second: f64) -> String {
     format!("{}/s", format_bytes(bytes_per_second as u64))
+}
+
+fn format_metric(name: &str, value: f64) -> String {
+    if name.ends_with("bytes_per_second") { format_bandwidth(value) } else { format!("{value:.2}") }
 }
 
 impl fmt::Display for Report {

@@ -44,9 +44,18 @@ struct Totals {
     scan_bytes: u64,
     orphan_count: u64,
     error_count: u64,
+    /// The sum and the count of the values of each metric.
+    metrics: BTreeMap<String, (f64, u32)>,
 }
 
 impl Totals {
+    fn compute_metric_means(&self) -> BTreeMap<String, f64> {
+        self.metrics
+            .iter()
+            .map(|(name, &(sum, count))| (name.clone(), sum / f64::from(count)))
+            .collect()
+    }
+
     fn add_operation(&mut self, operation: &Operation) {
         match operation.outcome {
             Outcome::Committed { change, .. } => {
@@ -58,6 +67,11 @@ impl Totals {
             Outcome::Read { length, .. } => {
                 self.read_latency.add_operation(operation);
                 self.read_bytes += length;
+            }
+            Outcome::Metric { ref name, value } => {
+                let (sum, count) = self.metrics.entry(name.clone()).or_default();
+                *sum += value;
+                *count += 1;
             }
             Outcome::Orphaned => self.orphan_count += 1,
             Outcome::Failed { .. } | Outcome::Unknown { .. } => self.error_count += 1,
@@ -75,7 +89,6 @@ pub struct Statistics {
     open_seconds: VecDeque<Totals>,
     disk_usage: BTreeMap<Timestamp, u64>,
     phases: BTreeMap<String, LatencyHistogram>,
-    metrics: BTreeMap<String, Vec<f64>>,
     /// The fields that need no final computation.
     report: Report,
 }
@@ -101,13 +114,12 @@ impl Statistics {
             Outcome::Phase { name } => {
                 self.phases.entry(name.clone()).or_default().add_operation(operation);
             }
-            Outcome::Metric { name, value } => {
-                self.metrics.entry(name.clone()).or_default().push(*value);
-            }
             _ => {}
         }
         if let Some(start) = self.start.filter(|_| operation.is_measured) {
-            self.end = self.end.max(operation.end);
+            if matches!(operation.outcome, Outcome::Committed { .. } | Outcome::Read { .. }) {
+                self.end = self.end.max(operation.end);
+            }
             self.totals.add_operation(operation);
             let second = (operation.end - start).as_secs() as usize;
             let index = second.saturating_sub(self.report.time_series.len());
@@ -141,6 +153,7 @@ impl Statistics {
                 read_bytes: totals.read_bytes + totals.scan_bytes,
                 read_latency_ms: totals.read_latency.summarize(),
                 error_count: totals.error_count,
+                metrics: totals.compute_metric_means(),
                 disk_used_bytes: self.disk_usage.range(..end).next_back().map(|(_, &bytes)| bytes),
             });
         }
@@ -151,8 +164,7 @@ impl Statistics {
         self.close_seconds(Timestamp::MAX);
         let duration_seconds = self.start.map_or(0.0, |start| (self.end - start).as_secs_f64());
         let compute_rate = |count: u64| count as f64 / duration_seconds.max(f64::EPSILON);
-        let compute_mean = |values: Vec<f64>| values.iter().sum::<f64>() / values.len() as f64;
-        let Self { totals, phases, metrics, .. } = self;
+        let Self { totals, phases, .. } = self;
         Report {
             duration_seconds,
             write_count: totals.write_latency.0.len(),
@@ -169,10 +181,7 @@ impl Statistics {
                 .into_iter()
                 .map(|(name, phase)| (name, phase.summarize()))
                 .collect(),
-            metrics: metrics
-                .into_iter()
-                .map(|(name, values)| (name, compute_mean(values)))
-                .collect(),
+            metrics: totals.compute_metric_means(),
             ..self.report
         }
     }

@@ -1,9 +1,12 @@
 //! The workloads. Each is a struct of command-line arguments that implements [`Workload`].
 
+mod checkpoint;
 mod commit;
 mod forecast;
+mod fragment;
 mod read;
 mod replay;
+mod step;
 
 use async_trait::async_trait;
 use clap::Subcommand;
@@ -16,6 +19,12 @@ use crate::worker::Worker;
 pub enum WorkloadArguments {
     /// Overlapping writes from many clients, with pinned scans, dashboards and orphans
     Forecast(forecast::Forecast),
+    /// Reads of a file under small overlapping writes, beside reads of an unfragmented file
+    Fragment(fragment::Fragment),
+    /// Bursts of strided writes with halos, and the time until readers have each step
+    Step(step::Step),
+    /// Large writes, a failed job, and a restart from the last checkpoint
+    Checkpoint(checkpoint::Checkpoint),
     /// Replay a recorded I/O trace
     Replay(replay::Replay),
     /// Commits on one file, without piece uploads
@@ -30,6 +39,9 @@ impl WorkloadArguments {
     pub fn as_workload(&self) -> &dyn Workload {
         match self {
             Self::Forecast(workload) => workload,
+            Self::Fragment(workload) => workload,
+            Self::Step(workload) => workload,
+            Self::Checkpoint(workload) => workload,
             Self::Replay(workload) => workload,
             Self::Commit(workload) => workload,
             Self::Read(workload) => workload,

@@ -140,18 +140,23 @@ impl<'a> Writers<'a> {
         Ok(())
     }
 
-    /// Keeps `depth` writes of each client in flight until `deadline`.
-    pub async fn run_closed_loop(&mut self, deadline: Timestamp, depth: u32) {
+    /// Keeps `depth` writes of each client in flight until `deadline`, or until all processes
+    /// together have made `total_count` writes.
+    pub async fn run_closed_loop(&mut self, deadline: Timestamp, total_count: u64, depth: u32) {
         let (load, depth) = (self.load, u64::from(depth));
         let client_indexes = self.worker.split_by_process(load.client_count.into());
+        let loop_count = u64::from(load.client_count) * depth;
         let mut tasks = JoinSet::new();
         for (writer, client_index) in self.writers.iter().zip(client_indexes) {
             for loop_index in client_index * depth..(client_index + 1) * depth {
-                let cursor = Cursor::new(loop_index, u64::from(load.client_count) * depth);
+                let cursor = Cursor::new(loop_index, loop_count);
                 let mut writer = Writer { cursor, ..writer.clone() };
                 let mut rng = SmallRng::from_rng(&mut self.rng);
                 tasks.spawn(async move {
-                    while writer.hot_file.now() < deadline {
+                    for _ in 0..total_count.div_ceil(loop_count) {
+                        if writer.hot_file.now() >= deadline {
+                            break;
+                        }
                         writer.plan_write(&load, &mut rng).execute(None).await;
                     }
                 });

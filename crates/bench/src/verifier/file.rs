@@ -60,7 +60,9 @@ impl FileVerifier {
 
     pub fn add_operation(&mut self, operation: Operation) {
         let (version, is_read) = match operation.outcome {
-            Outcome::Committed { version, .. } => (version, false),
+            Outcome::Committed { version, .. } | Outcome::Restored { version, .. } => {
+                (version, false)
+            }
             Outcome::Read { version, .. }
             | Outcome::Pinned { version, .. }
             | Outcome::Unpinned { version } => (version, true),
@@ -93,16 +95,16 @@ impl FileVerifier {
     ) -> Result<(), String> {
         match operation.outcome {
             Outcome::Committed { version, change } => {
-                if version <= self.version {
-                    return Err(format!(
-                        "a write returned it after version {} existed",
-                        self.version
-                    ));
-                }
-                let result = self.skip_to_version(Version(version.0 - 1));
-                self.model.apply_change(change);
-                self.set_version(version);
-                result.and(self.check_real_time_order(operation))
+                self.replay_commit(version, operation, |model| model.apply_change(change))
+            }
+            Outcome::Restored { version, source_version } => {
+                let source = self
+                    .pinned
+                    .get(&source_version)
+                    .ok_or("its source is not pinned")?
+                    .model
+                    .clone();
+                self.replay_commit(version, operation, |model| *model = source)
             }
             Outcome::Read { kind, version, range, length, digest } => {
                 let model = if kind == ReadKind::Latest {
@@ -138,6 +140,21 @@ impl FileVerifier {
             }
             _ => unreachable!("only operations with a version are replayed"),
         }
+    }
+
+    fn replay_commit(
+        &mut self,
+        version: Version,
+        operation: &Operation,
+        apply: impl FnOnce(&mut FileModel),
+    ) -> Result<(), String> {
+        if version <= self.version {
+            return Err(format!("a write returned it after version {} existed", self.version));
+        }
+        let result = self.skip_to_version(Version(version.0 - 1));
+        apply(&mut self.model);
+        self.set_version(version);
+        result.and(self.check_real_time_order(operation))
     }
 
     fn set_version(&mut self, version: Version) {

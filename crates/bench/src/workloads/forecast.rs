@@ -1,8 +1,10 @@
 //! The main job: a forecast cycle in its steady state.
 
+use std::ops::Range;
+
 use async_trait::async_trait;
 use clap::Args;
-use futures::future::try_join_all;
+use futures::future::{OptionFuture, join_all, try_join_all};
 use rand::prelude::*;
 use serde::{Deserialize, Serialize};
 
@@ -96,7 +98,7 @@ impl Forecast {
         let mut writers = Writers::connect(worker, load).await?;
         let interval = worker.start_load(self.durations).await?;
         match self.rate {
-            0 => writers.run_closed_loop(interval.end, self.depth).await,
+            0 => writers.run_closed_loop(interval.end, u64::MAX, self.depth).await,
             rate => writers.run_open_loop(interval, rate).await?,
         }
         Ok(())
@@ -105,7 +107,7 @@ impl Forecast {
     async fn connect_readers(
         &self,
         worker: &Worker,
-        indexes: std::ops::Range<u64>,
+        indexes: Range<u64>,
     ) -> anyhow::Result<Vec<RecordedFile>> {
         set_up_clients(indexes, |index| worker.open_with_new_client(index as u32 % self.files))
             .await
@@ -121,18 +123,19 @@ impl Forecast {
         };
         let interval = worker.start_load(self.durations).await?;
         let mut rng = worker.create_rng();
+        let sampler = files
+            .first()
+            .map(|file| load.sample_fragments(file, interval.end, SmallRng::from_rng(&mut rng)));
         let run_dashboard = |file| load.run(worker, file, &interval, SmallRng::from_rng(&mut rng));
-        try_join_all(files.iter().map(run_dashboard)).await.map(drop)
+        let dashboards = try_join_all(files.iter().map(run_dashboard));
+        tokio::join!(dashboards, OptionFuture::from(sampler)).0.map(drop)
     }
 
     async fn run_readers(&self, worker: &Worker, share: Share) -> anyhow::Result<()> {
         let indexes = share.split_range(worker.split_by_machine(self.readers.into()));
         let files = self.connect_readers(worker, indexes).await?;
         let deadline = worker.start_load(self.durations).await?.end;
-        futures::future::join_all(
-            files.iter().map(|file| run_scans(file, deadline, self.scan_rate)),
-        )
-        .await;
+        join_all(files.iter().map(|file| run_scans(file, deadline, self.scan_rate))).await;
         Ok(())
     }
 }
