@@ -89,7 +89,7 @@ pub enum Call {
     },
     /// Creates a path that never existed.
     Create,
-    /// Creates a path that never existed. The reply's version is the first one of the new file.
+    /// Creates a path that never existed. Its version 1 has the content of the source.
     Clone {
         source: String,
         version: u64,

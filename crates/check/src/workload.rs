@@ -3,19 +3,20 @@
 //! All randomness comes from the environment, so a simulation seed reproduces the workload.
 
 mod names;
+mod publication;
 mod reads;
 mod writes;
 
 use std::time::Duration;
 
 use futures::future::join_all;
-use piecelog_client::{Client, File};
-use piecelog_proto::{Result, StridedRange};
+use piecelog_client::{Client, File, VersionSelector};
+use piecelog_proto::{ErrorKind, Result, StridedRange, Version};
 use piecelog_runtime::Environment;
 use rand::prelude::*;
 use tokio::time::Instant;
 
-use crate::{Call, Operation, Outcome, Recorder, Reply};
+use crate::{Call, Operation, Outcome, Recorder, Reply, Selector};
 use reads::HeldPin;
 
 /// The pause after an error, which keeps a loop of failing calls from spinning.
@@ -93,6 +94,10 @@ fn generate_id(rng: &mut SmallRng) -> u64 {
     rng.random_range(1 << 40..1 << 48)
 }
 
+fn select_version(version: u64) -> VersionSelector {
+    VersionSelector::Number(Version(version))
+}
+
 /// A path, and the time at which it was opened.
 #[derive(Clone)]
 struct Target {
@@ -150,6 +155,15 @@ impl Session<'_> {
         operation.finish(result.as_ref().map(describe));
         result
     }
+
+    async fn record_version(
+        &self,
+        handle: &Handle,
+        call: Call,
+        future: impl Future<Output = Result<Version>>,
+    ) -> Result<()> {
+        self.record_call(&handle.target, call, future, |&version| version.into()).await.map(drop)
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -171,6 +185,12 @@ enum Action {
     ReadPinned,
     ChangeName,
     LookUpName,
+    ChangeTag,
+    ReadTag,
+    Wait,
+    Diff,
+    Restore,
+    Clone,
 }
 
 const ACTION_WEIGHTS: &[(Action, u32)] = &[
@@ -191,13 +211,21 @@ const ACTION_WEIGHTS: &[(Action, u32)] = &[
     (Action::ReadPinned, 8),
     (Action::ChangeName, 3),
     (Action::LookUpName, 3),
+    (Action::ChangeTag, 2),
+    (Action::ReadTag, 3),
+    (Action::Wait, 1),
+    (Action::Diff, 1),
+    (Action::Restore, 1),
+    (Action::Clone, 1),
 ];
 
 /// Runs one operation at a time.
 struct Actor<'a> {
     session: Session<'a>,
     rng: SmallRng,
-    handles: Vec<Option<Handle>>,
+    /// The path and the open handle of each shared file, followed by this actor's clone.
+    files: Vec<(String, Option<Handle>)>,
+    tags: Vec<(Handle, String)>,
     pins: Vec<HeldPin>,
     /// An empty file that this actor will rename or remove.
     own_path: Option<String>,
@@ -205,22 +233,32 @@ struct Actor<'a> {
 
 impl<'a> Actor<'a> {
     fn new(session: Session<'a>, rng: SmallRng) -> Self {
-        let handles = vec![None; session.options.file_count];
-        Self { session, rng, handles, pins: Vec::new(), own_path: None }
+        let WorkloadOptions { directory, file_count, .. } = session.options;
+        let files =
+            (0..*file_count).map(|index| (format!("{directory}/file-{index}"), None)).collect();
+        Self { session, rng, files, tags: Vec::new(), pins: Vec::new(), own_path: None }
     }
 
     async fn run(mut self, deadline: Instant) {
         while Instant::now() < deadline {
             let mut pause = self.session.options.mean_pause.mul_f64(2.0 * self.rng.random::<f64>());
-            if self.run_action().await.is_err() {
-                pause = pause.max(RETRY_DELAY);
+            let file_index = self.rng.random_range(0..self.files.len());
+            if let Err(error) = self.run_action(file_index).await {
+                match error.kind {
+                    ErrorKind::Fenced => self.files[file_index].1 = None,
+                    ErrorKind::NotFound
+                    | ErrorKind::VersionNotFound
+                    | ErrorKind::VersionExpired
+                    | ErrorKind::Conflict => {}
+                    _ => pause = pause.max(RETRY_DELAY),
+                }
             }
             tokio::time::sleep(pause).await;
         }
     }
 
-    async fn run_action(&mut self) -> Result<()> {
-        let handle = &self.choose_handle().await?;
+    async fn run_action(&mut self, file_index: usize) -> Result<()> {
+        let handle = &self.open_file(file_index).await?;
         let choice = ACTION_WEIGHTS.choose_weighted(&mut self.rng, |&(_, weight)| weight);
         match choice.expect("the weights are positive").0 {
             Action::Write => self.write_range(handle).await,
@@ -240,18 +278,32 @@ impl<'a> Actor<'a> {
             Action::ReadPinned => self.read_pinned().await,
             Action::ChangeName => self.change_name().await,
             Action::LookUpName => self.look_up_name().await,
+            Action::ChangeTag => self.change_tag(handle).await,
+            Action::ReadTag => self.read_tag(handle).await,
+            Action::Wait => self.wait_for_version(handle).await,
+            Action::Diff => self.diff_versions(handle).await,
+            Action::Restore => self.restore_version(handle).await,
+            Action::Clone => self.clone_file(handle).await,
         }
     }
 
-    async fn choose_handle(&mut self) -> Result<Handle> {
-        let index = self.rng.random_range(0..self.handles.len());
-        if let Some(handle) = &self.handles[index] {
+    async fn open_file(&mut self, file_index: usize) -> Result<Handle> {
+        let (path, handle) = &mut self.files[file_index];
+        if let Some(handle) = handle {
             return Ok(handle.clone());
         }
-        let path = format!("{}/file-{index}", self.session.options.directory);
-        let file = self.session.client.create(&path, true).await?;
-        let target = Target { path, opened_us: self.session.recorder.read_clock() };
-        Ok(self.handles[index].insert(Handle { file, target }).clone())
+        let file = self.session.client.create(path, true).await?;
+        let target = Target { path: path.clone(), opened_us: self.session.recorder.read_clock() };
+        Ok(handle.insert(Handle { file, target }).clone())
+    }
+
+    /// Returns the same choice for the history and for the client.
+    fn choose_selector(&mut self, handle: &Handle) -> (Selector, VersionSelector) {
+        if self.rng.random() {
+            return (Selector::Latest, VersionSelector::Latest);
+        }
+        let version = self.choose_version(handle, 300);
+        (Selector::Version(version), select_version(version))
     }
 
     /// Returns a log-uniform number from 1 to `max`.
@@ -274,11 +326,10 @@ impl<'a> Actor<'a> {
     /// Returns a version that is at most `max_age` below one that any client got recently.
     fn choose_version(&mut self, handle: &Handle, max_age: u64) -> u64 {
         let recent_version = self.session.recorder.find_recent(SEARCH_DEPTH, |operation| {
-            operation
-                .reply()
-                .filter(|_| operation.path == handle.target.path)
-                .map(|reply| reply.version)
+            let is_relevant = operation.call.is_commit() && operation.path == handle.target.path;
+            operation.reply().filter(|_| is_relevant).map(|reply| reply.version)
         });
-        recent_version.unwrap_or(0).saturating_sub(self.generate_length(max_age + 1) - 1)
+        // A clone has no version 0.
+        recent_version.unwrap_or(0).saturating_sub(self.generate_length(max_age + 1) - 1).max(1)
     }
 }

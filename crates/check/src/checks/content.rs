@@ -103,7 +103,7 @@ impl<'a, 'b> Replay<'a, 'b> {
 
     fn run(mut self) -> Findings {
         match find_clone(self.file) {
-            Some(clone) => self.apply_commit(clone, clone.reply().map_or(0, |reply| reply.version)),
+            Some(clone) => self.apply_commit(clone, 1),
             None => self.set_version(0),
         }
         for &observation in &self.file.observations {

@@ -21,7 +21,7 @@ pub fn check_missing_versions(
                 check_expiry(file, options, operation, version)
             }
             (Some(ErrorKind::VersionExpired), None) => check_latest_expiry(options, operation),
-            (Some(ErrorKind::VersionNotFound), Some(version)) => {
+            (Some(ErrorKind::VersionNotFound | ErrorKind::WaitTimeout), Some(version)) => {
                 check_absence(file, options, operation, version)
             }
             _ => Ok(()),

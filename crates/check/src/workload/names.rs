@@ -7,11 +7,11 @@ use super::{Actor, SEARCH_DEPTH, generate_id};
 use crate::{Call, Reply};
 
 impl Actor<'_> {
-    fn generate_path(&mut self) -> String {
+    pub(super) fn generate_path(&mut self) -> String {
         format!("{}/name-{:x}", self.session.options.directory, generate_id(&mut self.rng))
     }
 
-    async fn record_path_call<T>(
+    pub(super) async fn record_path_call<T>(
         &self,
         path: &str,
         call: Call,

@@ -1,11 +1,11 @@
 //! The actions that read and pin versions.
 
 use futures::TryStreamExt;
-use piecelog_client::{Bytes, ReadResult, Snapshot, VersionSelector};
-use piecelog_proto::{Result, Version};
+use piecelog_client::{Bytes, ReadResult, Snapshot};
+use piecelog_proto::Result;
 use rand::prelude::*;
 
-use super::{Actor, Handle, Session, Target};
+use super::{Actor, Handle, Session, Target, select_version};
 use crate::{Call, Data, Reply, Selector};
 
 /// Exceeds the size of every file of the workload.
@@ -14,13 +14,13 @@ const MAX_PIN_COUNT: usize = 3;
 
 #[derive(Clone)]
 pub struct HeldPin {
-    target: Target,
+    pub target: Target,
     snapshot: Snapshot,
     selector: Selector,
 }
 
 impl Session<'_> {
-    async fn record_read(
+    pub(super) async fn record_read(
         &self,
         target: &Target,
         selector: Selector,
@@ -68,7 +68,7 @@ impl Session<'_> {
 }
 
 impl Actor<'_> {
-    fn generate_read_range(&mut self) -> (u64, u64) {
+    pub(super) fn generate_read_range(&mut self) -> (u64, u64) {
         if self.rng.random_bool(0.4) {
             return (0, WHOLE_FILE_BYTES);
         }
@@ -90,8 +90,7 @@ impl Actor<'_> {
     /// The version may have expired, or may not exist yet.
     pub(super) async fn read_version(&mut self, handle: &Handle) -> Result<()> {
         let (range, version) = (self.generate_read_range(), self.choose_version(handle, 300) + 1);
-        let future =
-            handle.file.read_version(range.0, range.1, VersionSelector::Number(Version(version)));
+        let future = handle.file.read_version(range.0, range.1, select_version(version));
         self.session.record_read(&handle.target, Selector::Version(version), range, future).await
     }
 
@@ -108,12 +107,7 @@ impl Actor<'_> {
         if self.pins.len() == MAX_PIN_COUNT {
             self.pins.remove(usize::from(self.rng.random_bool(0.98)));
         }
-        let (selector, version_selector) = if self.rng.random() {
-            (Selector::Latest, VersionSelector::Latest)
-        } else {
-            let version = self.choose_version(handle, 300);
-            (Selector::Version(version), VersionSelector::Number(Version(version)))
-        };
+        let (selector, version_selector) = self.choose_selector(handle);
         let since_us = self.session.recorder.read_clock();
         let describe = |snapshot: &Snapshot| Reply::with_size(snapshot.version(), snapshot.size());
         let future = handle.file.pin(version_selector);

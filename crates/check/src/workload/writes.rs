@@ -37,29 +37,19 @@ impl Actor<'_> {
             .collect()
     }
 
-    async fn record_commit(
-        &self,
-        handle: &Handle,
-        call: Call,
-        future: impl Future<Output = Result<Version>>,
-    ) -> Result<()> {
-        self.session
-            .record_call(&handle.target, call, future, |&version| Reply::from(version))
-            .await
-            .map(drop)
-    }
-
     pub(super) async fn write_range(&mut self, handle: &Handle) -> Result<()> {
         let (offset, data) = (self.generate_offset(), self.generate_data());
         let future = handle.file.write(offset, to_bytes(&data));
         let call = Call::Write { ranges: vec![(offset, data)], if_unchanged_since: None };
-        self.record_commit(handle, call, future).await
+        self.session.record_version(handle, call, future).await
     }
 
     pub(super) async fn write_vectored(&mut self, handle: &Handle) -> Result<()> {
         let ranges = self.generate_ranges();
         let future = handle.file.writev(to_byte_ranges(&ranges));
-        self.record_commit(handle, Call::Write { ranges, if_unchanged_since: None }, future).await
+        self.session
+            .record_version(handle, Call::Write { ranges, if_unchanged_since: None }, future)
+            .await
     }
 
     pub(super) async fn write_strided(&mut self, handle: &Handle) -> Result<()> {
@@ -74,7 +64,7 @@ impl Actor<'_> {
         };
         let future =
             handle.file.write_strided(rows.offset, rows.length, rows.stride, to_bytes(&data));
-        self.record_commit(handle, call, future).await
+        self.session.record_version(handle, call, future).await
     }
 
     pub(super) async fn write_transaction(&mut self, handle: &Handle) -> Result<()> {
@@ -107,7 +97,9 @@ impl Actor<'_> {
             tokio::time::sleep(pause).await;
             Ok(transaction.commit().await?.version)
         };
-        self.record_commit(handle, Call::Write { ranges, if_unchanged_since }, future).await
+        self.session
+            .record_version(handle, Call::Write { ranges, if_unchanged_since }, future)
+            .await
     }
 
     pub(super) async fn append_data(&mut self, handle: &Handle) -> Result<()> {
@@ -122,7 +114,9 @@ impl Actor<'_> {
 
     pub(super) async fn truncate_file(&mut self, handle: &Handle) -> Result<()> {
         let size = self.generate_offset();
-        self.record_commit(handle, Call::Truncate { size }, handle.file.truncate(size)).await
+        self.session
+            .record_version(handle, Call::Truncate { size }, handle.file.truncate(size))
+            .await
     }
 
     pub(super) async fn replace_content(&mut self, handle: &Handle) -> Result<()> {
@@ -133,7 +127,7 @@ impl Actor<'_> {
             transaction.write(0, bytes).await?;
             Ok(transaction.commit().await?.version)
         };
-        self.record_commit(handle, Call::Replace { data }, future).await
+        self.session.record_version(handle, Call::Replace { data }, future).await
     }
 
     /// Records nothing, so any effect on the file is a violation.

@@ -1,0 +1,107 @@
+//! The actions on tags, clones, restores, diffs and waits.
+
+use piecelog_client::VersionSelector;
+use piecelog_proto::publication::NewTag;
+use piecelog_proto::{Result, Version};
+use rand::prelude::*;
+
+use super::{Actor, Handle, SEARCH_DEPTH, Target, generate_id, select_version};
+use crate::{Call, Reply, Selector};
+
+const MAX_TAG_COUNT: usize = 2;
+
+impl Actor<'_> {
+    pub(super) async fn change_tag(&mut self, handle: &Handle) -> Result<()> {
+        if self.tags.len() == MAX_TAG_COUNT {
+            let (handle, name) = self.tags.remove(usize::from(self.rng.random_bool(0.95)));
+            let (call, future) =
+                (Call::RemoveTag { name: name.clone() }, handle.file.remove_tag(&name));
+            return self.session.record_version(&handle, call, future).await;
+        }
+        let name = format!("tag-{:x}", generate_id(&mut self.rng));
+        let (selector, version_selector) = self.choose_selector(handle);
+        let future = handle
+            .file
+            .add_tag(NewTag { name: name.clone(), ..NewTag::default() }, version_selector);
+        self.session
+            .record_version(handle, Call::AddTag { name: name.clone(), selector }, future)
+            .await?;
+        self.tags.push((handle.clone(), name));
+        Ok(())
+    }
+
+    /// Reads one of this actor's tags, or one that any client has just added or removed.
+    pub(super) async fn read_tag(&mut self, handle: &Handle) -> Result<()> {
+        let recent_tag =
+            self.session.recorder.find_recent(SEARCH_DEPTH, |operation| match &operation.call {
+                Call::AddTag { name, .. } | Call::RemoveTag { name }
+                    if operation.path == handle.target.path =>
+                {
+                    Some((handle.clone(), name.clone()))
+                }
+                _ => None,
+            });
+        let Some((handle, name)) =
+            self.tags.iter().cloned().chain(recent_tag).choose(&mut self.rng)
+        else {
+            return Ok(());
+        };
+        let range = self.generate_read_range();
+        let future = handle.file.read_version(range.0, range.1, VersionSelector::Tag(name.clone()));
+        self.session.record_read(&handle.target, Selector::Tag(name), range, future).await
+    }
+
+    pub(super) async fn wait_for_version(&mut self, handle: &Handle) -> Result<()> {
+        let version = self.choose_version(handle, 2) + 1;
+        let future = handle
+            .file
+            .wait_for_version(select_version(version), Some(self.session.options.mean_pause));
+        self.session
+            .record_version(handle, Call::Stat { selector: Selector::Version(version) }, future)
+            .await
+    }
+
+    pub(super) async fn diff_versions(&mut self, handle: &Handle) -> Result<()> {
+        let new_version = self.choose_version(handle, 10);
+        let old_version = new_version.saturating_sub(self.generate_length(30)).max(1);
+        let future = handle.file.diff(select_version(old_version), select_version(new_version));
+        let result = self.session.record_call(
+            &handle.target,
+            Call::Diff { old_version, new_version },
+            future,
+            |ranges| Reply {
+                ranges: ranges.iter().map(|range| (range.start, range.len())).collect(),
+                ..Version(new_version).into()
+            },
+        );
+        result.await.map(drop)
+    }
+
+    pub(super) async fn restore_version(&mut self, handle: &Handle) -> Result<()> {
+        let (version, fence) = (self.choose_version(handle, 100), self.rng.random_bool(0.2));
+        let future = handle.file.restore(select_version(version), fence);
+        self.session.record_version(handle, Call::Restore { version, fence }, future).await
+    }
+
+    /// The clone replaces this actor's previous one, which may be its source.
+    pub(super) async fn clone_file(&mut self, handle: &Handle) -> Result<()> {
+        let (path, version) = (self.generate_path(), self.choose_version(handle, 10));
+        let call = Call::Clone { source: handle.target.path.clone(), version };
+        let future = handle.file.clone_to(&path, select_version(version));
+        let file = self
+            .session
+            .record_call(&path.clone().into(), call, future, |_| Version(1).into())
+            .await?;
+        let target = Target { path: path.clone(), opened_us: self.session.recorder.read_clock() };
+        self.files.push((path, Some(Handle { file, target })));
+
+        let clone_index = self.session.options.file_count;
+        if self.files.len() == clone_index + 1 {
+            return Ok(());
+        }
+        let (old_path, _) = self.files.remove(clone_index);
+        self.pins.retain(|pin| pin.target.path != old_path);
+        self.tags.retain(|(handle, _)| handle.target.path != old_path);
+        self.record_path_call(&old_path, Call::Remove, self.session.client.remove(&old_path)).await
+    }
+}
