@@ -48,7 +48,11 @@ impl Recorder {
     /// States that `client` could reach no node that could reach a majority.
     pub fn record_isolation(&self, client: u64, start: Instant, end: Instant) {
         let (start_us, end_us) = (self.convert_time(start), self.convert_time(end));
-        self.state.lock().history.push(Entry::Isolation { client, start_us, end_us });
+        self.add_entries([Entry::Isolation { client, start_us, end_us }]);
+    }
+
+    pub fn add_entries(&self, entries: impl IntoIterator<Item = Entry>) {
+        self.state.lock().history.extend(entries);
     }
 
     /// Returns the entries so far. Operations that are still running have unknown outcomes.
