@@ -1,0 +1,235 @@
+//! Episodes: periods of faults, each of which begins with a healthy cluster.
+//!
+//! The fault model allows one node at a time to lose durable data. An episode therefore damages at
+//! most one disk, while transient faults may strike every machine.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use piecelog_proto::membership::NodeChange;
+use piecelog_sim_platform::{DiskFaults, DiskImage};
+use tokio::time::{Instant, sleep};
+
+use crate::cluster::Cluster;
+use crate::inspector::Inspector;
+use crate::node::SimulatedNode;
+use crate::parameters::SCRUB_INTERVAL;
+
+const FAULT_DURATION: Duration = Duration::from_secs(8);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Episode {
+    /// Overlapping crashes, power losses, pauses, partitions, clock steps and client failures.
+    TransientFaults,
+    /// One node is killed, paused or cut off. Writes and reads must succeed meanwhile.
+    SingleFailure,
+    /// One node and one client are separated from the rest, and must refuse writes.
+    MinorityPartition,
+    /// All nodes lose power and all but one return. Writes and reads must succeed meanwhile.
+    BareMajority,
+    /// Under transient faults, a disk is wiped or restored from an earlier file-level copy.
+    DiskRollback,
+    /// A and B commit without C. Then B's disk is wiped or rolled back, A stops, and C returns.
+    LostSecondCopy,
+    /// Under transient faults, reads, writes and fsyncs of one disk fail at random.
+    IoErrors,
+    /// Bits flip anywhere in the files of one node. No other node fails, because a flip in the
+    /// last batch of a log equals a block-level rollback, which needs both peers to be detected.
+    BitFlips,
+    /// Disks fill up and a node restarts. Reads must succeed meanwhile.
+    FullDisks,
+    /// Under transient faults, a node is added and another is drained and removed.
+    NodeReplacement,
+    /// Clients pause for longer than the lease timeout, so that their uploads are reclaimed.
+    ExpiredLeases,
+}
+
+impl Episode {
+    pub(crate) async fn run(self, cluster: &Cluster, inspector: &Inspector) -> Result<()> {
+        let victim = &*cluster.choose_node();
+        tracing::info!(episode = ?self, victim = victim.machine.host(), "episode begins");
+        let script = Script { cluster, inspector, victim };
+        match self {
+            Self::TransientFaults => cluster.inject_transient_faults(FAULT_DURATION).await,
+            Self::SingleFailure => script.fail_single_node().await?,
+            Self::MinorityPartition => script.isolate_minority().await,
+            Self::BareMajority => script.restart_bare_majority().await?,
+            Self::DiskRollback => script.add_transient_faults(script.roll_back_disk()).await,
+            Self::LostSecondCopy => script.lose_second_copy().await,
+            Self::IoErrors => script.add_transient_faults(script.inject_io_errors()).await,
+            Self::BitFlips => script.flip_bits().await,
+            Self::FullDisks => script.fill_disks().await?,
+            Self::NodeReplacement => script.replace_node().await?,
+            Self::ExpiredLeases => script.expire_leases().await,
+        }
+        tracing::info!(episode = ?self, "episode ends");
+        Ok(())
+    }
+}
+
+struct Script<'a> {
+    cluster: &'a Cluster,
+    inspector: &'a Inspector,
+    victim: &'a SimulatedNode,
+}
+
+impl Script<'_> {
+    async fn add_transient_faults<T>(&self, steps: impl Future<Output = T>) -> T {
+        tokio::join!(steps, self.cluster.inject_transient_faults(FAULT_DURATION)).0
+    }
+
+    async fn fail_single_node(&self) -> Result<()> {
+        let Self { cluster, inspector, victim } = self;
+        cluster.wait_for_disk_operation(victim).await;
+        let mut _partition = None;
+        match cluster.random().sample_range(0..4) {
+            0 => victim.kill_process(),
+            1 => victim.cut_power(),
+            2 => victim.machine.pause_process(),
+            _ => _partition = Some(cluster.isolate_hosts(&[victim.machine.host()])),
+        }
+        for _ in 0..3 {
+            inspector.check_availability().await.context("one node has failed")?;
+            cluster.wait_random_time().await;
+        }
+        victim.machine.resume_process();
+        victim.start_process();
+        Ok(())
+    }
+
+    async fn isolate_minority(&self) {
+        let client = self.cluster.choose_client();
+        let _partition =
+            self.cluster.isolate_hosts(&[self.victim.machine.host(), client.machine.host()]);
+        let start_time = Instant::now() + Duration::from_millis(1);
+        sleep(FAULT_DURATION / 2).await;
+        self.cluster.clients.recorder.record_isolation(
+            client.client_id.get(),
+            start_time,
+            Instant::now(),
+        );
+    }
+
+    async fn restart_bare_majority(&self) -> Result<()> {
+        self.cluster.wait_for_disk_operation(self.victim).await;
+        for node in self.cluster.list_nodes() {
+            node.cut_power();
+            node.start_process();
+        }
+        self.victim.kill_process();
+        self.inspector.check_availability().await.context("all nodes but one have restarted")?;
+        self.cluster.wait_random_time().await;
+        self.victim.start_process();
+        Ok(())
+    }
+
+    /// Returns a copy of the victim's disk, or an empty image.
+    fn choose_image(&self) -> DiskImage {
+        let is_wiped = self.cluster.random().sample_bool(0.4);
+        tracing::info!(is_wiped, "chose the disk image");
+        if is_wiped { DiskImage::default() } else { self.victim.machine.disk().copy_files() }
+    }
+
+    fn restart_from_image(&self, image: DiskImage) {
+        tracing::info!("restoring the disk image");
+        self.victim.kill_process();
+        self.victim.machine.disk().restore_files(image);
+        self.victim.start_process();
+    }
+
+    async fn roll_back_disk(&self) {
+        self.cluster.wait_random_time().await;
+        let image = self.choose_image();
+        self.cluster.wait_random_time().await;
+        self.restart_from_image(image);
+    }
+
+    async fn lose_second_copy(&self) {
+        let mut others = self.cluster.list_nodes();
+        others.retain(|node| node.config.name != self.victim.config.name);
+        let [first_holder, bystander] = [(); 2]
+            .map(|()| others.swap_remove(self.cluster.random().sample_range(0..others.len())));
+        let image = self.choose_image();
+        let partition = self.cluster.isolate_hosts(&[bystander.machine.host()]);
+        self.cluster.wait_random_time().await;
+        tracing::info!(stopped = first_holder.machine.host(), bystander = bystander.machine.host());
+        first_holder.kill_process();
+        self.restart_from_image(image);
+        self.cluster.simulation.network.reset_connections(bystander.machine.host());
+        drop(partition);
+        sleep(FAULT_DURATION).await;
+        first_holder.start_process();
+    }
+
+    async fn inject_io_errors(&self) {
+        let set_error_rates = |[read_rate, write_rate]: [f64; 2]| {
+            tracing::info!(read_rate, write_rate, "setting the I/O error rates");
+            self.victim.machine.disk().update_faults(|faults| {
+                (faults.read_error_rate, faults.write_error_rate) = (read_rate, write_rate);
+            });
+        };
+        set_error_rates([(); 2].map(|()| self.cluster.random().choose_value(&[0.0, 0.01, 0.2])));
+        sleep(FAULT_DURATION / 2).await;
+        set_error_rates([0.0; 2]);
+        self.cluster.wait_random_time().await;
+        // Pages whose fsync failed are lost only when the page cache is.
+        self.victim.cut_power();
+        self.victim.start_process();
+    }
+
+    async fn flip_bits(&self) {
+        let (random, disk) = (self.cluster.random(), self.victim.machine.disk());
+        for _ in 0..random.choose_value(&[1, 5, 30]) {
+            if let Some((path, offset)) = disk.choose_written_byte() {
+                tracing::info!(?path, offset, "flipping a bit");
+                disk.flip_bit(&path, offset);
+            }
+        }
+        if random.sample_bool(0.5) {
+            self.cluster.wait_random_time().await;
+        }
+        self.victim.kill_process();
+        self.victim.start_process();
+        // Until the scrubber has found the damage, the cluster only seems healthy.
+        sleep(2 * SCRUB_INTERVAL).await;
+    }
+
+    async fn fill_disks(&self) -> Result<()> {
+        let Self { cluster, inspector, victim } = self;
+        let (random, mut nodes) = (cluster.random(), cluster.list_nodes());
+        nodes.retain(|_| random.sample_bool(0.8));
+        for disk in nodes.iter().map(|node| node.machine.disk()) {
+            let capacity_bytes = disk.count_used_bytes() + random.choose_value(&[0, 256 << 10]);
+            disk.update_faults(|faults| faults.capacity_bytes = capacity_bytes);
+        }
+        sleep(FAULT_DURATION / 2).await;
+        victim.kill_process();
+        victim.start_process();
+        sleep(FAULT_DURATION / 2).await;
+        inspector.check_readability().await.context("disks are full")?;
+        nodes.iter().for_each(|node| node.machine.disk().set_faults(DiskFaults::default()));
+        Ok(())
+    }
+
+    async fn replace_node(&self) -> Result<()> {
+        let Self { cluster, inspector, victim } = self;
+        self.add_transient_faults(async {
+            cluster.add_node(victim.config.roles)?;
+            cluster.wait_random_time().await;
+            inspector.change_node(&victim.config.name, NodeChange::Remove).await
+        })
+        .await?;
+        inspector.wait_for_removal(victim).await
+    }
+
+    async fn expire_leases(&self) {
+        let clients = &self.cluster.clients.clients[1..];
+        for client in clients {
+            self.cluster.wait_for_disk_operation(self.victim).await;
+            client.machine.pause_process();
+        }
+        sleep(self.cluster.settings.lease_timeout).await;
+        self.cluster.wait_random_time().await;
+        clients.iter().for_each(|client| client.machine.resume_process());
+    }
+}

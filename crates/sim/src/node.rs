@@ -1,0 +1,90 @@
+//! A node process on a simulated machine, under a supervisor that restarts it when it exits.
+
+use std::cell::{Cell, RefCell};
+use std::sync::Arc;
+
+use futures::FutureExt;
+use parking_lot::Mutex;
+use piecelog_runtime::Task;
+use piecelog_server::{Node, NodeConfig, NodeError, NodeOptions};
+use piecelog_sim_platform::Machine;
+
+pub(crate) struct SimulatedNode {
+    pub(crate) machine: Machine,
+    pub(crate) config: NodeConfig,
+    options: NodeOptions,
+    /// Resolves when the process exits. It is `None` while the node is stopped.
+    process: RefCell<Option<Task<NodeError>>>,
+    /// Set while the process is listening.
+    node: Arc<Mutex<Option<Node>>>,
+    /// The node was removed from the cluster, and is never started again.
+    is_removed: Cell<bool>,
+}
+
+impl SimulatedNode {
+    pub(crate) fn new(machine: Machine, config: NodeConfig, options: NodeOptions) -> Self {
+        Self {
+            machine,
+            config,
+            options,
+            process: RefCell::default(),
+            node: Arc::default(),
+            is_removed: Cell::new(false),
+        }
+    }
+
+    pub(crate) fn is_removed(&self) -> bool {
+        self.is_removed.get()
+    }
+
+    /// Has no effect on a running or removed node.
+    pub(crate) fn start_process(&self) {
+        if self.is_removed() || self.process.borrow().is_some() {
+            return;
+        }
+        let environment = self.machine.start_process();
+        let start = Node::start(environment.clone(), self.config.clone(), self.options.clone());
+        let node = self.node.clone();
+        self.process.replace(Some(environment.spawn(async move {
+            match start.await {
+                Ok(started) => *node.lock() = Some(started),
+                Err(error) => return error,
+            }
+            std::future::poll_fn(|context| {
+                let mut node = node.lock();
+                std::pin::pin!(node.as_mut().expect("the process is running").wait_for_failure())
+                    .poll(context)
+            })
+            .await
+        })));
+    }
+
+    /// Returns what the node's readiness endpoint would report.
+    pub(crate) fn list_problems(&self) -> Vec<String> {
+        self.node
+            .lock()
+            .as_ref()
+            .map_or_else(|| vec!["the node is not running".into()], Node::list_problems)
+    }
+
+    pub(crate) fn kill_process(&self) {
+        self.machine.kill_process();
+        self.process.take();
+        self.node.lock().take();
+    }
+
+    pub(crate) fn cut_power(&self) {
+        self.machine.cut_power();
+        self.kill_process();
+    }
+
+    pub(crate) fn restart_exited_process(&self) {
+        let exit = self.process.borrow_mut().as_mut().and_then(FutureExt::now_or_never);
+        if let Some(error) = exit {
+            tracing::warn!(host = self.machine.host(), %error, "the node has exited");
+            self.is_removed.set(matches!(error, NodeError::Removed));
+            self.kill_process();
+            self.start_process();
+        }
+    }
+}

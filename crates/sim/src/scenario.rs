@@ -1,0 +1,94 @@
+//! The course of one simulation.
+
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use clap::ValueEnum;
+use piecelog_check::{CheckOptions, CheckReport, check_history, format_history, read_back};
+use piecelog_sim_platform::Simulation;
+
+use crate::Episode;
+use crate::cluster::Cluster;
+use crate::inspector::Inspector;
+
+const EPISODE_COUNT: usize = 3;
+
+/// The result of a simulation that found no fault.
+#[derive(Debug)]
+pub struct Summary {
+    pub report: CheckReport,
+    pub simulated_time: Duration,
+    /// Differs between two runs unless they made the same random choices and network transfers.
+    pub fingerprint: u64,
+}
+
+/// Runs the simulation of `seed`, with random episodes unless `episode` selects one kind, and
+/// writes the recorded history to `history_path` if that is given.
+pub fn run_seed(
+    seed: u64,
+    episode: Option<Episode>,
+    history_path: Option<&Path>,
+) -> Result<Summary> {
+    Simulation::run(seed, async |simulation| {
+        let cluster = Cluster::start(simulation.clone())?;
+        let result = tokio::select! {
+            biased;
+            result = Box::pin(run_episodes(&cluster, episode)) => result,
+            never = cluster.supervise_nodes() => match never {},
+        };
+        cluster.list_machines().iter().for_each(|machine| machine.kill_process());
+        let history = cluster.clients.recorder.take_history();
+        if let Some(path) = history_path {
+            std::fs::write(path, format_history(&history))?;
+        }
+        let settings = cluster.settings.to_cluster_settings();
+        let options = CheckOptions {
+            retention: settings.retention,
+            lease_timeout: settings.lease_timeout,
+            ..CheckOptions::default()
+        };
+        let report = check_history(&history, &options);
+        ensure!(
+            report.is_success(),
+            "the history violates {:?}\n{report}",
+            report.violations[0].promise
+        );
+        result?;
+        let simulated_time = simulation.start_time.elapsed();
+        let state = (
+            simulated_time,
+            simulation.random.generate_bits(),
+            simulation.network.count_sent_bytes(),
+        );
+        let fingerprint = BuildHasherDefault::<DefaultHasher>::new().hash_one(state);
+        Ok(Summary { report, simulated_time, fingerprint })
+    })
+}
+
+async fn run_episodes(cluster: &Cluster, episode: Option<Episode>) -> Result<()> {
+    let (random, clients) = (cluster.random(), &cluster.clients);
+    let inspector = Inspector::connect(cluster).await.context("the cluster did not form")?;
+    inspector.wait_until_healthy(cluster).await.context("before any fault")?;
+    clients.clients.iter().for_each(|client| clients.start_process(client));
+    for _ in 0..EPISODE_COUNT {
+        let episode = episode.unwrap_or_else(|| {
+            if random.sample_bool(0.25) {
+                Episode::TransientFaults
+            } else {
+                random.choose_value(Episode::value_variants())
+            }
+        });
+        cluster.wait_random_time().await;
+        episode.run(cluster, &inspector).await.with_context(|| format!("during {episode:?}"))?;
+        inspector
+            .wait_until_healthy(cluster)
+            .await
+            .with_context(|| format!("after {episode:?}"))?;
+    }
+    clients.clients.iter().for_each(|client| client.machine.kill_process());
+    read_back(&inspector.environment, &inspector.client, &clients.recorder, &clients.workload)
+        .await;
+    inspector.check_reclamation(cluster).await
+}
