@@ -1,0 +1,226 @@
+//! Measures the log state machine alone, on one thread and in simulated time.
+//!
+//! It commits random writes to one file, then times reads, a snapshot, compaction, a clone and a
+//! restore. Run it with `cargo run --release -p piecelog-history --example index_benchmark`.
+
+#![allow(clippy::disallowed_methods, clippy::unwrap_used)]
+
+use std::time::{Duration, Instant};
+
+use bytesize::ByteSize;
+use clap::Parser;
+use piecelog_history::{Command, HistoryOptions, LogState};
+use piecelog_proto::cluster::RetentionPolicy;
+use piecelog_proto::compaction::BLOCK_BYTES;
+use piecelog_proto::log::{
+    Change, Commit, CommitImage, FileStatus, RequestHeader, VersionSelector,
+};
+use piecelog_proto::record::{Record, Run, UploadedPiece};
+use piecelog_proto::{
+    ByteRange, FileId, FileKey, GroupId, LeaseId, Sequence, StorageGroupId, StridedRange, Version,
+};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const FILE: FileKey = FileKey { group: GroupId(1), id: FileId(1) };
+const CLOCK_INTERVAL_MS: u64 = 50;
+const STORAGE_GROUP_COUNT: u32 = 16;
+
+#[derive(Parser)]
+struct Arguments {
+    #[arg(long, default_value = "200GB")]
+    file_size: ByteSize,
+    /// The length of each row of a write.
+    #[arg(long, default_value = "40KB")]
+    write_size: ByteSize,
+    /// The rows of each write, with a stride of four times their length.
+    #[arg(long, default_value_t = 1)]
+    row_count: u32,
+    #[arg(long, default_value_t = 5_000_000)]
+    commit_count: u64,
+    /// Commits per simulated second.
+    #[arg(long, default_value_t = 20_000)]
+    rate: u64,
+    #[arg(long, default_value_t = 60)]
+    retention_seconds: u64,
+    #[arg(long, default_value_t = 12_000)]
+    lease_count: usize,
+    /// Offsets are a uniform fraction of the file raised to this power.
+    #[arg(long, default_value_t = 1)]
+    skew: i32,
+}
+
+struct Benchmark {
+    arguments: Arguments,
+    state: LogState,
+    rng: SmallRng,
+    next_sequences: Vec<u64>,
+    clock_durations: Vec<Duration>,
+}
+
+impl Benchmark {
+    fn new(arguments: Arguments) -> Self {
+        let mut state = LogState::new(FILE.group, HistoryOptions::default());
+        let window = Duration::from_secs(arguments.retention_seconds);
+        let retention = RetentionPolicy { window, ..RetentionPolicy::default() };
+        state.apply(Command::CreateFile { file: FILE.id, retention }).unwrap();
+        let open_lease = |_| state.apply(Command::OpenLease).map(|_| 0).unwrap();
+        let next_sequences = (0..arguments.lease_count).map(open_lease).collect();
+        let rng = SmallRng::seed_from_u64(1);
+        Self { arguments, state, rng, next_sequences, clock_durations: Vec::new() }
+    }
+
+    fn get_status(&self) -> FileStatus {
+        self.state.get_file_status(FILE.id).unwrap()
+    }
+
+    fn choose_offset(&mut self) -> u64 {
+        let fraction = self.rng.random::<f64>().powi(self.arguments.skew);
+        (fraction * (self.arguments.file_size.0 - self.arguments.write_size.0) as f64) as u64
+    }
+
+    /// Returns a request of a random lease, which settles the lease's earlier sequences.
+    fn create_request(&mut self, rows: StridedRange) -> (RequestHeader, Record) {
+        let lease_index = self.rng.random_range(0..self.next_sequences.len());
+        let sequence = Sequence(self.next_sequences[lease_index]);
+        self.next_sequences[lease_index] += 2;
+        let header = RequestHeader {
+            lease: LeaseId(lease_index as u64 + 1),
+            sequence: sequence.next(),
+            settled: std::iter::once(Sequence(0)..sequence).collect(),
+        };
+        let storage_group = StorageGroupId(self.rng.random_range(0..STORAGE_GROUP_COUNT));
+        let piece = UploadedPiece { sequence, storage_group, length: rows.count_bytes() as u32 };
+        let run = Run { rows, piece_index: 0, piece_offset: 0 };
+        (header, Record { pieces: [piece].into(), runs: [run].into() })
+    }
+
+    fn create_commit(&mut self, create_change: impl FnOnce(Record) -> Change) -> Command {
+        let (length, count) = (self.arguments.write_size.0, self.arguments.row_count);
+        let rows = StridedRange { offset: self.choose_offset(), length, stride: 4 * length, count };
+        let (header, record) = self.create_request(rows);
+        Command::Commit(Commit {
+            header,
+            file: FILE,
+            fence_count: 0,
+            change: create_change(record),
+        })
+    }
+
+    fn time_command(&mut self, command: Command) -> Duration {
+        measure_time(|| self.state.apply(command).unwrap()).1
+    }
+
+    fn advance_clock(&mut self, elapsed_ms: u64) {
+        let now_ms = self.state.get_clock_ms() + elapsed_ms;
+        loop {
+            let duration = self.time_command(Command::AdvanceClock { now_ms, unix_ms: now_ms });
+            self.clock_durations.push(duration);
+            if !self.state.has_maintenance_backlog() {
+                return;
+            }
+        }
+    }
+
+    fn measure_commits(&mut self) {
+        let batch_length = self.arguments.rate * CLOCK_INTERVAL_MS / 1000;
+        let mut commit_duration = Duration::ZERO;
+        for _ in 0..self.arguments.commit_count / batch_length {
+            let create_write = |record| Change::Write { record, if_unchanged_since: None };
+            let batch: Vec<_> =
+                (0..batch_length).map(|_| self.create_commit(create_write)).collect();
+            let apply = |command| _ = self.state.apply(command).unwrap();
+            commit_duration += measure_time(|| batch.into_iter().for_each(apply)).1;
+            self.advance_clock(CLOCK_INTERVAL_MS);
+        }
+        let commit_count = self.get_status().version.0 as u32;
+        let pruning = self.clock_durations.iter().sum::<Duration>() / commit_count;
+        println!("commit: {:.2?} plus {pruning:.2?} of pruning", commit_duration / commit_count);
+        print_distribution("clock command", std::mem::take(&mut self.clock_durations));
+    }
+
+    fn measure_reads(&mut self) {
+        let status = self.get_status();
+        let oldest_versions =
+            [("latest", status.version), ("any", status.oldest_contiguous_version)];
+        for (label, oldest_version) in oldest_versions {
+            let durations = (0..10_000).map(|_| {
+                let version = Version(self.rng.random_range(oldest_version.0..=status.version.0));
+                let selector = VersionSelector::Number(version);
+                let range = ByteRange::from_offset(self.choose_offset(), BLOCK_BYTES).unwrap();
+                measure_time(|| self.state.resolve_read(FILE.id, &selector, &[range]).unwrap()).1
+            });
+            print_distribution(&format!("resolve 1 MiB, {label} version"), durations.collect());
+        }
+    }
+
+    fn print_memory(&self) {
+        let estimate = ByteSize(self.state.get_status().index_bytes);
+        let resident = ByteSize(memory_stats::memory_stats().unwrap().physical_mem as u64);
+        println!("index: estimated {estimate}, process resident {resident}");
+    }
+
+    fn measure_snapshot(&self) {
+        let (snapshot, capture) = measure_time(|| self.state.create_snapshot());
+        let (chunks, encoding) = measure_time(|| snapshot.collect::<Vec<_>>());
+        let size = ByteSize(chunks.iter().map(|chunk| chunk.len() as u64).sum());
+        let mut restored = LogState::new(FILE.group, HistoryOptions::default());
+        let restore_chunk = |chunk: Vec<u8>| restored.restore_chunk(&chunk).unwrap();
+        let decoding = measure_time(|| chunks.into_iter().for_each(restore_chunk)).1;
+        println!(
+            "snapshot: {size}, capture {capture:.1?}, encode {encoding:.1?}, load {decoding:.1?}"
+        );
+    }
+
+    fn measure_compaction(&mut self) {
+        let FileStatus { version, size, .. } = self.get_status();
+        let durations = (0..size).step_by(BLOCK_BYTES as usize).map(|start| {
+            let range = ByteRange::new(start, size.min(start + BLOCK_BYTES));
+            let (header, record) = self.create_request(range.into());
+            let image = CommitImage { header, file: FILE, version, cleared: vec![range], record };
+            self.time_command(Command::CommitImage(image))
+        });
+        print_distribution("image of one block", durations.collect());
+        self.advance_clock(self.arguments.retention_seconds * 1000);
+        print_distribution("clock command", std::mem::take(&mut self.clock_durations));
+    }
+
+    fn measure_copies(&mut self) {
+        let (version, retention) = (self.get_status().version, RetentionPolicy::default());
+        let clone = Command::CloneFile { source: FILE.id, version, target: FileId(2), retention };
+        let truncate = self.create_commit(|_| Change::Truncate { size: 0 });
+        let selector = VersionSelector::Number(version);
+        let restore = self.create_commit(|_| Change::Restore { selector, fence: false });
+        for (label, command) in [("clone", clone), ("truncate", truncate), ("restore", restore)] {
+            println!("{label}: {:.1?}", self.time_command(command));
+        }
+    }
+}
+
+fn measure_time<T>(operation: impl FnOnce() -> T) -> (T, Duration) {
+    let start_time = Instant::now();
+    (operation(), start_time.elapsed())
+}
+
+fn print_distribution(label: &str, mut durations: Vec<Duration>) {
+    durations.sort_unstable();
+    let [p50, p99, max] =
+        [50, 99, 100].map(|percent| durations[(durations.len() - 1) * percent / 100]);
+    println!("{label}: p50 {p50:.1?}, p99 {p99:.1?}, max {max:.1?}");
+}
+
+fn main() {
+    let mut benchmark = Benchmark::new(Arguments::parse());
+    benchmark.measure_commits();
+    benchmark.measure_reads();
+    benchmark.print_memory();
+    benchmark.measure_snapshot();
+    println!("-- compaction");
+    benchmark.measure_compaction();
+    benchmark.print_memory();
+    benchmark.measure_snapshot();
+    benchmark.measure_copies();
+}
