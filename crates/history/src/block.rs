@@ -9,6 +9,7 @@
 mod analysis;
 mod archive;
 mod entry;
+mod image;
 
 use std::cell::Cell;
 
@@ -16,8 +17,8 @@ use piecelog_proto::Version;
 use serde::{Deserialize, Serialize};
 
 use self::archive::{Archive, Verdict};
-use self::entry::FIRST_IMAGE_RANK;
 pub(crate) use self::entry::{Entry, get_block_range, split_run};
+use self::image::RecentImage;
 use crate::context::Context;
 use crate::versions::VersionLog;
 
@@ -65,6 +66,7 @@ pub(crate) struct Block {
     /// A new entry probably hides many others.
     is_analysis_forced: bool,
     archive: Archive,
+    recent_images: Vec<RecentImage>,
     pub usage: Usage,
     pub last_version: Version,
     pub last_write_ms: u64,
@@ -116,37 +118,6 @@ impl Block {
     /// Returns the version of the last write up to the retained `version`.
     pub fn find_last_write(&self, version: Version) -> Option<Version> {
         self.iter_visible(version).map(|entry| entry.version).max()
-    }
-
-    /// Inserts `image` after the entries of `version`, and restarts the analysis from there.
-    /// The caller has counted its piece references.
-    pub fn insert_image(&mut self, version: Version, image: &[Entry]) {
-        self.archive.filter_entries(
-            |bounds| bounds.max_hidden_at > version,
-            |hidden| {
-                if hidden.hidden_at <= version {
-                    return Verdict::KeepUntilExpiry;
-                }
-                self.entries.push(hidden.entry);
-                Verdict::Remove
-            },
-        );
-        let same_version = self.entries.iter().filter(|entry| entry.version == version);
-        let first_rank = same_version.map(|entry| entry.rank + 1).fold(FIRST_IMAGE_RANK, u32::max);
-        let ranked_image = image.iter().zip(first_rank..);
-        self.entries.extend(ranked_image.map(|(entry, rank)| entry.with_order(version, rank)));
-        self.entries.sort_by_key(Entry::get_order);
-        self.usage = Usage::default();
-        self.entries.iter_mut().for_each(|entry| self.usage.add_entry(entry));
-        (self.analyzed_count, self.is_analysis_forced) = (0, true);
-        self.count_image_pieces();
-    }
-
-    fn count_image_pieces(&mut self) {
-        let images = self.entries.iter().filter(|entry| entry.is_image());
-        let mut pieces: Vec<_> = images.filter_map(Entry::get_piece).collect();
-        pieces.dedup();
-        self.usage.image_piece_count = pieces.len() as u32;
     }
 
     /// Returns the retention floor from which [`Self::prune_entries`] has work.

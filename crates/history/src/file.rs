@@ -201,7 +201,7 @@ impl File {
         if let Some(last) = cleared.last_mut().filter(|last| last.end >= size) {
             last.end = last.end.next_multiple_of(context.options.block_bytes.into());
         }
-        self.index.insert_image(&cleared, record, version, context);
+        self.index.insert_image(&cleared, record, version, &self.versions, context);
         Ok(())
     }
 

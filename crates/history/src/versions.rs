@@ -158,9 +158,8 @@ impl VersionLog {
         }
         let window_floor = self.find_floor_by_age(self.policy.window, now_ms);
         if window_floor > self.get_floor() {
-            let size_floor = self.infos.partition_point(|info| self.exceeds_history_size(info));
             let age_floor = self.find_floor_by_age(MAX_HISTORY_AGE, now_ms);
-            self.raise_floor(window_floor.min(age_floor.max(Version(size_floor))), context);
+            self.raise_floor(window_floor.min(age_floor.max(self.find_floor_by_size())), context);
         }
     }
 
@@ -186,6 +185,12 @@ impl VersionLog {
         let last_old_index = self.timestamps.partition_point(is_old).checked_sub(1);
         let timestamp = last_old_index.and_then(|index| self.timestamps.get(index));
         timestamp.map_or(self.get_floor(), |timestamp| timestamp.version)
+    }
+
+    /// Returns the lowest version that the history size retains, or the latest.
+    pub fn find_floor_by_size(&self) -> Version {
+        let index = self.infos.partition_point(|info| self.exceeds_history_size(info));
+        Version(index).min(self.get_latest())
     }
 
     fn exceeds_history_size(&self, info: VersionInfo) -> bool {

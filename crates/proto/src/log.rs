@@ -9,6 +9,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use crate::compaction::CompactionBacklog;
 use crate::plan::ReadPlan;
 use crate::record::Record;
 use crate::{ByteRange, FileId, FileKey, GroupId, LeaseId, Sequence, Version, define_methods};
@@ -202,4 +203,9 @@ pub struct LogGroupStatus {
     pub live_piece_count: u64,
     pub live_piece_bytes: u64,
     pub index_bytes: u64,
+    /// The number of versions ever created, and the bytes that they wrote.
+    pub commit_count: u64,
+    pub ingested_bytes: u64,
+    /// Only the leader knows it.
+    pub compaction_backlog: CompactionBacklog,
 }

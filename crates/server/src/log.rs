@@ -15,6 +15,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::RwLock;
+use piecelog_compactor::SchedulerOptions;
 use piecelog_proto::log::{GetLogStatus, LogGroupStatus};
 use piecelog_proto::{GroupId, Request, RpcError};
 use piecelog_raft::Replica;
@@ -27,13 +28,18 @@ use crate::NodeContext;
 
 pub struct LogService {
     context: NodeContext,
+    scheduler_options: SchedulerOptions,
     /// Each attached group, and the task that runs its background work.
     groups: RwLock<BTreeMap<GroupId, (Arc<LogGroup>, Task)>>,
 }
 
 impl LogService {
     pub fn new(context: NodeContext) -> Arc<Self> {
-        Arc::new(Self { context, groups: RwLock::default() })
+        Self::with_options(context, SchedulerOptions::default())
+    }
+
+    pub fn with_options(context: NodeContext, scheduler_options: SchedulerOptions) -> Arc<Self> {
+        Arc::new(Self { context, scheduler_options, groups: RwLock::default() })
     }
 
     pub fn register(self: &Arc<Self>, router: &mut Router) {
@@ -48,7 +54,8 @@ impl LogService {
 
     /// Starts to serve `group`.
     pub fn attach_replica(&self, group: GroupId, replica: Replica<LogMachine>) {
-        let log_group = Arc::new(LogGroup::new(self.context.clone(), replica));
+        let log_group =
+            Arc::new(LogGroup::new(self.context.clone(), replica, self.scheduler_options.clone()));
         let task = self.context.environment.spawn(log_group.clone().run_background_work());
         self.groups.write().insert(group, (log_group, task));
     }

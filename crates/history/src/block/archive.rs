@@ -142,6 +142,14 @@ impl Archive {
             .filter(move |entry| entry.version > version)
     }
 
+    /// Iterates over the entries hidden exactly at `version`, which must be above 0.
+    pub fn iter_hidden_at(&self, version: Version) -> impl Iterator<Item = &Entry> {
+        self.iter_batches_hidden_after(Version(version.0 - 1))
+            .flat_map(|batch| batch.entries.iter())
+            .filter(move |hidden| hidden.hidden_at == version)
+            .map(|hidden| &hidden.entry)
+    }
+
     /// Returns an upper bound of the number of entries hidden after `version`.
     pub fn count_hidden_after(&self, version: Version) -> usize {
         self.iter_batches_hidden_after(version).map(|batch| batch.entries.len()).sum()

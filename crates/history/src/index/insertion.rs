@@ -11,6 +11,7 @@ use super::{BlockIndex, VISIT_UNITS};
 use crate::block::{Entry, get_block_range, split_run};
 use crate::context::Context;
 use crate::pieces::{LivePiece, PieceAddress};
+use crate::versions::VersionLog;
 
 /// The most index entries of one record. A run has about one entry for each block that it touches,
 /// so this allows the largest contiguous write, and bounds the cost of large strides.
@@ -157,6 +158,7 @@ impl BlockIndex {
         cleared: &[ByteRange],
         record: PlacedRecord,
         version: Version,
+        versions: &VersionLog,
         context: &mut Context,
     ) {
         let (block_bytes, max_rewind) = (record.block_bytes, context.options.max_rewind_entries);
@@ -181,8 +183,8 @@ impl BlockIndex {
         self.data_end = self.data_end.max(record.end);
         for (block_index, image) in images {
             if let Some((last_write, entries)) = image {
-                self.update_block(block_index, context, |block, _| {
-                    block.insert_image(last_write, &entries);
+                self.update_block(block_index, context, |block, context| {
+                    block.insert_image(last_write, &entries, versions, context);
                 });
             }
         }

@@ -38,6 +38,8 @@ pub struct FileStatistics {
     pub file: FileId,
     pub version: Version,
     pub oldest_contiguous_version: Version,
+    /// The oldest version that the history size retains once the retention window has passed.
+    pub history_floor: Version,
     pub size: u64,
     pub block_count: u64,
     /// The time from the last commit to the last `AdvanceClock`.
@@ -45,18 +47,20 @@ pub struct FileStatistics {
 }
 
 impl LogState {
-    /// The caller sets `is_leader`.
+    /// The fields that are not replicated have their default values.
     pub fn get_status(&self) -> LogGroupStatus {
         let leases = self.context.leases.leases.values();
         LogGroupStatus {
             group: self.group,
-            is_leader: false,
             file_count: self.iter_files(Bound::Unbounded).count() as u64,
             lease_count: leases.filter(|lease| !lease.has_ended).count() as u64,
             pin_count: self.context.totals.pin_count,
             live_piece_count: self.context.pieces.count_pieces(),
             live_piece_bytes: self.context.pieces.count_bytes(),
             index_bytes: self.context.estimate_index_bytes(),
+            commit_count: self.get_commit_count(),
+            ingested_bytes: self.get_ingested_bytes(),
+            ..LogGroupStatus::default()
         }
     }
 
@@ -126,6 +130,7 @@ impl LogState {
             file: id,
             version: status.version,
             oldest_contiguous_version: status.oldest_contiguous_version,
+            history_floor: file.versions.find_floor_by_size(),
             size: status.size,
             block_count: file.index.blocks.len() as u64,
             idle_ms: self.context.clock.now_ms - file.versions.last_commit_ms,

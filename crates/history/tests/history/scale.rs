@@ -4,6 +4,7 @@ use piecelog_history::HistoryOptions;
 use piecelog_proto::compaction::BLOCK_BYTES;
 use piecelog_proto::limits::{MAX_FILE_BYTES, MAX_RUNS_PER_VERSION};
 use piecelog_proto::log::{Change, VersionSelector};
+use piecelog_proto::reclamation::PieceState;
 use piecelog_proto::record::{Record, Run};
 use piecelog_proto::{ByteRange, ErrorKind, StridedRange, Version};
 
@@ -139,4 +140,36 @@ fn full_index_refuses_writes_until_a_truncation_frees_it() {
     harness.commit_change(FILE, Change::Truncate { size: 0 }).unwrap();
     harness.expire_history();
     harness.write_range(0, 10);
+}
+
+/// Images the first block at the latest version, and returns the piece.
+fn compact_first_block(harness: &mut Harness) -> PieceKey {
+    let version = harness.state.get_file_status(FILE.id).unwrap().version;
+    let image = harness.create_record(&[FIRST_BLOCK.into()]);
+    harness.commit_image(FILE, version, vec![FIRST_BLOCK], &image).unwrap();
+    (harness.lease, image.pieces[0].sequence)
+}
+
+#[test]
+fn superseded_image_stays_only_for_a_hold_or_for_large_inputs() {
+    let mut harness = Harness::default();
+    harness.write_range(0, BLOCK_BYTES);
+    let mut images = Vec::new();
+    for round in 0..6 {
+        if round == 3 {
+            (1..5).for_each(|offset| _ = harness.write_range(offset * 10, BLOCK_BYTES - 100));
+        }
+        harness.write_range(round, 1);
+        images.push(compact_first_block(&mut harness));
+        if round == 1 {
+            harness.add_tag(FILE, create_tag("held"), Version(3)).unwrap();
+        }
+    }
+    let list_live = |harness: &Harness| -> Vec<_> {
+        (0..6).filter(|&round| harness.get_piece_state(images[round]) == PieceState::Live).collect()
+    };
+    assert_eq!(list_live(&harness), [1, 3, 5]);
+    harness.remove_tag(FILE, "held").unwrap();
+    compact_first_block(&mut harness);
+    assert_eq!(list_live(&harness), [3]);
 }

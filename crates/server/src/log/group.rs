@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use piecelog_compactor::{Scheduler, SchedulerOptions};
 use piecelog_proto::cluster::ClusterSettings;
 use piecelog_proto::log::LogGroupStatus;
 use piecelog_raft::Replica;
@@ -18,15 +19,21 @@ pub(super) struct LogGroup {
     /// `Some` while this node leads, but it follows a change of leadership with a short delay.
     pub leader_state: Mutex<Option<LeaderState>>,
     pub subscriptions: Subscriptions,
+    pub scheduler: Scheduler,
 }
 
 impl LogGroup {
-    pub fn new(context: NodeContext, replica: Replica<LogMachine>) -> Self {
+    pub fn new(
+        context: NodeContext,
+        replica: Replica<LogMachine>,
+        scheduler: SchedulerOptions,
+    ) -> Self {
         Self {
             context,
             replica,
             leader_state: Mutex::default(),
             subscriptions: Subscriptions::default(),
+            scheduler: Scheduler::new(scheduler),
         }
     }
 
@@ -40,6 +47,11 @@ impl LogGroup {
 
     pub fn get_status(&self) -> LogGroupStatus {
         let is_leader = self.replica.get_leadership().is_leading;
-        LogGroupStatus { is_leader, ..self.replica.read_state().get_status() }
+        let backlog = is_leader.then(|| self.scheduler.get_backlog());
+        LogGroupStatus {
+            is_leader,
+            compaction_backlog: backlog.unwrap_or_default(),
+            ..self.replica.read_state().get_status()
+        }
     }
 }

@@ -3,10 +3,11 @@
 use std::sync::Arc;
 
 use piecelog_history::LogState;
+use piecelog_proto::compaction::TakeCompactionTasks;
 use piecelog_proto::log::{Consistency, GetFileStatus, ResolveRead, VersionSelector};
 use piecelog_proto::publication::GetRetention;
 use piecelog_proto::reclamation::{GetPieceStates, ListDeadPieces, PieceState};
-use piecelog_proto::{FileId, GroupId, Request, Result, RpcError};
+use piecelog_proto::{FileId, GroupId, Request, Result, Role, RpcError};
 use piecelog_rpc::Responder;
 
 use super::{GroupRoutes, LogGroup};
@@ -29,6 +30,7 @@ impl GroupRoutes<'_> {
         );
         self.add_linearizable(LogState::list_live_pieces, |request| request.group);
         self.add_async_handler(get_piece_states, |request| request.group);
+        self.add_handler(take_compaction_tasks, |request| request.group);
         self.add_handler(list_dead_pieces, |request| request.group);
     }
 
@@ -85,6 +87,9 @@ fn get_file_status(
 }
 
 fn resolve_read(group: Arc<LogGroup>, request: ResolveRead, responder: Responder<ResolveRead>) {
+    if responder.peer().grant.get_role() != Some(Role::Node) {
+        group.scheduler.record_read(request.file.id, &request.ranges);
+    }
     let is_sufficient = matches!(request.selector, VersionSelector::Number(_))
         || group.permits_stale_answer(request.file.id, request.consistency);
     let query: Query<ResolveRead> =
@@ -113,4 +118,18 @@ fn list_dead_pieces(
 ) {
     let pages = group.replica.read_state().list_dead_pieces(&request);
     responder.respond(Ok(pages));
+}
+
+/// Tasks are only hints, so the leader answers without a quorum check.
+fn take_compaction_tasks(
+    group: Arc<LogGroup>,
+    request: TakeCompactionTasks,
+    responder: Responder<TakeCompactionTasks>,
+) {
+    let leadership = group.replica.get_leadership();
+    if !leadership.is_leading {
+        return responder.respond(Err(RpcError::NotLeader { leader: leadership.leader }));
+    }
+    let tasks = group.scheduler.take_tasks(&group.replica.read_state(), &request);
+    responder.respond(Ok(tasks));
 }
