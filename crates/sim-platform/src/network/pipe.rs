@@ -28,6 +28,8 @@ pub(super) struct Pipe {
     /// One of the machines lost power, so the other is never told that the connection has ended.
     is_silenced: bool,
     is_receiver_closed: bool,
+    /// The receiver has booted after a power loss, and answers any data with a reset.
+    is_receiver_rebooted: bool,
     sender_waker: Option<Waker>,
     receiver_waker: Option<Waker>,
 }
@@ -44,6 +46,7 @@ impl Pipe {
             is_blocked,
             is_silenced: false,
             is_receiver_closed: false,
+            is_receiver_rebooted: false,
             sender_waker: None,
             receiver_waker: None,
         }
@@ -60,6 +63,17 @@ impl Pipe {
 
     pub(super) fn silence_closing(&mut self) {
         self.is_silenced = true;
+    }
+
+    pub(super) fn record_boot(&mut self, host: &str) {
+        if self.is_silenced {
+            self.is_receiver_rebooted |= *self.link.1 == *host;
+            self.wake_tasks();
+        }
+    }
+
+    pub(super) fn is_reset(&self) -> bool {
+        self.is_receiver_rebooted && self.unread_byte_count > 0 && !self.is_blocked
     }
 
     pub(super) fn drop_data_in_transit(&mut self, random: &Random) {
@@ -147,7 +161,7 @@ impl Pipe {
         self.wake_tasks();
     }
 
-    fn wake_tasks(&mut self) {
+    pub(super) fn wake_tasks(&mut self) {
         [self.sender_waker.take(), self.receiver_waker.take()]
             .into_iter()
             .flatten()

@@ -62,6 +62,7 @@ impl Network for NetworkInterface {
     }
 
     async fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>> {
+        self.network.update_pipes(|pipe| pipe.record_boot(&self.host));
         let listeners = &mut self.network.state.lock().listeners;
         if listeners.get(address).is_some_and(|listener| !listener.is_closed()) {
             return Err(io::ErrorKind::AddrInUse.into());
@@ -117,6 +118,9 @@ impl AsyncRead for Socket {
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         let socket = self.get_mut();
+        if socket.outbound.lock().is_reset() {
+            return Poll::Ready(Err(io::ErrorKind::ConnectionReset.into()));
+        }
         socket.inbound.lock().poll_receive(context, buffer, socket.delivery_timer.as_mut()).map(Ok)
     }
 }
@@ -146,6 +150,9 @@ impl AsyncWrite for Socket {
             let arrival_time =
                 Instant::now() + state.sample_latency(&self.network.random, &pipe.link);
             pipe.send_data(data, arrival_time, state.message_faults, &self.network.random);
+        }
+        if pipe.is_reset() {
+            self.inbound.lock().wake_tasks();
         }
         Poll::Ready(Ok(length))
     }
