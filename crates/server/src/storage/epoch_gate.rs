@@ -11,6 +11,8 @@ use piecelog_proto::{Epoch, NodeId, RpcError, StorageGroupId};
 use piecelog_rpc::ClusterRouter;
 use rustc_hash::FxHashMap;
 
+use super::placement::is_lost;
+
 pub struct EpochGate {
     node_id: NodeId,
     cluster_router: ClusterRouter,
@@ -67,14 +69,15 @@ impl EpochGate {
         drop_pieces: impl FnOnce() -> usize,
     ) -> usize {
         let entered_epochs = self.entered_epochs.lock();
-        let is_removed = self.first_epoch.get().is_some()
-            && self.cluster_router.get_map().storage_groups.get(&storage_group).is_some_and(
-                |group| {
-                    !group.list_holders().contains(&self.node_id)
-                        && entered_epochs.get(&storage_group) <= Some(&group.current.epoch)
-                },
-            );
-        if is_removed { drop_pieces() } else { 0 }
+        let has_rejoined = self.first_epoch.get().is_some();
+        let map = self.cluster_router.get_map();
+        // A lost holder may be this node's earlier identity, whose pieces the group can still use.
+        let is_other_node = |holder| holder != self.node_id && !is_lost(&map, holder);
+        let is_removed = map.storage_groups.get(&storage_group).is_some_and(|group| {
+            group.list_holders().into_iter().all(is_other_node)
+                && entered_epochs.get(&storage_group) <= Some(&group.current.epoch)
+        });
+        if has_rejoined && is_removed { drop_pieces() } else { 0 }
     }
 
     fn create_rejoin_error(&self) -> RpcError {
