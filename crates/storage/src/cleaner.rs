@@ -119,8 +119,7 @@ impl Cleaner {
 
     fn select_segment(&self) -> Option<(SegmentId, u64)> {
         let options = &self.disk.options;
-        let is_nearly_full = self.disk.get_free_bytes() < self.disk.capacity_bytes / 20;
-        let max_garbage_ratio = if is_nearly_full || self.is_idle.load(Relaxed) {
+        let max_garbage_ratio = if self.disk.is_nearly_full() || self.is_idle.load(Relaxed) {
             options.idle_garbage_ratio
         } else {
             options.busy_garbage_ratio

@@ -37,7 +37,8 @@ pub(crate) struct Disk {
     pub options: StoreOptions,
     pub directory: SegmentDirectory,
     pub counters: DiskCounters,
-    pub capacity_bytes: u64,
+    /// The size of the file system, which may change, or the configured limit.
+    capacity_bytes: AtomicU64,
     /// The space left for puts: the last measurement minus the puts admitted since.
     free_bytes: AtomicI64,
     file_cache: Mutex<FileCache>,
@@ -49,17 +50,15 @@ impl Disk {
         directory: SegmentDirectory,
         mut options: StoreOptions,
     ) -> io::Result<Self> {
-        let DiskSpace { total_bytes, .. } =
-            environment.file_system().get_disk_space(directory.path()).await?;
-        let capacity_bytes = total_bytes.min(options.capacity_bytes.unwrap_or(u64::MAX));
+        let space = environment.file_system().get_disk_space(directory.path()).await?;
+        let capacity_bytes = compute_capacity(space, &options);
         options.segment_bytes = options.segment_bytes.min(capacity_bytes / MIN_SEGMENTS_PER_DISK);
-        options.reserved_bytes = options.reserved_bytes.min(total_bytes / 10);
         Ok(Self {
             environment: environment.clone(),
             options,
             directory,
             counters: DiskCounters::default(),
-            capacity_bytes,
+            capacity_bytes: AtomicU64::new(capacity_bytes),
             free_bytes: AtomicI64::new(0),
             file_cache: Mutex::default(),
         })
@@ -67,6 +66,10 @@ impl Disk {
 
     pub fn get_free_bytes(&self) -> u64 {
         self.free_bytes.load(Relaxed).max(0) as u64
+    }
+
+    pub fn is_nearly_full(&self) -> bool {
+        self.get_free_bytes() < self.capacity_bytes.load(Relaxed) / 20
     }
 
     pub fn consume_free_bytes(&self, byte_count: u64) {
@@ -77,8 +80,11 @@ impl Disk {
     /// system has less space available than is reserved.
     pub async fn measure_free_space(&self, used_bytes: u64) -> io::Result<bool> {
         let space = self.environment.file_system().get_disk_space(self.directory.path()).await?;
-        let unreserved_bytes = space.available_bytes as i64 - self.options.reserved_bytes as i64;
-        let growth_bytes = unreserved_bytes.min(self.capacity_bytes as i64 - used_bytes as i64);
+        let capacity_bytes = compute_capacity(space, &self.options);
+        self.capacity_bytes.store(capacity_bytes, Relaxed);
+        let reserved_bytes = self.options.reserved_bytes.min(space.total_bytes / 10);
+        let unreserved_bytes = space.available_bytes as i64 - reserved_bytes as i64;
+        let growth_bytes = unreserved_bytes.min(capacity_bytes as i64 - used_bytes as i64);
         let reusable_bytes = self.directory.count_free_bytes() as i64
             - RESERVED_FILE_COUNT as i64 * self.options.segment_bytes as i64;
         self.free_bytes.store(growth_bytes + reusable_bytes, Relaxed);
@@ -111,6 +117,10 @@ impl Disk {
     pub fn close_file(&self, sequence: u64) {
         self.file_cache.lock().files.remove(&sequence);
     }
+}
+
+fn compute_capacity(space: DiskSpace, options: &StoreOptions) -> u64 {
+    space.total_bytes.min(options.capacity_bytes.unwrap_or(u64::MAX))
 }
 
 impl fmt::Display for Disk {

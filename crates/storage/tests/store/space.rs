@@ -91,3 +91,14 @@ fn cleaning_works_after_another_program_has_filled_the_disk() {
         fixture.verify_pieces().await;
     });
 }
+
+#[test]
+fn a_file_system_that_grows_accepts_more_pieces() {
+    let faults = DiskFaults { capacity_bytes: 2 << 20, ..DiskFaults::default() };
+    Setup { faults, ..Setup::default() }.run(1, async |mut fixture| {
+        assert_ne!(fixture.put_pieces(0..500).await, []);
+        fixture.machine.disk().set_faults(DiskFaults::default());
+        wait_for_cleaner().await;
+        assert_eq!(fixture.put_pieces(0..500).await, []);
+    });
+}
