@@ -13,7 +13,7 @@ use piecelog_proto::{ByteRange, Result, Version};
 use crate::File;
 use crate::lease::LeaseError;
 
-pub(crate) use builder::RecordBuilder;
+pub(crate) use builder::{RecordBuilder, RecordPieces};
 pub use range::{WriteData, WriteRange, count_rows};
 pub use transaction::{Transaction, TransactionMode};
 

@@ -11,7 +11,7 @@ use piecelog_history::{BlockStatistics, LogState};
 use piecelog_proto::compaction::{
     BLOCK_BYTES, CompactionBacklog, CompactionTask, TakeCompactionTasks,
 };
-use piecelog_proto::{ByteRange, FileId, FileKey, GroupId, NodeId};
+use piecelog_proto::{ByteRange, FileId, FileKey, GroupId, NodeId, Version};
 use tokio::time::Instant;
 
 use crate::BlockKey;
@@ -113,13 +113,15 @@ impl Scheduler {
             let candidates = state.survey.find_candidates(log, |block| self.rate_block(log, block));
             state.merge_candidates(candidates);
         }
-        let blocks = self.select_blocks(state, log, request.max_block_count as usize);
+        let mut blocks = self.select_blocks(state, log, request.max_block_count as usize);
         let expiry_time = Instant::now() + self.options.task_timeout;
         for &block in &blocks {
             let assignment = Assignment { worker: Some(request.worker), expiry_time };
             state.assignments.insert(block, assignment);
         }
-        self.build_tasks(request.group, blocks)
+        blocks.sort_unstable();
+        let files = blocks.chunk_by(|left, right| left.0 == right.0);
+        files.map(|blocks| self.build_task(log, request.group, blocks)).collect()
     }
 
     fn credit_budget(&self, state: &mut SchedulerState, log: &LogState) {
@@ -130,10 +132,13 @@ impl Scheduler {
         state.budget_bytes = state.budget_bytes.min(self.options.max_budget_bytes);
     }
 
+    fn is_idle(&self, idle_ms: u64) -> bool {
+        Duration::from_millis(idle_ms) >= self.options.idle_delay
+    }
+
     fn rate_block(&self, log: &LogState, block: &BlockStatistics) -> Option<Candidate> {
-        let has_elapsed = |idle_ms| Duration::from_millis(idle_ms) >= self.options.idle_delay;
-        let is_idle = has_elapsed(block.idle_ms)
-            && log.get_file_statistics(block.file).is_some_and(|file| has_elapsed(file.idle_ms));
+        let is_idle = self.is_idle(block.idle_ms)
+            && log.get_file_statistics(block.file).is_some_and(|file| self.is_idle(file.idle_ms));
         let read_count = self.read_heat.lock().get_read_count((block.file, block.block_index));
         rate_block(block, read_count, is_idle, &self.options)
     }
@@ -154,8 +159,7 @@ impl Scheduler {
                 deferred.push(known);
                 continue;
             }
-            let (file, index) = known.block;
-            let statistics = log.list_blocks(file, index..index + 1, 1).pop();
+            let statistics = get_statistics(log, known.block);
             if let Some(current) = statistics.and_then(|block| self.rate_block(log, &block))
                 && (current.is_idle || !known.is_idle)
             {
@@ -168,17 +172,27 @@ impl Scheduler {
         blocks
     }
 
-    fn build_tasks(&self, group: GroupId, mut blocks: Vec<BlockKey>) -> Vec<CompactionTask> {
-        let block_bytes = self.options.block_bytes;
+    /// Returns one task for `blocks`, which are ascending and belong to one file.
+    fn build_task(&self, log: &LogState, group: GroupId, blocks: &[BlockKey]) -> CompactionTask {
+        let (id, block_bytes) = (blocks[0].0, self.options.block_bytes);
         let get_range =
             |&(_, index): &BlockKey| ByteRange::new(index * block_bytes, (index + 1) * block_bytes);
-        let build_task = |blocks: &[BlockKey]| CompactionTask {
-            file: FileKey { group, id: blocks[0].0 },
-            ranges: blocks.iter().map(get_range).collect(),
+        let has_write_after = |&version: &Version| {
+            let mut statistics = blocks.iter().filter_map(|&block| get_statistics(log, block));
+            statistics.any(|block| block.last_version > version)
         };
-        blocks.sort_unstable();
-        blocks.chunk_by(|left, right| left.0 == right.0).map(build_task).collect()
+        let idle_file = log.get_file_statistics(id).filter(|file| self.is_idle(file.idle_ms));
+        let floor = idle_file.map(|file| file.history_floor).filter(|&floor| floor > Version(0));
+        CompactionTask {
+            file: FileKey { group, id },
+            ranges: blocks.iter().map(get_range).collect(),
+            base_version: floor.filter(has_write_after),
+        }
     }
+}
+
+fn get_statistics(log: &LogState, (file, index): BlockKey) -> Option<BlockStatistics> {
+    log.list_blocks(file, index..index + 1, 1).pop()
 }
 
 impl SchedulerState {

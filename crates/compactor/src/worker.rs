@@ -128,6 +128,12 @@ impl Worker {
     async fn compact_blocks(&self, task: &CompactionTask) -> Result<u64> {
         // Fencing applies only to commits that create a version.
         let file = self.client.attach_file(task.file, 0);
-        file.pin(VersionSelector::Latest).await?.commit_image(&task.ranges).await
+        let base = match task.base_version {
+            Some(version) => {
+                Some(file.open_unpinned(VersionSelector::Number(version), false).await?)
+            }
+            None => None,
+        };
+        file.pin(VersionSelector::Latest).await?.commit_image(&task.ranges, base.as_ref()).await
     }
 }

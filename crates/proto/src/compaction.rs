@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ByteRange, FileKey, GroupId, NodeId, define_methods};
+use crate::{ByteRange, FileKey, GroupId, NodeId, Version, define_methods};
 
 define_methods! {
     600, Node: TakeCompactionTasks => Vec<CompactionTask>;
@@ -26,6 +26,8 @@ pub struct TakeCompactionTasks {
 pub struct CompactionTask {
     pub file: FileKey,
     pub ranges: Vec<ByteRange>,
+    /// An older version that stays retained, and so needs an image too.
+    pub base_version: Option<Version>,
 }
 
 /// The state of compaction in one log group, as its leader sees it.
