@@ -2,7 +2,15 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{GroupId, NodeId};
+use crate::{GroupId, NodeId, define_methods};
+
+define_methods! {
+    710, Reader: GetReplicaStatus => Vec<ReplicaStatus>;
+}
+
+/// Returns the status of each replica on the recipient, which must have the log role.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetReplicaStatus;
 
 /// One node's view of a Raft group.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

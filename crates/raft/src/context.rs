@@ -57,6 +57,10 @@ impl HostContext {
             || self.lost_nodes.lock().contains(&node)
     }
 
+    pub fn list_replica_statuses(&self) -> Vec<ReplicaStatus> {
+        self.drivers.read().values().map(|driver| driver.status.lock().clone()).collect()
+    }
+
     /// Drops `envelope` if its group is not open or has a full queue. Raft repeats lost messages.
     pub fn deliver_envelope(&self, envelope: Envelope) {
         if let Some(driver) = self.drivers.read().get(&envelope.group) {

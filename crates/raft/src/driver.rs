@@ -8,9 +8,11 @@ mod commands;
 mod elections;
 mod peers;
 mod persistence;
+mod probes;
 mod reconfiguration;
 mod restart;
 mod snapshots;
+mod transfer;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -74,6 +76,12 @@ struct Driver<S: StateMachine> {
     membership: Membership,
     /// Present while this node leads.
     leader_requests: Option<LeaderRequests<S::Output>>,
+    /// The committed index at each of the last two ticks, oldest first.
+    earlier_committed_indexes: [u64; 2],
+    /// The last time at which no voter was much faster than this node.
+    last_fast_time: Instant,
+    /// For how many ticks this node has led without a responsive quorum.
+    isolated_tick_count: usize,
 
     pending_writes: VecDeque<PendingWrite>,
     submitted_state: DurableState,
@@ -164,6 +172,9 @@ impl<S: StateMachine> Driver<S> {
             dispatched_position: snapshot.position,
             membership: snapshot.membership,
             leader_requests: None,
+            earlier_committed_indexes: [0; 2],
+            last_fast_time: Instant::now(),
+            isolated_tick_count: 0,
             pending_writes: VecDeque::new(),
             submitted_state: DurableState::default(),
             last_write_time: Instant::now(),
@@ -222,7 +233,7 @@ impl<S: StateMachine> Driver<S> {
             Event::ChangeVoters { term, voters, completion } => {
                 self.start_voter_change(term, voters, completion);
             }
-            Event::TransferLeadership(target) => self.transfer_leadership([target]),
+            Event::TransferLeadership(target) => self.handle_transfer_request(target),
             Event::SnapshotUnreadable => self.node.store().is_snapshot_requested.set(true),
             Event::Stop => self.is_stopping = true,
         }
@@ -233,8 +244,9 @@ impl<S: StateMachine> Driver<S> {
         self.advance_recovery();
         self.submit_idle_state();
         self.release_log();
-        self.avoid_slow_disk();
+        self.check_isolation();
         self.tick_election_timer();
+        self.check_own_speed();
         self.publish_status();
     }
 

@@ -6,7 +6,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use piecelog_proto::consensus::ReplicaStatus;
+use piecelog_proto::consensus::{GetReplicaStatus, ReplicaStatus};
 use piecelog_proto::{GroupId, NodeId};
 use piecelog_rpc::{ClusterRouter, Router};
 use piecelog_runtime::{Environment, Task};
@@ -32,7 +32,7 @@ struct Host {
     context: Arc<HostContext>,
     witness: DiskWitness,
     groups: Mutex<BTreeMap<GroupId, GroupSlot>>,
-    _tasks: [Task; 2],
+    _tasks: Vec<Task>,
 }
 
 enum GroupSlot {
@@ -70,7 +70,7 @@ impl RaftHost {
         witness: DiskWitness,
         options: RaftOptions,
     ) -> io::Result<Self> {
-        let (wal, mut logs, wal_task) =
+        let (wal, mut logs, mut tasks) =
             WriteAheadLog::open(&environment, &directory.join("wal"), &options).await?;
         let (snapshots, snapshot_groups) =
             SnapshotDirectory::open(&environment, directory.join("snapshots"), &options).await?;
@@ -91,7 +91,7 @@ impl RaftHost {
             lost_nodes: Mutex::default(),
         });
         let groups = Mutex::new(groups);
-        let tasks = [wal_task, context.environment.spawn(detect_successors(context.clone()))];
+        tasks.push(context.environment.spawn(detect_successors(context.clone())));
         Ok(Self(Arc::new(Host { context, witness, groups, _tasks: tasks })))
     }
 
@@ -102,6 +102,9 @@ impl RaftHost {
         });
         router.add_handler(context, |context, GetNodeId, _, responder| {
             responder.respond(Ok(context.node));
+        });
+        router.add_handler(context, |context, GetReplicaStatus, _, responder| {
+            responder.respond(Ok(context.list_replica_statuses()));
         });
         router.add_async_handler(context, HostContext::serve_snapshot_frame);
     }
@@ -159,11 +162,10 @@ impl RaftHost {
     }
 
     pub fn list_replica_statuses(&self) -> Vec<ReplicaStatus> {
-        let drivers = self.0.context.drivers.read();
-        drivers.values().map(|driver| driver.status.lock().clone()).collect()
+        self.0.context.list_replica_statuses()
     }
 
-    /// Resolves when the write-ahead log has failed in several files in a row, and has stopped.
+    /// Resolves when the write-ahead log has failed many times in a row, so the disk is unusable.
     pub async fn wait_for_failure(&self) -> io::Error {
         self.0.context.wal.wait_for_failure().await
     }

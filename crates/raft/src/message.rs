@@ -4,6 +4,8 @@
 //! network, and makes forwarded proposals and ReadIndex requests unrepresentable: a duplicate of
 //! either would be unsafe.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use piecelog_proto::{GroupId, NodeId, define_methods};
 use raft::eraftpb::{Message, MessageType};
@@ -37,9 +39,17 @@ pub(crate) struct Envelope {
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Content {
     Raft(RaftMessage),
-    /// Asks for a `ProbeResponse`.
-    Probe(Report),
-    ProbeResponse(Report),
+    ProbeRequest(Probe),
+    ProbeResponse(Probe),
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Probe {
+    pub report: Report,
+    /// The uptime of the requesting host when it sent the request.
+    pub request_time: Duration,
+    /// The round-trip time between the sender and its nearest voter.
+    pub best_round_trip: Option<Duration>,
 }
 
 /// Returns the frame at `offset` of the recipient's snapshot file, if that is at `snapshot_index`.

@@ -10,8 +10,10 @@ pub struct RaftOptions {
     pub election_timeout: Duration,
     /// A restarted replica whose disk is intact waits this long for a silent member.
     pub recovery_timeout: Duration,
-    /// A leader whose disk is this far behind those of its followers transfers its leadership.
-    pub slow_disk_timeout: Duration,
+    /// A leader whose disk or network is slower than a follower's for this long steps down.
+    pub slow_leader_timeout: Duration,
+    /// A shorter round-trip time never counts as slow.
+    pub slow_round_trip: Duration,
     /// The size of one file of the write-ahead log.
     pub segment_bytes: u64,
     /// Snapshots keep the write-ahead log at this size, or at twice their own if that is more.
@@ -34,7 +36,8 @@ impl Default for RaftOptions {
             tick_interval: Duration::from_millis(50),
             election_timeout: Duration::from_millis(500),
             recovery_timeout: Duration::from_millis(500),
-            slow_disk_timeout: Duration::from_secs(2),
+            slow_leader_timeout: Duration::from_secs(2),
+            slow_round_trip: Duration::from_millis(40),
             segment_bytes: 8 << 20,
             log_bytes: 48 << 20,
             retained_entry_bytes: 4 << 20,

@@ -15,8 +15,10 @@ use crate::message::GetNodeId;
 pub(crate) async fn detect_successors(host: Arc<HostContext>) {
     loop {
         tokio::time::sleep(host.options.recovery_timeout).await;
-        let awaited_nodes: BTreeSet<NodeId> = (host.drivers.read().values())
-            .flat_map(|driver| driver.status.lock().awaited_nodes.clone())
+        let awaited_nodes: BTreeSet<NodeId> = host
+            .list_replica_statuses()
+            .into_iter()
+            .flat_map(|status| status.awaited_nodes)
             .collect();
         for node in awaited_nodes {
             if let Some(successor) = find_successor(&host, node).await {

@@ -44,6 +44,7 @@ struct Queue {
 }
 
 pub(crate) struct WriteAheadLog {
+    environment: Environment,
     options: RaftOptions,
     directory: SegmentDirectory,
     queue: Mutex<Queue>,
@@ -52,20 +53,22 @@ pub(crate) struct WriteAheadLog {
     record_queued: Notify,
     retention: Mutex<Retention>,
     segment_released: Notify,
-    is_disk_full: AtomicBool,
+    /// Whether the spare files cannot be replenished. The log then shrinks as far as it can.
+    is_space_low: AtomicBool,
     failure: SetOnce<io::Error>,
 }
 
 impl WriteAheadLog {
-    /// Also returns the recovered log of each group, and the task that writes and recycles segments.
+    /// Also returns the recovered log of each group, and the tasks that write and recycle segments.
     pub async fn open(
         environment: &Environment,
         path: &Path,
         options: &RaftOptions,
-    ) -> io::Result<(Arc<Self>, BTreeMap<GroupId, RecoveredLog>, Task)> {
+    ) -> io::Result<(Arc<Self>, BTreeMap<GroupId, RecoveredLog>, Vec<Task>)> {
         let (directory, sequences) = SegmentDirectory::open(environment, path).await?;
         let replay = Replay::read_segments(&directory, &sequences).await?;
         let wal = Arc::new(Self {
+            environment: environment.clone(),
             options: options.clone(),
             directory,
             queue: Mutex::default(),
@@ -73,20 +76,17 @@ impl WriteAheadLog {
             record_queued: Notify::new(),
             retention: Mutex::new(replay.retention),
             segment_released: Notify::new(),
-            is_disk_full: AtomicBool::new(false),
+            is_space_low: AtomicBool::new(false),
             failure: SetOnce::new(),
         });
         let (segment_sender, segment_receiver) = mpsc::channel(1);
         let writer = Writer::new(wal.clone(), segment_receiver, replay.last_batch_number);
-        let maintenance_tasks = [
+        let tasks = vec![
+            environment.spawn(writer.run()),
             environment.spawn(wal.clone().prepare_segments(segment_sender)),
             environment.spawn(wal.clone().recycle_segments()),
         ];
-        let task = environment.spawn(async move {
-            writer.run().await;
-            drop(maintenance_tasks);
-        });
-        Ok((wal, replay.logs, task))
+        Ok((wal, replay.logs, tasks))
     }
 
     pub fn submit_update(
@@ -119,8 +119,8 @@ impl WriteAheadLog {
     /// submit its entries again.
     pub fn is_release_due(&self, group: GroupId) -> bool {
         let retention = self.retention.lock();
-        let is_disk_full = self.is_disk_full.load(Ordering::Relaxed);
-        let budget = if is_disk_full { 1 } else { retention.compute_segment_budget(&self.options) };
+        let is_space_low = self.is_space_low.load(Ordering::Relaxed);
+        let budget = if is_space_low { 1 } else { retention.compute_segment_budget(&self.options) };
         retention.needs_older_segment(group, budget)
     }
 

@@ -1,7 +1,7 @@
-//! Decides when to start an election, and when to hand the leadership to another voter.
+//! Decides when to start an election.
 
-use piecelog_proto::NodeId;
-use raft::{ProgressState, StateRole};
+use piecelog_proto::RpcError;
+use raft::StateRole;
 
 use super::Driver;
 use crate::StateMachine;
@@ -10,11 +10,15 @@ use crate::StateMachine;
 const TICKS_PER_RANK: usize = 2;
 /// A repeated election is delayed by a random number of ticks below this one.
 const RETRY_JITTER_TICKS: u64 = 4;
-/// A follower counts as responsive for this many ticks after its last message.
-const RESPONSIVE_TICKS: u32 = 3;
+/// A follower checks its connection to a leader that has been silent for this many ticks.
+const CONNECTION_CHECK_TICKS: usize = 2;
 
 impl<S: StateMachine> Driver<S> {
     pub(super) fn tick_election_timer(&mut self) {
+        // A pre-vote disturbs nobody, so it is repeated early.
+        if self.node.raft.state == StateRole::PreCandidate || self.is_leader_disconnected() {
+            self.expire_leader_timeout();
+        }
         if self.is_leader() || self.may_campaign() {
             // This overrides the library's choice, which does not come from the environment.
             let timeout_ticks = self.choose_election_timeout();
@@ -35,7 +39,16 @@ impl<S: StateMachine> Driver<S> {
 
     /// Acts as if the leader had been silent for the election timeout.
     pub(super) fn expire_leader_timeout(&mut self) {
-        self.node.raft.election_elapsed = self.node.raft.election_timeout();
+        let raft = &mut self.node.raft;
+        raft.election_elapsed = raft.election_elapsed.max(raft.election_timeout());
+    }
+
+    /// Detects the end of the leader's process long before the election timeout.
+    fn is_leader_disconnected(&self) -> bool {
+        let is_refused = |leader| matches!(self.send_probe(leader), Err(RpcError::Refused(_)));
+        !self.is_leader()
+            && self.node.raft.election_elapsed >= CONNECTION_CHECK_TICKS
+            && self.get_leader().is_some_and(is_refused)
     }
 
     fn choose_election_timeout(&self) -> usize {
@@ -48,35 +61,5 @@ impl<S: StateMachine> Driver<S> {
         };
         // The additional tick lets the other voters time out first; until then they ignore requests.
         self.node.raft.election_timeout() + 1 + rank * TICKS_PER_RANK + jitter_ticks as usize
-    }
-
-    /// Returns the matched index of `follower` if it is responsive and receives new entries.
-    pub(super) fn get_replicated_index(&self, follower: NodeId) -> Option<u64> {
-        let progress = self.node.raft.prs().get(follower.0)?;
-        let silence = self.get_contact_time(follower)?.elapsed();
-        let is_responsive = silence < self.host.options.tick_interval * RESPONSIVE_TICKS;
-        (is_responsive && progress.state == ProgressState::Replicate).then_some(progress.matched)
-    }
-
-    /// Starts a transfer to the most up-to-date responsive voter among `targets`.
-    pub(super) fn transfer_leadership(&mut self, targets: impl IntoIterator<Item = NodeId>) {
-        if !self.is_leader() || self.node.raft.lead_transferee.is_some() {
-            return;
-        }
-        let rate_target = |target| Some((self.get_replicated_index(target)?, target));
-        if let Some((_, target)) = targets.into_iter().filter_map(rate_target).max() {
-            self.node.transfer_leader(target.0);
-        }
-    }
-
-    /// Gives up the leadership before the backlog of a stalled disk makes it refuse commands.
-    pub(super) fn avoid_slow_disk(&mut self) {
-        let log = &self.node.raft.raft_log;
-        let write_duration = self.pending_writes.front().map(|write| write.start_time.elapsed());
-        if log.committed > log.persisted
-            && write_duration > Some(self.host.options.slow_disk_timeout)
-        {
-            self.transfer_leadership(self.membership.voters.clone());
-        }
     }
 }

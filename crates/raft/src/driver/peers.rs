@@ -3,6 +3,8 @@
 //! A peer may lose data whenever it restarts. A message is therefore addressed to the incarnation
 //! whose messages caused it, and what one incarnation acknowledged never counts for another.
 
+use std::time::Duration;
+
 use piecelog_proto::{NodeId, RpcError};
 use raft::SnapshotStatus;
 use raft::eraftpb::{Message, MessageType};
@@ -12,10 +14,15 @@ use super::Driver;
 use crate::StateMachine;
 use crate::message::{Content, Envelope, Incarnation, RaftMessage};
 
+#[derive(Default)]
 pub(super) struct Peer {
-    incarnation: Incarnation,
+    incarnation: Option<Incarnation>,
     /// When the peer last addressed the current incarnation of this replica.
     contact_time: Option<Instant>,
+    /// The last round-trip time to the peer.
+    pub round_trip: Option<Duration>,
+    /// The round-trip time between the peer and its nearest voter.
+    pub best_round_trip: Option<Duration>,
 }
 
 impl<S: StateMachine> Driver<S> {
@@ -26,17 +33,15 @@ impl<S: StateMachine> Driver<S> {
     pub(super) fn handle_envelope(&mut self, envelope: Envelope) {
         let Envelope { sender, sender_incarnation: incarnation, .. } = envelope;
         let is_current = envelope.recipient_incarnation == Some(self.incarnation);
-        let peer = Peer { incarnation, contact_time: is_current.then(Instant::now) };
-        if self.peers.insert(sender, peer).is_some_and(|old| old.incarnation != incarnation) {
+        let peer = self.peers.entry(sender).or_default();
+        peer.contact_time = is_current.then(Instant::now);
+        if peer.incarnation.replace(incarnation).is_some_and(|old| old != incarnation) {
             self.reset_peer(sender);
         }
         match envelope.content {
-            _ if !is_current => self.send_probe(sender),
-            Content::Probe(report) => {
-                self.handle_report(sender, &report);
-                drop(self.send_content(sender, Content::ProbeResponse(self.create_report())));
-            }
-            Content::ProbeResponse(report) => self.handle_report(sender, &report),
+            _ if !is_current => drop(self.send_probe(sender)),
+            Content::ProbeRequest(probe) => self.handle_probe_request(sender, &probe),
+            Content::ProbeResponse(probe) => self.handle_probe_response(sender, &probe),
             Content::Raft(message) => {
                 if let Some(message) = message.into_raft(sender, self.host.node)
                     && self.is_message_permitted(&message)
@@ -94,18 +99,14 @@ impl<S: StateMachine> Driver<S> {
         }
     }
 
-    pub(super) fn send_probe(&self, recipient: NodeId) {
-        drop(self.send_content(recipient, Content::Probe(self.create_report())));
-    }
-
-    fn send_content(&self, recipient: NodeId, content: Content) -> Result<(), RpcError> {
+    pub(super) fn send_content(&self, recipient: NodeId, content: Content) -> Result<(), RpcError> {
         let cluster_router = &self.host.cluster_router;
         let endpoint = cluster_router.get_endpoint(recipient).ok_or(RpcError::StaleMap)?;
         let envelope = Envelope {
             group: self.replica.group,
             sender: self.host.node,
             sender_incarnation: self.incarnation,
-            recipient_incarnation: self.peers.get(&recipient).map(|peer| peer.incarnation),
+            recipient_incarnation: self.peers.get(&recipient).and_then(|peer| peer.incarnation),
             content,
         };
         cluster_router.pool().notify(&endpoint, &envelope, Vec::new())

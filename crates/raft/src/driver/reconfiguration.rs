@@ -57,7 +57,7 @@ impl<S: StateMachine> Driver<S> {
         }
         let Some(change) = &mut requests.voter_change else { return };
         let (voters, target_index) = (change.voters.clone(), change.target_index);
-        if change.target_time.elapsed() > self.host.options.slow_disk_timeout {
+        if change.target_time.elapsed() > self.host.options.slow_leader_timeout {
             (change.target_index, change.target_time) = (raft.raft_log.committed, Instant::now());
         }
         if let Some(step) = self.choose_next_change(voters, target_index) {

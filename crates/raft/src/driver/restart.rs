@@ -10,28 +10,6 @@ use crate::log::LogPosition;
 use crate::recovery::{Recovery, Report, VoteLimits};
 
 impl<S: StateMachine> Driver<S> {
-    pub(super) fn create_report(&self) -> Report {
-        Report {
-            term: self.node.raft.term,
-            last_position: self.get_last_position(),
-            committed_position: self.dispatched_position,
-            membership: self.membership.clone(),
-        }
-    }
-
-    /// Asks for reports during recovery. Afterwards, it exchanges incarnations with new members,
-    /// so that the first message of an election is not discarded.
-    pub(super) fn probe_peers(&self) {
-        let mut peers = self.membership.list_members();
-        if let Some(recovery) = &self.recovery {
-            peers.extend(recovery.list_other_voters().chain(self.peers.keys().copied()));
-        } else {
-            peers.retain(|&peer| self.get_contact_time(peer).is_none());
-        }
-        peers.remove(&self.host.node);
-        peers.into_iter().for_each(|peer| self.send_probe(peer));
-    }
-
     pub(super) fn handle_report(&mut self, sender: NodeId, report: &Report) {
         // The replica with the longest log must learn that it is a voter, even without a leader.
         let LogPosition { term, index } = report.committed_position;

@@ -96,6 +96,8 @@ impl<S: StateMachine> Driver<S> {
             return;
         }
         let Ok(permit) = self.host.snapshot_permit.clone().try_acquire_owned() else { return };
+        // The record lets the log release older segments even if it can write nothing later.
+        self.submit_write(self.node.store().log.get_last_position(), false);
         let (sender, chunks) = oneshot::channel();
         self.send_job(ApplierJob::CaptureSnapshot(sender));
         let metadata = SnapshotMetadata { position, membership: self.membership.clone() };
@@ -149,12 +151,16 @@ impl<S: StateMachine> Driver<S> {
     ) {
         let (host, group) = (self.host.clone(), self.replica.group);
         self.snapshots.job = Some(self.host.environment.spawn(async move {
-            match job.await {
+            let error = match job.await {
                 Ok(outcome) => return outcome,
-                Err(error) => tracing::warn!(%group, %error, "cannot store a snapshot"),
-            }
-            // The next job repeats the removal and reports its error.
+                Err(error) => error,
+            };
+            tracing::warn!(%group, %error, "cannot store a snapshot");
+            // If these steps fail, the next job repeats them.
             drop(host.snapshots.remove_partial_file(group).await);
+            if error.kind() == io::ErrorKind::StorageFull {
+                drop(host.wal.release_spare_files().await);
+            }
             tokio::time::sleep(RETRY_DELAY).await;
             SnapshotOutcome::Failed
         }));

@@ -36,16 +36,21 @@ impl Replay {
     ) -> io::Result<Self> {
         let mut replay = Self::default();
         for &sequence in sequences {
+            let batches = match directory.open_segment(sequence).await {
+                Err(error) if error.kind() == io::ErrorKind::InvalidData => None,
+                reader => Some(reader?.scan_batches().await?.batches),
+            };
+            if batches.as_ref().is_some_and(Vec::is_empty) {
+                // On a full disk, this may be the only file in which the log can continue.
+                directory.recycle_segment(sequence).await?;
+                continue;
+            }
             replay.retention.add_segment(sequence);
-            match directory.open_segment(sequence).await {
-                Err(error) if error.kind() == io::ErrorKind::InvalidData => {
-                    replay.record_damage(sequence);
-                }
-                reader => {
-                    for batch in reader?.scan_batches().await?.batches {
-                        replay.apply_batch(sequence, batch.body).map_err(io::Error::other)?;
-                    }
-                }
+            if batches.is_none() {
+                replay.record_damage(sequence);
+            }
+            for batch in batches.into_iter().flatten() {
+                replay.apply_batch(sequence, batch.body).map_err(io::Error::other)?;
             }
         }
         Ok(replay)

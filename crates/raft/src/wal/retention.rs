@@ -47,10 +47,6 @@ impl Retention {
         self.segments.push_back(sequence);
     }
 
-    pub fn count_segments(&self) -> usize {
-        self.segments.len()
-    }
-
     /// Notes a durable record in the last segment. `previous_index` is `None` for a removal.
     pub fn add_record(&mut self, group: GroupId, previous_index: Option<u64>) {
         let Some(previous_index) = previous_index else {
@@ -90,6 +86,19 @@ impl Retention {
         let release_bytes: u64 =
             self.groups.values().map(|usage| usage.snapshot_bytes + rewrite_bytes).sum();
         options.log_bytes.max(2 * release_bytes).div_ceil(options.segment_bytes) as usize + 1
+    }
+
+    /// Returns the number of free files that reserve the space for a segment and the next snapshot.
+    pub fn compute_spare_count(&self, options: &RaftOptions) -> usize {
+        let snapshot_bytes = self.groups.values().map(|usage| usage.snapshot_bytes).max();
+        2 + (snapshot_bytes.unwrap_or(0) * 3 / 2 / options.segment_bytes) as usize
+    }
+
+    pub fn compute_max_free_count(&self, options: &RaftOptions) -> usize {
+        let unused_budget =
+            self.compute_segment_budget(options).saturating_sub(self.segments.len());
+        // The log exceeds its budget while snapshots are being written.
+        unused_budget + self.compute_spare_count(options) + 2
     }
 
     /// Returns whether `group` needs a segment other than the newest `segment_count`.

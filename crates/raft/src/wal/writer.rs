@@ -2,7 +2,6 @@
 //!
 //! A batch whose write or fsync fails is repeated in another segment, never in the same one (I7).
 
-use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
@@ -11,11 +10,7 @@ use piecelog_proto::codec;
 use piecelog_segment::{Durability, SegmentWriter, compute_batch_length};
 use tokio::sync::mpsc;
 
-use super::maintenance::RETRY_DELAY;
 use super::{Queue, Submission, WriteAheadLog};
-
-/// The log stops when one batch has failed this often for a reason other than a full disk.
-const MAX_FAILURE_COUNT: u32 = 8;
 
 pub(super) struct Writer {
     wal: Arc<WriteAheadLog>,
@@ -43,30 +38,22 @@ impl Writer {
             let byte_count = records.len();
             self.last_batch_number += 1;
             let body = [codec::encode(&self.last_batch_number).into(), records.into()];
-            if let Err(error) = self.write_batch(&body).await {
-                drop(self.wal.failure.set(error));
-                return;
-            }
+            self.write_batch(&body).await;
             self.wal.queued_bytes.fetch_sub(byte_count, Ordering::Relaxed);
             self.complete_submissions(submissions);
         }
     }
 
-    async fn write_batch(&mut self, body: &[Bytes]) -> io::Result<()> {
+    async fn write_batch(&mut self, body: &[Bytes]) {
         let length = compute_batch_length(body.iter().map(|buffer| buffer.len() as u64).sum());
         let mut failure_count = 0;
         loop {
             let mut segment = self.take_segment(length).await;
             let Err(error) = segment.append(body.to_vec(), Durability::Synced).await else {
                 self.segment = Some(segment);
-                return Ok(());
+                return;
             };
-            tracing::warn!(%error, "cannot append to log segment {}", segment.sequence());
-            failure_count += u32::from(error.kind() != io::ErrorKind::StorageFull);
-            if failure_count == MAX_FAILURE_COUNT {
-                return Err(error);
-            }
-            tokio::time::sleep(RETRY_DELAY).await;
+            self.wal.wait_before_retry(error, &mut failure_count).await;
         }
     }
 

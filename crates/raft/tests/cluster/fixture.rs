@@ -1,157 +1,170 @@
-//! Raft hosts on loopback sockets and temporary directories, each in a runtime of its own.
+//! A simulated cluster, and the state machine that it replicates.
 
 use std::collections::BTreeMap;
+use std::io;
+use std::ops::Range;
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::time::Duration;
 
-use piecelog_proto::cluster::{ClusterMap, NodeInfo, NodeRoles, NodeState};
-use piecelog_proto::{ClusterId, GroupId, NodeId, Role, RpcError};
-use piecelog_raft::{GroupOrigin, RaftHost, RaftOptions, Replica, StateMachine};
-use piecelog_rpc::*;
-use piecelog_runtime::Environment;
-use piecelog_witness::{DiskWitness, WitnessOptions};
-use tempfile::TempDir;
-use tokio::net::TcpSocket;
-use tokio::runtime::Runtime;
-use tokio::time::Instant;
+use bytes::Bytes;
+use piecelog_proto::NodeId;
+use piecelog_proto::cluster::ClusterMap;
+use piecelog_proto::codec::{self, DecodeError};
+use piecelog_raft::{RaftOptions, Replica, SnapshotChunks, StateMachine};
+use piecelog_sim_platform::{Disk, Machine, Simulation};
+use tokio::time::{Instant, sleep};
 
-pub const FOUNDERS: [u64; 3] = [1, 2, 3];
-pub const GROUPS: [GroupId; 2] = [GroupId(1), GroupId(2)];
+use crate::node::{FOUNDERS, Node, NodeSettings, create_map, start_node};
 
-pub struct Node<S: StateMachine> {
-    /// It is dropped first, which ends all tasks as abruptly as the end of a process.
-    pub runtime: Runtime,
-    pub host: RaftHost,
-    /// One for each of `GROUPS`.
-    pub replicas: Vec<Replica<S>>,
-    _server: Server,
-}
+/// Appends each number that exceeds the last, so that a repeated command has no effect.
+#[derive(Default)]
+pub struct NumberList(pub Vec<u64>);
 
-pub struct Cluster<S: StateMachine> {
-    pub nodes: BTreeMap<u64, Node<S>>,
-    pub map: ClusterMap,
-    options: RaftOptions,
-    directory: TempDir,
-    /// Bound sockets, which keep the port of a stopped node from being reassigned.
-    _ports: Vec<TcpSocket>,
-}
+impl StateMachine for NumberList {
+    /// The number, and padding.
+    type Command = (u64, Bytes);
+    /// The length of the list.
+    type Output = usize;
 
-struct NodeAuthenticator;
+    fn apply(&mut self, (number, _): Self::Command) -> usize {
+        if self.0.last() < Some(&number) {
+            self.0.push(number);
+        }
+        self.0.len()
+    }
 
-impl Authenticator for NodeAuthenticator {
-    fn authenticate(&self, _: &Secret) -> Result<Arc<Grant>, RpcError> {
-        Ok(Grant::new(Role::Node))
+    fn create_snapshot(&mut self) -> SnapshotChunks {
+        Box::new(self.0.chunks(1000).map(codec::encode).collect::<Vec<_>>().into_iter())
+    }
+
+    fn restore_chunk(&mut self, chunk: &[u8]) -> Result<(), DecodeError> {
+        codec::decode(chunk).map(|numbers: Vec<u64>| self.0.extend(numbers))
     }
 }
 
-impl<S: StateMachine + Default> Cluster<S> {
-    /// Starts the founders. The map also has the nodes 4 to 6.
-    pub fn start(options: RaftOptions, directory: TempDir) -> Self {
-        let mut map = ClusterMap { version: 1, ..ClusterMap::default() };
-        let reserve_port = |id| {
-            let socket = TcpSocket::new_v4().unwrap();
-            socket.set_reuseaddr(true).unwrap();
-            socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
-            let info = NodeInfo {
-                name: format!("node-{id}"),
-                address: socket.local_addr().unwrap().to_string().into(),
-                roles: NodeRoles { storage: false, log: true },
-                failure_domain: String::new(),
-                is_up: true,
-                state: NodeState::Active,
-            };
-            map.nodes.insert(NodeId(id), info);
-            socket
-        };
-        let _ports = (1..=6).map(reserve_port).collect();
-        map.raft_groups.insert(GROUPS[0], map.nodes.keys().copied().collect());
-        let mut cluster = Self { nodes: BTreeMap::new(), map, options, directory, _ports };
-        FOUNDERS.into_iter().for_each(|id| cluster.start_node(id));
+pub fn create_command(number: u64) -> (u64, Bytes) {
+    (number, Bytes::from_static(&[0; 200]))
+}
+
+pub struct Cluster {
+    pub simulation: Simulation,
+    /// The founders, and the machines 4 to 6.
+    pub machines: BTreeMap<u64, Machine>,
+    pub nodes: BTreeMap<u64, Node<NumberList>>,
+    pub map: ClusterMap,
+}
+
+/// Runs `scenario` on a cluster that truncates its log after about 100 commands.
+pub fn run_cluster<T>(seed: u64, scenario: impl AsyncFnOnce(&mut Cluster) -> T) -> T {
+    Simulation::run(seed, async |simulation| scenario(&mut Cluster::start(simulation).await).await)
+}
+
+impl Cluster {
+    pub async fn start(simulation: Simulation) -> Self {
+        let machines: BTreeMap<_, _> =
+            (1..=6).map(|id| (id, simulation.add_machine(&id.to_string()))).collect();
+        let map = create_map(machines.values().map(|machine| format!("{}:1", machine.host())));
+        let mut cluster = Self { simulation, machines, nodes: BTreeMap::new(), map };
+        cluster.start_nodes(&FOUNDERS).await;
         cluster
     }
 
-    pub fn get_directory(&self, id: u64) -> PathBuf {
-        self.directory.path().join(id.to_string())
-    }
-
-    pub fn start_node(&mut self, id: u64) {
-        let runtime =
-            tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build();
-        let runtime = runtime.unwrap();
-        let (host, _server) = runtime.block_on(self.open_host(NodeId(id)));
-        let origin = if FOUNDERS.contains(&id) {
-            GroupOrigin::Founder { voters: FOUNDERS.map(NodeId).to_vec() }
-        } else {
-            GroupOrigin::Learner
+    pub async fn try_start_node(&mut self, id: u64) -> io::Result<()> {
+        let options = RaftOptions {
+            segment_bytes: 128 << 10,
+            log_bytes: 256 << 10,
+            retained_entry_bytes: 1000,
+            snapshot_frame_bytes: 256,
+            ..RaftOptions::default()
         };
-        let open_group =
-            |group| runtime.block_on(host.open_group(group, origin.clone(), S::default));
-        let replicas = GROUPS.map(|group| open_group(group).unwrap()).to_vec();
-        self.nodes.insert(id, Node { runtime, host, replicas, _server });
-    }
-
-    pub fn stop_node(&mut self, id: u64) {
-        self.nodes.remove(&id).expect("the node is running");
-    }
-
-    async fn open_host(&self, node: NodeId) -> (RaftHost, Server) {
-        let environment = Environment::from_current_runtime();
-        let cluster_id = ClusterId(7);
-        let access = ClusterAccess {
-            cluster_id,
-            seeds: Vec::new(),
-            token: "node".into(),
-            ca_certificate: None,
+        let settings = NodeSettings {
+            id: NodeId(id),
+            directory: "/raft".into(),
+            map: self.map.clone(),
+            options,
         };
-        let pool = ConnectionPool::new(environment.clone(), &access, PoolOptions::default());
-        let peers = ClusterRouter::new(pool.unwrap(), &[]);
-        peers.install_map(Arc::new(self.map.clone()));
-
-        let directory = self.get_directory(node.0);
-        let options = WitnessOptions::default();
-        let witness =
-            DiskWitness::open(environment.clone(), &directory, node, peers.clone(), options);
-        let witness = witness.await.unwrap();
-        let mut router = Router::new(environment.clone());
-        witness.register_methods(&mut router);
-        let options = self.options.clone();
-        let host = RaftHost::open(environment.clone(), &directory, node, peers, witness, options);
-        let host = host.await.unwrap();
-        host.register_methods(&mut router);
-
-        let listener = environment.network().listen(&self.map.nodes[&node].address).await.unwrap();
-        let identity = ServerIdentity { cluster_id, node_id: node, certificate: None };
-        let authenticator = Arc::new(NodeAuthenticator);
-        (
-            host,
-            Server::start(listener, identity, authenticator, router, Default::default()).unwrap(),
-        )
+        self.kill_node(id);
+        let environment = self.machines[&id].start_process();
+        let listener = environment.network().listen(&self.map.nodes[&NodeId(id)].address).await?;
+        self.nodes.insert(id, start_node(environment, listener, settings).await?);
+        Ok(())
     }
 
-    pub fn get_replica(&self, id: u64) -> &Replica<S> {
+    pub async fn start_nodes(&mut self, ids: &[u64]) {
+        for &id in ids {
+            self.try_start_node(id).await.unwrap();
+        }
+    }
+
+    pub fn cut_power(&mut self, ids: &[u64]) {
+        for id in ids {
+            self.machines[id].cut_power();
+            self.nodes.remove(id);
+        }
+    }
+
+    pub fn kill_node(&mut self, id: u64) {
+        self.machines[&id].kill_process();
+        self.nodes.remove(&id);
+    }
+
+    pub fn get_disk(&self, id: u64) -> &Disk {
+        self.machines[&id].disk()
+    }
+
+    /// Returns a replica of the first group.
+    pub fn get_replica(&self, id: u64) -> &Replica<NumberList> {
         &self.nodes[&id].replicas[0]
     }
 
-    /// Returns the leader of the first group.
-    pub fn wait_for_leader(&self) -> u64 {
-        wait_for_value("a leader", || {
-            let states = self.nodes.keys().map(|&id| (id, self.get_replica(id).get_leadership()));
-            let (id, leadership) =
-                states.max_by_key(|(_, state)| (state.term, state.is_leading))?;
-            leadership.is_leading.then_some(id)
-        })
+    pub fn find_leader(&self) -> Option<u64> {
+        let states = self.nodes.keys().map(|&id| (id, self.get_replica(id).get_leadership()));
+        let leaders = states.filter(|(_, leadership)| leadership.is_leading);
+        Some(leaders.max_by_key(|(_, leadership)| leadership.term)?.0)
+    }
+
+    pub async fn wait_until(&self, description: &str, mut condition: impl AsyncFnMut() -> bool) {
+        let deadline = Instant::now() + Duration::from_secs(30);
+        while !condition().await {
+            let list_statuses = || {
+                Vec::from_iter(self.nodes.keys().map(|&id| (id, self.get_replica(id).get_status())))
+            };
+            assert!(
+                Instant::now() < deadline,
+                "timed out waiting for {description}: {:?}",
+                list_statuses()
+            );
+            sleep(Duration::from_millis(5)).await;
+        }
+    }
+
+    pub async fn wait_for_leader(&self) -> u64 {
+        self.wait_until("a leader", async || self.find_leader().is_some()).await;
+        self.find_leader().unwrap()
+    }
+
+    pub async fn append_numbers(&self, numbers: Range<u64>) {
+        for number in numbers {
+            let try_commit = async || {
+                let leader = self.get_replica(self.wait_for_leader().await);
+                leader.execute(create_command(number)).await.is_ok()
+            };
+            self.wait_until("a commit", try_commit).await;
+        }
+    }
+
+    /// Waits until each of the nodes `ids` has exactly the numbers below `count`.
+    pub async fn wait_for_numbers(&self, ids: &[u64], count: u64) {
+        for &id in ids {
+            let has_numbers =
+                async || self.get_replica(id).read_state().0.iter().copied().eq(0..count);
+            self.wait_until(&format!("{count} numbers on node {id}"), has_numbers).await;
+        }
     }
 }
 
-#[track_caller]
-pub fn wait_for_value<T>(description: &str, mut poll: impl FnMut() -> Option<T>) -> T {
-    let deadline = Instant::now() + Duration::from_secs(60);
-    loop {
-        if let Some(value) = poll() {
-            return value;
-        }
-        assert!(Instant::now() < deadline, "timed out waiting for {description}");
-        std::thread::sleep(Duration::from_millis(5));
-    }
+/// Returns the paths of the log segments, oldest first.
+pub fn list_segments(disk: &Disk) -> Vec<PathBuf> {
+    let paths = disk.list_files().into_iter().map(|(path, _)| path);
+    paths.filter(|path| path.extension().is_some_and(|extension| extension == "segment")).collect()
 }

@@ -1,111 +1,102 @@
-//! Commands, read barriers, failover and snapshots.
+//! Commands, read barriers, snapshots and full disks.
 
-use std::sync::mpsc;
-
-use bytes::Bytes;
-use futures::executor::block_on;
+use futures::future::{join, join_all};
 use piecelog_proto::{ErrorKind, NodeId, RpcError};
 use piecelog_raft::MAX_COMMAND_BYTES;
+use piecelog_sim_platform::DiskFaults;
 
-use crate::fixture::FOUNDERS;
-use crate::{start_cluster, start_truncating_cluster, wait_until};
+use crate::fixture::{create_command, list_segments, run_cluster};
+use crate::node::FOUNDERS;
 
 #[test]
 fn concurrent_commands_share_entries_and_receive_their_own_outputs() {
-    let cluster = start_cluster();
-    let leader = cluster.get_replica(cluster.wait_for_leader());
-    let (sender, receiver) = mpsc::channel();
-    for number in 0..20_000 {
-        let sender = sender.clone();
-        leader
-            .propose((number, Bytes::new()), move |output| sender.send((number, output)).unwrap());
-    }
-    for (number, output) in receiver.iter().take(20_000) {
-        assert_eq!(output, Ok(number as usize + 1));
-    }
-    assert!(*leader.watch_applied_index().borrow() < 20_000);
-    assert_eq!(block_on(leader.wait_for_read_barrier()), Ok(()));
-    cluster.wait_for_numbers(&FOUNDERS, 20_000);
+    run_cluster(0, async |cluster| {
+        let leader = cluster.get_replica(cluster.wait_for_leader().await);
+        let outputs =
+            join_all((0..5000).map(|number| leader.execute(create_command(number)))).await;
+        assert!(outputs.into_iter().eq((1..=5000).map(Ok)));
+        assert!(*leader.watch_applied_index().borrow() < 100);
+        assert_eq!(leader.wait_for_read_barrier().await, Ok(()));
+        cluster.wait_for_numbers(&FOUNDERS, 5000).await;
+    });
 }
 
 #[test]
 fn refused_commands_are_not_applied() {
-    let cluster = start_cluster();
-    cluster.append_numbers(0..1);
-    cluster.wait_for_numbers(&FOUNDERS, 1);
-    let leader_id = cluster.wait_for_leader();
-    let (leader, follower) =
-        (cluster.get_replica(leader_id), cluster.get_replica(leader_id % 3 + 1));
-    let not_leader = RpcError::NotLeader { leader: Some(NodeId(leader_id)) };
-    assert_eq!(block_on(follower.execute((7, Bytes::new()))), Err(not_leader.clone()));
-    assert_eq!(block_on(follower.wait_for_read_barrier()), Err(not_leader.clone()));
-    assert_eq!(block_on(leader.execute_in_term(1, (8, Bytes::new()))), Err(not_leader));
-    let result = block_on(leader.execute((9, vec![0; MAX_COMMAND_BYTES].into())));
-    assert!(
-        matches!(result, Err(RpcError::Failed(error)) if error.kind == ErrorKind::InvalidArgument)
-    );
-    cluster.append_numbers(1..2);
-    cluster.wait_for_numbers(&FOUNDERS, 2);
+    run_cluster(0, async |cluster| {
+        cluster.append_numbers(0..1).await;
+        cluster.wait_for_numbers(&FOUNDERS, 1).await;
+        let (leader, follower) = (cluster.get_replica(1), cluster.get_replica(2));
+        let not_leader = RpcError::NotLeader { leader: Some(NodeId(1)) };
+        assert_eq!(follower.execute(create_command(7)).await, Err(not_leader.clone()));
+        assert_eq!(follower.wait_for_read_barrier().await, Err(not_leader.clone()));
+        assert_eq!(leader.execute_in_term(1, create_command(8)).await, Err(not_leader));
+        let result = leader.execute((9, vec![0; MAX_COMMAND_BYTES].into())).await;
+        assert!(
+            matches!(result, Err(RpcError::Failed(error)) if error.kind == ErrorKind::InvalidArgument)
+        );
+
+        let large_command = (1, vec![0; MAX_COMMAND_BYTES - 100].into());
+        let results = join(leader.execute(large_command), leader.execute(create_command(10))).await;
+        assert_eq!(results, (Ok(2), Err(RpcError::Overloaded)));
+        cluster.wait_for_numbers(&FOUNDERS, 2).await;
+    });
 }
 
 #[test]
 fn a_leader_without_followers_confirms_neither_commands_nor_reads() {
-    let mut cluster = start_cluster();
-    let leader_id = cluster.wait_for_leader();
-    cluster.nodes.retain(|&id, _| id == leader_id);
-    let leader = cluster.get_replica(leader_id);
-    let requests =
-        futures::future::join(leader.execute((0, Bytes::new())), leader.wait_for_read_barrier());
-    let (command, read) = block_on(requests);
-    assert!(matches!(command, Err(RpcError::Interrupted(_) | RpcError::NotLeader { .. })));
-    assert_eq!(read, Err(RpcError::NotLeader { leader: None }));
-    assert!(leader.read_state().0.is_empty());
-}
-
-#[test]
-fn commands_survive_the_loss_of_each_leader() {
-    let mut cluster = start_cluster();
-    for round in 0..3 {
-        let leader = cluster.wait_for_leader();
-        cluster.stop_node(leader);
-        cluster.append_numbers(round * 10..round * 10 + 10);
-        cluster.start_node(leader);
-        cluster.wait_for_numbers(&FOUNDERS, round * 10 + 10);
-    }
+    run_cluster(0, async |cluster| {
+        assert_eq!(cluster.wait_for_leader().await, 1);
+        cluster.cut_power(&[2, 3]);
+        let leader = cluster.get_replica(1);
+        let (command, read) =
+            join(leader.execute(create_command(0)), leader.wait_for_read_barrier()).await;
+        assert!(matches!(command, Err(RpcError::Interrupted(_))));
+        assert_eq!(read, Err(RpcError::NotLeader { leader: None }));
+        assert!(leader.read_state().0.is_empty());
+    });
 }
 
 #[test]
 fn the_log_is_truncated_despite_an_idle_group_and_a_stopped_follower() {
-    let mut cluster = start_truncating_cluster();
-    wait_until("a commit in the idle group", || {
-        let mut replicas = cluster.nodes.values().map(|node| &node.replicas[1]);
-        replicas.any(|replica| block_on(replica.execute((77, Bytes::new()))).is_ok())
-    });
-    cluster.stop_node(3);
-    cluster.append_numbers(0..200);
-    wait_until("truncation", || cluster.list_segments(1).len() <= 4);
-    cluster.start_node(3);
-    cluster.wait_for_numbers(&FOUNDERS, 200);
-    wait_until("a downloaded snapshot", || {
-        cluster.get_replica(3).get_status().snapshot_index > 100
-    });
+    run_cluster(0, async |cluster| {
+        let idle_replica = &cluster.nodes[&1].replicas[1];
+        cluster
+            .wait_until("a commit", async || idle_replica.execute(create_command(77)).await.is_ok())
+            .await;
+        cluster.cut_power(&[3]);
+        cluster.append_numbers(0..1000).await;
+        cluster
+            .wait_until("truncation", async || list_segments(cluster.get_disk(1)).len() <= 4)
+            .await;
+        cluster.start_nodes(&[3]).await;
+        cluster.wait_for_numbers(&FOUNDERS, 1000).await;
 
-    cluster.nodes.clear();
-    FOUNDERS.into_iter().for_each(|id| cluster.start_node(id));
-    cluster.wait_for_numbers(&FOUNDERS, 200);
-    for node in cluster.nodes.values() {
-        wait_until("the idle group's number", || node.replicas[1].read_state().0 == [77]);
-    }
+        cluster.cut_power(&FOUNDERS);
+        cluster.start_nodes(&FOUNDERS).await;
+        assert!(cluster.get_replica(3).get_status().snapshot_index > 500);
+        cluster.wait_for_numbers(&FOUNDERS, 1000).await;
+        for node in cluster.nodes.values() {
+            cluster
+                .wait_until("the idle group", async || node.replicas[1].read_state().0 == [77])
+                .await;
+        }
+    });
 }
 
 #[test]
-fn leadership_moves_to_the_requested_voter() {
-    let cluster = start_cluster();
-    for target in [2, 3, 1] {
-        wait_until("the transfer", || {
-            let leader = cluster.wait_for_leader();
-            cluster.get_replica(leader).transfer_leadership(NodeId(target));
-            leader == target
-        });
-    }
+fn a_failed_disk_is_reported_and_acknowledges_nothing() {
+    run_cluster(0, async |cluster| {
+        cluster.append_numbers(0..10).await;
+        cluster.cut_power(&[3]);
+        cluster
+            .get_disk(2)
+            .set_faults(DiskFaults { write_error_rate: 1.0, ..DiskFaults::default() });
+        tokio::select! {
+            result = cluster.get_replica(1).execute(create_command(10)) => panic!("got {result:?}"),
+            error = cluster.nodes[&2].host.wait_for_failure() => {
+                assert!(error.to_string().starts_with("/raft/wal"));
+            }
+        }
+    });
 }

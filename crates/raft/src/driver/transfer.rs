@@ -1,0 +1,95 @@
+//! Hands the leadership to another voter: on request, or because this node is slow or isolated.
+
+use std::time::Duration;
+
+use piecelog_proto::NodeId;
+use raft::ProgressState;
+use tokio::time::Instant;
+
+use super::Driver;
+use crate::StateMachine;
+
+/// A follower counts as responsive for this many ticks after its last message.
+const RESPONSIVE_TICKS: usize = 3;
+/// A node is slow only if another is this many times faster, which rules out a common cause.
+const SLOWNESS_FACTOR: u32 = 4;
+
+impl<S: StateMachine> Driver<S> {
+    /// Returns the matched index of `follower` if it is responsive and receives new entries.
+    pub(super) fn get_replicated_index(&self, follower: NodeId) -> Option<u64> {
+        let progress = self.node.raft.prs().get(follower.0)?;
+        let is_replicating =
+            self.is_responsive(follower) && progress.state == ProgressState::Replicate;
+        is_replicating.then_some(progress.matched)
+    }
+
+    fn is_responsive(&self, peer: NodeId) -> bool {
+        let max_silence = self.host.options.tick_interval * RESPONSIVE_TICKS as u32;
+        self.get_contact_time(peer).is_some_and(|time| time.elapsed() < max_silence)
+    }
+
+    /// Steps down when no quorum has answered for the election timeout. Followers that still hear
+    /// this node would wait for another timeout, so one of them is told to start an election.
+    pub(super) fn check_isolation(&mut self) {
+        let is_reachable = |voter| voter == self.host.node || self.is_responsive(voter);
+        let is_isolated = self.is_leader() && !self.membership.has_quorum(is_reachable);
+        self.isolated_tick_count = if is_isolated { self.isolated_tick_count + 1 } else { 0 };
+        let raft = &mut self.node.raft;
+        if is_isolated && self.isolated_tick_count + RESPONSIVE_TICKS > raft.election_timeout() {
+            let followers = self.membership.voters.iter().filter(|&&voter| voter != self.host.node);
+            if let Some(target) = followers
+                .max_by_key(|voter| raft.prs().get(voter.0).map(|progress| progress.matched))
+            {
+                raft.send_timeout_now(target.0);
+            }
+            raft.become_follower(raft.term, raft::INVALID_ID);
+        }
+    }
+
+    /// Starts a transfer to the most up-to-date responsive voter among `targets`.
+    pub(super) fn transfer_leadership(&mut self, targets: impl IntoIterator<Item = NodeId>) {
+        if !self.is_leader() || self.node.raft.lead_transferee.is_some() {
+            return;
+        }
+        let rate_target = |target| Some((self.get_replicated_index(target)?, target));
+        if let Some((_, target)) = targets.into_iter().filter_map(rate_target).max() {
+            self.node.transfer_leader(target.0);
+        }
+    }
+
+    /// Commands wait during a transfer, so a slow or lagging `target` is declined.
+    pub(super) fn handle_transfer_request(&mut self, target: NodeId) {
+        if !self.is_slower(target, self.host.node)
+            && self.get_replicated_index(target) >= Some(self.earlier_committed_indexes[0])
+        {
+            self.transfer_leadership([target]);
+        }
+    }
+
+    /// Gives up the leadership if this node's disk or network has been slow for a while.
+    pub(super) fn check_own_speed(&mut self) {
+        self.earlier_committed_indexes =
+            [self.earlier_committed_indexes[1], self.node.raft.raft_log.committed];
+        let voters = self.membership.voters.iter().copied();
+        let faster_voters: Vec<_> =
+            voters.filter(|&voter| self.is_slower(self.host.node, voter)).collect();
+        if faster_voters.is_empty() {
+            self.last_fast_time = Instant::now();
+        }
+        let timeout = self.host.options.slow_leader_timeout;
+        let log = &self.node.raft.raft_log;
+        let write_duration = self.pending_writes.front().map(|write| write.start_time.elapsed());
+        if self.earlier_committed_indexes[0] > log.persisted && write_duration > Some(timeout) {
+            self.transfer_leadership(self.membership.voters.clone());
+        } else if self.last_fast_time.elapsed() > timeout {
+            self.transfer_leadership(faster_voters);
+        }
+    }
+
+    fn is_slower(&self, node: NodeId, other_node: NodeId) -> bool {
+        let threshold =
+            |other: Duration| self.host.options.slow_round_trip.max(other * SLOWNESS_FACTOR);
+        let round_trips = self.get_best_round_trip(node).zip(self.get_best_round_trip(other_node));
+        round_trips.is_some_and(|(round_trip, other)| round_trip > threshold(other))
+    }
+}

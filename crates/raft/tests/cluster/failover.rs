@@ -1,0 +1,82 @@
+//! Changes of the leader. Durations are in virtual time.
+
+use std::time::Duration;
+
+use piecelog_proto::NodeId;
+use piecelog_sim_platform::DiskFaults;
+use tokio::time::{Instant, sleep};
+
+use crate::fixture::{Cluster, run_cluster};
+
+/// Checks that another node leads within `limit_ms` after `inject_fault` has hit node 1.
+fn check_failover(limit_ms: u128, inject_fault: impl Fn(&mut Cluster)) {
+    for seed in 0..30 {
+        run_cluster(seed, async |cluster| {
+            cluster.append_numbers(0..10 + seed).await;
+            assert_eq!(cluster.find_leader(), Some(1));
+            inject_fault(cluster);
+            let start_time = Instant::now();
+            cluster.wait_until("a new leader", async || cluster.find_leader() > Some(1)).await;
+            let elapsed_ms = start_time.elapsed().as_millis();
+            assert!(elapsed_ms < limit_ms, "seed {seed} took {elapsed_ms} ms");
+        });
+    }
+}
+
+#[test]
+fn a_killed_leader_is_replaced_before_the_election_timeout() {
+    check_failover(450, |cluster| cluster.kill_node(1));
+}
+
+#[test]
+fn a_silent_leader_is_replaced_after_the_election_timeout() {
+    check_failover(750, |cluster| cluster.cut_power(&[1]));
+    check_failover(750, |cluster| cluster.machines[&1].pause_process());
+}
+
+#[test]
+fn a_leader_that_sends_but_receives_nothing_is_replaced() {
+    check_failover(850, |cluster| {
+        for sender in ["2", "3"] {
+            cluster.simulation.network.set_link_blocked(sender, "1", true);
+        }
+    });
+}
+
+#[test]
+fn a_leader_with_a_slow_network_is_replaced() {
+    for latency in [50, 200].map(Duration::from_millis) {
+        check_failover(4000, |cluster| cluster.simulation.network.set_added_latency("1", latency));
+    }
+}
+
+#[test]
+fn a_leader_with_a_slow_disk_delays_no_command_and_is_replaced() {
+    run_cluster(0, async |cluster| {
+        assert_eq!(cluster.wait_for_leader().await, 1);
+        let max_latency = Duration::from_secs(600);
+        cluster.get_disk(1).set_faults(DiskFaults { max_latency, ..DiskFaults::default() });
+        for number in 0..2000 {
+            let start_time = Instant::now();
+            cluster.append_numbers(number..number + 1).await;
+            assert!(start_time.elapsed() < Duration::from_millis(100));
+        }
+        assert_ne!(cluster.wait_for_leader().await, 1);
+    });
+}
+
+#[test]
+fn leadership_moves_to_the_requested_voter_unless_that_is_slow() {
+    run_cluster(0, async |cluster| {
+        cluster.wait_for_leader().await;
+        cluster.simulation.network.set_added_latency("3", Duration::from_millis(50));
+        for (target, expected) in [(2, 2), (3, 2), (1, 1)] {
+            sleep(Duration::from_secs(1)).await;
+            cluster
+                .get_replica(cluster.wait_for_leader().await)
+                .transfer_leadership(NodeId(target));
+            sleep(Duration::from_secs(1)).await;
+            assert_eq!(cluster.find_leader(), Some(expected));
+        }
+    });
+}
