@@ -1,0 +1,289 @@
+//! The status of a cluster, merged from the answers of all of its nodes.
+//!
+//! It needs no majority, so it also works during an outage.
+
+use std::collections::BTreeSet;
+use std::fmt;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::future::OptionFuture;
+use piecelog_client::Client;
+use piecelog_proto::cluster::{
+    ClusterMap, Endpoint, NodeInfo, NodeRoles, NodeState, QUORUM_COUNT, StorageGroup,
+};
+use piecelog_proto::consensus::{GetReplicaStatus, ReplicaStatus};
+use piecelog_proto::log::{GetLogStatus, LogGroupStatus};
+use piecelog_proto::storage::{GetStorageStatus, StorageStatus};
+use piecelog_proto::{Epoch, GroupId, NodeId, RpcError, StorageGroupId};
+use serde::Serialize;
+use tokio::time::Instant;
+
+use crate::problems::list_problems;
+
+/// A node that takes longer to answer is reported as down.
+const NODE_TIMEOUT: Duration = Duration::from_secs(3);
+const MAX_CONCURRENT_NODES: usize = 256;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Health {
+    Healthy,
+    /// All operations work, but [`ClusterStatus::problems`] is not empty.
+    Degraded,
+    /// A group lacks a majority, so some operations fail.
+    Unavailable,
+}
+
+impl fmt::Display for Health {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(formatter)
+    }
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct ClusterStatus {
+    pub health: Health,
+    /// One sentence for each condition that an operator should know about.
+    pub problems: Vec<String>,
+    pub map_version: u64,
+    pub space: SpaceStatus,
+    /// The number of piece copies that are known to be missing.
+    pub repair_backlog_count: u64,
+    /// Ordered by name.
+    pub nodes: Vec<NodeStatus>,
+    /// The root group, followed by the log groups.
+    pub raft_groups: Vec<RaftGroupStatus>,
+    pub storage_groups: Vec<StorageGroupStatus>,
+}
+
+/// Totals over the nodes that answered.
+#[derive(Clone, Debug, Serialize)]
+pub struct SpaceStatus {
+    /// One copy of the pieces to which a retained version refers.
+    pub retained_bytes: u64,
+    /// All copies of all pieces that have not been reclaimed.
+    pub stored_bytes: u64,
+    /// The size of all segment files.
+    pub used_bytes: u64,
+    pub free_bytes: u64,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct NodeStatus {
+    pub id: NodeId,
+    pub name: String,
+    pub address: String,
+    pub roles: NodeRoles,
+    pub failure_domain: String,
+    pub state: NodeState,
+    /// Whether the node answered.
+    pub is_up: bool,
+    /// Why the node did not answer.
+    pub error: Option<String>,
+    /// The nodes that must answer, or be declared lost, before this one completes its recovery.
+    pub awaited_nodes: BTreeSet<NodeId>,
+    pub storage: Option<StorageStatus>,
+    #[serde(skip)]
+    replicas: Vec<ReplicaStatus>,
+    #[serde(skip)]
+    logs: Vec<LogGroupStatus>,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct RaftGroupStatus {
+    pub id: GroupId,
+    /// The name of the node that leads in the highest term that any member reports.
+    pub leader: Option<String>,
+    pub term: u64,
+    pub members: Vec<String>,
+    /// The number of members that answered and may vote.
+    pub available_member_count: usize,
+    /// The counters of a log group, from its leader or else from any member.
+    pub log: Option<LogGroupStatus>,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct StorageGroupStatus {
+    pub id: StorageGroupId,
+    pub epoch: Epoch,
+    pub members: Vec<String>,
+    /// The number of members that answered and accept uploads.
+    pub available_member_count: usize,
+    /// Whether the members are still copying the pieces of an earlier epoch.
+    pub is_changing: bool,
+}
+
+/// Queries every node, which also brings the client's cluster map up to date.
+pub async fn collect_cluster_status(client: &Client) -> ClusterStatus {
+    loop {
+        let queried_map = client.router().get_map();
+        let nodes = fetch_node_statuses(client, &queried_map).await;
+        let map = client.router().get_map();
+        if map.nodes.keys().eq(queried_map.nodes.keys()) {
+            return ClusterStatus::new(&map, nodes);
+        }
+    }
+}
+
+async fn fetch_node_statuses(client: &Client, map: &ClusterMap) -> Vec<NodeStatus> {
+    let queries = map.nodes.iter().map(|(&id, member)| NodeStatus::fetch(client, id, member));
+    let queries = futures::stream::iter(Vec::from_iter(queries));
+    let mut nodes: Vec<_> = queries.buffer_unordered(MAX_CONCURRENT_NODES).collect().await;
+    nodes.sort_by_cached_key(|node| (node.name.len(), node.name.clone()));
+    nodes
+}
+
+impl ClusterStatus {
+    fn new(map: &ClusterMap, nodes: Vec<NodeStatus>) -> Self {
+        let raft_groups = map.raft_groups.iter();
+        let raft_groups: Vec<_> =
+            raft_groups.map(|(&id, members)| RaftGroupStatus::new(id, members, &nodes)).collect();
+        let storage_groups = map.storage_groups.iter();
+        let storage_groups: Vec<_> =
+            storage_groups.map(|(&id, group)| StorageGroupStatus::new(id, group, &nodes)).collect();
+        let problems = list_problems(&nodes, &raft_groups, &storage_groups);
+        let is_available = raft_groups.iter().all(RaftGroupStatus::is_available)
+            && !storage_groups.is_empty()
+            && storage_groups.iter().all(StorageGroupStatus::is_available);
+        Self {
+            health: match (is_available, problems.is_empty()) {
+                (false, _) => Health::Unavailable,
+                (true, false) => Health::Degraded,
+                (true, true) => Health::Healthy,
+            },
+            problems,
+            map_version: map.version,
+            space: SpaceStatus::new(&nodes, &raft_groups),
+            repair_backlog_count: sum_storage(&nodes, |storage| storage.repair_backlog_count),
+            nodes,
+            raft_groups,
+            storage_groups,
+        }
+    }
+
+    /// Returns whether every group would remain available after the failure of any one node.
+    pub fn is_fully_redundant(&self) -> bool {
+        let mut storage_groups = self.storage_groups.iter();
+        self.raft_groups.iter().all(|group| group.available_member_count == group.members.len())
+            && storage_groups.all(|group| {
+                group.available_member_count == group.members.len() && !group.is_changing
+            })
+    }
+}
+
+fn sum_storage(nodes: &[NodeStatus], get_value: fn(&StorageStatus) -> u64) -> u64 {
+    nodes.iter().flat_map(|node| &node.storage).map(get_value).sum()
+}
+
+fn sum_logs(groups: &[RaftGroupStatus], get_value: fn(&LogGroupStatus) -> u64) -> u64 {
+    groups.iter().flat_map(|group| &group.log).map(get_value).sum()
+}
+
+impl SpaceStatus {
+    fn new(nodes: &[NodeStatus], groups: &[RaftGroupStatus]) -> Self {
+        Self {
+            retained_bytes: sum_logs(groups, |log| log.live_piece_bytes),
+            stored_bytes: sum_storage(nodes, |storage| storage.piece_bytes),
+            used_bytes: sum_storage(nodes, |storage| storage.used_bytes),
+            free_bytes: sum_storage(nodes, |storage| storage.free_bytes),
+        }
+    }
+}
+
+impl NodeStatus {
+    async fn fetch(client: &Client, id: NodeId, member: &NodeInfo) -> Self {
+        let answers = query_node(client, id, member).await;
+        let error = answers.as_ref().err().map(ToString::to_string);
+        let (storage, replicas, logs) = answers.unwrap_or_default();
+        let awaited_by_replicas = replicas.iter().flat_map(|replica| &replica.awaited_nodes);
+        let awaited_by_storage = storage.iter().flat_map(|storage| &storage.awaited_nodes);
+        Self {
+            id,
+            name: member.name.clone(),
+            address: member.address.to_string(),
+            roles: member.roles,
+            failure_domain: member.failure_domain.clone(),
+            state: member.state,
+            is_up: error.is_none(),
+            error,
+            awaited_nodes: awaited_by_replicas.chain(awaited_by_storage).copied().collect(),
+            storage,
+            replicas,
+            logs,
+        }
+    }
+
+    fn find_replica(&self, group: GroupId) -> Option<&ReplicaStatus> {
+        self.replicas.iter().find(|replica| replica.group == group)
+    }
+}
+
+async fn query_node(
+    client: &Client,
+    id: NodeId,
+    member: &NodeInfo,
+) -> Result<(Option<StorageStatus>, Vec<ReplicaStatus>, Vec<LogGroupStatus>), RpcError> {
+    let (pool, roles) = (client.router().pool(), member.roles);
+    let endpoint = Endpoint { node: Some(id), address: member.address.clone() };
+    let deadline = Instant::now() + NODE_TIMEOUT.min(client.options().timeout);
+    let (map_update, storage, replicas, logs) = futures::join!(
+        client.router().fetch_map(member.address.clone(), deadline),
+        OptionFuture::from(roles.storage.then(|| pool.call(
+            &endpoint,
+            &GetStorageStatus,
+            deadline
+        ))),
+        OptionFuture::from(roles.log.then(|| pool.call(&endpoint, &GetReplicaStatus, deadline))),
+        OptionFuture::from(roles.log.then(|| pool.call(&endpoint, &GetLogStatus, deadline))),
+    );
+    map_update?;
+    let (replicas, logs) = (replicas.transpose()?, logs.transpose()?);
+    Ok((storage.transpose()?, replicas.unwrap_or_default(), logs.unwrap_or_default()))
+}
+
+impl RaftGroupStatus {
+    fn new(id: GroupId, member_ids: &[NodeId], nodes: &[NodeStatus]) -> Self {
+        let members = nodes.iter().filter(|node| member_ids.contains(&node.id));
+        let replicas: Vec<_> =
+            members.clone().filter_map(|node| Some((node, node.find_replica(id)?))).collect();
+        let term = replicas.iter().map(|(_, replica)| replica.term).max().unwrap_or_default();
+        let leader = replicas
+            .iter()
+            .find(|(node, replica)| replica.term == term && replica.leader == Some(node.id));
+        let available = replicas.iter().filter(|(node, replica)| {
+            replica.awaited_nodes.is_empty() && replica.voters.contains(&node.id)
+        });
+        let logs = members.clone().flat_map(|node| &node.logs).filter(|log| log.group == id);
+        Self {
+            id,
+            leader: leader.map(|(node, _)| node.name.clone()),
+            term,
+            members: members.map(|node| node.name.clone()).collect(),
+            available_member_count: available.count(),
+            log: logs.max_by_key(|log| log.is_leader).cloned(),
+        }
+    }
+
+    pub fn is_available(&self) -> bool {
+        self.leader.is_some() && self.available_member_count >= QUORUM_COUNT
+    }
+}
+
+impl StorageGroupStatus {
+    fn new(id: StorageGroupId, group: &StorageGroup, nodes: &[NodeStatus]) -> Self {
+        let members = nodes.iter().filter(|node| group.current.members.contains(&node.id));
+        let statuses = members.clone().flat_map(|node| &node.storage);
+        Self {
+            id,
+            epoch: group.current.epoch,
+            members: members.map(|node| node.name.clone()).collect(),
+            available_member_count: statuses.filter(|storage| storage.has_rejoined).count(),
+            is_changing: !group.previous.is_empty(),
+        }
+    }
+
+    pub fn is_available(&self) -> bool {
+        self.available_member_count >= QUORUM_COUNT
+    }
+}

@@ -1,0 +1,19 @@
+//! Status reports and operator requests, which the CLI and the gateway share.
+//!
+//! The serialized form of each report is the JSON that both of them return.
+
+mod cluster_status;
+mod operations;
+mod path_status;
+mod problems;
+mod versions;
+
+pub use cluster_status::{
+    ClusterStatus, Health, NodeStatus, RaftGroupStatus, SpaceStatus, StorageGroupStatus,
+    collect_cluster_status,
+};
+pub use operations::{
+    change_node, create_token, find_node, list_tokens, revoke_token, set_settings,
+};
+pub use path_status::{FileSummary, PathKind, PathStatus, get_path_status, list_directory};
+pub use versions::{TagSummary, VersionEvent, list_tag_summaries};

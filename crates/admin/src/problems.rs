@@ -1,0 +1,77 @@
+//! Describes what is wrong with a cluster, and what an operator can do about it.
+
+use piecelog_proto::GroupId;
+use piecelog_proto::cluster::{NodeState, QUORUM_COUNT};
+
+use crate::{NodeStatus, RaftGroupStatus, StorageGroupStatus};
+
+/// A node is reported when less than this share of its space is free.
+const LOW_SPACE_PERCENT: u64 = 10;
+
+pub(crate) fn list_problems(
+    nodes: &[NodeStatus],
+    raft_groups: &[RaftGroupStatus],
+    storage_groups: &[StorageGroupStatus],
+) -> Vec<String> {
+    let mut problems = Vec::new();
+    for node in nodes {
+        add_node_problems(&mut problems, node, nodes);
+    }
+    add_raft_problems(&mut problems, raft_groups);
+    add_storage_problems(&mut problems, storage_groups);
+    problems
+}
+
+fn add_node_problems(problems: &mut Vec<String>, node: &NodeStatus, nodes: &[NodeStatus]) {
+    let name = &node.name;
+    if node.state == NodeState::Lost {
+        problems.push(format!("The data of {name} (ID {}) is lost and not yet replaced.", node.id));
+    } else if let Some(error) = &node.error {
+        problems.push(format!("{name} is down: {error}."));
+    }
+    for peer in nodes.iter().filter(|peer| !peer.is_up && node.awaited_nodes.contains(&peer.id)) {
+        problems.push(format!(
+            "{name} waits for {peer} to complete its recovery. If {peer} will not return with its \
+             data, run `piecelog node remove --lost {peer}`.",
+            peer = peer.name
+        ));
+    }
+    let Some(storage) = &node.storage else { return };
+    if storage.corrupt_piece_count > 0 {
+        let piece_count = storage.corrupt_piece_count;
+        problems.push(format!("{name} has {piece_count} corrupt pieces that await repair."));
+    }
+    if storage.free_bytes < (storage.free_bytes + storage.used_bytes) / 100 * LOW_SPACE_PERCENT {
+        problems.push(format!("{name} has less than {LOW_SPACE_PERCENT}% of its space free."));
+    }
+}
+
+fn add_raft_problems(problems: &mut Vec<String>, groups: &[RaftGroupStatus]) {
+    let unavailable = groups.iter().filter(|group| !group.is_available()).map(|group| group.id);
+    let (root, logs): (Vec<_>, Vec<_>) = unavailable.partition(|&id| id == GroupId::ROOT);
+    if !root.is_empty() {
+        problems.push("The root group has no leader, so paths cannot be opened.".to_owned());
+    }
+    if !logs.is_empty() {
+        let ids = logs.iter().map(ToString::to_string).collect::<Vec<_>>().join(", ");
+        problems.push(format!("Log groups without a leader refuse writes to their files: {ids}."));
+    }
+}
+
+fn add_storage_problems(problems: &mut Vec<String>, groups: &[StorageGroupStatus]) {
+    let group_count = groups.len();
+    let unavailable_count = groups.iter().filter(|group| !group.is_available()).count();
+    if unavailable_count > 0 {
+        problems.push(format!(
+            "{unavailable_count} of {group_count} storage groups have fewer than {QUORUM_COUNT} \
+             members that accept uploads."
+        ));
+    }
+    let changing_count = groups.iter().filter(|group| group.is_changing).count();
+    if changing_count > 0 {
+        problems.push(format!(
+            "{changing_count} of {group_count} storage groups are copying pieces to a new or \
+             restarted member."
+        ));
+    }
+}

@@ -1,0 +1,39 @@
+//! Reports about the tags and new versions of a file.
+
+use piecelog_client::{File, ReachedVersion, Result, Tag, Version};
+use serde::Serialize;
+
+#[derive(Clone, Debug, Serialize)]
+pub struct TagSummary {
+    pub name: String,
+    pub version: Version,
+    /// The time until the tag expires.
+    pub ttl_seconds: Option<f64>,
+}
+
+/// Returns the tags of `file`, ordered by version and then by name.
+pub async fn list_tag_summaries(file: &File) -> Result<Vec<TagSummary>> {
+    let mut tags = file.list_tags().await?;
+    tags.sort_by_key(|tag| tag.version);
+    let summarize = |Tag { name, version, ttl, .. }| TagSummary {
+        name,
+        version,
+        ttl_seconds: ttl.map(|ttl| ttl.as_secs_f64()),
+    };
+    Ok(tags.into_iter().map(summarize).collect())
+}
+
+/// One item of a watch.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct VersionEvent {
+    /// The version that the watch's selector selects.
+    pub version: Version,
+    pub latest_version: Version,
+    pub latest_size: u64,
+}
+
+impl From<ReachedVersion> for VersionEvent {
+    fn from(ReachedVersion { version, status, .. }: ReachedVersion) -> Self {
+        Self { version, latest_version: status.version, latest_size: status.size }
+    }
+}

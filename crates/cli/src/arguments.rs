@@ -1,0 +1,138 @@
+//! The options that all commands share, and the parsers of their values.
+
+use std::fmt::Display;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::Result;
+use bytesize::ByteSize;
+use clap::{Args, Parser};
+use piecelog_client::{Client, ClientOptions, Environment, load_config};
+use serde::Serialize;
+
+use crate::commands::Command;
+use crate::logging::LogFormat;
+use crate::output::{print_message, print_text};
+use crate::{exit_code, process};
+
+const MAX_DURATION: Duration = Duration::from_secs(100 * 366 * 24 * 3600);
+
+/// A distributed file store in which every write is a version and every read sees one version.
+///
+/// Paths are absolute, such as /run7/grid.nc. PATH@SELECTOR names a version by its number, by a tag
+/// or by a tag pattern such as step-*. Sizes accept 4096, 40KB and 1MiB. Durations accept 500ms,
+/// 30s and 72h.
+#[derive(Parser)]
+#[command(name = "piecelog", version, max_term_width = 100, after_long_help = exit_code::HELP)]
+pub struct Arguments {
+    #[command(subcommand)]
+    pub command: Command,
+    #[command(flatten)]
+    pub options: GlobalOptions,
+}
+
+#[derive(Args, Clone)]
+#[command(next_help_heading = "Global options")]
+pub struct GlobalOptions {
+    /// Client configuration [default: $PIECELOG_CONFIG, else that of the default local cluster]
+    #[arg(long, global = true, value_name = "FILE")]
+    pub config: Option<PathBuf>,
+    /// Print the result as JSON
+    #[arg(long, global = true)]
+    pub json: bool,
+    /// Time after which an operation stops retrying [default: 60s]
+    #[arg(long, global = true, value_name = "DURATION", value_parser = parse_duration)]
+    pub timeout: Option<Duration>,
+    /// Format of the log on standard error; $PIECELOG_LOG sets its level
+    #[arg(long, global = true, value_name = "FORMAT")]
+    #[arg(env = "PIECELOG_LOG_FORMAT", default_value = "text")]
+    pub log_format: LogFormat,
+}
+
+impl GlobalOptions {
+    pub fn get_client_options(&self) -> ClientOptions {
+        let defaults = ClientOptions::default();
+        ClientOptions { timeout: self.timeout.unwrap_or(defaults.timeout), ..defaults }
+    }
+
+    /// Connects, runs `operation` and closes the client, which releases its pins at once.
+    pub fn run_with_client<T>(
+        &self,
+        operation: impl AsyncFnOnce(&Client) -> Result<T>,
+    ) -> Result<T> {
+        let access = load_config(self.config.as_deref())?;
+        process::run_command(async {
+            let environment = Environment::from_current_runtime();
+            let client = Client::connect(environment, access, self.get_client_options()).await?;
+            let result = operation(&client).await;
+            client.close().await;
+            result
+        })
+    }
+
+    /// Prints `value` as one line of JSON with `--json`, and `text` without.
+    pub fn print_report(&self, value: &impl Serialize, text: impl Display) -> Result<()> {
+        print_text(&if self.json { serde_json::to_string(value)? } else { text.to_string() })
+    }
+
+    /// Like [`Self::print_report`], after a change. It cannot fail, because a failure would tell
+    /// the caller that nothing was applied.
+    pub fn print_change(&self, value: &impl Serialize, text: impl Display) {
+        if let Err(error) = self.print_report(value, text) {
+            print_message(format_args!("warning: the change was applied, but {error:#}"));
+        }
+    }
+}
+
+pub fn parse_size(text: &str) -> Result<u64, String> {
+    match text.trim().parse() {
+        Ok(ByteSize(byte_count)) => Ok(byte_count),
+        Err(_) => Err("expected a size such as 4096, 40KB or 1MiB".to_owned()),
+    }
+}
+
+pub fn parse_duration(text: &str) -> Result<Duration, String> {
+    match humantime::parse_duration(text) {
+        Ok(duration) if duration <= MAX_DURATION => Ok(duration),
+        Ok(_) => Err("the duration exceeds the limit of 100 years".to_owned()),
+        Err(_) => Err("expected a duration such as 500ms, 30s or 72h".to_owned()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::CommandFactory;
+
+    use super::*;
+
+    #[test]
+    fn command_definitions_are_consistent() {
+        Arguments::command().debug_assert();
+    }
+
+    #[test]
+    fn sizes_accept_decimal_and_binary_units() {
+        for (text, expected) in [
+            ("4096", 4096),
+            ("40KB", 40_000),
+            ("1MiB", 1 << 20),
+            (" 1.5 gib ", 3 << 29),
+            ("4.1MB", 4_100_000),
+            ("9007199254740993", (1 << 53) + 1),
+        ] {
+            assert_eq!(parse_size(text), Ok(expected), "{text:?}");
+        }
+        for text in ["", "-1", "1XB", "1,5MB"] {
+            assert!(parse_size(text).is_err(), "{text:?}");
+        }
+    }
+
+    #[test]
+    fn durations_need_a_unit() {
+        assert_eq!(parse_duration("500ms"), Ok(Duration::from_millis(500)));
+        assert_eq!(parse_duration("72h"), Ok(Duration::from_secs(72 * 3600)));
+        for text in ["", "30", "-1s", "1000years"] {
+            assert!(parse_duration(text).is_err(), "{text:?}");
+        }
+    }
+}

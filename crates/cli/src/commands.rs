@@ -1,0 +1,158 @@
+//! The list of commands. Each submodule defines the arguments of a few related ones and runs them.
+
+mod cluster;
+mod download;
+mod history;
+mod init;
+mod listing;
+mod namespace;
+mod node;
+mod settings;
+mod status;
+mod tag;
+mod token;
+mod upload;
+mod verification;
+mod wait;
+
+use anyhow::Result;
+use clap::{CommandFactory, Subcommand};
+use clap_complete::Shell;
+use piecelog_bench::BenchArguments;
+use piecelog_client::Client;
+
+use crate::arguments::{Arguments, GlobalOptions};
+use crate::output::print_text;
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Start a temporary cluster, run and verify a small forecast cycle, and clean up
+    Demo,
+    /// Start or stop a cluster on this machine
+    #[command(subcommand)]
+    Cluster(cluster::ClusterCommand),
+    /// Create the credentials and configurations of a multi-machine cluster
+    Init(init::InitCommand),
+    /// Run or manage one node
+    #[command(subcommand)]
+    Node(node::NodeCommand),
+    #[command(flatten)]
+    Client(ClientCommand),
+    /// Wait until a version or tag exists, and print the version
+    Wait(wait::WaitCommand),
+    /// Measure a workload, and verify every byte that it reads
+    Bench(BenchArguments),
+    /// Verify recorded client histories against the consistency promises
+    Check(verification::CheckCommand),
+    /// Print the completion script for a shell
+    Completions { shell: Shell },
+}
+
+/// The commands that use one client of a running cluster.
+#[derive(Subcommand)]
+pub enum ClientCommand {
+    /// Show the nodes, groups, space and backlog of the cluster
+    Status(status::StatusCommand),
+    /// Show or change the settings of the cluster
+    Settings(settings::SettingsArguments),
+    /// Create, list or revoke access tokens
+    #[command(subcommand)]
+    Token(token::TokenCommand),
+    /// Create an empty file, at version 0
+    Create(namespace::CreateCommand),
+    /// Create a directory
+    Mkdir(namespace::MakeDirectoryCommand),
+    /// Show the version and size of a file
+    Stat(listing::StatCommand),
+    /// List a directory
+    Ls(listing::ListCommand),
+    /// Remove a file with all of its versions, or an empty directory
+    Rm(namespace::RemoveCommand),
+    /// Rename a file or directory
+    Mv(namespace::MoveCommand),
+    /// Set the size of a file, and print the new version
+    Truncate(upload::TruncateCommand),
+    /// Write standard input at an offset as one version, and print that version
+    Write(upload::WriteCommand),
+    /// Append standard input as one version, and print that version
+    Append(upload::AppendCommand),
+    /// Replace the content of a file with a local file as one version, and print that version
+    Put(upload::PutCommand),
+    /// Copy one version of a file to a local file
+    Get(download::GetCommand),
+    /// Write one version of a file, or a range of it, to standard output
+    Read(download::ReadCommand),
+    /// List the retained versions of a file, newest first
+    Log(history::LogCommand),
+    /// List ranges that cover every byte in which two versions of a file differ
+    Diff(history::DiffCommand),
+    /// Create a file with the content of a version, without copying data
+    Clone(history::CloneCommand),
+    /// Create a version with the content of an earlier one, without copying data, and print it
+    Restore(history::RestoreCommand),
+    /// Show or change how long the superseded versions of a file stay readable
+    Retention(history::RetentionCommand),
+    /// Add, list or remove the tags of a file
+    #[command(subcommand)]
+    Tag(tag::TagCommand),
+    /// Print the versions of a file as they appear; versions in quick succession coalesce
+    Watch(wait::WatchCommand),
+}
+
+impl Command {
+    /// Returns whether the command serves requests until it is stopped.
+    pub fn is_service(&self) -> bool {
+        matches!(self, Self::Node(node::NodeCommand::Run(_)))
+    }
+
+    pub fn run(self, options: &GlobalOptions) -> Result<()> {
+        match self {
+            Self::Demo => verification::run_demo(options),
+            Self::Cluster(command) => command.run(options),
+            Self::Init(command) => command.run(options),
+            Self::Node(command) => command.run(options),
+            Self::Client(command) => {
+                options.run_with_client(async |client| command.run(client, options).await)
+            }
+            Self::Wait(command) => command.run(options),
+            Self::Bench(arguments) => verification::run_benchmark(arguments, options),
+            Self::Check(command) => command.run(options),
+            Self::Completions { shell } => print_completions(shell),
+        }
+    }
+}
+
+impl ClientCommand {
+    async fn run(self, client: &Client, options: &GlobalOptions) -> Result<()> {
+        match self {
+            Self::Status(command) => command.run(client, options).await,
+            Self::Settings(command) => command.run(client, options).await,
+            Self::Token(command) => command.run(client, options).await,
+            Self::Create(command) => command.run(client, options).await,
+            Self::Mkdir(command) => command.run(client, options).await,
+            Self::Stat(command) => command.run(client, options).await,
+            Self::Ls(command) => command.run(client, options).await,
+            Self::Rm(command) => command.run(client, options).await,
+            Self::Mv(command) => command.run(client, options).await,
+            Self::Truncate(command) => command.run(client, options).await,
+            Self::Write(command) => command.run(client, options).await,
+            Self::Append(command) => command.run(client, options).await,
+            Self::Put(command) => command.run(client, options).await,
+            Self::Get(command) => command.run(client, options).await,
+            Self::Read(command) => command.run(client, options).await,
+            Self::Log(command) => command.run(client, options).await,
+            Self::Diff(command) => command.run(client, options).await,
+            Self::Clone(command) => command.run(client, options).await,
+            Self::Restore(command) => command.run(client, options).await,
+            Self::Retention(command) => command.run(client, options).await,
+            Self::Tag(command) => command.run(client, options).await,
+            Self::Watch(command) => command.run(client, options).await,
+        }
+    }
+}
+
+fn print_completions(shell: Shell) -> Result<()> {
+    let mut script = Vec::new();
+    clap_complete::generate(shell, &mut Arguments::command(), "piecelog", &mut script);
+    print_text(&String::from_utf8(script)?)
+}

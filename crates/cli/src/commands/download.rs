@@ -1,0 +1,172 @@
+//! `read` and `get`. Each returns the bytes of exactly one version.
+
+use std::fs::{File, Permissions};
+use std::io::{self, IsTerminal, Seek, Write};
+use std::os::fd::AsFd;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail};
+use clap::Args;
+use futures::TryStreamExt;
+use indicatif::ProgressBar;
+use piecelog_client::{Bytes, Client, Snapshot};
+use serde_json::json;
+use tempfile::NamedTempFile;
+use tokio::sync::mpsc;
+
+use crate::arguments::{GlobalOptions, parse_size};
+use crate::output::{convert_stdout_error, print_message};
+use crate::process::listen_for_termination;
+use crate::progress::create_progress_bar;
+
+/// The number of chunks that may wait for the thread that writes them.
+const WRITE_QUEUE_CHUNK_COUNT: usize = 2;
+
+#[derive(Args)]
+struct SourceVersion {
+    /// File, optionally with a version number, tag or tag pattern [default: the latest version]
+    #[arg(value_name = "PATH[@SELECTOR]")]
+    path: String,
+    /// Read without a majority of the nodes; the version may then not be the latest
+    #[arg(long)]
+    allow_stale: bool,
+}
+
+impl SourceVersion {
+    async fn open_snapshot(&self, client: &Client) -> Result<Snapshot> {
+        let (file, selector) = client.open_versioned(&self.path, self.allow_stale).await?;
+        Ok(file.open_snapshot(selector, self.allow_stale).await?)
+    }
+
+    /// Returns the last component of the path, including any selector.
+    fn get_file_name(&self) -> &str {
+        self.path.rsplit('/').find(|component| !component.is_empty()).unwrap_or_default()
+    }
+}
+
+#[derive(Args)]
+pub struct ReadCommand {
+    #[command(flatten)]
+    source: SourceVersion,
+    /// Offset of the first byte
+    #[arg(long, value_name = "SIZE", value_parser = parse_size, default_value = "0")]
+    offset: u64,
+    /// Number of bytes; fewer are returned at the end of the file [default: up to the end]
+    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    length: Option<u64>,
+}
+
+impl ReadCommand {
+    pub async fn run(self, client: &Client, options: &GlobalOptions) -> Result<()> {
+        let Self { source, offset, length } = self;
+        let snapshot = source.open_snapshot(client).await?;
+        let length = snapshot.size().saturating_sub(offset).min(length.unwrap_or(u64::MAX));
+        let (path, version) = (source.path, snapshot.version());
+        if options.json {
+            print_message(
+                json!({ "path": path, "version": version, "offset": offset, "length": length }),
+            );
+        } else if source.allow_stale {
+            print_message(format_args!("version {version}"));
+        }
+        let stdout = io::stdout().as_fd().try_clone_to_owned()?.into();
+        let written = copy_range(&snapshot, offset, length, stdout, File::write_all).await?;
+        written.map_err(convert_stdout_error)
+    }
+}
+
+#[derive(Args)]
+pub struct GetCommand {
+    #[command(flatten)]
+    source: SourceVersion,
+    /// Local file or directory, or - for standard output; a file appears only once it is complete
+    local: PathBuf,
+}
+
+impl GetCommand {
+    pub async fn run(self, client: &Client, options: &GlobalOptions) -> Result<()> {
+        let Self { source, mut local } = self;
+        if local == Path::new("-") {
+            return ReadCommand { source, offset: 0, length: None }.run(client, options).await;
+        }
+        let snapshot = source.open_snapshot(client).await?;
+        if local.is_dir() {
+            local.push(source.get_file_name());
+        }
+        // Dropping the download deletes its temporary file.
+        tokio::select! {
+            () = listen_for_termination()? => bail!("interrupted before {local:?} was complete"),
+            result = download_snapshot(&snapshot, &local) => {
+                result.with_context(|| format!("cannot copy {:?} to {local:?}", source.path))?;
+            }
+        }
+        let (version, size) = (snapshot.version(), snapshot.size());
+        let report = json!({ "path": source.path, "version": version, "size": size });
+        options.print_report(&report, version)
+    }
+}
+
+async fn download_snapshot(snapshot: &Snapshot, path: &Path) -> Result<()> {
+    let (path, permissions) = match path.metadata() {
+        // A device or a named pipe cannot be replaced.
+        Ok(metadata) if !metadata.is_file() => {
+            let output = File::create(path)?;
+            return Ok(copy_range(snapshot, 0, snapshot.size(), output, File::write_all).await??);
+        }
+        Ok(metadata) => (path.canonicalize()?, metadata.permissions()),
+        Err(_) => (std::path::absolute(path)?, Permissions::from_mode(0o666)),
+    };
+    let temporary = create_sibling_file(&path, permissions)?;
+    let output = temporary.reopen()?;
+    output.set_len(snapshot.size())?;
+    copy_range(snapshot, 0, snapshot.size(), output, write_sparse).await??;
+    temporary.persist(path)?;
+    Ok(())
+}
+
+fn create_sibling_file(path: &Path, permissions: Permissions) -> Result<NamedTempFile> {
+    let directory = path.parent().context("the path has no parent directory")?;
+    let mut builder = tempfile::Builder::new();
+    Ok(builder.prefix(".piecelog-").permissions(permissions).tempfile_in(directory)?)
+}
+
+/// Leaves a hole instead of a chunk of zeros.
+fn write_sparse(output: &mut File, chunk: &[u8]) -> io::Result<()> {
+    const ZEROS: [u8; 4096] = [0; _];
+    if chunk.chunks(ZEROS.len()).all(|block| ZEROS.starts_with(block)) {
+        output.seek_relative(chunk.len() as i64)
+    } else {
+        output.write_all(chunk)
+    }
+}
+
+/// Passes the range to `write_chunk` on another thread. The outer error is that of the cluster,
+/// and the inner one that of `output`.
+async fn copy_range(
+    snapshot: &Snapshot,
+    offset: u64,
+    length: u64,
+    mut output: File,
+    write_chunk: fn(&mut File, &[u8]) -> io::Result<()>,
+) -> Result<io::Result<()>> {
+    let progress_bar = if output.is_terminal() {
+        ProgressBar::hidden()
+    } else {
+        create_progress_bar(Some(length))
+    };
+    let (sender, mut receiver) = mpsc::channel::<Bytes>(WRITE_QUEUE_CHUNK_COUNT);
+    let writer = tokio::task::spawn_blocking(move || {
+        let mut chunks = std::iter::from_fn(|| receiver.blocking_recv());
+        chunks.try_for_each(|chunk| write_chunk(&mut output, &chunk))
+    });
+    let mut chunks = snapshot.scan(offset, length);
+    while let Some(chunk) = chunks.try_next().await? {
+        progress_bar.inc(chunk.len() as u64);
+        if sender.send(chunk).await.is_err() {
+            break;
+        }
+    }
+    drop(sender);
+    Ok(writer.await?)
+}

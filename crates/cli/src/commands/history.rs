@@ -1,0 +1,148 @@
+//! `log`, `diff`, `clone`, `restore` and `retention`.
+
+use anyhow::{Result, ensure};
+use clap::Args;
+use piecelog_client::{Client, VersionSelector, VersionSummary};
+use serde_json::json;
+
+use super::settings::RetentionArguments;
+use crate::arguments::GlobalOptions;
+use crate::exit_code::UsageError;
+use crate::output::{format_size, format_table, format_time, print_message};
+
+#[derive(Args)]
+pub struct LogCommand {
+    /// File; with a selector, the list begins at that version
+    #[arg(value_name = "PATH[@SELECTOR]")]
+    path: String,
+    /// Maximum number of versions
+    #[arg(long, short = 'n', value_name = "N", default_value_t = 1000)]
+    count: usize,
+}
+
+impl LogCommand {
+    pub async fn run(self, client: &Client, options: &GlobalOptions) -> Result<()> {
+        let (file, selector) = client.open_versioned(&self.path, false).await?;
+        let newest = file.open_unpinned(selector, false).await?.version();
+        let mut versions =
+            file.list_versions(Some(newest.next()), self.count.saturating_add(1)).await?;
+        let next_version = versions.get(self.count).map(|summary| summary.version);
+        versions.truncate(self.count);
+        let headers = [">VERSION", "TIME", "CHANGE", ">WRITTEN", ">SIZE", "TAGS"];
+        options.print_report(&versions, format_table(headers, versions.iter().map(format_row)))?;
+        if let Some(version) = next_version {
+            print_message(format_args!("The history continues at version {version}; see --count."));
+        }
+        Ok(())
+    }
+}
+
+fn format_row(summary: &VersionSummary) -> [String; 6] {
+    [
+        summary.version.to_string(),
+        format_time(summary.committed_unix_ms),
+        format!("{:?}", summary.kind).to_lowercase(),
+        format_size(summary.written_bytes),
+        format_size(summary.size),
+        summary.tags.join(", "),
+    ]
+}
+
+#[derive(Args)]
+pub struct DiffCommand {
+    /// One version
+    #[arg(value_name = "PATH@A")]
+    old: String,
+    /// Another version of the same file [default: the latest]
+    #[arg(value_name = "PATH@B")]
+    new: Option<String>,
+}
+
+impl DiffCommand {
+    pub async fn run(self, client: &Client, options: &GlobalOptions) -> Result<()> {
+        let (file, old_selector) = client.open_versioned(&self.old, false).await?;
+        let mut new_selector = VersionSelector::Latest;
+        if let Some(new) = &self.new {
+            let (new_file, selector) = client.open_versioned(new, false).await?;
+            ensure!(
+                new_file.key() == file.key(),
+                UsageError(format!("{:?} and {new:?} are versions of different files", self.old))
+            );
+            new_selector = selector;
+        }
+        let ranges = file.diff(old_selector, new_selector).await?;
+        let ranges = ranges.iter().map(|range| (range.start, range.end - range.start));
+        let report =
+            ranges.clone().map(|(offset, length)| json!({ "offset": offset, "length": length }));
+        let rows = ranges.map(|(offset, length)| [offset.to_string(), length.to_string()]);
+        options.print_report(&Vec::from_iter(report), format_table([">OFFSET", ">LENGTH"], rows))
+    }
+}
+
+#[derive(Args)]
+pub struct CloneCommand {
+    /// Version to copy [default: the latest]
+    #[arg(value_name = "PATH[@SELECTOR]")]
+    source: String,
+    /// Path of the new file
+    target: String,
+}
+
+impl CloneCommand {
+    pub async fn run(self, client: &Client, options: &GlobalOptions) -> Result<()> {
+        let (file, selector) = client.open_versioned(&self.source, false).await?;
+        file.clone_to(&self.target, selector).await?;
+        options.print_change(&json!({ "source": self.source, "target": self.target }), "");
+        Ok(())
+    }
+}
+
+#[derive(Args)]
+pub struct RestoreCommand {
+    /// Version whose content the new version gets
+    #[arg(value_name = "PATH@SELECTOR")]
+    path: String,
+    /// Make writes fail through every handle that was opened before the restore
+    #[arg(long)]
+    fence: bool,
+}
+
+impl RestoreCommand {
+    pub async fn run(self, client: &Client, options: &GlobalOptions) -> Result<()> {
+        let Self { path, fence } = self;
+        let (file, selector) = client.open_versioned(&path, false).await?;
+        ensure!(
+            selector != VersionSelector::Latest || fence,
+            UsageError(format!("{path:?} names no version; expected PATH@SELECTOR"))
+        );
+        let version = file.restore(selector, fence).await?;
+        options.print_change(&json!({ "path": path, "version": version }), version);
+        Ok(())
+    }
+}
+
+#[derive(Args)]
+pub struct RetentionCommand {
+    /// File
+    path: String,
+    #[command(flatten)]
+    changes: RetentionArguments,
+}
+
+impl RetentionCommand {
+    pub async fn run(self, client: &Client, options: &GlobalOptions) -> Result<()> {
+        let file = client.open(&self.path).await?;
+        let policy = self.changes.apply(file.get_retention().await?);
+        if self.changes != RetentionArguments::default() {
+            file.set_retention(self.changes.retention, self.changes.history_size).await?;
+        }
+        let report = json!({
+            "retention_seconds": policy.window.as_secs_f64(),
+            "history_bytes": policy.history_bytes,
+        });
+        let (window, size) =
+            (humantime::format_duration(policy.window), format_size(policy.history_bytes));
+        options.print_change(&report, format_args!("retention:    {window}\nhistory size: {size}"));
+        Ok(())
+    }
+}

@@ -1,0 +1,94 @@
+//! `node`: runs one node, or changes its membership.
+
+mod run;
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use clap::{Args, Subcommand};
+use indicatif::{ProgressBar, ProgressFinish};
+use piecelog_admin::{change_node, find_node};
+use piecelog_client::Client;
+use piecelog_proto::NodeId;
+use piecelog_proto::cluster::NodeState;
+use piecelog_proto::membership::NodeChange;
+use serde_json::json;
+
+use crate::arguments::GlobalOptions;
+
+const SPINNER_INTERVAL: Duration = Duration::from_millis(200);
+
+#[derive(Subcommand)]
+pub enum NodeCommand {
+    /// Run one node in the foreground; SIGTERM stops it, and SIGHUP reloads its certificates
+    Run(run::RunCommand),
+    /// Move all groups of a node to other nodes, and wait until it holds no data
+    Drain(DrainArguments),
+    /// Drain a node and remove it from the cluster, whereupon its process exits
+    Remove {
+        #[command(flatten)]
+        arguments: DrainArguments,
+        /// State that the node is down and will never return with its data; does not wait
+        #[arg(long)]
+        lost: bool,
+    },
+    /// Cancel the draining or removal of a node
+    Activate {
+        /// Name, address or ID of the node
+        node: String,
+    },
+}
+
+#[derive(Args)]
+pub struct DrainArguments {
+    /// Name, address or ID of the node
+    node: String,
+    /// Return once the change has begun
+    #[arg(long)]
+    no_wait: bool,
+}
+
+impl NodeCommand {
+    pub fn run(self, options: &GlobalOptions) -> Result<()> {
+        let (node, change, should_wait) = match self {
+            Self::Run(command) => return command.run(options),
+            Self::Drain(arguments) => (arguments.node, NodeChange::Drain, !arguments.no_wait),
+            Self::Remove { arguments, lost: false } => {
+                (arguments.node, NodeChange::Remove, !arguments.no_wait)
+            }
+            Self::Remove { arguments, lost: true } => {
+                (arguments.node, NodeChange::DeclareLost, false)
+            }
+            Self::Activate { node } => (node, NodeChange::Activate, false),
+        };
+        options.run_with_client(async |client| {
+            let id = find_node(&client.router().get_map(), &node)?;
+            change_node(client, id, change).await?;
+            if should_wait {
+                wait_until_drained(client, id, change == NodeChange::Remove).await?;
+            }
+            options.print_change(&json!({ "node": node, "id": id }), "");
+            Ok(())
+        })
+    }
+}
+
+/// Has no timeout, because the time grows with the node's data.
+async fn wait_until_drained(client: &Client, id: NodeId, is_removal: bool) -> Result<()> {
+    let spinner = ProgressBar::new_spinner().with_finish(ProgressFinish::AndClear);
+    spinner.enable_steady_tick(SPINNER_INTERVAL);
+    let mut map = client.router().get_map();
+    let mut has_begun = false;
+    while let Some(node) = map.nodes.get(&id) {
+        let is_active = node.state == NodeState::Active;
+        ensure!(!(has_begun && is_active), "{} was activated before it was drained", node.name);
+        has_begun = !is_active;
+        let group_count = map.count_groups(id);
+        if has_begun && group_count == 0 && !is_removal {
+            break;
+        }
+        spinner.set_message(format!("{} is still in {group_count} groups", node.name));
+        map = client.router().refresh_map(map.version, None).await;
+    }
+    Ok(())
+}

@@ -1,0 +1,82 @@
+//! `settings`, and the flags that it shares with `cluster up` and `init`.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use clap::Args;
+use humantime::format_duration;
+use piecelog_admin::set_settings;
+use piecelog_client::Client;
+use piecelog_proto::cluster::{ClusterSettings, RetentionPolicy};
+use serde_json::json;
+
+use crate::arguments::{GlobalOptions, parse_duration, parse_size};
+use crate::output::format_size;
+
+#[derive(Args, Default, PartialEq)]
+pub struct RetentionArguments {
+    /// Time for which a superseded version stays readable (60s in a new cluster)
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+    pub retention: Option<Duration>,
+    /// Keep a version for up to 24h while less than this was written since (256MiB in a new cluster)
+    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    pub history_size: Option<u64>,
+}
+
+impl RetentionArguments {
+    /// Returns `policy` with the values that the command line gives.
+    pub fn apply(&self, policy: RetentionPolicy) -> RetentionPolicy {
+        RetentionPolicy {
+            window: self.retention.unwrap_or(policy.window),
+            history_bytes: self.history_size.unwrap_or(policy.history_bytes),
+        }
+    }
+}
+
+#[derive(Args, Default, PartialEq)]
+pub struct SettingsArguments {
+    #[command(flatten)]
+    retention: RetentionArguments,
+    /// Time after which a silent client loses its pins and uncommitted data (60s in a new cluster)
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+    lease_timeout: Option<Duration>,
+    /// Time after which a node that is down is replaced in its groups (2m in a new cluster)
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+    replacement_timeout: Option<Duration>,
+}
+
+impl SettingsArguments {
+    /// Returns `settings` with the values that the command line gives.
+    pub fn apply(&self, mut settings: ClusterSettings) -> ClusterSettings {
+        settings.retention = self.retention.apply(settings.retention);
+        settings.lease_timeout = self.lease_timeout.unwrap_or(settings.lease_timeout);
+        settings.replacement_timeout =
+            self.replacement_timeout.unwrap_or(settings.replacement_timeout);
+        settings
+    }
+
+    pub async fn run(self, client: &Client, options: &GlobalOptions) -> Result<()> {
+        let settings = self.apply(client.router().get_map().settings);
+        if self != Self::default() {
+            set_settings(client, settings).await?;
+        }
+        let report = json!({
+            "retention_seconds": settings.retention.window.as_secs_f64(),
+            "history_bytes": settings.retention.history_bytes,
+            "lease_timeout_seconds": settings.lease_timeout.as_secs_f64(),
+            "replacement_timeout_seconds": settings.replacement_timeout.as_secs_f64(),
+        });
+        let text = format!(
+            "retention:           {}\n\
+             history size:        {}\n\
+             lease timeout:       {}\n\
+             replacement timeout: {}",
+            format_duration(settings.retention.window),
+            format_size(settings.retention.history_bytes),
+            format_duration(settings.lease_timeout),
+            format_duration(settings.replacement_timeout),
+        );
+        options.print_change(&report, text);
+        Ok(())
+    }
+}

@@ -1,0 +1,118 @@
+//! `token create`, `token ls` and `token revoke`.
+
+use std::path::PathBuf;
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result, ensure};
+use clap::{Args, Subcommand, ValueEnum};
+use piecelog_admin::{create_token, list_tokens, revoke_token};
+use piecelog_client::{Client, ClusterAccess, load_config};
+use piecelog_launcher::config_files::write_private_file;
+use piecelog_proto::Role;
+use piecelog_proto::membership::TokenInfo;
+use serde_json::json;
+
+use crate::arguments::{GlobalOptions, parse_duration};
+use crate::output::{format_table, format_time};
+
+#[derive(Subcommand)]
+pub enum TokenCommand {
+    /// Create a token and print it; it cannot be shown again
+    Create(CreateCommand),
+    /// List the tokens, without their secret text
+    #[command(alias = "list")]
+    Ls,
+    /// Make every node refuse a token, also on open connections
+    #[command(alias = "rm")]
+    Revoke {
+        /// Name of the token
+        name: String,
+    },
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum TokenRole {
+    /// Reads files and the status
+    Reader,
+    /// Also creates, changes and removes files and tags
+    Writer,
+    /// Also manages nodes, settings and tokens
+    Admin,
+}
+
+#[derive(Args)]
+pub struct CreateCommand {
+    /// Name by which the token is listed and revoked
+    name: String,
+    /// What the token permits
+    #[arg(long)]
+    role: TokenRole,
+    /// Time after which the token expires [default: never]
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+    ttl: Option<Duration>,
+    /// Write a client configuration with the token to this file, instead of printing the token
+    #[arg(long, short, value_name = "FILE")]
+    output: Option<PathBuf>,
+}
+
+impl TokenCommand {
+    pub async fn run(self, client: &Client, options: &GlobalOptions) -> Result<()> {
+        match self {
+            Self::Create(command) => command.run(client, options).await,
+            Self::Ls => {
+                let tokens = list_tokens(client).await?;
+                let headers = ["NAME", "ROLE", "STATE", "CREATED", "EXPIRES"];
+                options.print_report(&tokens, format_table(headers, tokens.iter().map(format_row)))
+            }
+            Self::Revoke { name } => {
+                revoke_token(client, name.clone()).await?;
+                options.print_change(&json!({ "name": name }), "");
+                Ok(())
+            }
+        }
+    }
+}
+
+impl CreateCommand {
+    async fn run(self, client: &Client, options: &GlobalOptions) -> Result<()> {
+        let Self { name, role, ttl, output } = self;
+        let role = match role {
+            TokenRole::Reader => Role::Reader,
+            TokenRole::Writer => Role::Writer,
+            TokenRole::Admin => Role::Admin,
+        };
+        if let Some(path) = &output {
+            ensure!(!path.exists(), "--output {path:?} already exists");
+        }
+        let access = load_config(options.config.as_deref())?;
+        let token = create_token(client, name.clone(), role, ttl).await?;
+        let delivery = match output {
+            Some(path) => write_private_file(
+                &path,
+                &toml::to_string_pretty(&ClusterAccess { token, ..access })?,
+            ),
+            None => {
+                let report = json!({ "name": name, "role": role, "token": token });
+                options.print_report(&report, token.as_str())
+            }
+        };
+        delivery.with_context(|| format!("token {name:?} was created but not saved; revoke it"))
+    }
+}
+
+fn format_row(token: &TokenInfo) -> [String; 5] {
+    let is_past =
+        |unix_ms| SystemTime::UNIX_EPOCH + Duration::from_millis(unix_ms) < SystemTime::now();
+    let state = match token.expires_unix_ms {
+        _ if token.is_revoked => "revoked",
+        Some(unix_ms) if is_past(unix_ms) => "expired",
+        _ => "valid",
+    };
+    [
+        token.name.clone(),
+        token.role.to_string(),
+        state.to_owned(),
+        format_time(token.created_unix_ms),
+        token.expires_unix_ms.map_or_else(|| "never".to_owned(), format_time),
+    ]
+}

@@ -1,0 +1,89 @@
+//! `init`, `node`, `settings` and `token`.
+
+use piecelog_launcher::PortAllocator;
+use rustix::process::{Pid, Signal, kill_process};
+use tempfile::TempDir;
+
+use crate::support::{Cli, TestCluster, wait_until};
+
+#[test]
+fn initialized_cluster_runs_grows_and_shrinks() {
+    let temporary = TempDir::new().unwrap();
+    let directory = temporary.path().display();
+    let cli = Cli::new(temporary.path().join("client.toml"));
+    let mut ports = PortAllocator::default();
+    let [a, b, c, d] = ["a", "b", "c", "d"].map(|name| {
+        let address = ports.allocate_address().unwrap();
+        format!("--node {address},name={name},domain=rack-{name},data={directory}/{name}")
+    });
+    drop(ports);
+    let start_node = |name| cli.spawn(&format!("node run {directory}/nodes/{name}.toml"));
+
+    cli.run(&format!("init --dir {directory} --log-groups 2 {a} {b} {c}"));
+    cli.assert_failure(&format!("init --dir {directory} {a} {b} {c}"), 1, "already exists");
+    let [mut node_a, mut node_b, _node_c] = ["a", "b", "c"].map(start_node);
+    assert_eq!(cli.run_with_input("put - /file", "saved"), "1");
+    let status = cli.read_json("status");
+    assert_eq!(status["nodes"][0]["failure_domain"], "rack-a");
+    assert_eq!(status["raft_groups"].as_array().unwrap().len(), 3);
+    cli.assert_failure("node drain a", 1, "at least 3 nodes");
+    cli.assert_failure("node drain z", 1, "no node has the name");
+
+    cli.assert_failure(&format!("init --dir {directory} --add {a}"), 1, "already exists");
+    cli.run(&format!("init --dir {directory} --add {d}"));
+    let _node_d = start_node("d");
+    wait_until("d joins", || cli.read_json("status")["nodes"][3]["is_up"] == true);
+    cli.run("node drain a");
+    assert_eq!(cli.read_json("status")["nodes"][0]["state"], "draining");
+    cli.run("node remove a");
+    assert!(node_a.0.wait().unwrap().success());
+
+    kill_process(Pid::from_child(&node_b.0), Signal::TERM).unwrap();
+    assert!(node_b.0.wait().unwrap().success());
+    assert_eq!(cli.run_with_input("append /file", "!"), "2");
+    assert_eq!(cli.run("read /file"), "saved!");
+}
+
+#[test]
+fn flags_and_variables_override_the_node_configuration() {
+    let cluster = TestCluster::start();
+    let command_line = format!("node run {}", cluster.nodes()[0].config_file.display());
+    cluster.cli.assert_failure(&format!("{command_line} --set adress=x"), 1, "adress");
+    cluster.cli.assert_failure(&format!("{command_line} --listen nowhere"), 1, "listen_address");
+    let mut command = cluster.cli.build_command(&command_line);
+    command.env("PIECELOG_NODE_SET", "roles.log=false;roles.storage=false");
+    command.assert().code(1).stderr(predicates::str::contains("both false"));
+}
+
+#[test]
+fn settings_change_one_value_at_a_time() {
+    let cluster = TestCluster::start();
+    cluster.cli.run("settings --retention 5m");
+    cluster.cli.run("settings --lease-timeout 30s");
+    let settings = cluster.cli.read_json("settings");
+    assert_eq!(settings["retention_seconds"], 300.0);
+    assert_eq!(settings["lease_timeout_seconds"], 30.0);
+    assert_eq!(settings["history_bytes"], 256 << 20);
+}
+
+#[test]
+fn token_permits_its_role_until_it_is_revoked() {
+    let cluster = TestCluster::start();
+    let admin = &cluster.cli;
+    let [reader, writer] = ["reader", "writer"].map(|role| {
+        let config = cluster.get_local_path(role);
+        assert_eq!(admin.run(&format!("token create {role} --role {role} --output {config}")), "");
+        Cli::new(config)
+    });
+    assert_eq!(writer.run_with_input("put - /file", "saved"), "1");
+    assert_eq!(reader.run("read /file"), "saved");
+    reader.assert_failure("write /file --offset 0", 1, "role");
+    writer.assert_failure("token ls", 1, "role");
+
+    let token = admin.run("token create plots --role reader --ttl 72h");
+    let listing = admin.run("token ls");
+    assert!(listing.contains("plots") && !listing.contains(&token), "{listing}");
+    admin.run("token revoke reader");
+    wait_until("the token is refused", || reader.build_command("ls").ok().is_err());
+    assert_eq!(writer.run("read /file"), "saved");
+}

@@ -1,0 +1,123 @@
+//! The commands that create, list, write and read files.
+
+use std::fs;
+use std::io::Read;
+
+use serde_json::{Value, json};
+
+use crate::support::{TestCluster, assert_bytes_equal, generate_data};
+
+#[test]
+fn each_change_creates_one_readable_version() {
+    let cluster = TestCluster::start();
+    let cli = &cluster.cli;
+    cli.run("create /run7/grid.nc");
+    assert_eq!(cli.run_with_input("write /run7/grid.nc --offset 2", "hello"), "1");
+    assert_eq!(cli.run_with_input("write /run7/grid.nc --offset 4", "LLO!"), "2");
+    let report = cli.run_with_input("append /run7/grid.nc --json", "end");
+    let expected = json!({ "path": "/run7/grid.nc", "version": 3, "offset": 8, "length": 3 });
+    assert_eq!(report.parse::<Value>().unwrap(), expected);
+    assert_eq!(cli.run("truncate /run7/grid.nc --size 5"), "4");
+
+    let contents = ["", "\0\0hello", "\0\0heLLO!", "\0\0heLLO!end", "\0\0heL"];
+    for (version, expected) in contents.into_iter().enumerate() {
+        assert_eq!(cli.run(&format!("read /run7/grid.nc@{version}")), expected);
+        let status = cli.read_json(&format!("stat /run7/grid.nc@{version}"));
+        assert_eq!(
+            (&status["version"], &status["size"]),
+            (&json!(version), &json!(expected.len()))
+        );
+    }
+    assert_eq!(cli.run("read /run7/grid.nc --offset 2 --length 2"), "he");
+    assert_eq!(cli.run("read /run7/grid.nc --offset 3 --length 1MiB"), "eL");
+    assert_eq!(cli.run("read /run7/grid.nc --offset 40KB"), "");
+    assert!(cli.run("stat /run7/grid.nc").contains("version:  4"));
+}
+
+#[test]
+fn paths_are_listed_moved_and_removed() {
+    let cluster = TestCluster::start();
+    let cli = &cluster.cli;
+    assert_eq!(cli.run("ls"), "");
+    cli.run_with_input("append /run/a --create", "first");
+    cli.run("create /run/a --exist-ok");
+    cli.run("create /run/b");
+    cli.run("mkdir /run/empty");
+    cli.assert_failure("create /run/a", 1, "already exists");
+    assert_eq!(cli.run("ls /run"), "a\nb\nempty/");
+    assert_eq!(cli.run("ls /run/a"), "a");
+    assert_eq!(cli.run("ls -l /run").lines().count(), 4);
+    let entries = cli.read_json("ls /run/");
+    assert_eq!((&entries[0]["path"], &entries[0]["size"]), (&json!("/run/a"), &json!(5)));
+    assert_eq!(entries[2], cli.read_json("stat /run/empty"));
+
+    cli.assert_failure("mv /run/a /run/b", 1, "already exists");
+    cli.run("mv /run/a /run/b --replace");
+    cli.run("mv /run /archive/run");
+    assert_eq!(cli.run("read /archive/run/b"), "first");
+    cli.assert_failure("rm /archive/run", 1, "not empty");
+    cli.run("rm /archive/run/b");
+    cli.run("rm /archive/run/empty");
+    assert_eq!(cli.read_json("ls /archive/run"), json!([]));
+    cli.assert_failure("read /archive/run/b", 1, "/archive/run/b");
+}
+
+#[test]
+fn names_stay_text() {
+    let cluster = TestCluster::start();
+    let cli = &cluster.cli;
+    cli.run_with_input("put - /grid", "version 1 of grid");
+    cli.run_with_input("put - /grid@1", "another file");
+    cli.run("create /münchen\x1b[2J\n");
+    assert_eq!(cli.run("read /grid@1"), "another file");
+    assert_eq!(cli.run("read /grid@1@0"), "");
+    assert_eq!(cli.run("ls"), "grid\ngrid@1\nmünchen\\u{1b}[2J\\n");
+    assert_eq!(cli.read_json("ls")[2]["name"], "münchen\x1b[2J\n");
+}
+
+#[test]
+fn put_and_get_replace_whole_files() {
+    let cluster = TestCluster::start();
+    let cli = &cluster.cli;
+    let [input, output, directory] =
+        ["input", "output", "directory"].map(|name| cluster.get_local_path(name));
+    let contents = [generate_data(1, 10_000_001), generate_data(2, 4 << 20), generate_data(3, 0)];
+    for (version, data) in (1..).zip(&contents) {
+        fs::write(&input, data).unwrap();
+        assert_eq!(cli.run(&format!("put {input} /run/")), version.to_string());
+        assert_eq!(cli.run(&format!("get /run/input {output}")), version.to_string());
+        assert_bytes_equal(&fs::read(&output).unwrap(), data);
+    }
+    assert_bytes_equal(&cli.read_bytes("get /run/input@1 -"), &contents[0]);
+    fs::create_dir(&directory).unwrap();
+    cli.run(&format!("get /run/input@2 {directory}"));
+    assert_bytes_equal(&fs::read(format!("{directory}/input@2")).unwrap(), &contents[1]);
+}
+
+#[test]
+fn failed_transfer_changes_nothing() {
+    let cluster = TestCluster::start();
+    let cli = &cluster.cli;
+    let local = cluster.get_local_path("local");
+    cli.assert_failure(&format!("put {local} /file"), 1, "No such file");
+    cli.assert_failure(
+        &format!("put {} /file", cluster.directory().display()),
+        1,
+        "is a directory",
+    );
+    assert_eq!(cli.run("ls"), "");
+
+    cli.run("create /file");
+    fs::write(&local, "unchanged").unwrap();
+    cli.assert_failure(&format!("get /file@9 {local}"), 1, "version 9");
+    assert_eq!(fs::read_to_string(&local).unwrap(), "unchanged");
+}
+
+#[test]
+fn closed_output_ends_a_read_without_an_error() {
+    let cluster = TestCluster::start();
+    cluster.cli.run_with_input("put - /file", generate_data(0, 1 << 20));
+    let mut reader = cluster.cli.spawn("read /file");
+    reader.0.stdout.take().unwrap().read_exact(&mut [0; 10]).unwrap();
+    assert!(reader.0.wait().unwrap().success());
+}

@@ -1,0 +1,14 @@
+//! Tests of real node processes, through the `piecelog` command and the Rust client.
+#![allow(clippy::disallowed_methods, reason = "these tests do not run in the simulator")]
+#![allow(clippy::unwrap_used, reason = "a panic fails the test")]
+
+mod administration;
+mod bad_input;
+mod client_operations;
+mod crashes;
+mod file_commands;
+mod large_files;
+mod local_cluster;
+mod support;
+mod verification;
+mod version_commands;

@@ -1,0 +1,76 @@
+//! The shape of a new local cluster.
+
+use std::path::Path;
+
+use anyhow::{Result, ensure};
+use piecelog_proto::cluster::{ClusterSettings, NodeRoles, REPLICA_COUNT};
+use piecelog_server::{ClusterSpec, NodeSpec};
+use serde::{Deserialize, Serialize};
+
+use crate::ports::PortAllocator;
+
+const MAX_NODE_COUNT: usize = 256;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterOptions {
+    pub node_count: usize,
+    /// With `Some(n)`, the first `n` nodes have only the log role and the others only the storage
+    /// role. With `None`, every node has both.
+    pub log_node_count: Option<usize>,
+    pub settings: ClusterSettings,
+    pub use_tls: bool,
+    /// Makes each node advertise a second free port, from which the caller must forward
+    /// connections to the node's listen address. A proxy there can inject network faults.
+    pub use_proxy_addresses: bool,
+}
+
+impl Default for ClusterOptions {
+    fn default() -> Self {
+        Self {
+            node_count: REPLICA_COUNT,
+            log_node_count: None,
+            settings: ClusterSettings::default(),
+            use_tls: true,
+            use_proxy_addresses: false,
+        }
+    }
+}
+
+impl ClusterOptions {
+    pub(crate) fn build_spec(
+        &self,
+        directory: &Path,
+        ports: &mut PortAllocator,
+    ) -> Result<ClusterSpec> {
+        let node_count = self.node_count;
+        ensure!(
+            node_count <= MAX_NODE_COUNT,
+            "node count {node_count} exceeds the limit of {MAX_NODE_COUNT} for a local cluster"
+        );
+        let nodes = (0..node_count).map(|index| self.build_node_spec(index, directory, ports));
+        let mut spec = ClusterSpec::new(nodes.collect::<Result<_>>()?);
+        spec.settings = self.settings.into();
+        spec.uses_tls = self.use_tls;
+        Ok(spec)
+    }
+
+    fn build_node_spec(
+        &self,
+        index: usize,
+        directory: &Path,
+        ports: &mut PortAllocator,
+    ) -> Result<NodeSpec> {
+        let name = format!("node-{index}");
+        let data_directory = directory.join("data").join(&name);
+        let mut spec = NodeSpec::new(name, ports.allocate_address()?, data_directory);
+        spec.metrics_address = Some(ports.allocate_address()?);
+        if self.use_proxy_addresses {
+            spec.listen_address = Some(ports.allocate_address()?);
+        }
+        if let Some(log_node_count) = self.log_node_count {
+            spec.roles =
+                NodeRoles { log: index < log_node_count, storage: index >= log_node_count };
+        }
+        Ok(spec)
+    }
+}
