@@ -6,6 +6,7 @@
 mod arrivals;
 mod commands;
 mod coverage;
+mod disk_health;
 mod epoch_gate;
 mod handlers;
 mod membership;
@@ -34,7 +35,7 @@ use crate::NodeContext;
 /// Dropping the service stops its background work.
 pub struct StorageService {
     node: Arc<StorageNode>,
-    _tasks: [Task; 4],
+    _tasks: [Task; 5],
 }
 
 impl StorageService {
@@ -47,6 +48,7 @@ impl StorageService {
             environment.spawn(reclamation::reclaim_pieces(node.clone())),
             environment.spawn(scrub::scrub_pieces(node.clone())),
             environment.spawn(scrub::replace_corrupt_pieces(node.clone())),
+            environment.spawn(disk_health::drain_on_disk_failure(node.clone())),
         ];
         Ok(Self { node, _tasks: tasks })
     }

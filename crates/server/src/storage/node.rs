@@ -18,6 +18,7 @@ use tokio::time::Instant;
 
 use super::StorageOptions;
 use super::arrivals::Arrivals;
+use super::disk_health::PutOutcomes;
 use super::epoch_gate::EpochGate;
 use super::synchronizer::Synchronizer;
 use super::throttle::Throttle;
@@ -42,6 +43,7 @@ pub struct StorageNode {
     pub read_permits: Semaphore,
     pub repair_throttle: Throttle,
     pub repaired_bytes: AtomicU64,
+    pub put_outcomes: Arc<PutOutcomes>,
 }
 
 impl StorageNode {
@@ -60,6 +62,7 @@ impl StorageNode {
             read_permits: Semaphore::new(options.max_concurrent_read_bytes as usize),
             repair_throttle: Throttle::new(options.repair_bytes_per_second),
             repaired_bytes: AtomicU64::new(0),
+            put_outcomes: Arc::default(),
             options,
         })
     }
@@ -71,7 +74,9 @@ impl StorageNode {
         completion: impl FnOnce(Result<(), RpcError>) + Send + 'static,
     ) {
         let (arrivals, storage_group, id) = (self.arrivals.clone(), piece.storage_group, piece.id);
+        let put_outcomes = self.put_outcomes.clone();
         self.store.submit_put(piece, move |result| {
+            put_outcomes.record_result(&result);
             completion(result.map(|()| arrivals.lock().record_piece(storage_group, id)));
         });
     }

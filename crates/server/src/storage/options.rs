@@ -28,6 +28,8 @@ pub struct StorageOptions {
     pub scrub_bytes_per_second: u64,
     /// The pause before each pass of the scrubber.
     pub scrub_interval: Duration,
+    /// The node drains itself once every put has failed with an I/O error for this long.
+    pub disk_failure_timeout: Duration,
 }
 
 impl Default for StorageOptions {
@@ -44,6 +46,7 @@ impl Default for StorageOptions {
             repair_bytes_per_second: 200 << 20,
             scrub_bytes_per_second: 8 << 20,
             scrub_interval: Duration::from_secs(60),
+            disk_failure_timeout: Duration::from_secs(120),
         }
     }
 }

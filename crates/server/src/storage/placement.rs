@@ -94,19 +94,14 @@ impl<'a> Planner<'a> {
         }
     }
 
-    /// A member that is gone is replaced at once. A draining one still adds redundancy, so it
-    /// stays while a change is incomplete or another member is down.
+    /// This may supersede an incomplete change. The old member keeps its pieces until one completes.
     fn replace_leaving_member(&mut self, id: StorageGroupId, group: &StorageGroup) {
-        let members = group.current.members;
+        let mut members = group.current.members;
+        // A member that is down has priority for the last eligible node.
+        members.sort_by_key(|&member| !is_lost(self.map, member) && self.map.is_node_up(member));
         for member in members {
-            let is_other_up = |other: &NodeId| {
-                *other == member || (!self.is_gone(*other) && self.map.nodes[other].is_up)
-            };
-            let must_leave = self.is_gone(member)
-                || (!is_active_storage_node(&self.map.nodes[&member])
-                    && group.previous.is_empty()
-                    && members.iter().all(is_other_up));
-            if must_leave {
+            let is_active = self.map.nodes.get(&member).is_some_and(is_active_storage_node);
+            if !is_active || self.expired_nodes.contains(&member) {
                 self.replace_member(id, group, member, usize::MAX);
             }
         }
@@ -184,10 +179,6 @@ impl<'a> Planner<'a> {
     fn count_in_domain(&self, members: &[NodeId], node: NodeId) -> usize {
         let get_domain = |node| self.map.nodes.get(&node).map(|info| &info.failure_domain);
         members.iter().filter(|&&member| get_domain(member) == get_domain(node)).count()
-    }
-
-    fn is_gone(&self, node: NodeId) -> bool {
-        is_lost(self.map, node) || self.expired_nodes.contains(&node)
     }
 
     fn adjust_group_count(&mut self, node: NodeId, difference: isize) {

@@ -5,6 +5,7 @@
 //! root group to complete the change.
 
 use std::collections::BTreeMap;
+use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -109,6 +110,7 @@ impl Synchronizer {
 
     async fn follow_peer(self: Arc<Self>, peer: NodeId) {
         let (mut position, mut retry_delay) = (Position::Start, FIRST_RETRY_DELAY);
+        let mut has_warned = false;
         while self.is_peer_needed(peer, position) {
             let result = match position {
                 Position::Following { cursor, end_time } if Instant::now() < end_time => {
@@ -119,7 +121,11 @@ impl Synchronizer {
             match result {
                 Ok(next_position) => (position, retry_delay) = (next_position, FIRST_RETRY_DELAY),
                 Err(error) => {
-                    tracing::debug!(group = %self.storage_group, %peer, %error, "repair failed");
+                    // An unreachable peer or a new epoch is routine, unlike a full disk.
+                    if matches!(error, RpcError::Failed(_)) && !mem::replace(&mut has_warned, true)
+                    {
+                        tracing::warn!(group = %self.storage_group, %peer, %error, "repair failed");
+                    }
                     self.node.sleep_with_jitter(retry_delay).await;
                     retry_delay = self.node.options.comparison_interval.min(2 * retry_delay);
                 }

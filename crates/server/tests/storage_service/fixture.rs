@@ -9,6 +9,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use piecelog_proto::checksum::compute_chunk_checksums;
 use piecelog_proto::cluster::{ClusterMap, NodeInfo, NodeRoles, NodeState, StorageGroup};
+use piecelog_proto::membership::{ChangeNode, NodeChange};
 use piecelog_proto::reclamation::{DeadPieces, GetPieceStates, ListDeadPieces, PieceState};
 use piecelog_proto::repair::{ChangeStorageGroups, CopyStatus, StorageCommand, VerifyPieces};
 use piecelog_proto::storage::{GetStorageStatus, StorageStatus, UploadPiece};
@@ -44,6 +45,7 @@ pub struct MockState {
     pub death_query_count: usize,
     /// How often the state of each piece has been asked for.
     pub query_counts: BTreeMap<u64, usize>,
+    pub node_changes: Vec<(NodeId, NodeChange)>,
 }
 
 impl MockState {
@@ -253,6 +255,7 @@ fn create_options() -> StorageOptions {
         reclamation_interval: INTERVAL,
         comparison_interval: INTERVAL,
         scrub_interval: INTERVAL,
+        disk_failure_timeout: Duration::from_secs(1),
         ..Default::default()
     }
 }
@@ -263,6 +266,10 @@ fn create_mock_router(environment: &Environment, mock: &Arc<Mutex<MockState>>) -
     router.add_async_handler(mock, async |mock, request| Ok(mock.lock().list_dead_pieces(request)));
     router.add_async_handler(mock, async |mock, ChangeStorageGroups { commands }| {
         Ok(mock.lock().change_map(|map| apply_storage_commands(map, &commands)))
+    });
+    router.add_async_handler(mock, async |mock, ChangeNode { node, change }| {
+        mock.lock().node_changes.push((node, change));
+        Ok(())
     });
     router
 }

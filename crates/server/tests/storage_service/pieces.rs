@@ -3,7 +3,9 @@
 use std::os::unix::fs::FileExt;
 
 use bytes::Bytes;
+use piecelog_proto::NodeId;
 use piecelog_proto::checksum::compute_checksum;
+use piecelog_proto::membership::NodeChange;
 use piecelog_proto::storage::{FetchFragments, Fragment, FragmentStatus};
 
 use crate::fixture::*;
@@ -70,4 +72,16 @@ async fn the_scrubber_replaces_corrupt_copies_that_no_client_reads() {
         fixture.wait_for_status(number, |status| status.repaired_bytes > PIECE_BYTES as u64).await;
         assert_eq!(fixture.list_valid_pieces(number).await, [0]);
     }
+}
+
+/// Without its directory, the node fails every put once its open segment is full.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_whose_writes_keep_failing_drains_itself() {
+    let fixture = Fixture::start(3).await;
+    let directory = fixture.get_directory(3).join("pieces");
+    std::fs::rename(&directory, fixture.get_directory(30)).unwrap();
+    std::fs::write(&directory, "").unwrap();
+    fixture.upload_pieces(0..300, &[1]).await;
+    wait_until(async || !fixture.mock.lock().node_changes.is_empty()).await;
+    assert_eq!(fixture.mock.lock().node_changes[0], (NodeId(3), NodeChange::Drain));
 }

@@ -133,13 +133,10 @@ fn a_wiped_node_of_three_is_replaced_by_its_successor() {
 }
 
 #[test]
-fn a_draining_node_stays_in_groups_with_a_member_that_is_down() {
+fn a_draining_node_also_leaves_groups_whose_change_is_incomplete() {
     let mut map = create_cluster(5, 5);
+    apply_storage_commands(&mut map, &[StorageCommand::Rejoin { node: NodeId(1) }]);
     get_node(&mut map, 1).state = NodeState::Draining;
-    get_node(&mut map, 2).is_up = false;
-    settle_map(&mut map, &[]);
-    assert_ne!(count_groups(&map, NodeId(1)), 0);
-    get_node(&mut map, 2).is_up = true;
     settle_map(&mut map, &[]);
     assert_eq!(count_groups(&map, NodeId(1)), 0);
 }

@@ -1,0 +1,62 @@
+//! Drains a node whose disks have failed.
+//!
+//! Such a node still answers the root group, so it would never be replaced, and every new piece of
+//! its groups would keep only two copies.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
+use piecelog_proto::membership::{ChangeNode, NodeChange};
+use piecelog_proto::{GroupId, RpcError};
+use tokio::time::Instant;
+
+use super::node::{QUERY_TIMEOUT, StorageNode};
+
+/// The timeout is divided into this many periods, each of which must have a failure and no success.
+const PERIOD_COUNT: u32 = 4;
+
+#[derive(Default)]
+pub struct PutOutcomes {
+    has_success: AtomicBool,
+    has_io_error: AtomicBool,
+}
+
+impl PutOutcomes {
+    pub fn record_result(&self, result: &Result<(), RpcError>) {
+        match result {
+            Ok(()) => self.has_success.store(true, Relaxed),
+            Err(RpcError::Interrupted(_)) => self.has_io_error.store(true, Relaxed),
+            Err(_) => {}
+        }
+    }
+
+    /// Returns whether there was an I/O error and no success since the last call.
+    fn end_period(&self) -> bool {
+        let has_success = self.has_success.swap(false, Relaxed);
+        self.has_io_error.swap(false, Relaxed) && !has_success
+    }
+}
+
+pub async fn drain_on_disk_failure(node: Arc<StorageNode>) {
+    loop {
+        wait_for_disk_failure(&node).await;
+        let request = ChangeNode { node: node.id, change: NodeChange::Drain };
+        let deadline = Instant::now() + QUERY_TIMEOUT;
+        let result = node.cluster_router.call_group(GroupId::ROOT, &request, deadline).await;
+        let duration = node.options.disk_failure_timeout;
+        match result {
+            Ok(()) => tracing::error!(?duration, "every disk write has failed, so the node drains"),
+            Err(error) => tracing::error!(?duration, %error, "cannot drain after a disk failure"),
+        }
+    }
+}
+
+async fn wait_for_disk_failure(node: &StorageNode) {
+    let mut failed_period_count = 0;
+    while failed_period_count < PERIOD_COUNT {
+        tokio::time::sleep(node.options.disk_failure_timeout / PERIOD_COUNT).await;
+        let has_only_failures = node.put_outcomes.end_period();
+        failed_period_count = if has_only_failures { failed_period_count + 1 } else { 0 };
+    }
+}
