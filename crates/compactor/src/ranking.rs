@@ -10,6 +10,10 @@ const IDLE_SPACE_RATIO: f64 = 1.1;
 /// The fixed cost of rewriting a block, in fetches.
 const REWRITE_FETCH_COUNT: u64 = 8;
 
+const MIN_DELTA_WRITE_COUNT: u64 = 32;
+/// Beyond this, a block gets an image instead of another delta.
+const MAX_DELTA_SPACE_RATIO: f64 = 1.8;
+
 /// A block that is due for compaction.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Candidate {
@@ -18,6 +22,7 @@ pub(crate) struct Candidate {
     pub cost_bytes: u64,
     /// The blocks of an idle file are compacted without a budget.
     pub is_idle: bool,
+    pub is_delta: bool,
 }
 
 /// Returns `None` if the block is not worth compacting.
@@ -25,6 +30,7 @@ pub(crate) fn rate_block(
     block: &BlockStatistics,
     read_count: u32,
     is_idle: bool,
+    mean_write_bytes: u64,
     options: &SchedulerOptions,
 ) -> Option<Candidate> {
     let cost_bytes = block.visible_bytes + REWRITE_FETCH_COUNT * options.fetch_cost_bytes;
@@ -36,13 +42,15 @@ pub(crate) fn rate_block(
     let benefit =
         (saved_bytes as f64 * read_weight).max(hidden_bytes as f64 / (BUSY_SPACE_RATIO - 1.0));
     let score = benefit / cost_bytes as f64;
-    let is_due = if is_idle { !is_fully_compacted(block) } else { score >= 1.0 };
-    is_due.then_some(Candidate {
-        block: (block.file, block.block_index),
-        score,
-        cost_bytes,
-        is_idle,
-    })
+    let write_count = u64::from(block.piece_count - block.image_piece_count);
+    let is_delta = !is_idle
+        && options.delta_piece_bytes.is_some_and(|piece_bytes| mean_write_bytes < piece_bytes)
+        && write_count >= MIN_DELTA_WRITE_COUNT
+        && (block.stored_bytes as f64) < block.visible_bytes as f64 * MAX_DELTA_SPACE_RATIO;
+    let cost_bytes = if is_delta { write_count * mean_write_bytes } else { cost_bytes };
+    let is_due = if is_idle { !is_fully_compacted(block) } else { is_delta || score >= 1.0 };
+    let block = (block.file, block.block_index);
+    is_due.then_some(Candidate { block, score, cost_bytes, is_idle, is_delta })
 }
 
 fn is_fully_compacted(block: &BlockStatistics) -> bool {
