@@ -1,0 +1,129 @@
+#!/usr/bin/env python3
+"""Runs a benchmark on a new local cluster, and records its space, memory and disk writes over time.
+
+Example: measure_steady_state.py --cluster='--retention 10s' -- forecast --duration 10m
+`plot_steady_state.py` draws the file that `--output` names.
+"""
+
+import argparse
+import json
+import os
+import shlex
+import subprocess
+import sys
+import tempfile
+import time
+from pathlib import Path
+from typing import Any
+
+Sample = dict[str, float]
+STORAGE_COUNTERS = ["piece_count", "piece_bytes", "used_bytes", "put_bytes", "written_bytes"]
+LOG_COUNTERS = ["ingested_bytes", "live_piece_count", "live_piece_bytes"]
+
+
+class Cluster:
+    def __init__(self, binary: str, directory: Path) -> None:
+        self.binary = binary
+        self.directory = directory
+
+    def run_command(self, action: str, *arguments: str) -> None:
+        command = [self.binary, "cluster", action, "--dir", str(self.directory), *arguments]
+        subprocess.run(command, check=True, capture_output=True)
+
+    def build_client_command(self, *arguments: str) -> list[str]:
+        return [self.binary, *arguments, "--json", "--config", str(self.directory / "client.toml")]
+
+    def measure_resident_bytes(self) -> int:
+        """Returns the resident memory of the largest node."""
+        nodes = json.loads((self.directory / "cluster.json").read_text())["nodes"]
+        fields = [Path(f"/proc/{node['pid']}/statm").read_text().split() for node in nodes]
+        return max(int(field[1]) for field in fields) * os.sysconf("SC_PAGE_SIZE")
+
+    def collect_sample(self, second: float) -> Sample:
+        """Storage counters are means per node, and log counters are totals."""
+        process = subprocess.run(self.build_client_command("status"), capture_output=True)
+        status = json.loads(process.stdout)
+        stores = [node["storage"] for node in status["nodes"] if node["storage"]]
+        logs = [group["log"] for group in status["raft_groups"] if group["log"]]
+        return {
+            "second": second,
+            "resident_bytes": self.measure_resident_bytes(),
+            **{key: sum(store[key] for store in stores) / len(stores) for key in STORAGE_COUNTERS},
+            **{key: sum(log[key] for log in logs) for key in LOG_COUNTERS},
+        }
+
+
+def run_benchmark(cluster: Cluster, arguments: argparse.Namespace) -> dict[str, Any]:
+    start_time = time.monotonic()
+    samples: list[Sample] = []
+
+    def add_sample() -> None:
+        samples.append(cluster.collect_sample(time.monotonic() - start_time))
+        print(format_sample(samples[-1]), file=sys.stderr)
+        time.sleep(arguments.interval)
+
+    command = cluster.build_client_command("bench", *arguments.workload, "--keep-files")
+    with tempfile.TemporaryFile() as output:
+        with subprocess.Popen(command, stdout=output) as benchmark:
+            while benchmark.poll() is None:
+                add_sample()
+        output.seek(0)
+        report = json.load(output)
+    deadline = time.monotonic() + arguments.idle_seconds
+    while time.monotonic() < deadline:
+        add_sample()
+    return {"report": report, "samples": samples}
+
+
+def format_sample(sample: Sample) -> str:
+    return ", ".join(
+        f"{key} {value / 1e6:.0f} MB" if key.endswith("_bytes") else f"{key} {value:.0f}"
+        for key, value in sample.items()
+    )
+
+
+def print_summary(report: dict[str, Any], samples: list[Sample]) -> None:
+    print(f"{report['writes_per_second']:.0f} writes/s,", end=" ")
+    print(f"{report['error_count']} errors, {report['mismatch_count']} mismatches")
+    latencies = {"write": report["write_latency_ms"], "read": report["read_latency_ms"]}
+    for name, latency in (latencies | report["phase_latency_ms"]).items():
+        print(f"{name}: p50 {latency['p50']:.2f} ms, p99 {latency['p99']:.2f} ms")
+    for name, value in report["metrics"].items():
+        print(f"{name}: {value:.4g}")
+
+    # The second half of the load is taken as the steady state.
+    total_bytes = samples[-1]["ingested_bytes"]
+    steady = [item for item in samples if total_bytes / 2 <= item["ingested_bytes"] < total_bytes]
+    growth = {key: steady[-1][key] - steady[0][key] for key in steady[0]}
+    for key in ["put_bytes", "written_bytes"]:
+        print(f"{key} per node and user byte: {growth[key] / growth['ingested_bytes']:.2f}")
+    levels = ["used_bytes", "piece_bytes", "live_piece_bytes", "resident_bytes"]
+    print("peak:", format_sample({key: max(item[key] for item in steady) for key in levels}))
+    print("final:", format_sample({key: samples[-1][key] for key in levels}))
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--binary", default="target/release/piecelog")
+    parser.add_argument("--cluster", default="", help="arguments of `piecelog cluster up`")
+    parser.add_argument("--interval", type=float, default=2, help="seconds between samples")
+    parser.add_argument("--idle-seconds", type=float, default=0, help="sampled after the load")
+    parser.add_argument("--output", type=Path, help="JSON file for the report and the samples")
+    parser.add_argument("workload", nargs="+", help="arguments of `piecelog bench`")
+    arguments = parser.parse_args()
+
+    with tempfile.TemporaryDirectory(prefix="piecelog-steady-state-") as directory:
+        cluster = Cluster(arguments.binary, Path(directory))
+        cluster.run_command("up", *shlex.split(arguments.cluster))
+        try:
+            result = run_benchmark(cluster, arguments)
+        finally:
+            cluster.run_command("down")
+    if arguments.output:
+        arguments.output.write_text(json.dumps(result))
+    print_summary(**result)
+    return 1 if result["report"]["error_count"] or result["report"]["mismatch_count"] else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())
