@@ -45,7 +45,7 @@ impl OpenSegment {
 }
 
 pub(crate) struct Appender {
-    disk: Arc<Disk>,
+    pub disk: Arc<Disk>,
     catalog: SharedCatalog,
     /// `None` for the cleaner, which creates segments on demand and may use the reserved files.
     spare_segment: Option<SpareSegment>,

@@ -202,6 +202,8 @@ impl Writer {
     /// Makes a prefix of `pieces` durable and visible, and returns its length.
     async fn commit_batch(&mut self, pieces: &[Piece]) -> io::Result<usize> {
         let stored_pieces = self.appender.append_batch(pieces).await?;
+        let byte_count = stored_pieces.iter().map(|piece| u64::from(piece.info.length)).sum();
+        self.appender.disk.counters.put_bytes.fetch_add(byte_count, Relaxed);
         let mut catalog = self.catalog.lock();
         stored_pieces.iter().for_each(|&piece| catalog.insert_piece(piece));
         Ok(stored_pieces.len())
@@ -210,8 +212,6 @@ impl Writer {
     fn release_pieces(&self, pieces: &[Piece]) {
         let mut admission = self.admission.lock();
         pieces.iter().for_each(|piece| admission.release_piece(self.queue_index, piece));
-        let byte_count = pieces.iter().map(|piece| piece.data.len() as u64).sum();
-        admission.queues[self.queue_index].disk.counters.put_bytes.fetch_add(byte_count, Relaxed);
     }
 
     fn record_failure(&self, error: &io::Error) -> RpcError {
