@@ -58,7 +58,7 @@ pub enum Outcome {
     Unpinned {
         version: Version,
     },
-    /// `version` was created with the content of the pinned `source_version`.
+    /// `version` was created with the content of the pinned `source_version`, which ends that pin.
     Restored {
         version: Version,
         source_version: Version,

@@ -93,7 +93,7 @@ impl RecordedFile {
             version: snapshot.version(),
             size: snapshot.size(),
         }));
-        result.map(|snapshot| RecordedSnapshot { file: self.clone(), snapshot })
+        result.map(|snapshot| RecordedSnapshot { file: self.clone(), snapshot, is_restored: false })
     }
 
     pub async fn join_tag(&self, name: String, rank: u32, rank_count: u32) -> anyhow::Result<()> {
@@ -106,6 +106,7 @@ impl RecordedFile {
 pub struct RecordedSnapshot {
     file: RecordedFile,
     snapshot: Snapshot,
+    is_restored: bool,
 }
 
 impl RecordedSnapshot {
@@ -121,11 +122,12 @@ impl RecordedSnapshot {
         }));
     }
 
-    pub async fn restore_with_fence(&self) -> Result<()> {
+    pub async fn restore_with_fence(mut self) -> Result<()> {
         let source_version = self.snapshot.version();
         let operation = self.file.start_operation(None);
         let version = self.file.file.restore(VersionSelector::Number(source_version), true).await?;
         operation.finish(Outcome::Restored { version, source_version });
+        self.is_restored = true;
         Ok(())
     }
 
@@ -147,8 +149,10 @@ impl RecordedSnapshot {
 
 impl Drop for RecordedSnapshot {
     fn drop(&mut self) {
-        let version = self.snapshot.version();
-        self.file.start_operation(None).finish(Outcome::Unpinned { version });
+        if !self.is_restored {
+            let version = self.snapshot.version();
+            self.file.start_operation(None).finish(Outcome::Unpinned { version });
+        }
     }
 }
 

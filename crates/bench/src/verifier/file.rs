@@ -104,6 +104,7 @@ impl FileVerifier {
                     .ok_or("its source is not pinned")?
                     .model
                     .clone();
+                self.release_pin(source_version);
                 self.replay_commit(version, operation, |model| *model = source)
             }
             Outcome::Read { kind, version, range, length, digest } => {

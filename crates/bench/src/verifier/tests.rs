@@ -213,3 +213,15 @@ fn single_unknown_write_must_appear_whole() {
     store.read_range(ReadKind::Latest, Version(3), WHOLE_FILE);
     store.assert_mismatch("differ from those written");
 }
+
+#[test]
+fn restored_version_has_the_pinned_content() {
+    let mut store = create_store_with_two_versions();
+    let source_version = store.pin_latest();
+    store.commit_change(create_write(0, 3000));
+    store.versions.push(store.versions[2].clone());
+    store.record_outcome(Outcome::Restored { version: Version(4), source_version });
+    store.read_range(ReadKind::Latest, Version(4), WHOLE_FILE);
+    let verdict = store.verify_operations(usize::MAX);
+    assert_eq!((verdict.mismatch_count, verdict.verified_bytes), (0, 2000));
+}
