@@ -9,12 +9,15 @@ use rustls::crypto::{CryptoProvider, ring};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
-use tokio::io::BufReader;
+use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::NodeCertificate;
 use crate::credentials::NODE_SERVER_NAME;
+use crate::handshake::{HandshakeError, send_handshake_result};
 
+/// The record type and major version with which every TLS connection begins.
+const TLS_HANDSHAKE_PREFIX: [u8; 2] = [22, 3];
 const READ_BUFFER_BYTES: usize = 32 << 10;
 
 #[derive(Clone)]
@@ -65,8 +68,19 @@ impl ServerTransport {
     }
 
     pub(crate) async fn wrap_stream(&self, stream: Box<dyn Stream>) -> io::Result<Box<dyn Stream>> {
-        let stream = BufReader::with_capacity(READ_BUFFER_BYTES, stream);
+        let mut stream = BufReader::with_capacity(READ_BUFFER_BYTES, stream);
         let Some(acceptor) = &self.0 else { return Ok(Box::new(stream)) };
+        if stream
+            .fill_buf()
+            .await?
+            .first_chunk()
+            .is_some_and(|prefix| *prefix != TLS_HANDSHAKE_PREFIX)
+        {
+            let error =
+                HandshakeError::Incompatible("the node requires TLS; set ca_certificate".into());
+            send_handshake_result(&mut stream, Err(&error)).await?;
+            return Err(io::Error::other(error));
+        }
         Ok(Box::new(acceptor.accept(stream).await?))
     }
 }

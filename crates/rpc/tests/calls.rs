@@ -126,6 +126,11 @@ async fn wrong_credentials_fail_with_their_cause() {
     let access = || fixture.access.clone();
     let other_ca = Some(CertificateAuthority::generate().unwrap().certificate);
     for (access, kind, cause) in [
+        (
+            ClusterAccess { ca_certificate: None, ..access() },
+            ErrorKind::InvalidArgument,
+            "requires TLS",
+        ),
         (ClusterAccess { token: "wrong".into(), ..access() }, ErrorKind::PermissionDenied, "token"),
         (
             ClusterAccess { cluster_id: ClusterId(8), ..access() },
