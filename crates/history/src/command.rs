@@ -57,6 +57,9 @@ pub enum Command {
     /// Gives [`Output::Tagged`].
     RemoveTag(RemoveTag),
     SetRetention(SetRetention),
+    /// Lets a replica that may lack committed entries continue alone. It ends all leases, discards
+    /// their results, fences all files, and skips the lease IDs and deaths that may have been lost.
+    RecoverFromMinority,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -6,7 +6,7 @@ use imbl::OrdSet;
 use serde::{Deserialize, Serialize};
 
 use crate::HistoryOptions;
-use crate::block::Entry;
+use crate::deaths::DeathQueues;
 use crate::leases::LeaseTable;
 use crate::owner_map::OwnerMap;
 use crate::pieces::PieceTable;
@@ -36,6 +36,8 @@ pub(crate) struct Totals {
     pub block_count: u64,
     pub entry_count: u64,
     pub version_count: u64,
+    pub piece_count: u64,
+    pub piece_bytes: u64,
     pub pin_count: u64,
     pub commit_count: u64,
     pub ingested_bytes: u64,
@@ -62,6 +64,7 @@ pub(crate) struct Context {
     pub totals: Totals,
     pub leases: LeaseTable,
     pub pieces: PieceTable,
+    pub deaths: DeathQueues,
     /// Set by each command, so it is not part of a snapshot.
     pub budget: Budget,
     /// Scratch memory, which is empty between analyses.
@@ -77,21 +80,10 @@ impl Context {
             totals: Totals::default(),
             leases: LeaseTable::default(),
             pieces: PieceTable::default(),
+            deaths: DeathQueues::default(),
             budget: Budget::default(),
             owner_map: OwnerMap::new(options.block_bytes),
             options,
-        }
-    }
-
-    /// Drops the piece reference of an entry that has left the index.
-    ///
-    /// An unsettled piece needs no death notice, because no replica has reported it as live.
-    pub fn release_entry(&mut self, entry: &Entry) {
-        if let Some(piece) = entry.get_piece()
-            && self.pieces.remove_reference(piece.key, entry.count_bytes())
-            && self.leases.is_settled(piece.key)
-        {
-            self.pieces.record_death(piece, self.options.death_queue_length);
         }
     }
 
@@ -109,6 +101,6 @@ impl Context {
         self.totals.block_count * 300
             + self.totals.entry_count * 80
             + self.totals.version_count * 40
-            + self.pieces.count_pieces() * 64
+            + self.pieces.len() as u64 * 64
     }
 }

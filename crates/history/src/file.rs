@@ -150,7 +150,7 @@ impl File {
                 check_index_space(context)?;
                 self.index.restore_version(source.version, version, context);
                 if *fence {
-                    self.raise_fence(context);
+                    self.raise_fence(1, context);
                 }
                 (ChangeKind::Restore, source.size, None)
             }
@@ -166,8 +166,8 @@ impl File {
         Ok(CommitResult { version, previous_size, fence_count: self.fence_count })
     }
 
-    fn raise_fence(&mut self, context: &mut Context) {
-        self.fence_count += 1;
+    pub fn raise_fence(&mut self, increment: u64, context: &mut Context) {
+        self.fence_count += increment;
         let error = format_error!(Fenced, "a fencing restore ended the collective tag");
         self.fail_collective_tags(&error, context);
     }

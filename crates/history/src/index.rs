@@ -10,7 +10,7 @@ mod resolution;
 
 use std::sync::Arc;
 
-use imbl::{OrdMap, OrdSet};
+use imbl::OrdSet;
 use piecelog_proto::Version;
 use serde::{Deserialize, Serialize};
 
@@ -18,6 +18,7 @@ pub(crate) use self::insertion::PlacedRecord;
 pub(crate) use self::resolution::PlanBuilder;
 use crate::block::Block;
 use crate::context::Context;
+use crate::paged_map::PagedMap;
 use crate::versions::VersionLog;
 
 /// The cost of finding and rescheduling a block, in budget units.
@@ -46,7 +47,7 @@ impl From<&Block> for BlockSummary {
 pub(crate) struct BlockIndex {
     /// The blocks that have entries, by block index.
     #[serde(skip)]
-    pub blocks: OrdMap<u64, Arc<Block>>,
+    pub blocks: PagedMap<Arc<Block>>,
     #[serde(skip)]
     pub fragmented_blocks: OrdSet<u64>,
     /// Blocks by the retention floor from which they have work.
@@ -73,11 +74,11 @@ impl BlockIndex {
         context: &mut Context,
         update: impl FnOnce(&mut Block, &mut Context),
     ) {
-        let block = Arc::make_mut(match self.blocks.get_mut(&block_index) {
+        let block = Arc::make_mut(match self.blocks.get_mut(block_index) {
             Some(block) => block,
             None => {
                 context.totals.block_count += 1;
-                self.blocks.entry(block_index).or_default()
+                self.blocks.insert(block_index, Arc::default())
             }
         });
         let before = BlockSummary::from(&*block);
@@ -88,7 +89,7 @@ impl BlockIndex {
         let after = BlockSummary::from(&*block);
         if after.entry_count == 0 {
             context.totals.block_count -= 1;
-            self.blocks.remove(&block_index);
+            self.blocks.remove(block_index);
         }
         context.totals.entry_count += after.entry_count;
         context.totals.entry_count -= before.entry_count;

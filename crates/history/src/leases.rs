@@ -1,72 +1,59 @@
-//! Leases: the stored results of invariant I2 and the `settled` sets of invariant I6.
+//! Leases, with their stored results (I2) and their `settled` and `live` sets (I6).
 //!
-//! Lease IDs start at 1. An ended lease is removed when its results expire, so an absent ID that
-//! has been allocated is entirely settled.
+//! Lease IDs start at 1. An ended lease is removed once its results have expired and none of its
+//! pieces is live, so an absent ID that has been allocated is entirely dead.
 
-use std::collections::BTreeMap;
+mod piece_set;
+mod results;
+
 use std::ops::Range;
-use std::sync::Arc;
 
-use imbl::OrdMap;
-use piecelog_proto::log::PinnedVersion;
-use piecelog_proto::{Error, FileId, LeaseId, RpcError, Sequence, format_error};
+use piecelog_proto::reclamation::PieceState;
+use piecelog_proto::{LeaseId, RpcError, Sequence, format_error};
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::piece_set::Liveness;
+use self::piece_set::PieceSet;
+use self::results::ResultMap;
+pub(crate) use self::results::{Resource, StoredResult};
 use crate::Output;
+use crate::paged_map::PagedMap;
 use crate::pieces::SequenceKey;
 
-/// The result of a request, which is kept until its sequence is settled.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum StoredResult {
-    Succeeded(Output),
-    Failed(Arc<Error>),
-    Holding(Resource),
-}
-
-/// What a request holds until its sequence is settled.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum Resource {
-    Pin { file: FileId, pinned: PinnedVersion },
-    CollectiveRank { file: FileId, name: Arc<str> },
-}
-
-impl StoredResult {
-    pub fn to_response(&self) -> Result<Output, RpcError> {
-        match self {
-            Self::Succeeded(output) => Ok(*output),
-            Self::Failed(error) => Err(Error::clone(error).into()),
-            Self::Holding(Resource::Pin { pinned, .. }) => Ok(Output::Pinned(*pinned)),
-            Self::Holding(Resource::CollectiveRank { .. }) => Ok(Output::Pending),
-        }
-    }
-
-    fn into_resource(self) -> Option<Resource> {
-        match self {
-            Self::Holding(resource) => Some(resource),
-            Self::Succeeded(_) | Self::Failed(_) => None,
-        }
-    }
-}
-
-impl From<Error> for StoredResult {
-    fn from(error: Error) -> Self {
-        Self::Failed(Arc::new(error))
-    }
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+enum Phase {
+    #[default]
+    Active,
+    Ended,
+    ResultsExpired,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Lease {
-    pub has_ended: bool,
+    phase: Phase,
     /// The client has settled every lower sequence.
     settled_end: Sequence,
     /// The settled sequences above `settled_end`.
     settled: RangeSet<Sequence>,
-    pub results: BTreeMap<Sequence, StoredResult>,
+    pub results: ResultMap,
+    pub pieces: PieceSet,
 }
 
 impl Lease {
-    pub fn is_settled_by_client(&self, sequence: Sequence) -> bool {
+    pub fn is_active(&self) -> bool {
+        self.phase == Phase::Active
+    }
+
+    pub fn is_removable(&self) -> bool {
+        self.phase == Phase::ResultsExpired && self.pieces.is_empty()
+    }
+
+    pub fn is_settled(&self, sequence: Sequence) -> bool {
+        !self.is_active() || self.is_settled_by_client(sequence)
+    }
+
+    fn is_settled_by_client(&self, sequence: Sequence) -> bool {
         sequence < self.settled_end || self.settled.contains(&sequence)
     }
 
@@ -74,8 +61,7 @@ impl Lease {
     pub fn settle_sequences(&mut self, ranges: &[Range<Sequence>]) -> Vec<Resource> {
         let mut resources = Vec::new();
         for range in ranges.iter().filter(|range| !range.is_empty()) {
-            let results = self.results.extract_if(range.clone(), |_, _| true);
-            resources.extend(results.filter_map(|(_, result)| result.into_resource()));
+            resources.append(&mut self.results.remove_results(range.clone(), |_| true));
             self.insert_settled(range.clone());
         }
         resources
@@ -96,43 +82,55 @@ impl Lease {
 
     /// Ends the lease and returns the resources that it held.
     pub fn end_lease(&mut self) -> Vec<Resource> {
-        self.has_ended = true;
-        self.results
-            .extract_if(.., |_, result| matches!(result, StoredResult::Holding(_)))
-            .filter_map(|(_, result)| result.into_resource())
-            .collect()
+        self.phase = Phase::Ended;
+        self.results.remove_results(.., |result| matches!(result, StoredResult::Holding(_)))
     }
 
     /// Returns the response to a request that must not be executed, or `None` for a new request.
     pub fn find_response(&self, sequence: Sequence) -> Option<Result<Output, RpcError>> {
-        match self.results.get(&sequence) {
-            Some(result) => Some(result.to_response()),
-            None if self.is_settled_by_client(sequence) => Some(Err(RpcError::ResultExpired)),
-            None if self.has_ended => Some(Err(RpcError::LeaseEnded)),
-            None => None,
+        match (self.results.get(sequence), self.phase) {
+            (Some(result), _) => Some(result.to_response()),
+            (None, Phase::ResultsExpired) => Some(Err(RpcError::ResultExpired)),
+            _ if self.is_settled_by_client(sequence) => Some(Err(RpcError::ResultExpired)),
+            (None, Phase::Ended) => Some(Err(RpcError::LeaseEnded)),
+            (None, Phase::Active) => None,
         }
     }
 }
 
-#[derive(Clone, Default)]
+#[derive(Default)]
 pub(crate) struct LeaseTable {
     pub last_id: LeaseId,
-    pub leases: OrdMap<LeaseId, Arc<Lease>>,
+    pub by_id: PagedMap<Lease>,
 }
 
 impl LeaseTable {
     pub fn open_lease(&mut self) -> LeaseId {
         self.last_id = self.last_id.next();
-        self.leases.insert(self.last_id, Arc::default());
+        self.by_id.insert(self.last_id.0, Lease::default());
         self.last_id
     }
 
     pub fn get(&self, id: LeaseId) -> Option<&Lease> {
-        self.leases.get(&id).map(Arc::as_ref)
+        self.by_id.get(id.0)
     }
 
     pub fn get_mut(&mut self, id: LeaseId) -> Option<&mut Lease> {
-        self.leases.get_mut(&id).map(Arc::make_mut)
+        self.by_id.get_mut(id.0)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (LeaseId, &Lease)> {
+        self.by_id.iter_from(0).map(|(id, lease)| (LeaseId(id), lease))
+    }
+
+    /// Discards everything but the live pieces of an ended lease.
+    pub fn expire_results(&mut self, id: LeaseId) {
+        if let Some(Lease { pieces, .. }) = self.by_id.remove(id.0)
+            && !pieces.is_empty()
+        {
+            self.by_id
+                .insert(id.0, Lease { phase: Phase::ResultsExpired, pieces, ..Lease::default() });
+        }
     }
 
     /// Returns the response to a request whose lease is not in the table.
@@ -143,16 +141,20 @@ impl LeaseTable {
         format_error!(InvalidArgument, "lease {id} is above the last lease {}", self.last_id).into()
     }
 
-    pub fn is_settled(&self, (id, sequence): SequenceKey) -> bool {
+    pub fn get_piece_state(&self, (id, sequence): SequenceKey) -> PieceState {
         match self.get(id) {
-            Some(lease) => lease.has_ended || lease.is_settled_by_client(sequence),
-            None => id <= self.last_id,
+            None if id > self.last_id => PieceState::Unsettled,
+            Some(lease) if !lease.is_settled(sequence) => PieceState::Unsettled,
+            Some(lease) if lease.pieces.get_liveness(sequence) != Liveness::Unreferenced => {
+                PieceState::Live
+            }
+            _ => PieceState::Dead,
         }
     }
 
     /// Replaces the result of a request, unless the request has been settled.
     pub fn replace_result(&mut self, (id, sequence): SequenceKey, result: &StoredResult) {
-        if let Some(stored) = self.get_mut(id).and_then(|lease| lease.results.get_mut(&sequence)) {
+        if let Some(stored) = self.get_mut(id).and_then(|lease| lease.results.get_mut(sequence)) {
             stored.clone_from(result);
         }
     }

@@ -15,7 +15,7 @@ pub struct HistoryOptions {
     pub max_results_per_lease: usize,
     /// Writes fail with `NoSpace` while the estimated memory of the group exceeds this.
     pub max_index_bytes: u64,
-    /// The most recent deaths that the queue of each storage group keeps.
+    /// The most recent deaths that the queues of all storage groups together keep.
     pub death_queue_length: u64,
     /// The work of one `AdvanceClock` command, in units of about 25 ns. More than 32.
     pub maintenance_budget: usize,
@@ -36,7 +36,7 @@ impl Default for HistoryOptions {
             result_retention: Duration::from_secs(15 * 60),
             max_results_per_lease: 1 << 18,
             max_index_bytes: 16 << 30,
-            death_queue_length: 1 << 18,
+            death_queue_length: 1 << 20,
             maintenance_budget: 16_384,
             max_analysis_rows: 65_536,
             max_rewind_entries: 16_384,

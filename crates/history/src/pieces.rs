@@ -1,19 +1,22 @@
-//! The `live` set of invariant I6, as reference counts, and the death queues.
-
-use std::sync::Arc;
+//! Counts the references from index entries to pieces.
+//!
+//! A piece is live while any entry refers to it. Most pieces are exactly one entry, and cost only
+//! their bits in the [`Liveness`] map of their lease.
 
 use imbl::OrdMap;
 use piecelog_proto::plan::PieceLocation;
-use piecelog_proto::reclamation::{DeadPieces, MAX_PIECES_PER_QUERY};
 use piecelog_proto::{GroupId, LeaseId, PieceId, Sequence, StorageGroupId};
 use serde::{Deserialize, Serialize};
 
-use crate::chunked_queue::ChunkedQueue;
+use crate::block::Entry;
+use crate::context::Context;
+use crate::leases::Liveness;
 
 /// Identifies a piece, a request or a pin within one log group.
 pub(crate) type SequenceKey = (LeaseId, Sequence);
 
-pub(crate) type DeathQueue = ChunkedQueue<SequenceKey>;
+/// The pieces whose liveness is [`Liveness::Counted`].
+pub(crate) type PieceTable = OrdMap<SequenceKey, LivePiece>;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub(crate) struct PieceAddress {
@@ -30,73 +33,99 @@ impl PieceAddress {
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct LivePiece {
-    pub length: u32,
-    /// The reference count: the total length of the index entries that refer to the piece.
-    pub referenced_bytes: u64,
+    length: u32,
+    /// The reference count: the number of index entries that refer to the piece.
+    entry_count: u64,
+    /// The total length of those entries. Like `length`, it only serves statistics, because two
+    /// records may state different lengths for one piece.
+    referenced_bytes: u64,
 }
 
-#[derive(Clone, Default)]
-pub(crate) struct PieceTable {
-    pub live: OrdMap<SequenceKey, LivePiece>,
-    pub death_queues: OrdMap<StorageGroupId, Arc<DeathQueue>>,
-    live_bytes: u64,
+impl LivePiece {
+    pub fn new(length: u32) -> Self {
+        Self { length, entry_count: 0, referenced_bytes: 0 }
+    }
+
+    pub fn add_reference(&mut self, byte_count: u32) {
+        self.entry_count += 1;
+        self.referenced_bytes += u64::from(byte_count);
+    }
 }
 
-impl PieceTable {
-    pub fn count_pieces(&self) -> u64 {
-        self.live.len() as u64
-    }
-
-    pub fn count_bytes(&self) -> u64 {
-        self.live_bytes
-    }
-
-    /// Adds the references in `piece` to those that the piece may already have.
-    pub fn insert_piece(&mut self, key: SequenceKey, piece: LivePiece) {
-        match self.live.insert(key, piece) {
-            None => self.live_bytes += u64::from(piece.length),
-            Some(mut existing) => {
-                existing.referenced_bytes += piece.referenced_bytes;
-                self.live.insert(key, existing);
+impl Context {
+    /// Adds the references of `piece` to those that it may already have.
+    pub fn add_references(&mut self, key: SequenceKey, mut piece: LivePiece) {
+        if piece.entry_count == 0 {
+            return;
+        }
+        let pieces = &mut self.leases.get_mut(key.0).expect("a referenced lease exists").pieces;
+        match pieces.get_liveness(key.1) {
+            Liveness::Unreferenced => {
+                self.totals.piece_count += 1;
+                self.totals.piece_bytes += u64::from(piece.length);
+            }
+            Liveness::Exclusive => piece.add_reference(piece.length),
+            Liveness::Counted => {
+                let counted = &mut self.pieces[&key];
+                counted.entry_count += piece.entry_count;
+                counted.referenced_bytes += piece.referenced_bytes;
+                return;
             }
         }
-    }
-
-    pub fn add_reference(&mut self, key: SequenceKey, byte_count: u32) {
-        let piece = self.live.get_mut(&key).expect("an index entry refers to a live piece");
-        piece.referenced_bytes += u64::from(byte_count);
-    }
-
-    /// Returns whether that was the last reference.
-    pub fn remove_reference(&mut self, key: SequenceKey, byte_count: u32) -> bool {
-        let mut piece = self.live.remove(&key).expect("an index entry refers to a live piece");
-        piece.referenced_bytes -= u64::from(byte_count);
-        if piece.referenced_bytes > 0 {
-            self.live.insert(key, piece);
-            return false;
+        if (piece.entry_count, piece.referenced_bytes) == (1, piece.length.into()) {
+            pieces.replace_liveness(key.1, Liveness::Exclusive);
+        } else {
+            pieces.replace_liveness(key.1, Liveness::Counted);
+            self.pieces.insert(key, piece);
         }
-        self.live_bytes -= u64::from(piece.length);
-        true
     }
 
-    pub fn record_death(&mut self, piece: PieceAddress, max_queue_length: u64) {
-        let queue = Arc::make_mut(self.death_queues.entry(piece.storage_group).or_default());
-        queue.push(piece.key);
-        queue.remove_before(queue.get_indexes().end.saturating_sub(max_queue_length));
+    /// Counts the piece reference of a copy of an entry that is in the index.
+    pub fn share_entry(&mut self, entry: &Entry) {
+        if let Some(address) = entry.get_piece() {
+            let mut piece = LivePiece::new(entry.count_bytes());
+            piece.add_reference(entry.count_bytes());
+            self.add_references(address.key, piece);
+        }
     }
 
-    pub fn count_deaths(&self, storage_group: StorageGroupId) -> u64 {
-        self.death_queues.get(&storage_group).map_or(0, |queue| queue.get_indexes().end)
+    /// Drops the piece reference of an entry that has left the index.
+    pub fn release_entry(&mut self, entry: &Entry) {
+        let Some(piece) = entry.get_piece() else { return };
+        let ((id, sequence), mut length) = (piece.key, entry.count_bytes());
+        let lease = self.leases.get_mut(id).expect("a referenced lease exists");
+        let liveness = lease.pieces.replace_liveness(sequence, Liveness::Unreferenced);
+        assert_ne!(liveness, Liveness::Unreferenced, "piece {:?} is referenced", piece.key);
+        if liveness == Liveness::Counted {
+            let counted = &mut self.pieces[&piece.key];
+            counted.entry_count -= 1;
+            counted.referenced_bytes = counted.referenced_bytes.saturating_sub(length.into());
+            if counted.entry_count > 0 {
+                lease.pieces.replace_liveness(sequence, Liveness::Counted);
+                return;
+            }
+            length = counted.length;
+            self.pieces.remove(&piece.key);
+        }
+        self.totals.piece_count -= 1;
+        self.totals.piece_bytes = self.totals.piece_bytes.saturating_sub(length.into());
+        // An unsettled piece needs no death notice, because no replica has reported it as live.
+        if lease.is_settled(sequence) {
+            self.deaths.record_death(piece, self.options.death_queue_length);
+        }
+        if lease.is_removable() {
+            self.leases.by_id.remove(id.0);
+        }
     }
 
-    pub fn list_deaths(&self, storage_group: StorageGroupId, cursor: u64) -> DeadPieces {
-        let Some(queue) = self.death_queues.get(&storage_group) else {
-            return DeadPieces { next_cursor: cursor, ..DeadPieces::default() };
+    /// Divides the piece of `entry` among the entries that refer to it, and returns this one's share.
+    pub fn compute_piece_share(&self, entry: &Entry) -> u64 {
+        let (Some(piece), entry_bytes) = (entry.get_piece(), u64::from(entry.count_bytes())) else {
+            return 0;
         };
-        let indexes = queue.get_indexes();
-        let start = cursor.max(indexes.start);
-        let page_indexes = (start..indexes.end).take(MAX_PIECES_PER_QUERY);
-        let pieces: Vec<_> = page_indexes.filter_map(|index| queue.get(index)).collect();
-        DeadPieces { next_cursor: start + pieces.len() as u64, has_gap: start > cursor, pieces }
+        let counted = self.pieces.get(&piece.key);
+        counted.map_or(entry_bytes, |piece| {
+            entry_bytes * u64::from(piece.length) / piece.referenced_bytes.max(entry_bytes)
+        })
     }
 }

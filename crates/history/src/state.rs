@@ -21,6 +21,9 @@ use crate::context::{Budget, Context};
 use crate::file::File;
 use crate::{Command, HistoryOptions, Output};
 
+/// More leases, deaths or fences than the entries that a replica lacks can have caused.
+const MAX_LOST_COUNT: u64 = 1 << 32;
+
 pub struct LogState {
     group: GroupId,
     files: OrdMap<FileId, Arc<File>>,
@@ -56,6 +59,7 @@ impl LogState {
             Command::SettleLease { lease, settled } => self.settle_lease(lease, &settled)?,
             Command::EndLeases { leases } => leases.into_iter().for_each(|id| self.end_lease(id)),
             Command::AdvanceClock { now_ms, unix_ms } => self.advance_clock(now_ms, unix_ms),
+            Command::RecoverFromMinority => self.recover_from_minority(),
             Command::OpenLease => return Ok(Output::Lease(self.context.leases.open_lease())),
             Command::Commit(request) => return self.apply_commit(&request),
             Command::AcquirePin(request) => return self.acquire_pin(&request),
@@ -96,6 +100,18 @@ impl LogState {
             .inspect_err(|_| self.delete_file(target))?;
         self.files.insert(target, Arc::new(file));
         self.update_file(target, |_, _| Ok(()))
+    }
+
+    fn recover_from_minority(&mut self) {
+        for id in self.context.leases.iter().map(|(id, _)| id).collect::<Vec<_>>() {
+            self.end_lease(id);
+            self.context.leases.expire_results(id);
+        }
+        self.context.leases.last_id.0 += MAX_LOST_COUNT;
+        self.context.deaths.skip_deaths(MAX_LOST_COUNT);
+        for id in self.files.keys().copied().collect::<Vec<_>>() {
+            self.update_stored_file(id, |file, context| file.raise_fence(MAX_LOST_COUNT, context));
+        }
     }
 
     fn is_allocated(&self, id: FileId) -> bool {

@@ -7,6 +7,7 @@ use crate::limits::{MAX_PIECE_BYTES, MAX_RUNS_PER_VERSION};
 use crate::{Result, Sequence, StorageGroupId, StridedRange, format_error};
 
 /// A piece of the committing lease that is durable on two members of `storage_group`.
+/// Several records may name it, until its sequence is settled.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct UploadedPiece {
     pub sequence: Sequence,

@@ -30,14 +30,14 @@ impl BlockIndex {
         let interval = Interval { old: since, new: versions.get_latest(), versions, options };
         let mut written_rows = BTreeMap::<u64, Vec<StridedRange>>::new();
         for (block_index, entry) in record.iter_entries() {
-            if self.blocks.get(&block_index).is_some_and(|block| block.last_version > since) {
+            if self.blocks.get(block_index).is_some_and(|block| block.last_version > since) {
                 let block_start = get_block_range(block_index, options.block_bytes).start;
                 written_rows.entry(block_index).or_default().push(entry.get_rows(block_start));
             }
         }
         written_rows.into_iter().find_map(|(block_index, rows)| {
             let written: RangeSet<u64> = iter_rows(rows).map(|row| row.start..row.end).collect();
-            let changes = interval.list_changes(block_index, &self.blocks[&block_index]);
+            let changes = interval.list_changes(block_index, self.blocks.get(block_index)?);
             iter_rows(changes).find_map(|row| {
                 let overlap = written.overlapping(row.start..row.end).next()?;
                 Some(row.intersect(ByteRange::new(overlap.start, overlap.end)))
@@ -55,7 +55,7 @@ impl BlockIndex {
     ) -> DiffPage {
         let interval = Interval { old, new, versions, options };
         let (mut changed, mut next_start, mut cost) = (RangeSet::new(), None, 0);
-        for (&index, block) in self.blocks.range(range.start / u64::from(options.block_bytes)..) {
+        for (index, block) in self.blocks.iter_from(range.start / u64::from(options.block_bytes)) {
             let block_start = get_block_range(index, options.block_bytes).start;
             if block_start >= range.end || cost >= options.max_plan_runs {
                 next_start = Some(block_start).filter(|&start| start < range.end);

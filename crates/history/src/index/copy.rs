@@ -17,16 +17,17 @@ impl BlockIndex {
         version: Version,
         context: &mut Context,
     ) {
-        for (&block_index, block) in &source_index.blocks {
+        for (block_index, block) in source_index.blocks.iter_from(0) {
             self.append_copies(block_index, block.list_visible(source), version, context);
         }
     }
 
     /// Gives `version` the content of `source`. Blocks without a later write stay as they are.
     pub fn restore_version(&mut self, source: Version, version: Version, context: &mut Context) {
-        let changed = self.blocks.iter().filter(|(_, block)| block.last_version > source);
-        for block_index in changed.map(|(&block_index, _)| block_index).collect::<Vec<_>>() {
-            let entries = self.blocks[&block_index].list_visible(source);
+        let changed = self.blocks.iter_from(0).filter(|(_, block)| block.last_version > source);
+        let contents =
+            changed.map(|(block_index, block)| (block_index, block.list_visible(source)));
+        for (block_index, entries) in contents.collect::<Vec<_>>() {
             self.clear_block(block_index, 0, version, context);
             self.append_copies(block_index, entries, version, context);
         }
@@ -43,9 +44,7 @@ impl BlockIndex {
         self.data_end = self.data_end.max(block_end);
         self.update_block(block_index, context, |block, context| {
             for entry in entries.into_iter().skip_while(|entry| entry.get_piece().is_none()) {
-                if let Some(piece) = entry.get_piece() {
-                    context.pieces.add_reference(piece.key, entry.count_bytes());
-                }
+                context.share_entry(&entry);
                 block.append_entry(entry, version, context);
             }
         });

@@ -1,11 +1,10 @@
 //! Insertion of writes, truncations and images into the block index.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 
 use piecelog_proto::record::{Record, Run};
 use piecelog_proto::{ByteRange, LeaseId, Result, StridedRange, Version, format_error};
-use smallvec::{SmallVec, smallvec};
+use smallvec::SmallVec;
 
 use super::{BlockIndex, VISIT_UNITS};
 use crate::block::{Entry, get_block_range, split_run};
@@ -38,11 +37,12 @@ impl<'a> PlacedRecord<'a> {
         context: &Context,
     ) -> Result<Self> {
         record.validate()?;
-        let mut sequences = record.pieces.iter().map(|piece| piece.sequence);
-        if let Some(sequence) = sequences.find(|&piece| context.leases.is_settled((lease, piece))) {
+        let owner = context.leases.get(lease).expect("the lease of a running request exists");
+        if let Some(piece) = record.pieces.iter().find(|piece| owner.is_settled(piece.sequence)) {
             return Err(format_error!(
                 InvalidArgument,
-                "piece sequence {sequence} of lease {lease} is already settled"
+                "piece sequence {} of lease {lease} is already settled",
+                piece.sequence
             ));
         }
         let length = record.runs.iter().map(|run| run.rows.get_bounds().end).max().unwrap_or(0);
@@ -80,24 +80,30 @@ impl<'a> PlacedRecord<'a> {
         split_run(rows, address, run.piece_offset, self.block_bytes)
     }
 
-    /// Makes the pieces live, given the bytes of each run that enter the index.
-    fn count_references(self, context: &mut Context, mut count_bytes: impl FnMut(&Run) -> u64) {
-        let mut byte_counts: SmallVec<[u64; 4]> = smallvec![0; self.record.pieces.len()];
+    /// Counts the piece references of the entries that `accept_entry` takes into the index.
+    fn count_references(
+        self,
+        context: &mut Context,
+        mut accept_entry: impl FnMut(u64, Entry) -> bool,
+    ) {
+        let mut pieces: SmallVec<[_; 1]> =
+            self.record.pieces.iter().map(|piece| LivePiece::new(piece.length)).collect();
         for run in &self.record.runs {
-            byte_counts[run.piece_index as usize] += count_bytes(run);
-        }
-        for (piece, referenced_bytes) in self.record.pieces.iter().zip(byte_counts) {
-            if referenced_bytes > 0 {
-                let live_piece = LivePiece { length: piece.length, referenced_bytes };
-                context.pieces.insert_piece((self.lease, piece.sequence), live_piece);
+            for (block_index, entry) in self.split_run(run) {
+                if accept_entry(block_index, entry) {
+                    pieces[run.piece_index as usize].add_reference(entry.count_bytes());
+                }
             }
+        }
+        for (uploaded, piece) in self.record.pieces.iter().zip(pieces) {
+            context.add_references((self.lease, uploaded.sequence), piece);
         }
     }
 }
 
 impl BlockIndex {
     pub fn insert_record(&mut self, record: PlacedRecord, version: Version, context: &mut Context) {
-        record.count_references(context, |run| run.rows.count_bytes());
+        record.count_references(context, |_, _| true);
         self.data_end = self.data_end.max(record.end);
         let mut entries = record.iter_entries().peekable();
         while let Some(&(block_index, _)) = entries.peek() {
@@ -123,8 +129,8 @@ impl BlockIndex {
     pub fn clear_incrementally(&mut self, version: Version, context: &mut Context) -> bool {
         let block_bytes = u64::from(context.options.block_bytes);
         while self.data_end > 0 && !context.budget.is_exhausted() {
-            let last_block = self.blocks.get_prev(&((self.data_end - 1) / block_bytes));
-            let block_index = last_block.map_or(0, |(&block_index, _)| block_index);
+            let block_index =
+                self.blocks.find_key_before(self.data_end.div_ceil(block_bytes)).unwrap_or(0);
             self.clear_block(block_index, 0, version, context);
             self.data_end = block_index * block_bytes;
             context.budget.consume_units(VISIT_UNITS);
@@ -140,7 +146,7 @@ impl BlockIndex {
         version: Version,
         context: &mut Context,
     ) {
-        if self.blocks.get(&block_index).is_some_and(|block| block.usage.run_count > 0) {
+        if self.blocks.get(block_index).is_some_and(|block| block.usage.run_count > 0) {
             let block_range = get_block_range(block_index, context.options.block_bytes);
             let zeros = create_zeros(ByteRange::new(start, u64::MAX), block_range);
             self.update_block(block_index, context, |block, context| {
@@ -165,7 +171,7 @@ impl BlockIndex {
         let mut images = BTreeMap::<u64, Option<(Version, Vec<Entry>)>>::new();
         let mut add_entry = |block_index, entry| {
             let image = images.entry(block_index).or_insert_with(|| {
-                let block = self.blocks.get(&block_index)?;
+                let block = self.blocks.get(block_index)?;
                 let last_write = block.find_last_write(version)?;
                 (block.count_hidden_after(last_write) <= max_rewind).then(|| (last_write, vec![]))
             });
@@ -176,10 +182,7 @@ impl BlockIndex {
                 add_entry(index, create_zeros(range, get_block_range(index, block_bytes)));
             }
         }
-        record.count_references(context, |run| {
-            let entries = record.split_run(run).filter(|&(index, entry)| add_entry(index, entry));
-            entries.map(|(_, entry)| u64::from(entry.count_bytes())).sum()
-        });
+        record.count_references(context, add_entry);
         self.data_end = self.data_end.max(record.end);
         for (block_index, image) in images {
             if let Some((last_write, entries)) = image {
@@ -195,8 +198,8 @@ impl BlockIndex {
             return Vec::new();
         }
         let block_bytes = u64::from(block_bytes);
-        let indexes: Range<u64> = range.start / block_bytes..range.end.div_ceil(block_bytes);
-        self.blocks.range(indexes).map(|(&block_index, _)| block_index).collect()
+        let indexes = self.blocks.iter_from(range.start / block_bytes).map(|(index, _)| index);
+        indexes.take_while(|index| index * block_bytes < range.end).collect()
     }
 }
 

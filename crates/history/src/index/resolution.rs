@@ -36,8 +36,8 @@ impl<'a> PlanBuilder<'a> {
         let mut offset = 0;
         while let Some(first_range) = ranges.first() {
             offset = first_range.start.max(offset);
-            let next_block = index.blocks.get_next(&(offset / u64::from(block_bytes)));
-            let Some((&block_index, block)) = next_block.filter(|_| offset < end) else { break };
+            let next_block = index.blocks.iter_from(offset / u64::from(block_bytes)).next();
+            let Some((block_index, block)) = next_block.filter(|_| offset < end) else { break };
             if self.cost >= self.options.max_plan_runs * RUN_COST {
                 self.plan.resolved_end = offset;
                 break;

@@ -18,7 +18,7 @@ const IDLE_CLOCK_INTERVAL_MS: u64 = 1000;
 pub(super) enum Timer {
     /// Starts the result retention of an ended lease.
     RetainResults(LeaseId),
-    RemoveLease(LeaseId),
+    ExpireResults(LeaseId),
     MaintainFile(FileId),
 }
 
@@ -51,9 +51,9 @@ impl LogState {
                 Timer::RetainResults(lease) => {
                     let deadline_ms =
                         compute_deadline(now_ms, self.context.options.result_retention);
-                    self.timers.insert((deadline_ms, Timer::RemoveLease(lease)));
+                    self.timers.insert((deadline_ms, Timer::ExpireResults(lease)));
                 }
-                Timer::RemoveLease(lease) => drop(self.context.leases.leases.remove(&lease)),
+                Timer::ExpireResults(lease) => self.context.leases.expire_results(lease),
                 Timer::MaintainFile(id) => self.maintain_file(id),
             }
         }

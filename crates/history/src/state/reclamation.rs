@@ -7,30 +7,24 @@ use piecelog_proto::reclamation::{
 use piecelog_proto::{FileId, Result, Version};
 
 use super::LogState;
+use crate::context::Context;
 
 impl LogState {
     pub fn get_piece_states(&self, request: &GetPieceStates) -> Result<Vec<PieceState>> {
         request.validate()?;
-        let (leases, pieces) = (&self.context.leases, &self.context.pieces);
+        let Context { leases, deaths, .. } = &self.context;
         let mut cursors = request.min_cursors.iter();
-        let is_lagging = cursors.any(|&(group, cursor)| pieces.count_deaths(group) < cursor);
-        let states = request.pieces.iter().map(|&key| {
-            if !leases.is_settled(key) {
-                PieceState::Unsettled
-            } else if !pieces.live.contains_key(&key) {
-                PieceState::Dead
-            } else if is_lagging {
-                PieceState::Unsettled
-            } else {
-                PieceState::Live
-            }
+        let is_lagging = cursors.any(|&(group, cursor)| deaths.get_end_cursor(group) < cursor);
+        let states = request.pieces.iter().map(|&key| match leases.get_piece_state(key) {
+            PieceState::Live if is_lagging => PieceState::Unsettled,
+            state => state,
         });
         Ok(states.collect())
     }
 
     pub fn list_dead_pieces(&self, request: &ListDeadPieces) -> Vec<DeadPieces> {
         let cursors = request.cursors.iter();
-        cursors.map(|&(group, cursor)| self.context.pieces.list_deaths(group, cursor)).collect()
+        cursors.map(|&(group, cursor)| self.context.deaths.list_deaths(group, cursor)).collect()
     }
 
     pub fn list_live_pieces(&self, request: &ListLivePieces) -> Result<LivePieces> {
@@ -41,10 +35,9 @@ impl LogState {
         };
         let mut blocks = self.files.range(file_ids).flat_map(|(&id, file)| {
             let first_index = if id == cursor.file { cursor.block_index } else { 0 };
-            let blocks = file.index.blocks.range(first_index..);
-            blocks.map(move |(&block_index, block)| {
-                (LivePieceCursor { file: id, block_index }, block)
-            })
+            let blocks = file.index.blocks.iter_from(first_index);
+            blocks
+                .map(move |(block_index, block)| (LivePieceCursor { file: id, block_index }, block))
         });
         let mut pieces = Vec::new();
         while pieces.len() < self.context.options.max_plan_runs

@@ -18,12 +18,12 @@ type Response = Result<Output, RpcError>;
 
 impl LogState {
     pub fn is_lease_active(&self, lease: LeaseId) -> bool {
-        self.context.leases.get(lease).is_some_and(|lease| !lease.has_ended)
+        self.context.leases.get(lease).is_some_and(|lease| lease.is_active())
     }
 
     pub fn list_active_leases(&self) -> Vec<LeaseId> {
-        let leases = self.context.leases.leases.iter();
-        leases.filter(|(_, lease)| !lease.has_ended).map(|(&id, _)| id).collect()
+        let leases = self.context.leases.iter();
+        leases.filter(|(_, lease)| lease.is_active()).map(|(id, _)| id).collect()
     }
 
     /// Returns the response to a repetition of a request, or `None` if it would be executed.
@@ -39,14 +39,14 @@ impl LogState {
         id: LeaseId,
         settled: &[Range<Sequence>],
     ) -> Result<(), RpcError> {
-        let lease = self.context.leases.get_mut(id).filter(|lease| !lease.has_ended);
+        let lease = self.context.leases.get_mut(id).filter(|lease| lease.is_active());
         let resources = lease.ok_or(RpcError::LeaseEnded)?.settle_sequences(settled);
         self.release_resources(id, resources);
         Ok(())
     }
 
     pub(super) fn end_lease(&mut self, id: LeaseId) {
-        if let Some(lease) = self.context.leases.get_mut(id).filter(|lease| !lease.has_ended) {
+        if let Some(lease) = self.context.leases.get_mut(id).filter(|lease| lease.is_active()) {
             let resources = lease.end_lease();
             self.release_resources(id, resources);
             self.timers.insert((self.context.clock.now_ms, Timer::RetainResults(id)));

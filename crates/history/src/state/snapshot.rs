@@ -14,9 +14,10 @@ use serde::{Deserialize, Serialize};
 use super::{LogState, Timer};
 use crate::block::Block;
 use crate::context::{Clock, Totals};
+use crate::deaths::DeathQueue;
 use crate::file::File;
 use crate::leases::Lease;
-use crate::pieces::{DeathQueue, LivePiece, SequenceKey};
+use crate::pieces::{LivePiece, SequenceKey};
 use crate::versions::VersionInfo;
 
 /// A chunk ends with the item that reaches this size.
@@ -26,7 +27,7 @@ const CHUNK_BYTES: usize = 1 << 20;
 enum Item {
     Header(Header),
     Timer((u64, Timer)),
-    Lease((LeaseId, Arc<Lease>)),
+    Lease((u64, Lease)),
     Piece((SequenceKey, LivePiece)),
     DeathQueue((StorageGroupId, Arc<DeathQueue>)),
     /// A file without the versions and blocks that follow it.
@@ -40,6 +41,7 @@ struct Header {
     clock: Clock,
     totals: Totals,
     last_lease: LeaseId,
+    base_death_cursor: u64,
     tombstones: Arc<RangeInclusiveSet<u64>>,
     has_maintenance_backlog: bool,
 }
@@ -52,14 +54,15 @@ impl LogState {
             clock: context.clock,
             totals: context.totals,
             last_lease: context.leases.last_id,
+            base_death_cursor: context.deaths.base_cursor,
             tombstones: self.tombstones.clone(),
             has_maintenance_backlog: self.has_maintenance_backlog,
         };
         let mut items = once(Item::Header(header))
             .chain(iter_lazily(&self.timers).map(Item::Timer))
-            .chain(iter_lazily(&context.leases.leases).map(Item::Lease))
-            .chain(iter_lazily(&context.pieces.live).map(Item::Piece))
-            .chain(iter_lazily(&context.pieces.death_queues).map(Item::DeathQueue))
+            .chain(context.leases.by_id.iter_cloned().map(Item::Lease))
+            .chain(iter_lazily(&context.pieces).map(Item::Piece))
+            .chain(iter_lazily(&context.deaths.queues).map(Item::DeathQueue))
             .chain(iter_lazily(&self.files).flat_map(|(id, file)| split_file(id, file)))
             .fuse();
         Box::new(std::iter::from_fn(move || {
@@ -89,13 +92,14 @@ impl LogState {
             Item::Header(header) => {
                 (context.clock, context.totals) = (header.clock, header.totals);
                 context.leases.last_id = header.last_lease;
+                context.deaths.base_cursor = header.base_death_cursor;
                 self.tombstones = header.tombstones;
                 self.has_maintenance_backlog = header.has_maintenance_backlog;
             }
             Item::Timer(timer) => self.timers.extend([timer]),
-            Item::Lease(lease) => context.leases.leases.extend([lease]),
-            Item::Piece((key, piece)) => context.pieces.insert_piece(key, piece),
-            Item::DeathQueue(queue) => context.pieces.death_queues.extend([queue]),
+            Item::Lease((id, lease)) => _ = context.leases.by_id.insert(id, lease),
+            Item::Piece(piece) => context.pieces.extend([piece]),
+            Item::DeathQueue(queue) => context.deaths.queues.extend([queue]),
             Item::File(id, file) => self.files.extend([(id, file)]),
             Item::Versions(id, chunk) => {
                 self.get_restored_file(id)?.versions.infos.restore_chunk(chunk)
@@ -115,7 +119,7 @@ impl LogState {
 fn split_file(id: FileId, file: Arc<File>) -> impl Iterator<Item = Item> {
     let mut file = Arc::unwrap_or_clone(file);
     let versions = file.versions.infos.take_chunks().into_iter();
-    let blocks = std::mem::take(&mut file.index.blocks).into_iter();
+    let blocks = file.index.blocks.iter_cloned();
     once(Item::File(id, Arc::new(file)))
         .chain(versions.map(move |chunk| Item::Versions(id, chunk)))
         .chain(blocks.map(move |(index, block)| Item::Block(id, index, block)))

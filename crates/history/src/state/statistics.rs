@@ -49,14 +49,13 @@ pub struct FileStatistics {
 impl LogState {
     /// The fields that are not replicated have their default values.
     pub fn get_status(&self) -> LogGroupStatus {
-        let leases = self.context.leases.leases.values();
         LogGroupStatus {
             group: self.group,
             file_count: self.iter_files(Bound::Unbounded).count() as u64,
-            lease_count: leases.filter(|lease| !lease.has_ended).count() as u64,
+            lease_count: self.list_active_leases().len() as u64,
             pin_count: self.context.totals.pin_count,
-            live_piece_count: self.context.pieces.count_pieces(),
-            live_piece_bytes: self.context.pieces.count_bytes(),
+            live_piece_count: self.context.totals.piece_count,
+            live_piece_bytes: self.context.totals.piece_bytes,
             index_bytes: self.context.estimate_index_bytes(),
             commit_count: self.get_commit_count(),
             ingested_bytes: self.get_ingested_bytes(),
@@ -86,7 +85,9 @@ impl LogState {
             let previous = start_after.filter(|previous| previous.0 == id);
             let start = previous.map_or(Bound::Unbounded, |(_, index)| Bound::Excluded(index));
             let indexes = file.index.fragmented_blocks.range((start, Bound::Unbounded));
-            indexes.map(move |&index| self.describe_block(id, index, &file.index.blocks[&index]))
+            indexes.filter_map(move |&index| {
+                Some(self.describe_block(id, index, file.index.blocks.get(index)?))
+            })
         });
         blocks.take(max_count).collect()
     }
@@ -98,11 +99,11 @@ impl LogState {
         blocks: Range<u64>,
         max_count: usize,
     ) -> Vec<BlockStatistics> {
-        let stored_file = self.get_file(file).ok().filter(|_| !blocks.is_empty());
-        let blocks = stored_file.map(|file| file.index.blocks.range(blocks)).into_iter().flatten();
-        blocks
-            .take(max_count)
-            .map(|(&index, block)| self.describe_block(file, index, block))
+        let Ok(stored_file) = self.get_file(file) else { return Vec::new() };
+        let stored_blocks = stored_file.index.blocks.iter_from(blocks.start).take(max_count);
+        stored_blocks
+            .take_while(|&(index, _)| index < blocks.end)
+            .map(|(index, block)| self.describe_block(file, index, block))
             .collect()
     }
 
@@ -155,13 +156,9 @@ impl LogState {
         }
     }
 
-    /// Divides each piece among the entries that refer to it, and sums the shares of `block`.
     fn count_piece_shares(&self, block: &Block) -> u64 {
-        let shares = block.iter_visible(block.last_version).filter_map(|entry| {
-            let piece = self.context.pieces.live[&entry.get_piece()?.key];
-            let entry_bytes = u64::from(entry.count_bytes());
-            Some(entry_bytes.max(entry_bytes * u64::from(piece.length) / piece.referenced_bytes))
-        });
-        shares.sum()
+        let entries = block.iter_visible(block.last_version);
+        let shares = entries.map(|entry| self.context.compute_piece_share(entry));
+        block.usage.stored_bytes.max(shares.sum())
     }
 }

@@ -116,3 +116,21 @@ fn delayed_steps_cannot_resurrect_a_file() {
     assert_eq!(harness.apply(create_clone(1, 3)), Ok(Output::Done));
     assert_eq!(harness.state.get_status().file_count, 1);
 }
+
+#[test]
+fn recovery_from_a_minority_invalidates_leases_handles_and_cursors() {
+    let mut harness = Harness::default();
+    let piece = harness.write_range(0, 10);
+    harness.acquire_pin(FILE, Version(1)).unwrap();
+    let lost_commit = Command::Commit(create_append(&mut harness));
+    harness.apply(Command::RecoverFromMinority).unwrap();
+    assert_eq!(harness.apply(lost_commit), Err(RpcError::ResultExpired));
+    assert_eq!(harness.state.get_status().pin_count, 0);
+    assert_eq!(harness.get_piece_state(piece), PieceState::Live);
+    assert_eq!(harness.get_piece_state((LeaseId(1000), Sequence(0))), PieceState::Dead);
+    assert!(harness.open_lease() > LeaseId(1000));
+    let truncation = harness.commit_change(FILE, Change::Truncate { size: 0 });
+    assert_eq!(get_error_kind(truncation), ErrorKind::Fenced);
+    let request = ListDeadPieces { group: GROUP, cursors: vec![(STORAGE_GROUP, 1000)] };
+    assert!(harness.state.list_dead_pieces(&request)[0].has_gap);
+}

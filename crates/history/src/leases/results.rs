@@ -1,0 +1,94 @@
+//! The stored results of one lease's requests (I2).
+
+use std::collections::BTreeMap;
+use std::ops::RangeBounds;
+use std::sync::Arc;
+
+use piecelog_proto::log::PinnedVersion;
+use piecelog_proto::{Error, FileId, RpcError, Sequence};
+use serde::{Deserialize, Serialize};
+
+use crate::Output;
+
+/// The result of a request, which is kept until its sequence is settled.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum StoredResult {
+    Succeeded(Output),
+    Failed(Arc<Error>),
+    Holding(Resource),
+}
+
+/// What a request holds until its sequence is settled.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Resource {
+    Pin { file: FileId, pinned: PinnedVersion },
+    CollectiveRank { file: FileId, name: Arc<str> },
+}
+
+impl StoredResult {
+    pub fn to_response(&self) -> Result<Output, RpcError> {
+        match self {
+            Self::Succeeded(output) => Ok(*output),
+            Self::Failed(error) => Err(Error::clone(error).into()),
+            Self::Holding(Resource::Pin { pinned, .. }) => Ok(Output::Pinned(*pinned)),
+            Self::Holding(Resource::CollectiveRank { .. }) => Ok(Output::Pending),
+        }
+    }
+
+    fn into_resource(self) -> Option<Resource> {
+        match self {
+            Self::Holding(resource) => Some(resource),
+            Self::Succeeded(_) | Self::Failed(_) => None,
+        }
+    }
+}
+
+impl From<Error> for StoredResult {
+    fn from(error: Error) -> Self {
+        Self::Failed(Arc::new(error))
+    }
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct ResultMap {
+    /// The newest result is inline, because most leases have no other.
+    newest: Option<(Sequence, StoredResult)>,
+    older: BTreeMap<Sequence, StoredResult>,
+}
+
+impl ResultMap {
+    pub fn len(&self) -> usize {
+        self.older.len() + usize::from(self.newest.is_some())
+    }
+
+    pub fn get(&self, sequence: Sequence) -> Option<&StoredResult> {
+        match &self.newest {
+            Some((newest, result)) if *newest == sequence => Some(result),
+            _ => self.older.get(&sequence),
+        }
+    }
+
+    pub fn get_mut(&mut self, sequence: Sequence) -> Option<&mut StoredResult> {
+        match &mut self.newest {
+            Some((newest, result)) if *newest == sequence => Some(result),
+            _ => self.older.get_mut(&sequence),
+        }
+    }
+
+    /// Inserts an absent sequence.
+    pub fn insert(&mut self, sequence: Sequence, result: StoredResult) {
+        self.older.extend(self.newest.replace((sequence, result)));
+    }
+
+    /// Removes the results in `sequences` that satisfy `is_removed`, and returns their resources.
+    pub(super) fn remove_results(
+        &mut self,
+        sequences: impl RangeBounds<Sequence>,
+        is_removed: impl Fn(&StoredResult) -> bool,
+    ) -> Vec<Resource> {
+        let newest =
+            self.newest.take_if(|newest| sequences.contains(&newest.0) && is_removed(&newest.1));
+        let older = self.older.extract_if(sequences, |_, result| is_removed(result));
+        older.chain(newest).filter_map(|(_, result)| result.into_resource()).collect()
+    }
+}
