@@ -63,6 +63,8 @@ pub(crate) struct Block {
     entries: Vec<Entry>,
     /// The length of the prefix of `entries` whose overlaps have been analyzed.
     analyzed_count: usize,
+    /// The version of the first entry after that prefix. Copying it here avoids a cache miss.
+    first_new_version: Option<Version>,
     /// A new entry probably hides many others.
     is_analysis_forced: bool,
     archive: Archive,
@@ -88,6 +90,7 @@ impl Block {
         self.usage.add_entry(&mut entry);
         self.is_analysis_forced |= entry.count_bytes() == context.options.block_bytes;
         (self.last_version, self.last_write_ms) = (version, context.clock.now_ms);
+        self.first_new_version.get_or_insert(version);
         self.entries.push(entry);
     }
 
@@ -125,9 +128,11 @@ impl Block {
         if self.needs_analysis() {
             return Some(Version(0));
         }
-        let first_new = self.entries.get(self.analyzed_count).map(|entry| entry.version);
         let zeros = self.iter_redundant_zeros().next().map(|entry| entry.version);
-        [first_new, zeros, self.archive.bounds.get_next_expiry()].into_iter().flatten().min()
+        [self.first_new_version, zeros, self.archive.bounds.get_next_expiry()]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     /// Iterates over the leading zero entries that have nothing beneath them at any version.
@@ -151,7 +156,7 @@ impl Block {
         mut on_held: impl FnMut(Version),
     ) {
         let floor = versions.get_floor();
-        if self.entries.get(self.analyzed_count).is_some_and(|entry| entry.version <= floor) {
+        if self.first_new_version.is_some_and(|version| version <= floor) {
             self.analyze_entries(context);
         }
         let has_budget = Cell::new(true);

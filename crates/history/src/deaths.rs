@@ -1,10 +1,9 @@
 //! The death queues, from which storage nodes learn which live pieces have died.
 
-use std::sync::Arc;
-
 use imbl::OrdMap;
 use piecelog_proto::StorageGroupId;
 use piecelog_proto::reclamation::{DeadPieces, MAX_PIECES_PER_QUERY};
+use triomphe::Arc;
 
 use crate::chunked_queue::ChunkedQueue;
 use crate::pieces::{PieceAddress, SequenceKey};

@@ -8,11 +8,10 @@ mod copy;
 mod insertion;
 mod resolution;
 
-use std::sync::Arc;
-
 use imbl::OrdSet;
 use piecelog_proto::Version;
 use serde::{Deserialize, Serialize};
+use triomphe::Arc;
 
 pub(crate) use self::insertion::PlacedRecord;
 pub(crate) use self::resolution::PlanBuilder;

@@ -3,9 +3,8 @@
 //! The tree holds pages of 64 consecutive keys, so it stays in the CPU cache and a lookup misses
 //! about once. A page stores only the values that are present.
 
-use std::sync::Arc;
-
 use imbl::OrdMap;
+use triomphe::Arc;
 
 const PAGE_LENGTH: u64 = 64;
 

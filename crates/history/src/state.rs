@@ -7,13 +7,12 @@ mod requests;
 mod snapshot;
 mod statistics;
 
-use std::sync::Arc;
-
 use imbl::{OrdMap, OrdSet};
 use piecelog_proto::cluster::RetentionPolicy;
 use piecelog_proto::log::VersionSelector;
 use piecelog_proto::{FileId, GroupId, Result, RpcError, Version, format_error};
 use rangemap::RangeInclusiveSet;
+use triomphe::Arc;
 
 use self::maintenance::Timer;
 pub use self::statistics::{BlockStatistics, FileStatistics};

@@ -44,8 +44,13 @@ impl Block {
         if self.usage.image_run_count < image_run_count {
             self.count_image_pieces();
         }
-        self.analyzed_count = step.end - hidden_count;
-        self.is_analysis_forced &= self.analyzed_count < self.entries.len();
+        self.set_analyzed_count(step.end - hidden_count);
+    }
+
+    pub(super) fn set_analyzed_count(&mut self, count: usize) {
+        self.analyzed_count = count;
+        self.first_new_version = self.entries.get(count).map(|entry| entry.version);
+        self.is_analysis_forced &= self.first_new_version.is_some();
     }
 
     /// Returns the indexes of the new entries that reach `max_rows`, and the regions they touch.

@@ -5,10 +5,10 @@
 //! by its version and takes a prefix of the others, so it costs `O(sqrt(n))` plus its result.
 
 use std::ops::Range;
-use std::sync::Arc;
 
 use piecelog_proto::Version;
 use serde::{Deserialize, Serialize};
+use triomphe::Arc;
 
 use super::Entry;
 

@@ -52,7 +52,8 @@ impl Block {
         self.entries.sort_by_key(Entry::get_order);
         self.usage = Usage::default();
         self.entries.iter_mut().for_each(|entry| self.usage.add_entry(entry));
-        (self.analyzed_count, self.is_analysis_forced) = (0, true);
+        self.is_analysis_forced = true;
+        self.set_analyzed_count(0);
         self.count_image_pieces();
     }
 

@@ -70,15 +70,16 @@ impl<'a> PlanBuilder<'a> {
                 entries.push(entry);
             }
         });
-        while entries.len() > self.options.max_plan_runs && window.len() > 1 {
+        entries.sort_by_key(|entry| entry.get_order());
+        while entries.len() > self.options.max_plan_runs {
             // The plan must end here, because runs of the next window could extend into this one.
             self.cost += self.options.max_plan_runs * RUN_COST;
-            window.end = window.start.midpoint(window.end);
+            window.end = window.start + window.len().div_ceil(2);
             entries.retain(|entry| may_overlap(entry.get_rows(block_start), window, ranges));
-        }
-        entries.sort_by_key(|entry| entry.get_order());
-        if window.len() == 1 {
-            entries.drain(..entries.len().saturating_sub(1));
+            let base = entries
+                .iter()
+                .rposition(|entry| covers_window(entry.get_rows(block_start), window));
+            entries.drain(..base.unwrap_or(0));
         }
         self.cost += entries.len() * RUN_COST;
         self.plan.runs.reserve(entries.len());
@@ -113,4 +114,10 @@ fn may_overlap(rows: StridedRange, window: ByteRange, ranges: &[ByteRange]) -> b
         [_, second, ..] if second.start < bounds.end => true,
         [first, ..] => !rows.find_rows(first.intersect(bounds)).is_empty(),
     }
+}
+
+fn covers_window(rows: StridedRange, window: ByteRange) -> bool {
+    rows.find_rows(window)
+        .next()
+        .is_some_and(|index| rows.get_row(index).intersect(window) == window)
 }

@@ -1,10 +1,10 @@
 //! Time-driven work: expiry of versions, tags and results, and background pruning.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use piecelog_proto::{FileId, LeaseId};
 use serde::{Deserialize, Serialize};
+use triomphe::Arc;
 
 use super::LogState;
 use crate::context::{Clock, compute_deadline};

@@ -4,12 +4,12 @@
 //! encodes them on any thread while the state goes on changing.
 
 use std::iter::once;
-use std::sync::Arc;
 
 use piecelog_proto::codec::{DecodeError, encode_into};
 use piecelog_proto::{FileId, LeaseId, StorageGroupId};
 use rangemap::RangeInclusiveSet;
 use serde::{Deserialize, Serialize};
+use triomphe::Arc;
 
 use super::{LogState, Timer};
 use crate::block::Block;
