@@ -58,6 +58,7 @@ impl<'a> Controller<'a> {
         let replacement_timeout = down_timeout.max(map.settings.replacement_timeout);
         idle_times.retain(|_, idle_time| *idle_time > replacement_timeout);
         self.update_placement(idle_times.into_keys().collect()).await?;
+        self.drop_departed_nodes().await?;
         self.expire_holders(map.settings.lease_timeout).await
     }
 
@@ -86,11 +87,7 @@ impl<'a> Controller<'a> {
             return Ok(());
         }
         let membership = self.replica.read_state().membership.clone();
-        let mut commands = plan_raft_commands(&membership, &inputs.1);
-        if !membership.list_droppable_nodes().is_empty() {
-            commands.push(MembershipCommand::DropDepartedNodes);
-        }
-        for command in commands {
+        for command in plan_raft_commands(&membership, &inputs.1) {
             tracing::info!(?command, "changing the membership");
             self.execute_command(RootCommand::Membership(command)).await?;
         }
@@ -101,6 +98,15 @@ impl<'a> Controller<'a> {
         }
         self.planned_inputs = inputs;
         Ok(())
+    }
+
+    async fn drop_departed_nodes(&self) -> Result<(), RpcError> {
+        let nodes = self.replica.read_state().membership.list_droppable_nodes();
+        if nodes.is_empty() {
+            return Ok(());
+        }
+        tracing::info!(?nodes, "dropping nodes from the map");
+        self.execute_command(RootCommand::Membership(MembershipCommand::DropDepartedNodes)).await
     }
 
     async fn expire_holders(&self, timeout: Duration) -> Result<(), RpcError> {
