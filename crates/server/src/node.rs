@@ -4,6 +4,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use piecelog_compactor::WorkerOptions;
 use piecelog_history::HistoryOptions;
 use piecelog_raft::RaftOptions;
 use piecelog_rpc::{Server, ServerIdentity, ServerOptions};
@@ -28,6 +29,7 @@ pub struct NodeOptions {
     pub root: RootOptions,
     pub history: HistoryOptions,
     pub storage: StorageOptions,
+    pub compactor: WorkerOptions,
 }
 
 /// A running node. Dropping it stops it abruptly.

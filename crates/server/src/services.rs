@@ -6,7 +6,7 @@ use std::sync::Arc;
 use futures::future::{OptionFuture, join};
 use piecelog_proto::statistics::GetRequestStatistics;
 use piecelog_rpc::Router;
-use piecelog_runtime::Environment;
+use piecelog_runtime::{Environment, Task};
 
 use crate::authentication::TokenAuthenticator;
 use crate::context::create_cluster_router;
@@ -26,6 +26,7 @@ pub(crate) struct Services {
     pub(crate) replicas: Option<Arc<ReplicaManager>>,
     /// `None` without the storage role.
     pub(crate) storage: Option<StorageService>,
+    _compactor: Option<Task>,
     formation: Arc<Formation>,
     directories: Arc<DataDirectories>,
 }
@@ -62,6 +63,13 @@ impl Services {
         Ok(Arc::new(Self {
             replicas: replicas.transpose()?,
             storage: storage.transpose()?,
+            _compactor: roles.storage.then(|| {
+                piecelog_compactor::start_worker(
+                    context.node_id,
+                    context.cluster_router.clone(),
+                    options.compactor.clone(),
+                )
+            }),
             authenticator: TokenAuthenticator::new(context.clone(), config.cluster.token.clone()),
             formation: Formation::new(
                 context.clone(),

@@ -144,17 +144,17 @@ fn encode_method_durations(
 /// Encodes each of `metrics` once per source, with the type that `create_metric` returns.
 fn encode_table<T, M: EncodeMetric>(
     encoder: &mut DescriptorEncoder<'_>,
-    create_metric: fn(f64) -> M,
+    create_metric: fn(u64) -> M,
     metrics: &[Metric<T>],
     sources: &[T],
     get_label: fn(&T) -> Option<(&'static str, String)>,
 ) -> fmt::Result {
     for (name, help, get_value) in metrics {
         let mut family =
-            encoder.encode_descriptor(name, help, None, create_metric(0.0).metric_type())?;
+            encoder.encode_descriptor(name, help, None, create_metric(0).metric_type())?;
         for source in sources {
             let labels = Vec::from_iter(get_label(source));
-            create_metric(get_value(source) as f64).encode(family.encode_family(&labels)?)?;
+            create_metric(get_value(source)).encode(family.encode_family(&labels)?)?;
         }
     }
     Ok(())

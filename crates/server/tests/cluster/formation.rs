@@ -1,0 +1,133 @@
+//! First-time initialization, and the checks of the data directories.
+
+use std::path::Path;
+use std::time::Duration;
+
+use piecelog_proto::checksum::compute_checksum;
+use piecelog_proto::{ErrorKind, FORMAT_VERSION};
+use piecelog_runtime::{FileSystem, OpenMode};
+use piecelog_server::{Node, NodeError, NodeOptions};
+use tokio::time::sleep;
+
+use crate::fixture::{create_spec, read_text, run_cluster, run_unstarted};
+
+#[test]
+fn the_cluster_forms_only_when_all_seeds_run() {
+    run_unstarted(1, create_spec(4), async |cluster| {
+        cluster.start_nodes(0..3).await;
+        sleep(Duration::from_secs(10)).await;
+        assert_eq!(cluster.get_map().version, 0);
+        cluster.start_nodes([3]).await;
+        cluster.wait_until_ready().await;
+        assert_eq!(cluster.get_map().raft_groups.len(), 9);
+    });
+}
+
+#[test]
+fn formation_survives_a_power_loss_or_a_wipe_at_any_time() {
+    for step in 0..48 {
+        run_unstarted(step, create_spec(3), async |cluster| {
+            cluster.start_nodes([2, 1, 0]).await;
+            sleep(Duration::from_millis(step * 5)).await;
+            match step as usize % 4 {
+                3 => {
+                    (0..3).for_each(|index| cluster.cut_power(index));
+                    cluster.start_nodes(0..3).await;
+                }
+                index => {
+                    cluster.wipe_node(index);
+                    cluster.start_nodes([index]).await;
+                }
+            }
+            cluster.wait_until_ready().await;
+            cluster.wait_for_map(|map| map.nodes.len() == 3).await;
+            let file = cluster.connect_client().await.create("/file", false).await.unwrap();
+            file.write(0, "data".into()).await.unwrap();
+            assert_eq!(read_text(&file).await.unwrap(), "data");
+        });
+    }
+}
+
+#[test]
+fn a_majority_of_empty_disks_never_forms_a_second_cluster() {
+    run_cluster(3, async |cluster, _| {
+        (0..3).for_each(|index| cluster.cut_power(index));
+        let images = [0, 1].map(|index| cluster.machines[index].disk().copy_files());
+        (0..2).for_each(|index| cluster.wipe_node(index));
+        cluster.start_nodes(0..2).await;
+        sleep(Duration::from_secs(10)).await;
+        assert_eq!(cluster.get_map().version, 0);
+
+        cluster.start_nodes([2]).await;
+        let result = cluster.connect_client().await.stat("/sentinel").await;
+        assert_eq!(result.unwrap_err().kind, ErrorKind::Unavailable);
+
+        for (index, image) in images.into_iter().enumerate() {
+            cluster.cut_power(index);
+            cluster.machines[index].disk().restore_files(image);
+        }
+        cluster.start_nodes(0..2).await;
+    });
+}
+
+#[test]
+fn a_foreign_data_directory_is_refused_and_left_intact() {
+    run_cluster(3, async |cluster, _| {
+        let original = cluster.configs.nodes[0].clone();
+        let mut configs = [(); 4].map(|()| original.clone());
+        configs[0].cluster.cluster_id.0 += 1;
+        configs[1].name = "other".into();
+        configs[2].roles.log = false;
+        configs[3].data_directories.insert(0, "/new".into());
+        let expected = ["belongs to cluster", "\"other\"", "roles.log = false", "must be first"];
+        let node_id = cluster.get_node_id(0);
+        cluster.cut_power(0);
+        for (config, expected) in configs.into_iter().zip(expected) {
+            cluster.configs.nodes[0] = config;
+            let message = cluster.try_start_node(0).await.unwrap_err().to_string();
+            assert!(message.contains(expected) && message.contains("/data"), "{message}");
+        }
+        cluster.configs.nodes[0] = original;
+        cluster.start_nodes([0]).await;
+        assert_eq!(cluster.get_node_id(0), node_id);
+    });
+}
+
+#[test]
+fn a_directory_in_use_is_refused() {
+    run_cluster(3, async |cluster, _| {
+        let environment = cluster.get_node(0).context().environment.clone();
+        let config = cluster.configs.nodes[0].clone();
+        let result = Node::start(environment, config, NodeOptions::default()).await;
+        assert!(matches!(result, Err(NodeError::DirectoryInUse(_))));
+    });
+}
+
+#[test]
+fn another_format_version_is_refused() {
+    run_cluster(3, async |cluster, _| {
+        cluster.cut_power(0);
+        let mut content = [&b"PLGLABEL"[..], &(FORMAT_VERSION + 1).to_le_bytes()].concat();
+        content.extend(compute_checksum(&content).to_le_bytes());
+        let disk = cluster.machines[0].disk();
+        let file = disk.open_file(Path::new("/data/label"), OpenMode::Existing).await.unwrap();
+        file.set_length(0).await.unwrap();
+        file.write_and_sync_at(0, vec![content.into()]).await.unwrap();
+        let message = cluster.try_start_node(0).await.unwrap_err().to_string();
+        assert!(message.starts_with("/data/label: format version"), "{message}");
+    });
+}
+
+#[test]
+fn a_node_recovers_from_damage_to_any_control_file() {
+    run_cluster(3, async |cluster, _| {
+        for (name, keeps_id) in [("label", true), ("cluster-map", true), ("identity", false)] {
+            let node_id = cluster.get_node_id(1);
+            cluster.cut_power(1);
+            cluster.machines[1].disk().flip_bit(&Path::new("/data").join(name), 14);
+            cluster.start_nodes([1]).await;
+            cluster.wait_until_ready().await;
+            assert_eq!(cluster.get_node_id(1) == node_id, keeps_id);
+        }
+    });
+}

@@ -1,0 +1,10 @@
+//! Runs whole nodes and real clients on the simulated platform, in virtual time.
+#![expect(clippy::unwrap_used, reason = "the helpers of tests fail by panicking")]
+
+mod fixture;
+mod formation;
+mod membership;
+mod monitoring;
+mod namespace;
+mod permissions;
+mod security;

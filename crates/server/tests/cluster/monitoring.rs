@@ -1,0 +1,61 @@
+//! The HTTP endpoints for metrics and health.
+
+use std::collections::BTreeSet;
+
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+use crate::fixture::{TestCluster, run_cluster, wait_until_resolved};
+
+async fn fetch_page(cluster: &TestCluster, path: &str) -> String {
+    let mut stream = cluster.environment.network().connect("node0:7001").await.unwrap();
+    stream
+        .write_all(format!("GET {path} HTTP/1.1\r\nHost: node0\r\n\r\n").as_bytes())
+        .await
+        .unwrap();
+    stream.flush().await.unwrap();
+    let mut response = String::new();
+    stream.read_to_string(&mut response).await.unwrap();
+    response
+}
+
+fn list_metric_names(text: &str) -> BTreeSet<&str> {
+    let words = text.split(|character: char| !character.is_alphanumeric() && character != '_');
+    words.filter(|word| word.starts_with("piecelog_")).collect()
+}
+
+#[test]
+fn metrics_count_uploads_and_cover_the_alert_rules() {
+    run_cluster(3, async |cluster, client| {
+        let file = client.create("/file", false).await.unwrap();
+        let count_uploaded_bytes = async || {
+            let page = fetch_page(cluster, "/metrics").await;
+            let name = r#"piecelog_request_payload_bytes_total{method="UploadPiece"} "#;
+            page.lines().find_map(|line| line.strip_prefix(name)?.parse::<u64>().ok()).unwrap()
+        };
+        let initial_bytes = count_uploaded_bytes().await;
+        file.write(0, vec![1; 5000].into()).await.unwrap();
+        assert_eq!(count_uploaded_bytes().await, initial_bytes + 5000);
+
+        let page = fetch_page(cluster, "/metrics").await;
+        let expected = list_metric_names(include_str!("../../../../deploy/alerts.yml"));
+        assert!(!expected.is_empty());
+        assert_eq!(&expected - &list_metric_names(&page), BTreeSet::new());
+    });
+}
+
+#[test]
+fn a_node_without_a_majority_is_live_but_not_ready() {
+    run_cluster(3, async |cluster, _| {
+        assert!(fetch_page(cluster, "/health/ready").await.starts_with("HTTP/1.1 200"));
+        assert!(fetch_page(cluster, "/other").await.starts_with("HTTP/1.1 404"));
+        (1..3).for_each(|index| cluster.cut_power(index));
+        wait_until_resolved(async || {
+            let page = fetch_page(cluster, "/health/ready").await;
+            let is_expected = page.starts_with("HTTP/1.1 503") && page.contains("has no leader");
+            (!is_expected).then_some(page)
+        })
+        .await;
+        assert!(fetch_page(cluster, "/health/live").await.starts_with("HTTP/1.1 200"));
+        cluster.start_nodes(1..3).await;
+    });
+}

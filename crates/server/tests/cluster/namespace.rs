@@ -1,0 +1,91 @@
+//! Namespace changes across the root group and the log groups.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use piecelog_client::Client;
+use piecelog_proto::log::GetLogStatus;
+use piecelog_proto::namespace::HoldFiles;
+use piecelog_proto::{ErrorKind, GroupId};
+use tokio::time::{Instant, sleep};
+
+use crate::fixture::{TestCluster, call_root, read_text, run_cluster, wait_until_resolved};
+
+async fn wait_for_history_count(cluster: &TestCluster, client: &Client, expected: u64) {
+    let endpoint = cluster.get_map().get_endpoint(cluster.get_node_id(0)).unwrap();
+    wait_until_resolved(async || {
+        let deadline = Instant::now() + Duration::from_secs(5);
+        let groups = client.router().pool().call(&endpoint, &GetLogStatus, deadline).await;
+        let count = groups.map(|groups| groups.iter().map(|group| group.file_count).sum::<u64>());
+        (count != Ok(expected)).then(|| format!("the number of histories is {count:?}"))
+    })
+    .await;
+}
+
+#[test]
+fn concurrent_creations_of_one_path_make_one_file() {
+    run_cluster(3, async |cluster, client| {
+        let shared = join_all((0..100).map(|_| client.create("/shared", true))).await;
+        let keys: Vec<_> = shared.into_iter().map(|file| file.unwrap().key()).collect();
+        assert_eq!(keys, [keys[0]; 100]);
+        let exclusive = join_all((0..100).map(|_| client.create("/exclusive", false))).await;
+        let errors: Vec<_> =
+            exclusive.into_iter().filter_map(|file| Some(file.err()?.kind)).collect();
+        assert_eq!(errors, [ErrorKind::AlreadyExists; 99]);
+        wait_for_history_count(cluster, client, 3).await;
+    });
+}
+
+#[test]
+fn changes_apply_exactly_once_while_root_leaders_fail() {
+    run_cluster(3, async |cluster, client| {
+        let run_worker = async |worker: usize| {
+            for index in 0..30 {
+                let temporary_path = format!("/temporary/{worker}");
+                client.create(&temporary_path, false).await.unwrap();
+                match index % 2 {
+                    0 => client.remove(&temporary_path).await.unwrap(),
+                    _ => client
+                        .rename(&temporary_path, &format!("/kept/{worker}-{index}"), false)
+                        .await
+                        .unwrap(),
+                }
+            }
+        };
+        let fail_leaders = async {
+            for delay_ms in 20..28 {
+                client.lookup("/").await.unwrap();
+                let leader = client.router().get_presumed_leader(GroupId::ROOT).unwrap();
+                let index = (0..3).find(|&index| cluster.get_node_id(index) == leader).unwrap();
+                sleep(Duration::from_millis(delay_ms * 5)).await;
+                cluster.cut_power(index);
+                cluster.start_nodes([index]).await;
+            }
+        };
+        tokio::join!(join_all((0..20).map(run_worker)), fail_leaders);
+        assert_eq!(client.list("/kept").await.unwrap().len(), 300);
+        assert_eq!(client.list("/temporary").await.unwrap().len(), 0);
+        wait_for_history_count(cluster, client, 301).await;
+    });
+}
+
+#[test]
+fn a_removed_file_stays_usable_only_while_it_is_held() {
+    run_cluster(3, async |cluster, client| {
+        let held = client.create("/held", false).await.unwrap();
+        let other = client.create("/other", false).await.unwrap();
+        let hold = HoldFiles { holder: 1, revision: 1, files: vec![held.key()] };
+        call_root(client, hold.clone()).await.unwrap();
+        for path in ["/held", "/other"] {
+            client.remove(path).await.unwrap();
+        }
+        assert_eq!(other.stat().await.unwrap_err().kind, ErrorKind::NotFound);
+        for _ in 0..4 {
+            sleep(Duration::from_secs(5)).await;
+            call_root(client, hold.clone()).await.unwrap();
+            held.append("x".into()).await.unwrap();
+        }
+        assert_eq!(read_text(&held).await.unwrap(), "xxxx");
+        wait_for_history_count(cluster, client, 1).await;
+    });
+}

@@ -1,0 +1,84 @@
+//! Sends every request type with every kind of token.
+
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use piecelog_proto::cluster::Endpoint;
+use piecelog_proto::statistics::GetRequestStatistics;
+use piecelog_proto::{ErrorKind, Request, Role, RpcError};
+use piecelog_rpc::{ClusterAccess, ConnectionPool, PoolOptions};
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+
+use crate::fixture::run_cluster;
+use crate::security::create_access;
+
+/// A body that no method can decode. `InvalidArgument` therefore shows that it was permitted.
+#[derive(Serialize, Deserialize)]
+struct Malformed<const METHOD: u16>([u8; 32]);
+
+impl<const METHOD: u16> Request for Malformed<METHOD> {
+    const METHOD: u16 = METHOD;
+    const NAME: &'static str = "Malformed";
+    const ROLE: Role = Role::Reader;
+    type Response = ();
+}
+
+type Sender = fn(&ConnectionPool) -> BoxFuture<'static, Result<(), RpcError>>;
+
+fn call_node<R: Request>(
+    pool: &ConnectionPool,
+    request: R,
+) -> BoxFuture<'static, Result<R::Response, RpcError>> {
+    let endpoint = Endpoint { node: None, address: "node0:7000".into() };
+    pool.call(&endpoint, &request, Instant::now() + Duration::from_secs(5)).boxed()
+}
+
+macro_rules! list_methods {
+    ($($role:ident: $($method:literal)*;)*) => {
+        &[$($(($method, Role::$role, |pool| call_node(pool, Malformed::<$method>([0xff; 32]))),)*)*]
+    };
+}
+
+/// The lowest role that may use each method number.
+const EXPECTED_ROLES: &[(u16, Role, Sender)] = list_methods! {
+    Reader: 100 130 200 201 204 300 301 302 304 305 306 308 401 402 500 502 710 804;
+    Reader: 903 904 905 906 908;
+    Writer: 202 203 303 400 900 901 902 907;
+    Admin: 110 111 120 121 122;
+    Node: 150 151 152 153 154 155 307 309 310 311 501 600 700 701 702 750 800 801 802 803;
+};
+
+#[test]
+fn exactly_the_permitted_roles_reach_each_method() {
+    run_cluster(3, async |cluster, admin| {
+        let served = call_node(admin.router().pool(), GetRequestStatistics).await.unwrap();
+        let mut callers = vec![(Some(Role::Node), cluster.configs.nodes[1].cluster.clone())];
+        for token in ["", "pl_00"] {
+            callers.push((None, ClusterAccess { token: token.into(), ..callers[0].1.clone() }));
+        }
+        for role in [Role::Reader, Role::Writer, Role::Admin] {
+            let access = create_access(cluster, admin, &format!("a {role}"), role, None).await;
+            callers.push((Some(role), access.unwrap()));
+        }
+        for (role, access) in callers {
+            let environment = cluster.environment.clone();
+            let pool = ConnectionPool::new(environment, &access, PoolOptions::default()).unwrap();
+            for method in &served {
+                let row = EXPECTED_ROLES.iter().find(|row| row.0 == method.method);
+                let Some(&(_, required_role, send)) = row else {
+                    panic!("add {} ({}) to EXPECTED_ROLES", method.method, method.name);
+                };
+                let expected = match role >= Some(required_role) {
+                    true => ErrorKind::InvalidArgument,
+                    false => ErrorKind::PermissionDenied,
+                };
+                let result = send(&pool).await;
+                let is_expected =
+                    matches!(&result, Err(RpcError::Failed(error)) if error.kind == expected);
+                assert!(is_expected, "{} with the role {role:?} gave {result:?}", method.name);
+            }
+        }
+    });
+}

@@ -1,0 +1,99 @@
+//! Tokens, roles and certificates.
+
+use std::time::Duration;
+
+use piecelog_client::Client;
+use piecelog_proto::membership::{CreateToken, ListTokens, RevokeToken};
+use piecelog_proto::{ErrorKind, Result, Role};
+use piecelog_rpc::{CertificateAuthority, ClusterAccess};
+use piecelog_server::{ClusterSpec, NodeConfig};
+use tokio::time::sleep;
+
+use crate::fixture::{TestCluster, call_root, create_spec, read_text, run_cluster, run_unstarted};
+
+pub async fn create_access(
+    cluster: &TestCluster,
+    admin: &Client,
+    name: &str,
+    role: Role,
+    lifetime: Option<Duration>,
+) -> Result<ClusterAccess> {
+    let id = cluster.environment.generate_random();
+    let token = call_root(admin, CreateToken { id, name: name.into(), role, lifetime }).await?;
+    Ok(ClusterAccess { token: token.into(), ..cluster.configs.client.clone() })
+}
+
+#[test]
+fn expiry_and_revocation_end_open_connections_and_survive_a_restart() {
+    run_cluster(3, async |cluster, admin| {
+        for (name, lifetime) in [("expiring", Some(Duration::from_secs(2))), ("revoked", None)] {
+            let access = create_access(cluster, admin, name, Role::Writer, lifetime).await.unwrap();
+            let client = cluster.connect_with(access.clone()).await.unwrap();
+            let file = client.create("/file", true).await.unwrap();
+            file.write(0, "data".into()).await.unwrap();
+            if lifetime.is_none() {
+                call_root(admin, RevokeToken { name: name.into() }).await.unwrap();
+            }
+            sleep(Duration::from_secs(4)).await;
+            assert_eq!(read_text(&file).await.unwrap_err().kind, ErrorKind::PermissionDenied);
+            let error = file.write(0, "more".into()).await.unwrap_err();
+            assert_eq!(error.kind, ErrorKind::PermissionDenied);
+
+            (0..3).for_each(|index| cluster.cut_power(index));
+            cluster.start_nodes([0]).await;
+            let error = cluster.connect_with(access).await.err().unwrap();
+            assert_eq!(error.kind, ErrorKind::PermissionDenied);
+            cluster.start_nodes(1..3).await;
+            cluster.wait_until_ready().await;
+        }
+        let tokens = call_root(admin, ListTokens).await.unwrap();
+        let states: Vec<_> = tokens.iter().map(|token| (&*token.name, token.is_revoked)).collect();
+        assert_eq!(states, [("admin", false), ("expiring", false), ("revoked", true)]);
+    });
+}
+
+#[test]
+fn invalid_tokens_are_not_created() {
+    run_cluster(3, async |cluster, admin| {
+        for (name, role, expected) in [
+            ("admin", Role::Reader, ErrorKind::AlreadyExists),
+            ("node", Role::Node, ErrorKind::InvalidArgument),
+            ("", Role::Reader, ErrorKind::InvalidArgument),
+            ("two\nlines", Role::Reader, ErrorKind::InvalidArgument),
+        ] {
+            let error = create_access(cluster, admin, name, role, None).await.unwrap_err();
+            assert_eq!(error.kind, expected);
+        }
+    });
+}
+
+/// Changes each node in turn, and checks that new connections to and from it work.
+async fn reload_nodes(cluster: &mut TestCluster, change: impl Fn(&mut NodeConfig)) {
+    for index in 0..3 {
+        change(&mut cluster.configs.nodes[index]);
+        let config = &cluster.configs.nodes[index];
+        cluster.get_node(index).reload_certificates(config).unwrap();
+        cluster.simulation.network.reset_connections(&config.name);
+        sleep(Duration::from_secs(5)).await;
+        cluster.wait_until_ready().await;
+        let file = cluster.connect_client().await.create("/file", true).await.unwrap();
+        file.append("x".into()).await.unwrap();
+    }
+}
+
+#[test]
+fn the_certificate_authority_is_replaced_without_a_restart() {
+    run_unstarted(1, ClusterSpec { uses_tls: true, ..create_spec(3) }, async |cluster| {
+        cluster.start_nodes(0..3).await;
+        let old_access = cluster.configs.client.clone();
+        let authority = CertificateAuthority::generate().unwrap();
+        let both = old_access.ca_certificate.clone().map(|old| old + &authority.certificate);
+        cluster.configs.client.ca_certificate = both.clone();
+        reload_nodes(cluster, |config| config.cluster.ca_certificate = both.clone()).await;
+        reload_nodes(cluster, |config| config.tls = authority.issue_node_certificate().ok()).await;
+        let new = Some(authority.certificate);
+        cluster.configs.client.ca_certificate = new.clone();
+        reload_nodes(cluster, |config| config.cluster.ca_certificate = new.clone()).await;
+        assert!(cluster.connect_with(old_access).await.is_err());
+    });
+}
