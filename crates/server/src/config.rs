@@ -17,6 +17,8 @@ use piecelog_rpc::{ClusterAccess, NodeCertificate};
 use serde::{Deserialize, Serialize, Serializer};
 
 const MAX_LOG_GROUP_COUNT: u16 = 1024;
+const MIN_DISK_CAPACITY: ByteSize = ByteSize::mib(128);
+const MIN_RATE: ByteSize = ByteSize::kib(64);
 const MIN_TIMEOUT: Duration = Duration::from_millis(100);
 const MAX_DURATION: Duration = Duration::from_secs(10 * 365 * 24 * 3600);
 
@@ -41,7 +43,36 @@ pub struct NodeConfig {
     /// Required unless `cluster.ca_certificate` is `none`.
     pub tls: Option<NodeCertificate>,
     #[serde(default)]
+    pub limits: Limits,
+    #[serde(default)]
     pub initial_settings: InitialSettings,
+}
+
+/// Bounds the resources of a storage node. Rates are per second, and `None` keeps the default.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Limits {
+    /// The most space that pieces take on each disk. The default is the whole file system.
+    pub disk_capacity: Option<ByteSize>,
+    /// 0 leaves all compaction to the other nodes.
+    pub compaction_rate: Option<ByteSize>,
+    pub repair_rate: Option<ByteSize>,
+    pub scrub_rate: Option<ByteSize>,
+}
+
+impl Limits {
+    fn validate(&self) -> Result<()> {
+        for (key, value, minimum) in [
+            ("disk_capacity", self.disk_capacity, MIN_DISK_CAPACITY),
+            ("compaction_rate", self.compaction_rate.filter(|rate| rate.0 > 0), MIN_RATE),
+            ("repair_rate", self.repair_rate, MIN_RATE),
+            ("scrub_rate", self.scrub_rate, MIN_RATE),
+        ] {
+            let value = value.unwrap_or(minimum);
+            require!(value >= minimum, "limits.{key} {value} must be at least {minimum}");
+        }
+        Ok(())
+    }
 }
 
 /// The settings with which the first seed forms the cluster. They have no effect afterwards.
@@ -157,6 +188,7 @@ impl NodeConfig {
             "data_directories {directories:?} must list one or more distinct directories"
         );
         self.validate_cluster_access()?;
+        self.limits.validate()?;
         let log_group_count = self.initial_settings.log_group_count;
         require!(
             (1..=MAX_LOG_GROUP_COUNT).contains(&log_group_count),

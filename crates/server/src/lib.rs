@@ -21,7 +21,7 @@ mod services;
 pub mod storage;
 mod token;
 
-pub use config::{InitialSettings, NodeConfig};
+pub use config::{InitialSettings, Limits, NodeConfig};
 pub use context::NodeContext;
 pub use error::NodeError;
 pub use node::{Node, NodeOptions};

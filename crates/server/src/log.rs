@@ -34,11 +34,7 @@ pub struct LogService {
 }
 
 impl LogService {
-    pub fn new(context: NodeContext) -> Arc<Self> {
-        Self::with_options(context, SchedulerOptions::default())
-    }
-
-    pub fn with_options(context: NodeContext, scheduler_options: SchedulerOptions) -> Arc<Self> {
+    pub fn new(context: NodeContext, scheduler_options: SchedulerOptions) -> Arc<Self> {
         Arc::new(Self { context, scheduler_options, groups: RwLock::default() })
     }
 

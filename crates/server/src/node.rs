@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use piecelog_compactor::WorkerOptions;
+use piecelog_compactor::{SchedulerOptions, WorkerOptions};
 use piecelog_history::HistoryOptions;
 use piecelog_raft::RaftOptions;
 use piecelog_rpc::{Server, ServerIdentity, ServerOptions};
@@ -15,12 +15,12 @@ use tokio::time::timeout;
 use crate::monitoring::{Monitor, NodeReport};
 use crate::services::Services;
 use crate::storage::StorageOptions;
-use crate::{NodeConfig, NodeContext, NodeError, RootOptions};
+use crate::{Limits, NodeConfig, NodeContext, NodeError, RootOptions};
 
 /// The limit for each step of a graceful shutdown.
 const SHUTDOWN_STEP_TIMEOUT: Duration = Duration::from_millis(500);
 
-/// Sizes and intervals that the configuration file does not expose. Tests make them small.
+/// Sizes and intervals, which tests make small. [`NodeConfig::limits`] overrides some of them.
 #[derive(Clone, Debug, Default)]
 pub struct NodeOptions {
     pub server: ServerOptions,
@@ -29,7 +29,22 @@ pub struct NodeOptions {
     pub root: RootOptions,
     pub history: HistoryOptions,
     pub storage: StorageOptions,
+    pub scheduler: SchedulerOptions,
     pub compactor: WorkerOptions,
+}
+
+impl NodeOptions {
+    fn apply_limits(&mut self, limits: &Limits) {
+        let store = &mut self.storage.store;
+        store.capacity_bytes = limits.disk_capacity.map(|size| size.0).or(store.capacity_bytes);
+        for (rate, limit) in [
+            (&mut self.compactor.max_bytes_per_second, limits.compaction_rate),
+            (&mut self.storage.repair_bytes_per_second, limits.repair_rate),
+            (&mut self.storage.scrub_bytes_per_second, limits.scrub_rate),
+        ] {
+            *rate = limit.map_or(*rate, |limit| limit.0);
+        }
+    }
 }
 
 /// A running node. Dropping it stops it abruptly.
@@ -45,9 +60,10 @@ impl Node {
     pub async fn start(
         environment: Environment,
         config: NodeConfig,
-        options: NodeOptions,
+        mut options: NodeOptions,
     ) -> Result<Self, NodeError> {
         config.validate()?;
+        options.apply_limits(&config.limits);
         let services = Services::open(&environment, &config, &options).await?;
         let address = config.listen_address.as_ref().unwrap_or(&config.address);
         let (cluster_id, node_id) = (config.cluster.cluster_id, services.context.node_id);

@@ -9,7 +9,7 @@ use piecelog_runtime::Environment;
 
 use crate::config::{are_distinct, require};
 use crate::token::TokenClaims;
-use crate::{InitialSettings, NodeConfig};
+use crate::{InitialSettings, Limits, NodeConfig};
 
 /// The most seeds with each role. The cluster forms only when all seeds are running.
 const MAX_SEEDS_PER_ROLE: usize = 32;
@@ -107,6 +107,7 @@ pub fn generate_node_config(
         roles: spec.roles,
         cluster: cluster.clone(),
         tls: authority.map(CertificateAuthority::issue_node_certificate).transpose()?,
+        limits: Limits::default(),
         initial_settings: initial_settings.clone(),
     };
     config.validate()?;

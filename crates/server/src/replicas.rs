@@ -87,7 +87,7 @@ impl ReplicaManager {
                 options.root.clone(),
                 node_token,
             ),
-            log_service: LogService::new(context.clone()),
+            log_service: LogService::new(context.clone(), options.scheduler.clone()),
             context: context.clone(),
             options: options.clone(),
             host,

@@ -63,7 +63,7 @@ impl Services {
         Ok(Arc::new(Self {
             replicas: replicas.transpose()?,
             storage: storage.transpose()?,
-            _compactor: roles.storage.then(|| {
+            _compactor: (roles.storage && options.compactor.max_bytes_per_second > 0).then(|| {
                 piecelog_compactor::start_worker(
                     context.node_id,
                     context.cluster_router.clone(),
