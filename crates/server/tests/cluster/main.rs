@@ -7,4 +7,5 @@ mod membership;
 mod monitoring;
 mod namespace;
 mod permissions;
+mod scale;
 mod security;
