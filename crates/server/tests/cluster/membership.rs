@@ -100,6 +100,11 @@ fn all_seeds_can_be_exchanged_for_new_nodes() {
             assert_eq!(refusal.kind, ErrorKind::InvalidArgument);
             let new_index = cluster.add_node().await;
             cluster.wait_for_map(|map| map.nodes.len() == 4).await;
+            if index == 1 {
+                change_node(client, node, NodeChange::Drain).await.unwrap();
+                cluster.wait_for_map(|map| map.count_groups(node) == 0).await;
+                wait_for_preferred_leaders(cluster, client, new_index).await;
+            }
             change_node(client, node, NodeChange::Remove).await.unwrap();
             assert!(matches!(cluster.wait_for_failure(index).await, NodeError::Removed));
             cluster.configs.client.seeds[index] = cluster.configs.nodes[new_index].address.clone();
