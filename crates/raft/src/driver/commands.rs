@@ -53,7 +53,7 @@ impl<S: StateMachine> Driver<S> {
         let (term, leader) = (self.node.raft.term, self.get_leader());
         if (published.term, published.leader) != (term, leader) {
             if self.is_leader() {
-                tracing::info!(group = %self.replica.group, term, "elected as leader");
+                tracing::info!(group = %self.replica.group, node = %self.host.node, term, "elected as leader");
             }
             self.publish_status();
             self.publish_leadership(leader);

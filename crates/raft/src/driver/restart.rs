@@ -32,6 +32,8 @@ impl<S: StateMachine> Driver<S> {
                 self.recovery = Some(recovery);
                 return;
             }
+            let (group, node) = (self.replica.group, self.host.node);
+            tracing::debug!(%group, %node, is_waived = !is_up_to_date, ?recovery, "recovered");
             if self.get_leader().is_none() {
                 self.expire_leader_timeout();
             }

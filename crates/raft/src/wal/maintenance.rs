@@ -45,6 +45,7 @@ impl WriteAheadLog {
     async fn create_segment(&self) -> io::Result<SegmentWriter> {
         let deadline = Instant::now() + RECYCLING_TIMEOUT;
         while !self.has_space_for_segment().await? && Instant::now() < deadline {
+            self.is_space_low.store(true, Ordering::Relaxed);
             tokio::time::sleep(self.options.tick_interval).await;
         }
         if self.directory.count_free_files() == 0 {

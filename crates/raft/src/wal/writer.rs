@@ -57,11 +57,13 @@ impl Writer {
         }
     }
 
-    /// Returns the segment for a batch. A full segment grows while the next one is not prepared.
+    /// Returns the segment for a batch. A full segment grows while the next one is not prepared,
+    /// unless that would consume the reserve.
     async fn take_segment(&mut self, batch_length: u64) -> SegmentWriter {
+        let may_grow =
+            self.prepared_segments.is_empty() && !self.wal.is_space_low.load(Ordering::Relaxed);
         if let Some(segment) = self.segment.take()
-            && (segment.end_offset() + batch_length <= self.wal.options.segment_bytes
-                || self.prepared_segments.is_empty())
+            && (segment.end_offset() + batch_length <= self.wal.options.segment_bytes || may_grow)
         {
             return segment;
         }

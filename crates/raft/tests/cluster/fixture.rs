@@ -12,7 +12,7 @@ use piecelog_proto::cluster::ClusterMap;
 use piecelog_proto::codec::{self, DecodeError};
 use piecelog_raft::{RaftOptions, Replica, SnapshotChunks, StateMachine};
 use piecelog_sim_platform::{Disk, Machine, Simulation};
-use tokio::time::{Instant, sleep};
+use tokio::time::{sleep, timeout};
 
 use crate::node::{FOUNDERS, Node, NodeSettings, create_map, start_node};
 
@@ -124,17 +124,14 @@ impl Cluster {
     }
 
     pub async fn wait_until(&self, description: &str, mut condition: impl AsyncFnMut() -> bool) {
-        let deadline = Instant::now() + Duration::from_secs(30);
-        while !condition().await {
-            let list_statuses = || {
-                Vec::from_iter(self.nodes.keys().map(|&id| (id, self.get_replica(id).get_status())))
-            };
-            assert!(
-                Instant::now() < deadline,
-                "timed out waiting for {description}: {:?}",
-                list_statuses()
-            );
-            sleep(Duration::from_millis(5)).await;
+        let poll = async {
+            while !condition().await {
+                sleep(Duration::from_millis(5)).await;
+            }
+        };
+        if timeout(Duration::from_secs(30), poll).await.is_err() {
+            let statuses = self.nodes.keys().map(|&id| (id, self.get_replica(id).get_status()));
+            panic!("timed out waiting for {description}: {:?}", Vec::from_iter(statuses));
         }
     }
 

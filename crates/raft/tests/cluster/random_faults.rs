@@ -10,6 +10,7 @@ use piecelog_proto::{NodeId, RpcError};
 use piecelog_raft::Replica;
 use piecelog_sim_platform::{DiskFaults, DiskImage, MessageFaults, Simulation};
 use tokio::time::sleep;
+use tracing_subscriber::EnvFilter;
 
 use crate::fixture::{Cluster, NumberList, create_command};
 use crate::membership::change_voters;
@@ -51,7 +52,9 @@ async fn inject_fault(cluster: &mut Cluster, unreliable: &mut UnreliableDisk) {
         .find_leader()
         .filter(|_| random.sample_bool(0.3))
         .unwrap_or(random.choose_value(&NODES));
-    match random.sample_range(0..16) {
+    let fault_index = random.sample_range(0..16);
+    tracing::info!(fault_index, id, unreliable.id, time = ?cluster.simulation.start_time.elapsed());
+    match fault_index {
         0 => cluster.kill_node(id),
         1 => cluster.cut_power(&[id]),
         2 => cluster.cut_power(&NODES),
@@ -144,6 +147,12 @@ async fn run_scenario(simulation: Simulation) -> Vec<u64> {
 
 #[test]
 fn acknowledged_commands_survive_and_reads_are_current() {
+    drop(
+        tracing_subscriber::fmt()
+            .without_time()
+            .with_env_filter(EnvFilter::from_default_env())
+            .try_init(),
+    );
     let seeds = std::env::var("RAFT_TEST_SEEDS").unwrap_or("0..20".into());
     let (start, end) = seeds.split_once("..").unwrap();
     for seed in start.parse().unwrap()..end.parse().unwrap() {

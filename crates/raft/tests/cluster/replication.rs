@@ -85,6 +85,25 @@ fn the_log_is_truncated_despite_an_idle_group_and_a_stopped_follower() {
 }
 
 #[test]
+fn commits_snapshots_and_restarts_work_on_full_disks() {
+    run_cluster(0, async |cluster| {
+        cluster.append_numbers(0..10).await;
+        for disk in FOUNDERS.map(|id| cluster.get_disk(id)) {
+            disk.set_faults(DiskFaults {
+                capacity_bytes: disk.count_used_bytes(),
+                ..DiskFaults::default()
+            });
+        }
+        for round in 0..10 {
+            cluster.append_numbers(round * 200..round * 200 + 200).await;
+            cluster.cut_power(&FOUNDERS);
+            cluster.start_nodes(&FOUNDERS).await;
+        }
+        cluster.wait_for_numbers(&FOUNDERS, 2000).await;
+    });
+}
+
+#[test]
 fn a_failed_disk_is_reported_and_acknowledges_nothing() {
     run_cluster(0, async |cluster| {
         cluster.append_numbers(0..10).await;
