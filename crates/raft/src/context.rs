@@ -50,11 +50,13 @@ impl DriverHandle {
 }
 
 impl HostContext {
-    /// Returns whether `node` will never answer again.
-    pub fn is_lost(&self, node: NodeId) -> bool {
+    /// Returns whether `node` is a current host of `group` that will never answer again. A former
+    /// host does not count, because a replica that awaits it has yet to learn the newer membership.
+    pub fn is_lost(&self, group: GroupId, node: NodeId) -> bool {
         let map = self.cluster_router.get_map();
-        map.nodes.get(&node).is_some_and(|info| info.state == NodeState::Lost)
-            || self.lost_nodes.lock().contains(&node)
+        let is_lost = map.nodes.get(&node).is_some_and(|info| info.state == NodeState::Lost)
+            || self.lost_nodes.lock().contains(&node);
+        is_lost && map.raft_groups.get(&group).is_some_and(|hosts| hosts.contains(&node))
     }
 
     pub fn list_replica_statuses(&self) -> Vec<ReplicaStatus> {

@@ -18,6 +18,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 
+use bytes::Bytes;
 use futures::future::OptionFuture;
 use parking_lot::{Mutex, RwLock};
 use piecelog_proto::consensus::ReplicaStatus;
@@ -59,6 +60,10 @@ pub(crate) enum Event {
         completion: Completion<()>,
     },
     TransferLeadership(NodeId),
+    ForceSoleVoter {
+        first_command: Bytes,
+        completion: Completion<u64>,
+    },
     SnapshotUnreadable,
     Stop,
 }
@@ -234,6 +239,9 @@ impl<S: StateMachine> Driver<S> {
                 self.start_voter_change(term, voters, completion);
             }
             Event::TransferLeadership(target) => self.handle_transfer_request(target),
+            Event::ForceSoleVoter { first_command, completion } => {
+                completion.complete(self.force_sole_voter(first_command));
+            }
             Event::SnapshotUnreadable => self.node.store().is_snapshot_requested.set(true),
             Event::Stop => self.is_stopping = true,
         }

@@ -24,19 +24,19 @@ pub(crate) struct LogPosition {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct LogEntry {
     pub term: u64,
-    /// Concatenated commands, or the Raft library's encoding of `membership_change`.
+    /// Concatenated commands, or the Raft library's encoding of `membership_command`.
     pub data: Bytes,
-    /// An encoded `MembershipChange`, or empty.
-    pub membership_change: Bytes,
+    /// An encoded `MembershipCommand`, or empty.
+    pub membership_command: Bytes,
 }
 
 impl LogEntry {
     pub fn from_raft(entry: Entry) -> Self {
-        Self { term: entry.term, data: entry.data, membership_change: entry.context }
+        Self { term: entry.term, data: entry.data, membership_command: entry.context }
     }
 
     pub fn into_raft(self, index: u64) -> Entry {
-        let Self { term, data, membership_change: context } = self;
+        let Self { term, data, membership_command: context } = self;
         let entry_type =
             if context.is_empty() { EntryType::EntryNormal } else { EntryType::EntryConfChangeV2 };
         Entry { entry_type, term, index, data, context, ..Entry::default() }
@@ -178,7 +178,7 @@ pub(crate) mod tests {
 
     pub fn create_entries(terms: &[u64]) -> Vec<LogEntry> {
         let create =
-            |&term| LogEntry { term, data: "data".into(), membership_change: Bytes::new() };
+            |&term| LogEntry { term, data: "data".into(), membership_command: Bytes::new() };
         terms.iter().map(create).collect()
     }
 

@@ -25,6 +25,14 @@ pub(crate) enum MembershipChange {
     LeaveJoint,
 }
 
+/// The content of a membership entry.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum MembershipCommand {
+    Change(MembershipChange),
+    /// Appended by a survivor without a quorum, on an operator's request.
+    ForceSoleVoter(NodeId),
+}
+
 impl Membership {
     pub fn is_joint(&self) -> bool {
         !self.outgoing_voters.is_empty()
@@ -44,6 +52,20 @@ impl Membership {
             2 * voters.iter().filter(|&&voter| is_counted(voter)).count() > voters.len()
         };
         has_majority(&self.voters) && (!self.is_joint() || has_majority(&self.outgoing_voters))
+    }
+
+    /// Returns the changes that carry out `command`.
+    pub fn expand_command(&self, command: MembershipCommand) -> Vec<MembershipChange> {
+        use MembershipChange::{EnterJoint, LeaveJoint, RemoveLearner};
+        match command {
+            MembershipCommand::Change(change) => vec![change],
+            MembershipCommand::ForceSoleVoter(node) => {
+                (self.is_joint().then_some(LeaveJoint).into_iter())
+                    .chain(self.learners.iter().copied().map(RemoveLearner))
+                    .chain([EnterJoint { voters: vec![node] }, LeaveJoint])
+                    .collect()
+            }
+        }
     }
 
     pub fn apply_change(&mut self, change: MembershipChange) {

@@ -40,7 +40,10 @@ pub(crate) struct Recovery {
     last_positions: BTreeMap<NodeId, LogPosition>,
     /// The newest known membership, since the one on the disk may be outdated.
     membership: Membership,
-    membership_index: u64,
+    membership_position: LogPosition,
+    /// Whether a quorum has reported that the replica was no voter at its restart. The other reports
+    /// are then dispensable, which lets a new learner replace a dead voter.
+    was_nonvoter: bool,
 }
 
 impl Recovery {
@@ -50,7 +53,8 @@ impl Recovery {
             highest_term: 0,
             last_positions: BTreeMap::new(),
             membership: Membership::default(),
-            membership_index: 0,
+            membership_position: LogPosition::default(),
+            was_nonvoter: false,
         }
     }
 
@@ -58,14 +62,14 @@ impl Recovery {
         &self.membership
     }
 
-    pub fn record_membership(&mut self, committed_index: u64, membership: &Membership) {
-        if committed_index > self.membership_index {
-            (self.membership_index, self.membership) = (committed_index, membership.clone());
+    pub fn record_membership(&mut self, committed_position: LogPosition, membership: &Membership) {
+        if committed_position > self.membership_position {
+            (self.membership_position, self.membership) = (committed_position, membership.clone());
         }
     }
 
     pub fn record_report(&mut self, peer: NodeId, report: &Report) {
-        self.record_membership(report.committed_position.index, &report.membership);
+        self.record_membership(report.committed_position, &report.membership);
         // Any one report of a peer suffices, so the least restrictive one counts. Otherwise the
         // replica could wait for entries that the peer has since lost in a crash.
         if !self.has_report(peer) {
@@ -73,6 +77,8 @@ impl Recovery {
         }
         let position = self.last_positions.entry(peer).or_insert(report.last_position);
         *position = report.last_position.min(*position);
+        self.was_nonvoter |=
+            self.has_quorum_of_reports() && !self.membership.list_voters().contains(&self.node);
     }
 
     pub fn has_report(&self, peer: NodeId) -> bool {
@@ -85,16 +91,16 @@ impl Recovery {
 
     /// Returns `None` while reports are missing.
     pub fn compute_limits(&self, is_lost: impl Fn(NodeId) -> bool) -> Option<VoteLimits> {
-        if !self.membership.has_quorum(|voter| voter == self.node || self.has_report(voter)) {
-            return None;
-        }
-        let mut position = LogPosition::default();
-        // If a quorum knows the replica as a learner, nothing has depended on it.
-        if self.membership.list_voters().contains(&self.node) {
-            for voter in self.list_other_voters().filter(|&voter| !is_lost(voter)) {
-                position = position.max(*self.last_positions.get(&voter)?);
-            }
-        }
-        Some(VoteLimits { term: self.highest_term, position })
+        let voters: Vec<_> = self.list_other_voters().filter(|&voter| !is_lost(voter)).collect();
+        let has_all_reports = voters.iter().all(|&voter| self.has_report(voter));
+        // The limit binds a former voter too, or it could form a quorum of an outdated membership.
+        let positions = voters.iter().filter_map(|voter| self.last_positions.get(voter));
+        let position = positions.copied().max().unwrap_or_default();
+        (self.has_quorum_of_reports() && (has_all_reports || self.was_nonvoter))
+            .then_some(VoteLimits { term: self.highest_term, position })
+    }
+
+    fn has_quorum_of_reports(&self) -> bool {
+        self.membership.has_quorum(|voter| voter == self.node || self.has_report(voter))
     }
 }

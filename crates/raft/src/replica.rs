@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use parking_lot::{Mutex, RwLock, RwLockReadGuard, RwLockWriteGuard};
 use piecelog_proto::consensus::ReplicaStatus;
-use piecelog_proto::{GroupId, NodeId, RpcError, format_error};
+use piecelog_proto::{GroupId, NodeId, RpcError, codec, format_error};
 use tokio::sync::{oneshot, watch};
 
 use crate::StateMachine;
@@ -143,6 +143,24 @@ impl<S: StateMachine> Replica<S> {
         let send =
             |completion| self.0.driver.send_event(Event::ChangeVoters { term, voters, completion });
         wait_for_completion(send).await
+    }
+
+    /// Revives a group that has lost its majority for good, with this node as its only member.
+    ///
+    /// Commands that this replica lacks are lost, and those in its log are all applied. After them
+    /// comes `first_command`. The other replicas must never run again.
+    pub async fn force_sole_voter(&self, first_command: S::Command) -> Result<(), RpcError> {
+        let first_command = codec::encode(&first_command).into();
+        let send = |completion| {
+            self.0.driver.send_event(Event::ForceSoleVoter { first_command, completion })
+        };
+        let term = wait_for_completion(send).await?;
+        let mut leadership = self.watch_leadership();
+        tokio::select! {
+            biased;
+            _ = leadership.wait_for(|current| current.is_leading && current.term > term) => Ok(()),
+            () = self.0.driver.events.closed() => Err(RpcError::Interrupted("the replica has stopped".into())),
+        }
     }
 
     /// Has no effect unless this node leads and `target` is a responsive voter.

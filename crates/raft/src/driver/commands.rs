@@ -124,11 +124,11 @@ impl<S: StateMachine> Driver<S> {
             let entry = self.node.store().log.iter_after(index - 1).next();
             let entry = entry.expect("a committed entry is in the log").clone();
             let position = LogPosition { term: entry.term, index };
-            if entry.membership_change.is_empty() {
+            if entry.membership_command.is_empty() {
                 self.dispatch_commands(position, entry.data);
             } else if index <= persisted_index {
                 self.dispatch_commands(position, Bytes::new());
-                self.apply_membership_change(&entry.membership_change);
+                self.apply_membership_command(&entry.membership_command);
             } else {
                 break;
             }

@@ -1,12 +1,17 @@
 //! Moves a group to a target set of voters, one committed change at a time.
 
-use piecelog_proto::{NodeId, RpcError, codec};
+use bytes::Bytes;
+use piecelog_proto::{NodeId, RpcError, codec, format_error};
 use tokio::time::Instant;
 
 use super::Driver;
 use crate::StateMachine;
-use crate::membership::MembershipChange;
+use crate::log::LogEntry;
+use crate::membership::{MembershipChange, MembershipCommand};
 use crate::requests::Completion;
+
+/// Exceeds the number of elections that a forced survivor can have missed.
+const FORCED_TERM_STEP: u64 = 1_000_000;
 
 pub(super) struct VoterChange {
     voters: Vec<NodeId>,
@@ -61,14 +66,14 @@ impl<S: StateMachine> Driver<S> {
             (change.target_index, change.target_time) = (raft.raft_log.committed, Instant::now());
         }
         if let Some(step) = self.choose_next_change(voters, target_index) {
-            self.propose_membership_change(&step);
+            self.propose_membership_change(step);
         }
     }
 
     /// Any leader finishes a change that has begun, whether or not a caller waits for it.
     fn leave_joint_consensus(&mut self) {
         if self.membership.voters.contains(&self.host.node) {
-            self.propose_membership_change(&MembershipChange::LeaveJoint);
+            self.propose_membership_change(MembershipChange::LeaveJoint);
         } else {
             self.transfer_leadership(self.membership.voters.clone());
         }
@@ -96,18 +101,48 @@ impl<S: StateMachine> Driver<S> {
             .then_some(MembershipChange::EnterJoint { voters })
     }
 
-    fn propose_membership_change(&mut self, change: &MembershipChange) {
-        let raft_change = self.membership.convert_change(change);
-        let result = self.node.propose_conf_change(codec::encode(change), raft_change);
-        result.expect("a leader accepts proposals");
+    fn propose_membership_change(&mut self, change: MembershipChange) {
+        let raft_change = self.membership.convert_change(&change);
+        let command = codec::encode(&MembershipCommand::Change(change));
+        self.node.propose_conf_change(command, raft_change).expect("a leader accepts proposals");
     }
 
-    pub(super) fn apply_membership_change(&mut self, encoded_change: &[u8]) {
-        let change = codec::decode(encoded_change).expect("a checksummed entry is valid");
-        tracing::info!(group = %self.replica.group, ?change, "changing the membership");
-        let raft_change = self.membership.convert_change(&change);
-        self.node.apply_conf_change(&raft_change).expect("the change fits the membership");
-        self.membership.apply_change(change);
+    /// Commits the whole log, a change to this node alone, and `first_command`. Returns their term.
+    pub(super) fn force_sole_voter(&mut self, first_command: Bytes) -> Result<u64, RpcError> {
+        let (group, node) = (self.replica.group, self.host.node);
+        if self.membership.voters.is_empty() {
+            return Err(
+                format_error!(InvalidArgument, "node {node} has no data of group {group}").into()
+            );
+        }
+        let last_index = self.get_last_position().index;
+        if self.snapshots.job.is_some() {
+            return Err(RpcError::Refused(format!("group {group} is storing a snapshot")));
+        }
+        tracing::warn!(%group, last_index, "continuing as the only voter");
+        let raft = &mut self.node.raft;
+        let term = raft.term + FORCED_TERM_STEP;
+        raft.become_follower(term, raft::INVALID_ID);
+        let membership_command = codec::encode(&MembershipCommand::ForceSoleVoter(node)).into();
+        raft.raft_log.append(&[
+            LogEntry { term, data: Bytes::new(), membership_command }.into_raft(last_index + 1),
+            LogEntry { term, data: first_command, membership_command: Bytes::new() }
+                .into_raft(last_index + 2),
+        ]);
+        raft.raft_log.commit_to(last_index + 2);
+        self.recovery = None;
+        self.expire_leader_timeout();
+        Ok(term)
+    }
+
+    pub(super) fn apply_membership_command(&mut self, encoded_command: &[u8]) {
+        let command = codec::decode(encoded_command).expect("a checksummed entry is valid");
+        for change in self.membership.expand_command(command) {
+            tracing::info!(group = %self.replica.group, ?change, "changing the membership");
+            let raft_change = self.membership.convert_change(&change);
+            self.node.apply_conf_change(&raft_change).expect("the change fits the membership");
+            self.membership.apply_change(change);
+        }
         // The library lets a removed leader continue, and then fails to find its progress.
         let raft = &mut self.node.raft;
         if !raft.promotable() && raft.state != raft::StateRole::Follower {

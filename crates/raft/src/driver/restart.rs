@@ -24,7 +24,7 @@ impl<S: StateMachine> Driver<S> {
 
     pub(super) fn advance_recovery(&mut self) {
         if let Some(mut recovery) = self.recovery.take() {
-            recovery.record_membership(self.dispatched_position.index, &self.membership);
+            recovery.record_membership(self.dispatched_position, &self.membership);
             let limits = self.enforce_term_limit(&recovery);
             let is_up_to_date =
                 limits.is_some_and(|limits| self.get_last_position() >= limits.position);
@@ -43,7 +43,8 @@ impl<S: StateMachine> Driver<S> {
 
     /// Once the limits are known, gives up the vote in every term in which it may have been cast.
     fn enforce_term_limit(&mut self, recovery: &Recovery) -> Option<VoteLimits> {
-        self.vote_limits = recovery.compute_limits(|node| self.host.is_lost(node));
+        self.vote_limits =
+            recovery.compute_limits(|node| self.host.is_lost(self.replica.group, node));
         let term = self.vote_limits?.term;
         let raft = &mut self.node.raft;
         if raft.term < term {
@@ -84,6 +85,8 @@ impl<S: StateMachine> Driver<S> {
 
     pub(super) fn list_awaited_nodes(&self) -> Vec<NodeId> {
         let voters = self.recovery.iter().flat_map(Recovery::list_other_voters);
-        voters.filter(|&voter| self.is_silent(voter) && !self.host.is_lost(voter)).collect()
+        voters
+            .filter(|&voter| self.is_silent(voter) && !self.host.is_lost(self.replica.group, voter))
+            .collect()
     }
 }

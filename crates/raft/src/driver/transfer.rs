@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use piecelog_proto::NodeId;
-use raft::ProgressState;
+
 use tokio::time::Instant;
 
 use super::Driver;
@@ -15,12 +15,10 @@ const RESPONSIVE_TICKS: usize = 3;
 const SLOWNESS_FACTOR: u32 = 4;
 
 impl<S: StateMachine> Driver<S> {
-    /// Returns the matched index of `follower` if it is responsive and receives new entries.
+    /// Returns the matched index of `follower` if it is responsive.
     pub(super) fn get_replicated_index(&self, follower: NodeId) -> Option<u64> {
         let progress = self.node.raft.prs().get(follower.0)?;
-        let is_replicating =
-            self.is_responsive(follower) && progress.state == ProgressState::Replicate;
-        is_replicating.then_some(progress.matched)
+        self.is_responsive(follower).then_some(progress.matched)
     }
 
     fn is_responsive(&self, peer: NodeId) -> bool {
@@ -46,22 +44,22 @@ impl<S: StateMachine> Driver<S> {
         }
     }
 
-    /// Starts a transfer to the most up-to-date responsive voter among `targets`.
+    /// Starts a transfer to the most up-to-date responsive voter among `targets`. Commands wait
+    /// during a transfer, so a voter that lags by more than two ticks is declined.
     pub(super) fn transfer_leadership(&mut self, targets: impl IntoIterator<Item = NodeId>) {
         if !self.is_leader() || self.node.raft.lead_transferee.is_some() {
             return;
         }
         let rate_target = |target| Some((self.get_replicated_index(target)?, target));
-        if let Some((_, target)) = targets.into_iter().filter_map(rate_target).max() {
+        if let Some((index, target)) = targets.into_iter().filter_map(rate_target).max()
+            && index >= self.earlier_committed_indexes[0]
+        {
             self.node.transfer_leader(target.0);
         }
     }
 
-    /// Commands wait during a transfer, so a slow or lagging `target` is declined.
     pub(super) fn handle_transfer_request(&mut self, target: NodeId) {
-        if !self.is_slower(target, self.host.node)
-            && self.get_replicated_index(target) >= Some(self.earlier_committed_indexes[0])
-        {
+        if !self.is_slower(target, self.host.node) {
             self.transfer_leadership([target]);
         }
     }

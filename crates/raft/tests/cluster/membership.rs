@@ -2,7 +2,7 @@
 
 use piecelog_proto::NodeId;
 
-use crate::fixture::{Cluster, run_cluster};
+use crate::fixture::{Cluster, create_command, run_cluster};
 use crate::node::{FOUNDERS, GROUPS};
 
 pub async fn change_voters(cluster: &Cluster, voters: [u64; 3]) {
@@ -47,5 +47,40 @@ fn a_group_moves_to_other_nodes_and_an_old_replica_is_removed() {
         cluster.cut_power(&FOUNDERS);
         cluster.append_numbers(20..30).await;
         cluster.wait_for_numbers(&[4, 5, 6], 30).await;
+    });
+}
+
+#[test]
+fn a_forced_survivor_keeps_its_log_across_a_restart_and_regains_three_voters() {
+    for survivor in [1, 2] {
+        run_cluster(0, async |cluster| {
+            cluster.append_numbers(0..10).await;
+            cluster.wait_for_numbers(&FOUNDERS, 10).await;
+            cluster.cut_power(&[3 - survivor, 3]);
+            cluster.get_replica(survivor).force_sole_voter(create_command(10)).await.unwrap();
+            cluster.cut_power(&[survivor]);
+            cluster.start_nodes(&[survivor, 4, 5]).await;
+            change_voters(cluster, [survivor, 4, 5]).await;
+            cluster.append_numbers(11..20).await;
+            cluster.wait_for_numbers(&[survivor, 4, 5], 20).await;
+        });
+    }
+}
+
+#[test]
+fn a_restored_former_voter_does_not_revive_an_outdated_membership() {
+    run_cluster(0, async |cluster| {
+        cluster.append_numbers(0..10).await;
+        let backup = cluster.get_disk(2).copy_files();
+        cluster.kill_node(3);
+        cluster.start_nodes(&[4, 5]).await;
+        change_voters(cluster, [1, 4, 5]).await;
+        cluster.kill_node(2);
+        cluster.get_disk(2).restore_files(backup);
+        cluster.start_nodes(&[2, 3]).await;
+        tokio::time::sleep(std::time::Duration::from_secs(10)).await;
+        for id in [2, 3] {
+            assert_eq!(cluster.get_replica(id).get_leadership().leader, None);
+        }
     });
 }
