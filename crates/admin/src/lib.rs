@@ -3,6 +3,7 @@
 //! The serialized form of each report is the JSON that both of them return.
 
 mod cluster_status;
+mod fsck;
 mod operations;
 mod path_status;
 mod problems;
@@ -12,6 +13,7 @@ pub use cluster_status::{
     ClusterStatus, Health, NodeStatus, RaftGroupStatus, SpaceStatus, StorageGroupStatus,
     collect_cluster_status,
 };
+pub use fsck::{FileDamage, FsckReport, verify_path};
 pub use operations::{
     change_node, create_token, find_node, list_tokens, revoke_token, set_settings,
 };

@@ -2,6 +2,7 @@
 
 mod cluster;
 mod download;
+mod fsck;
 mod history;
 mod init;
 mod listing;
@@ -53,6 +54,8 @@ pub enum Command {
 pub enum ClientCommand {
     /// Show the nodes, groups, space and backlog of the cluster
     Status(status::StatusCommand),
+    /// Verify every replica of all retained data
+    Fsck(fsck::FsckCommand),
     /// Show or change the settings of the cluster
     Settings(settings::SettingsArguments),
     /// Create, list or revoke access tokens
@@ -126,6 +129,7 @@ impl ClientCommand {
     async fn run(self, client: &Client, options: &GlobalOptions) -> Result<()> {
         match self {
             Self::Status(command) => command.run(client, options).await,
+            Self::Fsck(command) => command.run(client, options).await,
             Self::Settings(command) => command.run(client, options).await,
             Self::Token(command) => command.run(client, options).await,
             Self::Create(command) => command.run(client, options).await,

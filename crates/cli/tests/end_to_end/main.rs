@@ -9,6 +9,7 @@ mod crashes;
 mod file_commands;
 mod large_files;
 mod local_cluster;
+mod storage_faults;
 mod support;
 mod verification;
 mod version_commands;

@@ -1,0 +1,167 @@
+//! Verifies every replica of the retained data below a path, and names the damaged files.
+
+mod verifier;
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use bytesize::ByteSize;
+use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use piecelog_client::{Client, EntryKind, ErrorKind, FileKey, Result};
+use piecelog_proto::NodeId;
+use piecelog_proto::cluster::{ClusterMap, QUORUM_COUNT, REPLICA_COUNT};
+use piecelog_proto::repair::CopyStatus;
+use serde::Serialize;
+
+use self::verifier::{PieceCopies, Verifier};
+
+const CONCURRENT_FILE_COUNT: usize = 8;
+/// A report describes at most this many damaged pieces of a file, and only counts the others.
+const MAX_EXAMPLE_COUNT: usize = 5;
+
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct FsckReport {
+    pub file_count: u64,
+    pub piece_count: u64,
+    /// The total length of the valid copies.
+    pub verified_bytes: u64,
+    /// The pieces with two valid copies and no corrupt one. They are not damaged.
+    pub pending_piece_count: u64,
+    /// The names of the nodes that did not answer, and whose copies are thus unverified.
+    pub unreachable_nodes: Vec<String>,
+    /// The damage by path.
+    pub damaged_files: BTreeMap<String, FileDamage>,
+}
+
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct FileDamage {
+    /// The pieces with a corrupt copy, or with fewer than two valid ones.
+    pub damaged_piece_count: u64,
+    /// The damaged pieces without a valid copy on any node that answered.
+    pub unreadable_piece_count: u64,
+    /// The state of each copy of the first damaged pieces.
+    pub examples: Vec<String>,
+}
+
+/// Verifies the file at `path`, or all files below it. `on_progress` receives each increase of
+/// [`FsckReport::verified_bytes`].
+pub async fn verify_path(
+    client: &Client,
+    path: &str,
+    on_progress: impl Fn(u64),
+) -> Result<FsckReport> {
+    let files = list_files(client, path).await?;
+    let router = client.router();
+    let verifier = Verifier::new(router.clone(), client.options().timeout);
+    let report = Mutex::new(FsckReport { file_count: files.len() as u64, ..Default::default() });
+    let record_piece = |path: &str, piece| {
+        on_progress(list_valid_lengths(&piece).sum());
+        report.lock().add_piece(path, &piece, &router.get_map());
+    };
+    let verify_file = |(path, key): (String, FileKey)| {
+        verifier.verify_file(key, move |piece| record_piece(&path, piece))
+    };
+    let results = stream::iter(files).map(verify_file).buffer_unordered(CONCURRENT_FILE_COUNT);
+    results.map(ignore_removal).try_collect::<()>().await?;
+    let map = router.get_map();
+    let nodes = verifier.list_unreachable_nodes().into_iter();
+    let unreachable_nodes = nodes.map(|node| get_node_name(&map, node)).collect();
+    Ok(FsckReport { unreachable_nodes, ..report.into_inner() })
+}
+
+async fn list_files(client: &Client, path: &str) -> Result<Vec<(String, FileKey)>> {
+    let mut files = Vec::new();
+    let mut entries = vec![(path.to_owned(), client.lookup(path).await?)];
+    while let Some((path, kind)) = entries.pop() {
+        match kind {
+            EntryKind::File(key) => files.push((path, key)),
+            EntryKind::Directory => {
+                let children = ignore_removal(client.list(&path).await)?.into_iter();
+                let parent = path.trim_end_matches('/');
+                entries
+                    .extend(children.map(|child| (format!("{parent}/{}", child.name), child.kind)));
+            }
+        }
+    }
+    Ok(files)
+}
+
+/// Treats a file or directory that was removed during the check as empty.
+fn ignore_removal<T: Default>(result: Result<T>) -> Result<T> {
+    match result {
+        Err(error) if error.kind == ErrorKind::NotFound => Ok(T::default()),
+        result => result,
+    }
+}
+
+fn list_valid_lengths(piece: &PieceCopies) -> impl Iterator<Item = u64> {
+    piece.copies.iter().filter_map(|(_, status)| match status {
+        Some(CopyStatus::Valid { length }) => Some(u64::from(*length)),
+        _ => None,
+    })
+}
+
+fn get_node_name(map: &ClusterMap, node: NodeId) -> String {
+    map.nodes.get(&node).map_or_else(|| format!("node {node}"), |info| info.name.clone())
+}
+
+fn describe_piece(piece: &PieceCopies, map: &ClusterMap) -> String {
+    let describe_copy = |&(node, status)| {
+        let status = match status {
+            Some(CopyStatus::Valid { .. }) => "valid",
+            Some(CopyStatus::Missing) => "missing",
+            Some(CopyStatus::Corrupt) => "corrupt",
+            None => "unverified",
+        };
+        format!("{status} on {}", get_node_name(map, node))
+    };
+    let copies: Vec<_> = piece.copies.iter().map(describe_copy).collect();
+    format!("piece {} is {}", piece.piece, copies.join(", "))
+}
+
+impl FsckReport {
+    pub fn is_success(&self) -> bool {
+        self.damaged_files.is_empty()
+    }
+
+    fn add_piece(&mut self, path: &str, piece: &PieceCopies, map: &ClusterMap) {
+        self.piece_count += 1;
+        self.verified_bytes += list_valid_lengths(piece).sum::<u64>();
+        let valid_count = list_valid_lengths(piece).count();
+        let is_corrupt =
+            piece.copies.iter().any(|(_, status)| *status == Some(CopyStatus::Corrupt));
+        if valid_count >= QUORUM_COUNT && !is_corrupt {
+            self.pending_piece_count += u64::from(valid_count < REPLICA_COUNT);
+            return;
+        }
+        let damage = self.damaged_files.entry(path.to_owned()).or_default();
+        damage.damaged_piece_count += 1;
+        damage.unreadable_piece_count += u64::from(valid_count == 0);
+        if damage.examples.len() < MAX_EXAMPLE_COUNT {
+            damage.examples.push(describe_piece(piece, map));
+        }
+    }
+}
+
+impl fmt::Display for FsckReport {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        for (path, damage) in &self.damaged_files {
+            let FileDamage { damaged_piece_count, unreadable_piece_count, examples } = damage;
+            writeln!(
+                formatter,
+                "{path:?}: {damaged_piece_count} damaged pieces, of which {unreadable_piece_count} \
+                 have no valid copy"
+            )?;
+            examples.iter().try_for_each(|example| writeln!(formatter, "  {example}"))?;
+        }
+        for name in &self.unreachable_nodes {
+            writeln!(formatter, "{name} did not answer, so its copies are unverified.")?;
+        }
+        writeln!(formatter, "Files:                {}", self.file_count)?;
+        writeln!(formatter, "Pieces:               {}", self.piece_count)?;
+        writeln!(formatter, "Verified copies:      {}", ByteSize(self.verified_bytes))?;
+        writeln!(formatter, "Pending third copies: {}", self.pending_piece_count)?;
+        write!(formatter, "Damaged files:        {}", self.damaged_files.len())
+    }
+}

@@ -1,0 +1,166 @@
+//! Has every holder verify its copy of each piece that a retained version refers to.
+//!
+//! It needs only a reader's token, and runs while the cluster serves writes. Pieces therefore die
+//! and move during the check, and a finding is reported only once both causes are excluded.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use futures::future::join_all;
+use futures::{StreamExt, stream};
+use parking_lot::Mutex;
+use piecelog_proto::cluster::Endpoint;
+use piecelog_proto::plan::PieceLocation;
+use piecelog_proto::reclamation::{GetPieceStates, ListLivePieces, PieceState};
+use piecelog_proto::repair::{CopyStatus, MAX_PIECES_PER_READ, VerifyPieces};
+use piecelog_proto::{FileKey, GroupId, NodeId, PieceId, Request, Result, StorageGroupId};
+use piecelog_rpc::ClusterRouter;
+use tokio::time::Instant;
+
+const CONCURRENT_BATCH_COUNT: usize = 8;
+/// A node that does not answer within this time is not asked again.
+const NODE_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub struct PieceCopies {
+    pub piece: PieceId,
+    /// The status on each holder of the storage group, or `None` if it did not answer.
+    pub copies: Vec<(NodeId, Option<CopyStatus>)>,
+}
+
+pub struct Verifier {
+    router: ClusterRouter,
+    timeout: Duration,
+    unreachable_nodes: Mutex<BTreeSet<NodeId>>,
+}
+
+impl Verifier {
+    /// `timeout` applies to each request to a log group.
+    pub fn new(router: ClusterRouter, timeout: Duration) -> Self {
+        Self { router, timeout, unreachable_nodes: Mutex::default() }
+    }
+
+    /// Returns the nodes that have failed to answer, and whose copies are thus unverified.
+    pub fn list_unreachable_nodes(&self) -> BTreeSet<NodeId> {
+        self.unreachable_nodes.lock().clone()
+    }
+
+    /// Calls `on_piece` for each piece of `file`.
+    pub async fn verify_file(
+        &self,
+        file: FileKey,
+        mut on_piece: impl FnMut(PieceCopies),
+    ) -> Result<()> {
+        let (group, file) = (file.group, Some(file.id));
+        let (mut next_cursor, mut previous_page) = (Some(Default::default()), BTreeSet::new());
+        while let Some(cursor) = next_cursor {
+            let request = ListLivePieces { group, file, cursor };
+            let page =
+                self.router.call_group(group, &request, Instant::now() + self.timeout).await?;
+            let pieces = BTreeSet::from_iter(page.pieces);
+            let mut results = stream::iter(split_into_batches(pieces.difference(&previous_page)))
+                .map(|(storage_group, batch)| self.verify_batch(storage_group, batch))
+                .buffer_unordered(CONCURRENT_BATCH_COUNT);
+            while let Some(batch) = results.next().await {
+                batch.into_iter().for_each(&mut on_piece);
+            }
+            (next_cursor, previous_page) = (page.next_cursor, pieces);
+        }
+        Ok(())
+    }
+
+    /// Returns the copies of `pieces`, without those pieces that have died since they were listed.
+    async fn verify_batch(
+        &self,
+        storage_group: StorageGroupId,
+        pieces: Vec<PieceId>,
+    ) -> Vec<PieceCopies> {
+        loop {
+            let holders = self.list_holders(storage_group);
+            let statuses =
+                join_all(holders.iter().map(|&node| self.verify_on_node(node, &pieces))).await;
+            let collect_copies = |(index, &piece)| {
+                let column = statuses.iter().map(|statuses: &Vec<_>| statuses.get(index).copied());
+                PieceCopies { piece, copies: holders.iter().copied().zip(column).collect() }
+            };
+            let mut results: Vec<_> = pieces.iter().enumerate().map(collect_copies).collect();
+            let is_intact = |statuses: &Vec<CopyStatus>| {
+                statuses.iter().filter(|status| matches!(status, CopyStatus::Valid { .. })).count()
+                    == pieces.len()
+            };
+            if holders.is_empty() || !statuses.iter().all(is_intact) {
+                let dead_pieces = self.find_dead_pieces(&pieces).await;
+                results.retain(|copies| !dead_pieces.contains(&copies.piece));
+                self.refresh_map(&holders).await;
+            }
+            if holders == self.list_holders(storage_group) {
+                return results;
+            }
+        }
+    }
+
+    /// Returns fewer statuses than `pieces` if the node stops answering.
+    async fn verify_on_node(&self, node: NodeId, pieces: &[PieceId]) -> Vec<CopyStatus> {
+        let mut statuses = Vec::new();
+        while statuses.len() < pieces.len() {
+            let request = VerifyPieces { pieces: pieces[statuses.len()..].to_vec() };
+            let Some(response) = self.call_node(node, &request).await else { break };
+            statuses.extend(response);
+        }
+        statuses
+    }
+
+    /// Asks every replica, because a storage node deletes a piece on the word of any one.
+    async fn find_dead_pieces(&self, pieces: &[PieceId]) -> BTreeSet<PieceId> {
+        let request = GetPieceStates {
+            group: pieces[0].group,
+            pieces: pieces.iter().map(|piece| (piece.lease, piece.sequence)).collect(),
+            min_cursors: Vec::new(),
+        };
+        let map = self.router.get_map();
+        let replicas = map.raft_groups[&request.group].iter();
+        let answers = join_all(replicas.map(|&replica| self.call_node(replica, &request))).await;
+        (answers.into_iter().flatten().flat_map(|states| pieces.iter().zip(states)))
+            .filter_map(|(&piece, state)| (state == PieceState::Dead).then_some(piece))
+            .collect()
+    }
+
+    /// A holder that has dropped a group has a map that names the new members. The root group knows
+    /// the groups that were created during the check.
+    async fn refresh_map(&self, holders: &[NodeId]) {
+        let map = self.router.get_map();
+        let sources = holders.iter().chain(&map.raft_groups[&GroupId::ROOT]);
+        let endpoints = sources.filter_map(|&node| self.get_reachable_endpoint(node));
+        let deadline = Instant::now() + NODE_TIMEOUT;
+        join_all(endpoints.map(|endpoint| self.router.fetch_map(endpoint.address, deadline))).await;
+    }
+
+    fn list_holders(&self, storage_group: StorageGroupId) -> Vec<NodeId> {
+        let map = self.router.get_map();
+        map.storage_groups.get(&storage_group).map(|group| group.list_holders()).unwrap_or_default()
+    }
+
+    fn get_reachable_endpoint(&self, node: NodeId) -> Option<Endpoint> {
+        self.router.get_endpoint(node).filter(|_| !self.unreachable_nodes.lock().contains(&node))
+    }
+
+    async fn call_node<R: Request>(&self, node: NodeId, request: &R) -> Option<R::Response> {
+        let endpoint = self.get_reachable_endpoint(node)?;
+        let result =
+            self.router.pool().call(&endpoint, request, Instant::now() + NODE_TIMEOUT).await;
+        if result.is_err() {
+            self.unreachable_nodes.lock().insert(node);
+        }
+        result.ok()
+    }
+}
+
+fn split_into_batches<'a>(
+    pieces: impl Iterator<Item = &'a PieceLocation>,
+) -> Vec<(StorageGroupId, Vec<PieceId>)> {
+    let mut pieces: Vec<_> = pieces.collect();
+    pieces.sort_by_key(|piece| piece.storage_group);
+    (pieces.chunk_by(|left, right| left.storage_group == right.storage_group))
+        .flat_map(|pieces| pieces.chunks(MAX_PIECES_PER_READ))
+        .map(|batch| (batch[0].storage_group, batch.iter().map(|piece| piece.id).collect()))
+        .collect()
+}

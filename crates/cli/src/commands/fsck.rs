@@ -1,0 +1,30 @@
+//! `fsck`.
+
+use anyhow::{Result, ensure};
+use clap::Args;
+use piecelog_admin::verify_path;
+use piecelog_client::Client;
+
+use crate::arguments::GlobalOptions;
+use crate::progress::create_progress_bar;
+
+#[derive(Args)]
+pub struct FsckCommand {
+    /// A file, or a directory with all files below it
+    #[arg(default_value = "/")]
+    path: String,
+}
+
+impl FsckCommand {
+    pub async fn run(self, client: &Client, options: &GlobalOptions) -> Result<()> {
+        let progress_bar = create_progress_bar(None);
+        let on_progress = move |byte_count| progress_bar.inc(byte_count);
+        let report = verify_path(client, &self.path, on_progress).await?;
+        let printed = options.print_report(&report, &report);
+        ensure!(
+            report.is_success(),
+            "some pieces are damaged; the nodes now repair those that have a valid copy"
+        );
+        printed
+    }
+}

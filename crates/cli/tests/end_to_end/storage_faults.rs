@@ -1,0 +1,150 @@
+//! Corrupt, old, lost and full disks of storage nodes, and what `fsck` reports about them.
+
+use std::fs;
+use std::os::unix::fs::FileExt;
+use std::process::Command;
+
+use piecelog_client::Bytes;
+use piecelog_launcher::ClusterOptions;
+use serde_json::{Value, json};
+
+use crate::support::{TestCluster, assert_bytes_equal, generate_data, wait_until};
+
+/// Nodes 0 to 2 have the log role, and the following ones the storage role.
+fn start_with_storage_nodes(storage_node_count: usize) -> TestCluster {
+    let (node_count, log_node_count) = (3 + storage_node_count, Some(3));
+    TestCluster::start_with(&ClusterOptions { node_count, log_node_count, ..Default::default() })
+}
+
+fn write_file(cluster: &TestCluster, path: &str, seed: u64, length: usize) -> Bytes {
+    let data = generate_data(seed, length);
+    cluster.connect().create(path, false).unwrap().write(0, data.clone()).unwrap();
+    data
+}
+
+/// Changes the first byte of the node's copy of the piece that starts with `data`.
+fn corrupt_copy(cluster: &TestCluster, index: usize, data: &[u8]) {
+    for entry in cluster.nodes()[index].data_directory.join("pieces").read_dir().unwrap() {
+        let path = entry.unwrap().path();
+        let content = fs::read(&path).unwrap_or_default();
+        if let Some(offset) = content.windows(64).position(|window| window == &data[..64]) {
+            let file = fs::File::options().write(true).open(path).unwrap();
+            return file.write_all_at(&[!data[0]], offset as u64).unwrap();
+        }
+    }
+    panic!("node {index} does not store the data");
+}
+
+/// Returns the report of `fsck`, after checking that the exit code agrees with it.
+fn run_fsck(cluster: &TestCluster) -> Value {
+    let output = cluster.cli.build_command("fsck --json").output().unwrap();
+    let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!(output.status.code(), Some(i32::from(report["damaged_files"] != json!({}))));
+    report
+}
+
+fn wait_for_three_copies(cluster: &TestCluster) {
+    wait_until("every piece has three valid copies", || {
+        let report = run_fsck(cluster);
+        report["damaged_files"] == json!({})
+            && report["pending_piece_count"] == 0
+            && report["unreachable_nodes"] == json!([])
+    });
+}
+
+#[test]
+fn fsck_names_a_damaged_file_and_the_nodes_repair_it() {
+    let cluster = TestCluster::start();
+    let data = write_file(&cluster, "/run/damaged", 1, 100_000);
+    write_file(&cluster, "/run/intact", 2, 100_000);
+    wait_for_three_copies(&cluster);
+    assert_eq!(run_fsck(&cluster)["verified_bytes"], 600_000);
+
+    corrupt_copy(&cluster, 0, &data);
+    corrupt_copy(&cluster, 1, &data);
+    assert_eq!(cluster.cli.read_json("fsck /run/intact")["piece_count"], 1);
+    let damage = &run_fsck(&cluster)["damaged_files"]["/run/damaged"];
+    assert_eq!([&damage["damaged_piece_count"], &damage["unreadable_piece_count"]], [1, 0]);
+    wait_for_three_copies(&cluster);
+    cluster.cli.assert_failure("fsck /absent", 1, "/absent");
+}
+
+#[test]
+fn a_piece_without_a_valid_copy_is_reported_and_never_returned() {
+    let cluster = TestCluster::start();
+    let data = write_file(&cluster, "/file", 1, 100_000);
+    wait_for_three_copies(&cluster);
+    (0..3).for_each(|index| corrupt_copy(&cluster, index, &data));
+    assert_eq!(run_fsck(&cluster)["damaged_files"]["/file"]["unreadable_piece_count"], 1);
+    cluster.cli.assert_failure("read /file --timeout 5s", 1, "corrupt");
+}
+
+#[test]
+fn a_pending_third_copy_is_not_damage() {
+    let mut cluster = TestCluster::start();
+    cluster.kill_node(2).unwrap();
+    write_file(&cluster, "/file", 1, 1000);
+    let report = cluster.cli.read_json("fsck");
+    assert_eq!(report["pending_piece_count"], 1);
+    assert_eq!(report["unreachable_nodes"], json!([cluster.nodes()[2].name]));
+    cluster.start().unwrap();
+    wait_for_three_copies(&cluster);
+}
+
+#[test]
+fn a_commit_survives_the_rollback_of_one_copy_while_the_other_is_stopped() {
+    let mut cluster = start_with_storage_nodes(3);
+    let directory = cluster.nodes()[4].data_directory.clone();
+    let backup_directory = cluster.get_local_path("backup");
+    cluster.pause_node(4).unwrap();
+    assert!(
+        Command::new("cp")
+            .arg("-a")
+            .arg(&directory)
+            .arg(&backup_directory)
+            .status()
+            .unwrap()
+            .success()
+    );
+    cluster.resume_node(4).unwrap();
+    cluster.kill_node(5).unwrap();
+    let data = write_file(&cluster, "/file", 1, 1000);
+    cluster.kill_node(3).unwrap();
+    cluster.wipe_node(4).unwrap();
+    fs::rename(backup_directory, directory).unwrap();
+    cluster.start_node(4).unwrap();
+    cluster.start_node(5).unwrap();
+
+    write_file(&cluster, "/later", 2, 1000);
+    cluster.cli.build_command("read /file --timeout 1s").assert().code(1).stdout("");
+    cluster.start().unwrap();
+    wait_for_three_copies(&cluster);
+    assert_bytes_equal(&cluster.cli.read_bytes("read /file"), &data);
+}
+
+#[test]
+fn dead_storage_nodes_are_replaced_one_after_another() {
+    let cluster = start_with_storage_nodes(5);
+    cluster.cli.run("settings --replacement-timeout 1s");
+    let data = write_file(&cluster, "/file", 1, 20 << 20);
+    for index in [3, 4] {
+        cluster.kill_node(index).unwrap();
+        wait_for_three_copies(&cluster);
+    }
+    assert_bytes_equal(&cluster.cli.read_bytes("read /file"), &data);
+}
+
+#[test]
+fn groups_are_rebuilt_after_two_members_are_declared_lost() {
+    let cluster = start_with_storage_nodes(5);
+    let data = write_file(&cluster, "/file", 1, 20 << 20);
+    wait_for_three_copies(&cluster);
+    cluster.kill_node(3).unwrap();
+    cluster.kill_node(4).unwrap();
+    for node in &cluster.nodes()[3..5] {
+        let mut command = cluster.cli.build_command(&format!("node remove --lost {}", node.name));
+        wait_until("the node is declared lost", || command.ok().is_ok());
+    }
+    wait_for_three_copies(&cluster);
+    assert_bytes_equal(&cluster.cli.read_bytes("read /file"), &data);
+}
