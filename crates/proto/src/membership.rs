@@ -1,20 +1,20 @@
 //! Requests about the cluster map, its nodes and its tokens.
 //!
-//! Any node answers [`GetMapUpdate`]. The leader of the root group answers the others, which are
-//! all idempotent. The numbers from 150 belong to the requests that only nodes exchange, which the
-//! server crate defines.
+//! All are idempotent, and go to the leader of the root group unless they mention their recipient.
+//! The numbers from 150 belong to the requests that only nodes exchange, in the server crate.
 
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
 use crate::cluster::{ClusterSettings, MapUpdate};
-use crate::{NodeId, Role, define_methods};
+use crate::{GroupId, NodeId, Role, define_methods};
 
 define_methods! {
     100, Reader: GetMapUpdate => Option<MapUpdate>;
     110, Admin: ChangeNode => ();
     111, Admin: SetClusterSettings => ();
+    112, Admin: RecoverGroups => Vec<GroupId>;
     120, Admin: CreateToken => String;
     121, Admin: ListTokens => Vec<TokenInfo>;
     122, Admin: RevokeToken => ();
@@ -44,6 +44,14 @@ pub enum NodeChange {
     Remove,
     /// States that a node that is down will never return with its data.
     DeclareLost,
+}
+
+/// Makes the recipient, a log node, the only voter of each Raft group whose other voters are all
+/// lost, and returns those groups. Commits that the recipient lacks are discarded.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RecoverGroups {
+    /// In addition to the nodes that the cluster map shows as lost. None of them may answer.
+    pub lost_nodes: Vec<NodeId>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::path::StorePath;
-use crate::{FileKey, Version, define_methods};
+use crate::{FileId, FileKey, Version, define_methods};
 
 define_methods! {
     200, Reader: LookupPath => Entry;
@@ -11,10 +11,13 @@ define_methods! {
     202, Writer: GetNamespaceRevision => u64;
     203, Writer: ChangeNamespace => Entry;
     204, Reader: HoldFiles => ();
+    205, Reader: FindPaths => Vec<Option<StorePath>>;
 }
 
 /// The most files in one [`HoldFiles`] request.
 pub const MAX_HELD_FILES: usize = 65_536;
+/// The most files in one [`FindPaths`] request.
+pub const MAX_FIND_FILES: usize = 1024;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum EntryKind {
@@ -73,6 +76,13 @@ pub struct DirectoryPage {
     /// Names and entries, ordered by name.
     pub entries: Vec<(String, Entry)>,
     pub has_more: bool,
+}
+
+/// Returns the path of each file that has one, for display. Any root replica answers, from a
+/// state that may be stale, and the time grows with the size of the namespace.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FindPaths {
+    pub files: Vec<FileId>,
 }
 
 /// Returns the number of [`ChangeNamespace`] requests applied so far.

@@ -4,9 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use piecelog_proto::namespace::{
-    ChangeNamespace, DirectoryPage, Entry, GetNamespaceRevision, HoldFiles, ListDirectory,
-    LookupPath, MAX_HELD_FILES,
+    ChangeNamespace, DirectoryPage, Entry, FindPaths, GetNamespaceRevision, HoldFiles,
+    ListDirectory, LookupPath, MAX_FIND_FILES, MAX_HELD_FILES,
 };
+use piecelog_proto::path::StorePath;
 use piecelog_proto::{FileKey, Result, RpcError};
 use piecelog_rpc::Router;
 
@@ -22,6 +23,7 @@ impl RootService {
     pub(super) fn register_path_requests(self: &Arc<Self>, router: &mut Router) {
         router.add_async_handler(self, Self::look_up_path);
         router.add_async_handler(self, Self::list_directory);
+        router.add_async_handler(self, Self::find_paths);
         router.add_async_handler(self, Self::get_revision);
         router.add_async_handler(self, Self::change_namespace);
         router.add_async_handler(self, Self::hold_files);
@@ -43,6 +45,19 @@ impl RootService {
     ) -> Result<DirectoryPage, RpcError> {
         let tree = self.query_latest(|state| state.namespace.tree.clone()).await?;
         Ok(tree.list_directory(&path, start_after, self.options.max_page_length)?)
+    }
+
+    async fn find_paths(
+        self: Arc<Self>,
+        FindPaths { files }: FindPaths,
+    ) -> Result<Vec<Option<StorePath>>, RpcError> {
+        let file_count = files.len();
+        require!(
+            file_count <= MAX_FIND_FILES,
+            "{file_count} files exceed the limit of {MAX_FIND_FILES}"
+        );
+        let tree = self.read_namespace(|namespace| namespace.tree.clone())?;
+        Ok(self.context.environment.run_blocking(move || tree.find_paths(&files)).await)
     }
 
     /// Any applied revision is correct. An older one only makes `ResultExpired` likelier.

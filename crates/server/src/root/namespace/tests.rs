@@ -177,6 +177,8 @@ fn a_rename_moves_a_subtree_and_deletes_a_replaced_file() {
     let mut fixture = Fixture::new();
     let [moved, replaced] = ["/a/b/moved", "/replaced"].map(|path| fixture.create_file(path));
     fixture.apply_change(build_rename("/a", "/x/y", false)).unwrap();
+    let paths = fixture.namespace.tree.find_paths(&[moved.id, FileId(0)]);
+    assert_eq!(paths, [Some(parse_path("/x/y/b/moved")), None]);
     fixture.apply_change(build_rename("/x/y/b/moved", "/replaced", true)).unwrap();
     fixture.apply_change(build_rename("/replaced", "/replaced", true)).unwrap();
     assert_eq!(fixture.get_kind("/a"), Err(ErrorKind::NotFound));

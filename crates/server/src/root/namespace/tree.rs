@@ -4,12 +4,15 @@
 //! range scan, renaming a directory moves one entry, and a copy for a snapshot takes constant time.
 //! An operation that fails changes nothing.
 
+use std::iter::successors;
 use std::ops::Bound;
 
 use imbl::OrdMap;
+use piecelog_proto::limits::MAX_PATH_BYTES;
 use piecelog_proto::namespace::{DirectoryPage, Entry, EntryKind, ModificationTime};
 use piecelog_proto::path::StorePath;
-use piecelog_proto::{Error, Result, format_error};
+use piecelog_proto::{Error, FileId, Result, format_error};
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use crate::config::require;
@@ -62,6 +65,27 @@ impl DirectoryTree {
         let mut children = self.list_children(directory, start_after.unwrap_or_default());
         let entries = children.by_ref().take(max_count).collect();
         Ok(DirectoryPage { entries, has_more: children.next().is_some() })
+    }
+
+    /// Scans all inodes. A path that a rename has made too long to use is `None`.
+    pub(crate) fn find_paths(&self, files: &[FileId]) -> Vec<Option<StorePath>> {
+        let mut file_keys: FxHashMap<_, _> = files.iter().map(|&file| (file, None)).collect();
+        let mut directory_keys = FxHashMap::default();
+        for (key, inode) in &self.inodes {
+            match inode.entry.kind {
+                EntryKind::Directory => _ = directory_keys.insert(inode.id, key),
+                EntryKind::File(file) => {
+                    _ = file_keys.entry(file.id).and_modify(|slot| *slot = Some(key))
+                }
+            }
+        }
+        let build_path = |key: &EntryKey| {
+            let keys = successors(Some(key), |key| directory_keys.get(&key.0).copied());
+            let mut names: Vec<_> = keys.take(MAX_PATH_BYTES).map(|key| key.1.as_str()).collect();
+            names.reverse();
+            StorePath::parse(&names.join("/")).ok()
+        };
+        files.iter().map(|file| file_keys[file].and_then(build_path)).collect()
     }
 
     /// Creates `path` and its missing parents. [`Self::find_entry`] must return `None` for it.
