@@ -27,7 +27,10 @@ impl Fixture {
         let mut log = LogState::new(FILE.group, HistoryOptions::default());
         let retention = RetentionPolicy { window: Duration::from_secs(1), history_bytes: 0 };
         log.apply(Command::CreateFile { file: FILE.id, retention }).unwrap();
-        let Ok(Output::Lease(lease)) = log.apply(Command::OpenLease) else { panic!("no lease") };
+        let Ok(Output::Lease(lease)) = log.apply(Command::OpenLease { client: String::new() })
+        else {
+            panic!("no lease")
+        };
         let scheduler = Scheduler::new(SchedulerOptions::default());
         let fixture = Self { log, scheduler, lease, last_sequence: Sequence(0) };
         assert_eq!(fixture.take_blocks(1, 100).await, []);

@@ -67,7 +67,8 @@ impl Benchmark {
         let window = Duration::from_secs(arguments.retention_seconds);
         let retention = RetentionPolicy { window, ..RetentionPolicy::default() };
         state.apply(Command::CreateFile { file: FILE.id, retention }).unwrap();
-        let open_lease = |_| state.apply(Command::OpenLease).map(|_| 0).unwrap();
+        let open_lease =
+            |_| state.apply(Command::OpenLease { client: String::new() }).map(|_| 0).unwrap();
         let next_sequences = (0..arguments.lease_count).map(open_lease).collect();
         let rng = SmallRng::seed_from_u64(1);
         Self { arguments, state, rng, next_sequences, clock_durations: Vec::new() }

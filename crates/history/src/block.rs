@@ -12,6 +12,7 @@ mod entry;
 mod image;
 
 use std::cell::Cell;
+use std::ops::Range;
 
 use piecelog_proto::Version;
 use serde::{Deserialize, Serialize};
@@ -111,6 +112,12 @@ impl Block {
     pub fn iter_newer(&self, version: Version) -> impl Iterator<Item = &Entry> {
         let entries = self.entries.iter().rev().take_while(move |entry| entry.version > version);
         entries.chain(self.archive.iter_newer(version))
+    }
+
+    /// Iterates over the versions at which each hidden data entry may be visible, and its size.
+    pub fn iter_hidden_data(&self) -> impl Iterator<Item = (Range<Version>, u64)> {
+        let data = self.archive.iter().filter(|hidden| hidden.entry.get_piece().is_some());
+        data.map(|hidden| (hidden.get_visible_versions(), hidden.entry.count_bytes().into()))
     }
 
     /// Returns an upper bound of the number of entries hidden after `version`.

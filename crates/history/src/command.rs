@@ -1,6 +1,7 @@
 //! The entries of a log group's replicated log, and their results.
 
 use piecelog_proto::cluster::RetentionPolicy;
+use piecelog_proto::log::locks::SetLock;
 use piecelog_proto::log::{
     AcquirePin, Commit, CommitImage, CommitResult, PinnedVersion, SettledSequences,
 };
@@ -29,7 +30,9 @@ pub enum Command {
         retention: RetentionPolicy,
     },
     /// Gives [`Output::Lease`].
-    OpenLease,
+    OpenLease {
+        client: String,
+    },
     /// Fails with `LeaseEnded` unless the lease is active.
     SettleLease {
         lease: LeaseId,
@@ -60,6 +63,8 @@ pub enum Command {
     /// Lets a replica that may lack committed entries continue alone. It ends all leases, discards
     /// their results, fences all files, and skips the lease IDs and deaths that may have been lost.
     RecoverFromMinority,
+    /// Gives [`Output::Pending`] while the request waits.
+    SetLock(SetLock),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

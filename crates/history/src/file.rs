@@ -1,6 +1,7 @@
-//! One file: its versions, block index and tags, and the changes that create versions.
+//! One file: its versions, block index, tags and locks, and the changes that create versions.
 
 mod collective;
+mod locks;
 mod tags;
 
 use std::sync::Arc;
@@ -17,6 +18,8 @@ use piecelog_proto::{ByteRange, LeaseId, Result, Version, format_error};
 use serde::{Deserialize, Serialize};
 
 use self::collective::CollectiveTag;
+use self::locks::LockTable;
+pub(crate) use self::locks::describe_lock_conflict;
 use self::tags::TagTable;
 use crate::context::{Budget, Context};
 use crate::index::{BlockIndex, PlacedRecord};
@@ -38,6 +41,7 @@ pub(crate) struct File {
     pub versions: VersionLog,
     pub index: BlockIndex,
     pub tags: TagTable,
+    pub locks: LockTable,
     /// A deleted file exists only for its pinned versions, and until it is pruned.
     pub is_deleted: bool,
     /// The time of the file's entry in the timer queue of the log group.
@@ -54,6 +58,7 @@ impl File {
             versions: VersionLog::new(retention, context),
             index: BlockIndex::default(),
             tags: TagTable::default(),
+            locks: LockTable::default(),
             is_deleted: false,
             maintenance_ms: None,
             fence_count: 0,

@@ -7,9 +7,12 @@ mod piece_set;
 mod results;
 
 use std::ops::Range;
+use std::sync::Arc;
 
+use imbl::OrdSet;
+use piecelog_proto::limits::MAX_NAME_BYTES;
 use piecelog_proto::reclamation::PieceState;
-use piecelog_proto::{LeaseId, RpcError, Sequence, format_error};
+use piecelog_proto::{FileId, LeaseId, RpcError, Sequence, format_error};
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
@@ -38,6 +41,10 @@ pub(crate) struct Lease {
     settled: RangeSet<Sequence>,
     pub results: ResultMap,
     pub pieces: PieceSet,
+    /// Includes every file in which the lease holds or awaits a lock.
+    pub locked_files: OrdSet<FileId>,
+    /// The client's description of itself.
+    pub client: Arc<str>,
 }
 
 impl Lease {
@@ -98,16 +105,17 @@ impl Lease {
     }
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct LeaseTable {
     pub last_id: LeaseId,
     pub by_id: PagedMap<Lease>,
 }
 
 impl LeaseTable {
-    pub fn open_lease(&mut self) -> LeaseId {
+    pub fn open_lease(&mut self, client: &str) -> LeaseId {
+        let client = client[..client.floor_char_boundary(MAX_NAME_BYTES)].into();
         self.last_id = self.last_id.next();
-        self.by_id.insert(self.last_id.0, Lease::default());
+        self.by_id.insert(self.last_id.0, Lease { client, ..Lease::default() });
         self.last_id
     }
 

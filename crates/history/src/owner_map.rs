@@ -7,7 +7,6 @@ const LEVEL_COUNT: usize = 4;
 const NO_OWNER: u32 = 0;
 
 pub(crate) struct OwnerMap {
-    block_bytes: u32,
     /// Level 0 has a bit per offset, and each further level a bit per non-zero word of the level
     /// below. Offsets 0 and `block_bytes` are always set, so every search ends.
     boundaries: [Vec<u64>; LEVEL_COUNT],
@@ -23,9 +22,8 @@ impl OwnerMap {
         );
         let end = block_bytes as usize;
         let boundaries = std::array::from_fn(|level| vec![0; (end >> (6 * (level + 1))) + 1]);
-        let mut map = Self { block_bytes, boundaries, owners: vec![NO_OWNER; end] };
-        map.insert_boundary(0);
-        map.insert_boundary(end);
+        let mut map = Self { boundaries, owners: vec![NO_OWNER; end] };
+        map.clear();
         map
     }
 
@@ -35,22 +33,9 @@ impl OwnerMap {
         start: u32,
         end: u32,
         owner: usize,
-        on_overwrite: impl FnMut(usize, u32),
-    ) {
-        self.replace_extents(start as usize, end as usize, owner as u32 + 1, on_overwrite);
-    }
-
-    pub fn clear(&mut self) {
-        self.replace_extents(0, self.block_bytes as usize, NO_OWNER, |_, _| {});
-    }
-
-    fn replace_extents(
-        &mut self,
-        start: usize,
-        end: usize,
-        stored_owner: u32,
         mut on_overwrite: impl FnMut(usize, u32),
     ) {
+        let (start, end) = (start as usize, end as usize);
         let mut previous_owner = self.owners[self.find_boundary_at_or_before(start)];
         let mut offset = start;
         let next_boundary = loop {
@@ -69,13 +54,32 @@ impl OwnerMap {
             self.owners[end] = previous_owner;
         }
         self.insert_boundary(start);
-        self.owners[start] = stored_owner;
+        self.owners[start] = owner as u32 + 1;
+    }
+
+    pub fn clear(&mut self) {
+        self.clear_subtree(LEVEL_COUNT - 1, 0);
+        self.insert_boundary(0);
+        self.insert_boundary(self.owners.len());
+        self.owners[0] = NO_OWNER;
+    }
+
+    fn clear_subtree(&mut self, level: usize, word_index: usize) {
+        let mut word = std::mem::take(&mut self.boundaries[level][word_index]);
+        while level > 0 && word != 0 {
+            self.clear_subtree(level - 1, word_index * 64 + word.trailing_zeros() as usize);
+            word &= word - 1;
+        }
     }
 
     fn insert_boundary(&mut self, mut index: usize) {
         for words in &mut self.boundaries {
+            let previous_word = words[index / 64];
             words[index / 64] |= 1 << (index % 64);
             index /= 64;
+            if previous_word != 0 {
+                break;
+            }
         }
     }
 

@@ -5,6 +5,7 @@ mod queries;
 mod reclamation;
 mod requests;
 mod snapshot;
+mod space;
 mod statistics;
 
 use imbl::{OrdMap, OrdSet};
@@ -15,6 +16,7 @@ use rangemap::RangeInclusiveSet;
 use triomphe::Arc;
 
 use self::maintenance::Timer;
+use self::statistics::BusyFiles;
 pub use self::statistics::{BlockStatistics, FileStatistics};
 use crate::context::{Budget, Context};
 use crate::file::File;
@@ -31,6 +33,7 @@ pub struct LogState {
     /// By deadline.
     timers: OrdSet<(u64, Timer)>,
     has_maintenance_backlog: bool,
+    busy_files: BusyFiles,
     context: Context,
 }
 
@@ -42,6 +45,7 @@ impl LogState {
             tombstones: Arc::default(),
             timers: OrdSet::new(),
             has_maintenance_backlog: false,
+            busy_files: BusyFiles::default(),
             context: Context::new(options),
         }
     }
@@ -59,13 +63,16 @@ impl LogState {
             Command::EndLeases { leases } => leases.into_iter().for_each(|id| self.end_lease(id)),
             Command::AdvanceClock { now_ms, unix_ms } => self.advance_clock(now_ms, unix_ms),
             Command::RecoverFromMinority => self.recover_from_minority(),
-            Command::OpenLease => return Ok(Output::Lease(self.context.leases.open_lease())),
+            Command::OpenLease { client } => {
+                return Ok(Output::Lease(self.context.leases.open_lease(&client)));
+            }
             Command::Commit(request) => return self.apply_commit(&request),
             Command::AcquirePin(request) => return self.acquire_pin(&request),
             Command::CommitImage(request) => return self.apply_image(request),
             Command::AddTag(request) => return self.add_tag(&request),
             Command::JoinCollectiveTag(request) => return self.join_collective_tag(&request),
             Command::RemoveTag(request) => return self.remove_tag(&request),
+            Command::SetLock(request) => return self.set_lock(&request),
             Command::SetRetention(request) => return self.set_retention(&request),
         }
         Ok(Output::Done)

@@ -47,6 +47,7 @@ struct Hold {
 pub(crate) struct VersionLog {
     pub policy: RetentionPolicy,
     pub last_commit_ms: u64,
+    pub ingested_bytes: u64,
     /// Indexed by version, from the floor to the latest.
     pub infos: ChunkedQueue<VersionInfo>,
     /// Ascending, with versions above the floor.
@@ -57,7 +58,8 @@ pub(crate) struct VersionLog {
 impl VersionLog {
     pub fn new(policy: RetentionPolicy, context: &mut Context) -> Self {
         let (infos, timestamps, holds) = Default::default();
-        let mut log = Self { policy, last_commit_ms: 0, infos, timestamps, holds };
+        let mut log =
+            Self { policy, last_commit_ms: 0, ingested_bytes: 0, infos, timestamps, holds };
         log.push_version(ChangeKind::Create, 0, 0, context);
         log
     }
@@ -116,6 +118,7 @@ impl VersionLog {
             charged_bytes: previous_bytes.wrapping_add(written_bytes.max(MIN_CHARGED_BYTES)),
         });
         self.last_commit_ms = context.clock.now_ms;
+        self.ingested_bytes = self.ingested_bytes.saturating_add(written_bytes);
         context.totals.version_count += 1;
         context.totals.commit_count += u64::from(kind != ChangeKind::Create);
         context.totals.ingested_bytes = context.totals.ingested_bytes.saturating_add(written_bytes);
@@ -149,11 +152,16 @@ impl VersionLog {
         hold.count == 0 && self.holds.remove(&version).is_some() && version < self.get_floor()
     }
 
+    /// Returns the number of versions created since the last [`Self::expire_versions`].
+    pub fn count_new_versions(&self) -> u64 {
+        self.get_latest().0 - self.timestamps.last().map_or(self.get_floor(), |last| last.version).0
+    }
+
     /// Timestamps the versions superseded since the last call, and raises the floor as far as the
     /// policy allows. The clock must be current.
     pub fn expire_versions(&mut self, context: &mut Context) {
         let (latest, now_ms) = (self.get_latest(), context.clock.now_ms);
-        if self.timestamps.last().map_or(self.get_floor(), |last| last.version) < latest {
+        if self.count_new_versions() > 0 {
             self.timestamps.push(Timestamp { version: latest, time_ms: now_ms });
         }
         let window_floor = self.find_floor_by_age(self.policy.window, now_ms);

@@ -4,6 +4,9 @@
 //! sequence when it has finished with it. That discards the stored result of a request, releases a
 //! pin, and forbids any later commit to name the sequence.
 
+pub mod locks;
+pub mod space;
+
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
@@ -44,6 +47,8 @@ pub struct RequestHeader {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct OpenLease {
     pub group: GroupId,
+    /// Tells operators who holds the lease. It is cut to [`crate::limits::MAX_NAME_BYTES`].
+    pub client: String,
 }
 
 /// Restarts the timeout of a lease. It is logged only if `settled` is not empty.
@@ -206,6 +211,16 @@ pub struct LogGroupStatus {
     /// The number of versions ever created, and the bytes that they wrote.
     pub commit_count: u64,
     pub ingested_bytes: u64,
+    /// Up to 32 files with the highest recent commit rates.
+    pub busy_files: Vec<FileActivity>,
     /// Only the leader knows it.
     pub compaction_backlog: CompactionBacklog,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FileActivity {
+    pub file: FileId,
+    pub version: Version,
+    /// The bytes that all versions so far wrote.
+    pub ingested_bytes: u64,
 }

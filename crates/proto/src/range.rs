@@ -60,6 +60,12 @@ impl ByteRange {
         self.start >= self.end
     }
 
+    /// Returns the smallest range that contains both ranges.
+    #[must_use]
+    pub fn span(self, other: Self) -> Self {
+        Self { start: self.start.min(other.start), end: self.end.max(other.end) }
+    }
+
     /// Returns the bytes in both ranges. The result may be empty.
     #[must_use]
     pub fn intersect(self, other: Self) -> Self {

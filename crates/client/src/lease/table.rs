@@ -107,7 +107,10 @@ impl LeaseTable {
     }
 
     async fn open_lease(&self, group: GroupId, deadline: Instant) -> Result<Arc<Lease>> {
-        let id = self.router.call_group(group, &OpenLease { group }, deadline).await?;
+        let id = self
+            .router
+            .call_group(group, &OpenLease { group, client: String::new() }, deadline)
+            .await?;
         let lease = Arc::new(Lease::new(self.router.clone(), group, id));
         let timeout = self.router.get_map().settings.lease_timeout;
         let renewals = renew_until_ended(lease.clone(), timeout, self.settlement_delay);

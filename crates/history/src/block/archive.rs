@@ -142,6 +142,10 @@ impl Archive {
             .filter(move |entry| entry.version > version)
     }
 
+    pub fn iter(&self) -> impl Iterator<Item = &HiddenEntry> {
+        self.batches.iter().flat_map(|batch| batch.entries.iter())
+    }
+
     /// Iterates over the entries hidden exactly at `version`, which must be above 0.
     pub fn iter_hidden_at(&self, version: Version) -> impl Iterator<Item = &Entry> {
         self.iter_batches_hidden_after(Version(version.0 - 1))

@@ -23,6 +23,7 @@ pub(crate) enum StoredResult {
 pub(crate) enum Resource {
     Pin { file: FileId, pinned: PinnedVersion },
     CollectiveRank { file: FileId, name: Arc<str> },
+    LockWait { file: FileId },
 }
 
 impl StoredResult {
@@ -31,7 +32,9 @@ impl StoredResult {
             Self::Succeeded(output) => Ok(*output),
             Self::Failed(error) => Err(Error::clone(error).into()),
             Self::Holding(Resource::Pin { pinned, .. }) => Ok(Output::Pinned(*pinned)),
-            Self::Holding(Resource::CollectiveRank { .. }) => Ok(Output::Pending),
+            Self::Holding(Resource::CollectiveRank { .. } | Resource::LockWait { .. }) => {
+                Ok(Output::Pending)
+            }
         }
     }
 
@@ -73,6 +76,10 @@ impl ResultMap {
             Some((newest, result)) if *newest == sequence => Some(result),
             _ => self.older.get_mut(&sequence),
         }
+    }
+
+    pub fn values(&self) -> impl Iterator<Item = &StoredResult> {
+        self.older.values().chain(self.newest.iter().map(|(_, result)| result))
     }
 
     /// Inserts an absent sequence.

@@ -62,6 +62,11 @@ impl LogState {
 
     fn maintain_file(&mut self, id: FileId) {
         let file = Arc::make_mut(self.files.get_mut(&id).expect("only its timer removes a file"));
+        self.busy_files.record_commits(
+            id,
+            file.versions.count_new_versions(),
+            self.context.clock.now_ms,
+        );
         file.maintenance_ms = file.run_maintenance(&mut self.context);
         if file.is_removable() {
             self.context.totals.version_count -= 1;

@@ -5,6 +5,7 @@
 
 use piecelog_proto::cluster::RetentionPolicy;
 use piecelog_proto::limits::MAX_RESOLVE_RANGES;
+use piecelog_proto::log::locks::{FindLockConflict, Lock};
 use piecelog_proto::log::{FileStatus, VersionSelector};
 use piecelog_proto::plan::ReadPlan;
 use piecelog_proto::publication::{
@@ -57,6 +58,10 @@ impl LogState {
     /// Returns a number that rises whenever a tag is added or a collective tag ends.
     pub fn get_tag_revision(&self, file: FileId) -> Result<u64> {
         Ok(self.get_file(file)?.tags.revision)
+    }
+
+    pub fn find_lock_conflict(&self, request: &FindLockConflict) -> Result<Option<Lock>> {
+        Ok(self.get_file(request.file.id)?.locks.find_conflict(request.lease, &request.lock))
     }
 
     pub fn list_tags(&self, request: &ListTags) -> Result<TagPage> {

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use piecelog_proto::log::locks::SetLock;
 use piecelog_proto::log::{AcquirePin, Commit, CommitImage, RequestHeader};
 use piecelog_proto::publication::{
     AddTag, JoinCollectiveTag, RemoveTag, SetRetention, validate_tag_name,
@@ -11,7 +12,7 @@ use piecelog_proto::{FileKey, LeaseId, Result, RpcError, Sequence, format_error}
 use super::{LogState, Timer};
 use crate::Output;
 use crate::context::Context;
-use crate::file::File;
+use crate::file::{File, describe_lock_conflict};
 use crate::leases::{Resource, StoredResult};
 
 type Response = Result<Output, RpcError>;
@@ -48,7 +49,13 @@ impl LogState {
     pub(super) fn end_lease(&mut self, id: LeaseId) {
         if let Some(lease) = self.context.leases.get_mut(id).filter(|lease| lease.is_active()) {
             let resources = lease.end_lease();
+            let locked_files = std::mem::take(&mut lease.locked_files);
             self.release_resources(id, resources);
+            for file in locked_files {
+                self.update_stored_file(file, |file, context| {
+                    file.locks.release_lease(id, &mut context.leases)
+                });
+            }
             self.timers.insert((self.context.clock.now_ms, Timer::RetainResults(id)));
         }
     }
@@ -59,6 +66,11 @@ impl LogState {
                 Resource::Pin { file, pinned } => {
                     self.context.totals.pin_count -= 1;
                     self.update_stored_file(file, |file, _| file.release_hold(pinned.version));
+                }
+                Resource::LockWait { file } => {
+                    self.update_stored_file(file, |file, context| {
+                        file.locks.remove_ended_waits(lease, &context.leases)
+                    });
                 }
                 Resource::CollectiveRank { file, name } => {
                     let error = format_error!(
@@ -153,6 +165,23 @@ impl LogState {
             validate_tag_name(name)?;
             let version = file.remove_tag(name).map(Output::Tagged);
             version.ok_or_else(|| format_error!(VersionNotFound, "tag {name:?} does not exist"))
+        })
+    }
+
+    pub(super) fn set_lock(&mut self, request: &SetLock) -> Response {
+        let (RequestHeader { lease, sequence, .. }, file) = (&request.header, request.file.id);
+        if request.poll_timeout.is_none()
+            && self.find_response(*lease, *sequence) == Some(Ok(Output::Pending))
+        {
+            self.context
+                .leases
+                .replace_result((*lease, *sequence), &describe_lock_conflict(&request.lock).into());
+            self.release_resources(*lease, vec![Resource::LockWait { file }]);
+        }
+        self.execute_once(&request.header, |state| {
+            state.update_file(file, |file, context| {
+                file.locks.set_lock(request, &mut context.leases)
+            })
         })
     }
 

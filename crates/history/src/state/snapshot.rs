@@ -11,7 +11,7 @@ use rangemap::RangeInclusiveSet;
 use serde::{Deserialize, Serialize};
 use triomphe::Arc;
 
-use super::{LogState, Timer};
+use super::{BusyFiles, LogState, Timer};
 use crate::block::Block;
 use crate::context::{Clock, Totals};
 use crate::deaths::DeathQueue;
@@ -44,6 +44,7 @@ struct Header {
     base_death_cursor: u64,
     tombstones: Arc<RangeInclusiveSet<u64>>,
     has_maintenance_backlog: bool,
+    busy_files: BusyFiles,
 }
 
 impl LogState {
@@ -57,6 +58,7 @@ impl LogState {
             base_death_cursor: context.deaths.base_cursor,
             tombstones: self.tombstones.clone(),
             has_maintenance_backlog: self.has_maintenance_backlog,
+            busy_files: self.busy_files.clone(),
         };
         let mut items = once(Item::Header(header))
             .chain(iter_lazily(&self.timers).map(Item::Timer))
@@ -95,6 +97,7 @@ impl LogState {
                 context.deaths.base_cursor = header.base_death_cursor;
                 self.tombstones = header.tombstones;
                 self.has_maintenance_backlog = header.has_maintenance_backlog;
+                self.busy_files = header.busy_files;
             }
             Item::Timer(timer) => self.timers.extend([timer]),
             Item::Lease((id, lease)) => _ = context.leases.by_id.insert(id, lease),

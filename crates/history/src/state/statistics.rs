@@ -1,9 +1,11 @@
 //! Counters for the status command, and the statistics from which compaction is scheduled.
 
+use std::collections::BTreeMap;
 use std::ops::{Bound, Range};
 
-use piecelog_proto::log::LogGroupStatus;
+use piecelog_proto::log::{FileActivity, LogGroupStatus};
 use piecelog_proto::{FileId, Version};
+use serde::{Deserialize, Serialize};
 
 use super::LogState;
 use crate::block::Block;
@@ -11,6 +13,7 @@ use crate::file::File;
 
 /// The most runs of a block for which statistics look up the pieces.
 const MAX_EXAMINED_RUNS: u32 = 4;
+const MAX_BUSY_FILES: usize = 32;
 
 /// Describes the latest version of a block. Overlaps are analyzed in batches, so up to a third of
 /// the runs may have overwritten others that are still counted.
@@ -46,9 +49,38 @@ pub struct FileStatistics {
     pub idle_ms: u64,
 }
 
+/// The files with the most commits between two clock commands, preferring those of the latest
+/// second.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct BusyFiles {
+    /// The second and the commit count of the last activity of each file.
+    scores: BTreeMap<FileId, (u64, u64)>,
+}
+
+impl BusyFiles {
+    pub fn record_commits(&mut self, file: FileId, commit_count: u64, now_ms: u64) {
+        if commit_count > 0 {
+            self.scores.insert(file, (now_ms / 1000, commit_count));
+        }
+        if self.scores.len() > MAX_BUSY_FILES
+            && let Some((&lowest, _)) = self.scores.iter().min_by_key(|(_, score)| *score)
+        {
+            self.scores.remove(&lowest);
+        }
+    }
+}
+
 impl LogState {
     /// The fields that are not replicated have their default values.
     pub fn get_status(&self) -> LogGroupStatus {
+        let busy_files = self.busy_files.scores.keys().filter_map(|&file| {
+            let versions = &self.get_file(file).ok()?.versions;
+            Some(FileActivity {
+                file,
+                version: versions.get_latest(),
+                ingested_bytes: versions.ingested_bytes,
+            })
+        });
         LogGroupStatus {
             group: self.group,
             file_count: self.iter_files(Bound::Unbounded).count() as u64,
@@ -59,6 +91,7 @@ impl LogState {
             index_bytes: self.context.estimate_index_bytes(),
             commit_count: self.get_commit_count(),
             ingested_bytes: self.get_ingested_bytes(),
+            busy_files: busy_files.collect(),
             ..LogGroupStatus::default()
         }
     }

@@ -61,7 +61,10 @@ impl Harness {
 
     /// Opens the lease that later requests use.
     pub fn open_lease(&mut self) -> LeaseId {
-        let Ok(Output::Lease(lease)) = self.apply(Command::OpenLease) else { unreachable!() };
+        let Ok(Output::Lease(lease)) = self.apply(Command::OpenLease { client: "test".into() })
+        else {
+            unreachable!()
+        };
         self.lease = lease;
         lease
     }

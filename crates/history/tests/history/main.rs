@@ -4,6 +4,7 @@
 
 mod harness;
 mod leases;
+mod locks;
 mod model;
 mod properties;
 mod publication;

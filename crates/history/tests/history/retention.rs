@@ -1,8 +1,10 @@
-//! When versions expire.
+//! When versions expire, and what they keep.
 
 use std::time::Duration;
 
 use piecelog_history::Command;
+use piecelog_proto::log::FileActivity;
+use piecelog_proto::log::space::SpaceUsage;
 use piecelog_proto::publication::SetRetention;
 use piecelog_proto::{ErrorKind, Version};
 
@@ -60,4 +62,23 @@ fn window_may_exceed_a_day_and_can_be_shortened() {
     set_retention(&mut harness, Some(Duration::ZERO), None);
     harness.advance_clock(0);
     assert_eq!(harness.get_floor(FILE), Version(1));
+}
+
+#[test]
+fn space_report_attributes_bytes_to_history_tags_and_pins() {
+    let mut harness = Harness::default();
+    [10, 20, 30, 40].into_iter().for_each(|length| _ = harness.write_range(0, length));
+    harness.add_tag(FILE, create_tag("first"), Version(1)).unwrap();
+    harness.acquire_pin(FILE, Version(2)).unwrap();
+    harness.expire_history();
+    harness.write_range(0, 50);
+    let report = harness.state.prepare_space_report()();
+    let expected =
+        SpaceUsage { visible_bytes: 50, history_bytes: 40, tagged_bytes: 10, pinned_bytes: 20 };
+    assert_eq!((report.total, report.files[0].usage), (expected, expected));
+    let [pinned, tagged] = &report.files[0].held_versions[..] else { panic!("{report:?}") };
+    assert_eq!(pinned.pins, [(harness.lease, "test".to_owned())]);
+    assert_eq!(tagged.tags, ["first"]);
+    let activity = FileActivity { file: FILE.id, version: Version(5), ingested_bytes: 150 };
+    assert_eq!(harness.state.get_status().busy_files, [activity]);
 }

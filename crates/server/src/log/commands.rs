@@ -77,8 +77,8 @@ impl LogGroup {
     }
 }
 
-fn open_lease(group: Arc<LogGroup>, _: OpenLease, responder: Responder<OpenLease>) {
-    group.replica.clone().propose(Command::OpenLease, move |result| {
+fn open_lease(group: Arc<LogGroup>, request: OpenLease, responder: Responder<OpenLease>) {
+    group.replica.clone().propose(Command::OpenLease { client: request.client }, move |result| {
         let lease = result.flatten().map(LeaseId::from_output);
         responder.respond(lease.inspect(|&lease| group.track_lease(lease)));
     });

@@ -20,6 +20,8 @@ pub(super) struct LogGroup {
     pub leader_state: Mutex<Option<LeaderState>>,
     pub subscriptions: Subscriptions,
     pub scheduler: Scheduler,
+    /// Lets one space report run at a time.
+    pub space_scan: tokio::sync::Mutex<()>,
 }
 
 impl LogGroup {
@@ -34,6 +36,7 @@ impl LogGroup {
             leader_state: Mutex::default(),
             subscriptions: Subscriptions::default(),
             scheduler: Scheduler::new(scheduler),
+            space_scan: tokio::sync::Mutex::default(),
         }
     }
 

@@ -72,7 +72,9 @@ impl LogGroup {
     async fn drive_clock(&self, term: u64) {
         loop {
             let delay = self.replica.read_state().get_maintenance_delay();
-            if let Some(command) = delay.and_then(|delay| self.create_clock_command(delay))
+            let command =
+                self.update_leader_state(|leader| self.create_clock_command(leader, delay?));
+            if let Some(command) = command.flatten()
                 && self.replica.execute_in_term(term, command).await.is_ok()
                 && self.replica.read_state().has_maintenance_backlog()
             {
@@ -84,24 +86,25 @@ impl LogGroup {
 
     /// Brings the clock up to date for a command that is proposed next.
     pub(super) fn refresh_clock(&self) {
-        if let Some(command) = self.create_clock_command(MAX_CLOCK_AGE_FOR_COMMANDS) {
-            self.replica.propose(command, drop);
-        }
+        // The state stays locked, so that no other command overtakes this proposal.
+        self.update_leader_state(|leader| {
+            if let Some(command) = self.create_clock_command(leader, MAX_CLOCK_AGE_FOR_COMMANDS) {
+                self.replica.propose(command, drop);
+            }
+        });
     }
 
-    /// Returns `None` unless this node leads and its last clock command is `max_age` old.
-    fn create_clock_command(&self, max_age: Duration) -> Option<Command> {
+    /// Returns `None` if the term has ended or its last clock command is not yet `max_age` old.
+    fn create_clock_command(&self, leader: &mut LeaderState, max_age: Duration) -> Option<Command> {
         let (now, max_age) = (Instant::now(), max_age.min(MAX_CLOCK_AGE));
-        self.update_leader_state(|leader| {
-            let is_due = leader.clock_time.is_none_or(|clock_time| now - clock_time >= max_age);
-            (is_due && leader.term == self.replica.get_leadership().term).then(|| {
-                leader.clock_time = Some(now);
-                Command::AdvanceClock {
-                    now_ms: leader.start_clock_ms + (now - leader.start_time).as_millis() as u64,
-                    unix_ms: self.context.environment.get_unix_ms(),
-                }
-            })
-        })?
+        let is_due = leader.clock_time.is_none_or(|clock_time| now - clock_time >= max_age);
+        (is_due && leader.term == self.replica.get_leadership().term).then(|| {
+            leader.clock_time = Some(now);
+            Command::AdvanceClock {
+                now_ms: leader.start_clock_ms + (now - leader.start_time).as_millis() as u64,
+                unix_ms: self.context.environment.get_unix_ms(),
+            }
+        })
     }
 
     pub(super) fn track_lease(&self, lease: LeaseId) {

@@ -1,4 +1,4 @@
-//! Long polls: waiting for a version, a tag, or the other ranks of a collective tag.
+//! Long polls: waiting for a version, a tag, a lock, or the other ranks of a collective tag.
 //!
 //! A poll subscribes to a topic, and evaluates its condition whenever the revision of that topic
 //! changes. A commit therefore costs one comparison per topic, however many polls are waiting.
@@ -9,10 +9,11 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use piecelog_history::{Command, LogState, Output};
 use piecelog_proto::log::VersionSelector;
+use piecelog_proto::log::locks::SetLock;
 use piecelog_proto::publication::{
     JoinCollectiveTag, MAX_POLL_TIMEOUT, ReachedVersion, WaitForVersion,
 };
-use piecelog_proto::{FileId, RpcError, Version};
+use piecelog_proto::{FileId, LeaseId, RpcError, Sequence, Version};
 use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, watch};
 
@@ -24,6 +25,8 @@ enum Topic {
     Version(FileId, Version),
     /// A tag is added to the file, or a collective tag ends.
     Tags(FileId),
+    /// The request is no longer pending.
+    Request(LeaseId, Sequence),
 }
 
 /// `None` if the file does not exist.
@@ -34,6 +37,9 @@ impl Topic {
         match self {
             Self::Version(file, version) => {
                 Some((state.get_file_status(file).ok()?.version >= version).into())
+            }
+            Self::Request(lease, sequence) => {
+                Some((state.find_response(lease, sequence) != Some(Ok(Output::Pending))).into())
             }
             Self::Tags(file) => state.get_tag_revision(file).ok(),
         }
@@ -49,6 +55,7 @@ pub(super) struct Subscriptions {
 impl GroupRoutes<'_> {
     pub(super) fn add_long_polls(&mut self) {
         self.add_async_handler(wait_for_version, |request| request.file.group);
+        self.add_async_handler(set_lock, |request| request.file.group);
         self.add_async_handler(join_collective_tag, |request| request.file.group);
     }
 }
@@ -138,4 +145,20 @@ async fn join_collective_tag(
         _ => Ok(None),
     };
     group.poll_topic(topic, timeout, find_version).await
+}
+
+async fn set_lock(group: Arc<LogGroup>, request: SetLock) -> Result<bool, RpcError> {
+    let (lease, sequence) = (request.header.lease, request.header.sequence);
+    let timeout = request.poll_timeout.unwrap_or_default();
+    group.renew_lease(lease);
+    if group.replica.execute(Command::SetLock(request)).await?? != Output::Pending {
+        return Ok(true);
+    }
+    let find_grant = |state: &LogState| {
+        Ok(state
+            .find_response(lease, sequence)
+            .transpose()?
+            .filter(|&output| output != Output::Pending))
+    };
+    Ok(group.poll_topic(Topic::Request(lease, sequence), timeout, find_grant).await?.is_some())
 }

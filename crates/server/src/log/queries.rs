@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use piecelog_history::LogState;
 use piecelog_proto::compaction::TakeCompactionTasks;
+use piecelog_proto::log::space::{GetSpaceReport, SpaceReport};
 use piecelog_proto::log::{Consistency, GetFileStatus, ResolveRead, VersionSelector};
 use piecelog_proto::publication::GetRetention;
 use piecelog_proto::reclamation::{GetPieceStates, ListDeadPieces, PieceState};
@@ -29,6 +30,8 @@ impl GroupRoutes<'_> {
             |request| request.file.group,
         );
         self.add_linearizable(LogState::list_live_pieces, |request| request.group);
+        self.add_linearizable(LogState::find_lock_conflict, |request| request.file.group);
+        self.add_async_handler(get_space_report, |request| request.group);
         self.add_async_handler(get_piece_states, |request| request.group);
         self.add_handler(take_compaction_tasks, |request| request.group);
         self.add_handler(list_dead_pieces, |request| request.group);
@@ -132,4 +135,14 @@ fn take_compaction_tasks(
     }
     let tasks = group.scheduler.take_tasks(&group.replica.read_state(), &request);
     responder.respond(Ok(tasks));
+}
+
+async fn get_space_report(
+    group: Arc<LogGroup>,
+    _: GetSpaceReport,
+) -> Result<SpaceReport, RpcError> {
+    let _scan_guard = group.space_scan.lock().await;
+    group.replica.wait_for_read_barrier().await?;
+    let create_report = group.replica.read_state().prepare_space_report();
+    Ok(group.context.environment.run_blocking(create_report).await)
 }

@@ -1,0 +1,139 @@
+//! The advisory locks of one file, with the semantics of POSIX record locks.
+//!
+//! Invariants: no two held locks conflict; the locks of one owner are disjoint, and merged where
+//! they are adjacent and have the same mode; every waiting request conflicts with a held lock.
+
+use piecelog_proto::log::locks::{Lock, LockMode, MAX_LOCKS_PER_FILE, SetLock};
+use piecelog_proto::{ByteRange, Error, LeaseId, Result, format_error};
+use serde::{Deserialize, Serialize};
+use triomphe::Arc;
+
+use crate::Output;
+use crate::leases::{LeaseTable, Resource, StoredResult};
+use crate::pieces::SequenceKey;
+
+const GRANTED: StoredResult = StoredResult::Succeeded(Output::Done);
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct LockTable {
+    held: Arc<Vec<(LeaseId, Lock)>>,
+    /// In order of arrival.
+    waiting: Arc<Vec<(SequenceKey, Lock)>>,
+}
+
+impl LockTable {
+    pub fn find_conflict(&self, lease: LeaseId, lock: &Lock) -> Option<Lock> {
+        use LockMode::{Exclusive, Shared};
+        let conflict = self.held.iter().find(|(held_lease, held)| {
+            !held.range.intersect(lock.range).is_empty()
+                && held.kind == lock.kind
+                && (*held_lease, held.owner) != (lease, lock.owner)
+                && matches!((held.mode, lock.mode), (_, Exclusive) | (Exclusive, Shared))
+        });
+        conflict.map(|&(_, held)| held)
+    }
+
+    pub fn set_lock(&mut self, request: &SetLock, leases: &mut LeaseTable) -> Result<StoredResult> {
+        let (lease, lock) = (request.header.lease, request.lock);
+        self.validate_lock(lease, &lock)?;
+        let result = if self.find_conflict(lease, &lock).is_none() {
+            self.replace_range(lease, lock);
+            self.grant_waiting(lock.range, leases);
+            GRANTED
+        } else if request.poll_timeout.is_some() {
+            Arc::make_mut(&mut self.waiting).push(((lease, request.header.sequence), lock));
+            StoredResult::Holding(Resource::LockWait { file: request.file.id })
+        } else {
+            return Err(describe_lock_conflict(&lock));
+        };
+        let owner = leases.get_mut(lease).expect("the lease of a running request exists");
+        if self.has_lease(lease) {
+            owner.locked_files.insert(request.file.id);
+        } else {
+            owner.locked_files.remove(&request.file.id);
+        }
+        Ok(result)
+    }
+
+    fn validate_lock(&self, lease: LeaseId, lock: &Lock) -> Result<()> {
+        let ByteRange { start, end } = lock.range;
+        if lock.range.is_empty() {
+            return Err(format_error!(InvalidArgument, "lock range {start}..{end} is empty"));
+        }
+        let is_split = |held: &(LeaseId, Lock)| {
+            has_same_owner(held, lease, lock)
+                && held.1.range.start < start
+                && end < held.1.range.end
+        };
+        if self.held.len() + self.waiting.len() >= MAX_LOCKS_PER_FILE
+            && (lock.mode != LockMode::Unlocked || self.held.iter().any(is_split))
+        {
+            return Err(format_error!(NoSpace, "the file has reached {MAX_LOCKS_PER_FILE} locks"));
+        }
+        Ok(())
+    }
+
+    fn has_lease(&self, lease: LeaseId) -> bool {
+        self.held.iter().any(|held| held.0 == lease)
+            || self.waiting.iter().any(|&((waiting_lease, _), _)| waiting_lease == lease)
+    }
+
+    /// Removes the requests of `lease` whose results are no longer pending.
+    pub fn remove_ended_waits(&mut self, lease: LeaseId, leases: &LeaseTable) {
+        let find_response = |sequence| leases.get(lease)?.find_response(sequence)?.ok();
+        Arc::make_mut(&mut self.waiting).retain(|&((waiting_lease, sequence), _)| {
+            waiting_lease != lease || find_response(sequence) == Some(Output::Pending)
+        });
+    }
+
+    pub fn release_lease(&mut self, lease: LeaseId, leases: &mut LeaseTable) {
+        let released = Arc::make_mut(&mut self.held).extract_if(.., |held| held.0 == lease);
+        if let Some(bounds) = released.map(|(_, lock)| lock.range).reduce(ByteRange::span) {
+            self.grant_waiting(bounds, leases);
+        }
+    }
+
+    /// Grants the requests that have lost their conflicts through changes within `changed`.
+    fn grant_waiting(&mut self, mut changed: ByteRange, leases: &mut LeaseTable) {
+        while let Some(index) = self.waiting.iter().position(|((lease, _), lock)| {
+            !lock.range.intersect(changed).is_empty() && self.find_conflict(*lease, lock).is_none()
+        }) {
+            let (key, lock) = Arc::make_mut(&mut self.waiting).remove(index);
+            self.replace_range(key.0, lock);
+            // A shared lock may have replaced an exclusive one of its owner.
+            changed = changed.span(lock.range);
+            leases.replace_result(key, &GRANTED);
+        }
+    }
+
+    fn replace_range(&mut self, lease: LeaseId, lock: Lock) {
+        let ByteRange { start, end } = lock.range;
+        let is_affected = |held: &mut (LeaseId, Lock)| {
+            has_same_owner(held, lease, &lock)
+                && held.1.range.start <= end
+                && start <= held.1.range.end
+        };
+        let held = Arc::make_mut(&mut self.held);
+        let mut merged = lock;
+        for (_, old) in held.extract_if(.., is_affected).collect::<Vec<_>>() {
+            if old.mode == lock.mode {
+                merged.range = merged.range.span(old.range);
+                continue;
+            }
+            let remainders =
+                [ByteRange { end: start, ..old.range }, ByteRange { start: end, ..old.range }];
+            let remainders = remainders.into_iter().filter(|range| !range.is_empty());
+            held.extend(remainders.map(|range| (lease, Lock { range, ..old })));
+        }
+        held.extend((lock.mode != LockMode::Unlocked).then_some((lease, merged)));
+    }
+}
+
+fn has_same_owner(&(held_lease, held): &(LeaseId, Lock), lease: LeaseId, lock: &Lock) -> bool {
+    (held_lease, held.owner, held.kind) == (lease, lock.owner, lock.kind)
+}
+
+pub(crate) fn describe_lock_conflict(lock: &Lock) -> Error {
+    let ByteRange { start, end } = lock.range;
+    format_error!(Conflict, "another owner holds a conflicting lock in bytes {start}..{end}")
+}

@@ -1,0 +1,114 @@
+//! Advisory locks, compared with a model that stores the mode of each byte for each owner.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use piecelog_history::{Command, Output};
+use piecelog_proto::log::locks::{FindLockConflict, Lock, LockKind, LockMode, SetLock};
+use piecelog_proto::{ByteRange, ErrorKind, LeaseId};
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+
+use crate::harness::*;
+
+#[derive(Default)]
+struct Model {
+    /// By offset, whether the kind is flock, lease and owner.
+    modes: BTreeMap<(u64, bool, LeaseId, u64), LockMode>,
+    waiting: Vec<SetLock>,
+}
+
+impl Model {
+    fn has_conflict(&self, SetLock { header, lock, .. }: &SetLock) -> bool {
+        self.modes.iter().any(|(&(offset, is_flock, lease, owner), &mode)| {
+            let modes = [mode, lock.mode];
+            (lock.range.start..lock.range.end).contains(&offset)
+                && is_flock == (lock.kind == LockKind::Flock)
+                && (lease, owner) != (header.lease, lock.owner)
+                && modes.contains(&LockMode::Exclusive)
+                && !modes.contains(&LockMode::Unlocked)
+        })
+    }
+
+    fn grant_lock(&mut self, SetLock { header, lock, .. }: &SetLock) {
+        for offset in lock.range.start..lock.range.end {
+            let key = (offset, lock.kind == LockKind::Flock, header.lease, lock.owner);
+            self.modes.insert(key, lock.mode);
+        }
+    }
+
+    fn check_request(&mut self, harness: &mut Harness, request: SetLock) {
+        let query = FindLockConflict { file: FILE, lease: harness.lease, lock: request.lock };
+        let conflict = harness.state.find_lock_conflict(&query).unwrap();
+        assert_eq!(conflict.is_some(), self.has_conflict(&request));
+        let response = harness.apply(Command::SetLock(request.clone()));
+        if conflict.is_none() {
+            assert_eq!(response, Ok(Output::Done));
+            self.grant_lock(&request);
+        } else if request.poll_timeout.is_some() {
+            self.waiting.push(request);
+        } else {
+            assert_eq!(get_error_kind(response), ErrorKind::Conflict);
+        }
+    }
+
+    fn check_waiting(&mut self, harness: &Harness) {
+        let get_response = |SetLock { header, .. }: &SetLock| {
+            harness.state.find_response(header.lease, header.sequence).unwrap()
+        };
+        while let Some(index) = self.waiting.iter().position(|request| !self.has_conflict(request))
+        {
+            let request = self.waiting.remove(index);
+            assert_eq!(get_response(&request), Ok(Output::Done));
+            self.grant_lock(&request);
+        }
+        assert!(self.waiting.iter().all(|request| get_response(request) == Ok(Output::Pending)));
+    }
+}
+
+fn generate_request(harness: &mut Harness, rng: &mut SmallRng) -> SetLock {
+    let start = rng.random_range(0..12);
+    let lock = Lock {
+        kind: if rng.random_bool(0.9) { LockKind::Fcntl } else { LockKind::Flock },
+        owner: rng.random_range(0..2),
+        process_id: 0,
+        range: ByteRange::new(start, start + rng.random_range(1..8)),
+        mode: *[LockMode::Unlocked, LockMode::Shared, LockMode::Exclusive].choose(rng).unwrap(),
+    };
+    let poll_timeout = rng.random_bool(0.3).then_some(Duration::ZERO);
+    SetLock { header: harness.create_header(), file: FILE, lock, poll_timeout }
+}
+
+#[test]
+fn locks_and_waits_match_the_model() {
+    let (mut harness, mut model) = (Harness::default(), Model::default());
+    let mut rng = SmallRng::seed_from_u64(1);
+    let mut leases = [(); 3].map(|()| harness.open_lease());
+    for _ in 0..30_000 {
+        let lease = &mut leases[rng.random_range(0..3)];
+        harness.lease = *lease;
+        match rng.random_range(0..16) {
+            0 | 1 => {
+                harness.end_lease(*lease);
+                model.modes.retain(|key, _| key.2 != *lease);
+                model.waiting.retain(|request| request.header.lease != *lease);
+                *lease = harness.open_lease();
+            }
+            2 if !model.waiting.is_empty() => {
+                let header = model.waiting.remove(0).header;
+                harness.settle_sequence((header.lease, header.sequence));
+            }
+            3 if !model.waiting.is_empty() => {
+                let request = SetLock { poll_timeout: None, ..model.waiting.remove(0) };
+                let response = harness.apply(Command::SetLock(request));
+                assert_eq!(get_error_kind(response), ErrorKind::Conflict);
+            }
+            _ => {
+                let request = generate_request(&mut harness, &mut rng);
+                model.check_request(&mut harness, request);
+            }
+        }
+        model.check_waiting(&harness);
+    }
+}

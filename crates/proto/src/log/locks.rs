@@ -1,0 +1,68 @@
+//! Advisory locks. They affect only other lock requests, never reads or commits.
+//!
+//! A lock belongs to an owner within a lease, survives a failover, and ends with the lease. A holder
+//! that commits only under that lease therefore cannot write after it has lost its locks.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::RequestHeader;
+use crate::{ByteRange, FileKey, LeaseId, define_methods};
+
+define_methods! {
+    320, Writer: SetLock => bool;
+    321, Reader: FindLockConflict => Option<Lock>;
+}
+
+/// The most locks and waiting requests of one file.
+pub const MAX_LOCKS_PER_FILE: usize = 65_536;
+
+/// Locks of different kinds never conflict, as on a local Linux file system.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LockKind {
+    Fcntl,
+    Flock,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LockMode {
+    Unlocked,
+    Shared,
+    Exclusive,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lock {
+    pub kind: LockKind,
+    /// Distinguishes the holders within one lease. The locks of one owner never conflict.
+    pub owner: u64,
+    /// Only reported to those who find the lock.
+    pub process_id: u32,
+    /// Not empty. It may extend beyond the largest file size.
+    pub range: ByteRange,
+    pub mode: LockMode,
+}
+
+/// Replaces what the owner holds in `lock.range`, and returns true.
+///
+/// If another owner holds a conflicting lock, it fails with `Conflict` unless `poll_timeout` is
+/// given. It then waits, and returns false after `poll_timeout`. The client sends the same request
+/// again to keep waiting, or without a `poll_timeout` to end the wait and learn its outcome.
+/// Waiting requests are granted in order of arrival, as far as they conflict with no held lock.
+/// Deadlocks are not detected.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SetLock {
+    pub header: RequestHeader,
+    pub file: FileKey,
+    pub lock: Lock,
+    pub poll_timeout: Option<Duration>,
+}
+
+/// Returns a held lock that conflicts with `lock` of an owner in `lease`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FindLockConflict {
+    pub file: FileKey,
+    pub lease: LeaseId,
+    pub lock: Lock,
+}

@@ -1,0 +1,73 @@
+//! Accounts for the data that a log group keeps live. All sizes count one replica.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{FileId, GroupId, LeaseId, Version, define_methods};
+
+define_methods! {
+    330, Reader: GetSpaceReport => SpaceReport;
+}
+
+/// The most items in each list of a [`SpaceReport`].
+pub const MAX_REPORTED_COUNT: usize = 32;
+
+/// The leader scans the index of the whole group, on a thread that does not delay commits.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetSpaceReport {
+    pub group: GroupId,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct SpaceReport {
+    /// Data that several files share counts once for each.
+    pub total: SpaceUsage,
+    /// The files that use the most space, largest first.
+    pub files: Vec<FileSpace>,
+}
+
+/// Disjoint categories of the bytes that the index refers to.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SpaceUsage {
+    /// Visible at the latest version. It may include some recently overwritten bytes.
+    pub visible_bytes: u64,
+    /// Overwritten, and kept by the retention policy or until compaction.
+    pub history_bytes: u64,
+    /// Kept only for tagged versions.
+    pub tagged_bytes: u64,
+    /// Kept only for pinned versions.
+    pub pinned_bytes: u64,
+}
+
+impl SpaceUsage {
+    pub fn count_bytes(&self) -> u64 {
+        self.visible_bytes + self.history_bytes + self.tagged_bytes + self.pinned_bytes
+    }
+}
+
+impl std::ops::AddAssign for SpaceUsage {
+    fn add_assign(&mut self, other: Self) {
+        self.visible_bytes += other.visible_bytes;
+        self.history_bytes += other.history_bytes;
+        self.tagged_bytes += other.tagged_bytes;
+        self.pinned_bytes += other.pinned_bytes;
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FileSpace {
+    pub file: FileId,
+    pub is_deleted: bool,
+    pub usage: SpaceUsage,
+    /// The versions that keep the most otherwise unneeded bytes, largest first.
+    pub held_versions: Vec<HeldVersion>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HeldVersion {
+    pub version: Version,
+    /// Bytes that several held versions need count for the oldest.
+    pub held_bytes: u64,
+    pub tags: Vec<String>,
+    /// The lease of each pin, with the description of its client.
+    pub pins: Vec<(LeaseId, String)>,
+}
