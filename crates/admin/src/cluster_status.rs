@@ -2,27 +2,19 @@
 //!
 //! It needs no majority, so it also works during an outage.
 
-use std::collections::BTreeSet;
 use std::fmt;
-use std::time::Duration;
 
 use futures::StreamExt;
-use futures::future::OptionFuture;
 use piecelog_client::Client;
-use piecelog_proto::cluster::{
-    ClusterMap, Endpoint, NodeInfo, NodeRoles, NodeState, QUORUM_COUNT, StorageGroup,
-};
-use piecelog_proto::consensus::{GetReplicaStatus, ReplicaStatus};
-use piecelog_proto::log::{GetLogStatus, LogGroupStatus};
-use piecelog_proto::storage::{GetStorageStatus, StorageStatus};
-use piecelog_proto::{Epoch, GroupId, NodeId, RpcError, StorageGroupId};
+use piecelog_proto::cluster::{ClusterMap, QUORUM_COUNT, StorageGroup};
+use piecelog_proto::log::LogGroupStatus;
+use piecelog_proto::storage::StorageStatus;
+use piecelog_proto::{Epoch, GroupId, NodeId, StorageGroupId};
 use serde::Serialize;
-use tokio::time::Instant;
 
+use crate::NodeStatus;
 use crate::problems::list_problems;
 
-/// A node that takes longer to answer is reported as down.
-const NODE_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_CONCURRENT_NODES: usize = 256;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -50,6 +42,8 @@ pub struct ClusterStatus {
     pub space: SpaceStatus,
     /// The number of piece copies that are known to be missing.
     pub repair_backlog_count: u64,
+    /// The bytes that compacting all blocks that are due would write.
+    pub compaction_backlog_bytes: u64,
     /// Ordered by name.
     pub nodes: Vec<NodeStatus>,
     /// The root group, followed by the log groups.
@@ -67,27 +61,6 @@ pub struct SpaceStatus {
     /// The size of all segment files.
     pub used_bytes: u64,
     pub free_bytes: u64,
-}
-
-#[derive(Clone, Debug, Serialize)]
-pub struct NodeStatus {
-    pub id: NodeId,
-    pub name: String,
-    pub address: String,
-    pub roles: NodeRoles,
-    pub failure_domain: String,
-    pub state: NodeState,
-    /// Whether the node answered.
-    pub is_up: bool,
-    /// Why the node did not answer.
-    pub error: Option<String>,
-    /// The nodes that must answer, or be declared lost, before this one completes its recovery.
-    pub awaited_nodes: BTreeSet<NodeId>,
-    pub storage: Option<StorageStatus>,
-    #[serde(skip)]
-    replicas: Vec<ReplicaStatus>,
-    #[serde(skip)]
-    logs: Vec<LogGroupStatus>,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -156,10 +129,18 @@ impl ClusterStatus {
             map_version: map.version,
             space: SpaceStatus::new(&nodes, &raft_groups),
             repair_backlog_count: sum_storage(&nodes, |storage| storage.repair_backlog_count),
+            compaction_backlog_bytes: sum_logs(&raft_groups, |log| {
+                log.compaction_backlog.byte_count
+            }),
             nodes,
             raft_groups,
             storage_groups,
         }
+    }
+
+    /// Adds up one counter of all log groups.
+    pub fn sum_logs(&self, get_value: fn(&LogGroupStatus) -> u64) -> u64 {
+        sum_logs(&self.raft_groups, get_value)
     }
 
     /// Returns whether every group would remain available after the failure of any one node.
@@ -189,57 +170,6 @@ impl SpaceStatus {
             free_bytes: sum_storage(nodes, |storage| storage.free_bytes),
         }
     }
-}
-
-impl NodeStatus {
-    async fn fetch(client: &Client, id: NodeId, member: &NodeInfo) -> Self {
-        let answers = query_node(client, id, member).await;
-        let error = answers.as_ref().err().map(ToString::to_string);
-        let (storage, replicas, logs) = answers.unwrap_or_default();
-        let awaited_by_replicas = replicas.iter().flat_map(|replica| &replica.awaited_nodes);
-        let awaited_by_storage = storage.iter().flat_map(|storage| &storage.awaited_nodes);
-        Self {
-            id,
-            name: member.name.clone(),
-            address: member.address.to_string(),
-            roles: member.roles,
-            failure_domain: member.failure_domain.clone(),
-            state: member.state,
-            is_up: error.is_none(),
-            error,
-            awaited_nodes: awaited_by_replicas.chain(awaited_by_storage).copied().collect(),
-            storage,
-            replicas,
-            logs,
-        }
-    }
-
-    fn find_replica(&self, group: GroupId) -> Option<&ReplicaStatus> {
-        self.replicas.iter().find(|replica| replica.group == group)
-    }
-}
-
-async fn query_node(
-    client: &Client,
-    id: NodeId,
-    member: &NodeInfo,
-) -> Result<(Option<StorageStatus>, Vec<ReplicaStatus>, Vec<LogGroupStatus>), RpcError> {
-    let (pool, roles) = (client.router().pool(), member.roles);
-    let endpoint = Endpoint { node: Some(id), address: member.address.clone() };
-    let deadline = Instant::now() + NODE_TIMEOUT.min(client.options().timeout);
-    let (map_update, storage, replicas, logs) = futures::join!(
-        client.router().fetch_map(member.address.clone(), deadline),
-        OptionFuture::from(roles.storage.then(|| pool.call(
-            &endpoint,
-            &GetStorageStatus,
-            deadline
-        ))),
-        OptionFuture::from(roles.log.then(|| pool.call(&endpoint, &GetReplicaStatus, deadline))),
-        OptionFuture::from(roles.log.then(|| pool.call(&endpoint, &GetLogStatus, deadline))),
-    );
-    map_update?;
-    let (replicas, logs) = (replicas.transpose()?, logs.transpose()?);
-    Ok((storage.transpose()?, replicas.unwrap_or_default(), logs.unwrap_or_default()))
 }
 
 impl RaftGroupStatus {

@@ -4,18 +4,21 @@
 
 mod cluster_status;
 mod fsck;
+mod node_status;
 mod operations;
 mod path_status;
 mod problems;
 mod versions;
 
 pub use cluster_status::{
-    ClusterStatus, Health, NodeStatus, RaftGroupStatus, SpaceStatus, StorageGroupStatus,
-    collect_cluster_status,
+    ClusterStatus, Health, RaftGroupStatus, SpaceStatus, StorageGroupStatus, collect_cluster_status,
 };
 pub use fsck::{FileDamage, FsckReport, verify_path};
+pub use node_status::NodeStatus;
 pub use operations::{
     change_node, create_token, find_node, list_tokens, revoke_token, set_settings,
 };
-pub use path_status::{FileSummary, PathKind, PathStatus, get_path_status, list_directory};
+pub use path_status::{
+    FileSummary, PathKind, PathStatus, describe_path, get_path_status, list_directory,
+};
 pub use versions::{TagSummary, VersionEvent, list_tag_summaries};

@@ -4,7 +4,7 @@ use std::fmt;
 
 use futures::{StreamExt, TryStreamExt};
 use piecelog_client::{
-    Client, DirectoryEntry, EntryKind, ErrorKind, FileKey, FileStatus, Result, Version,
+    Client, DirectoryEntry, EntryKind, ErrorKind, File, FileKey, FileStatus, Result, Version,
     VersionSelector,
 };
 use piecelog_proto::path::StorePath;
@@ -77,7 +77,15 @@ impl FileSummary {
 
 /// Describes a directory, a file or `PATH@SELECTOR`.
 pub async fn get_path_status(client: &Client, path: &str) -> Result<PathStatus> {
-    let (file, selector) = match client.open_versioned(path, false).await {
+    describe_path(path, client.open_versioned(path, false).await).await
+}
+
+/// Describes `path`, given the result of opening it as a file.
+pub async fn describe_path(
+    path: &str,
+    opened: Result<(File, VersionSelector)>,
+) -> Result<PathStatus> {
+    let (file, selector) = match opened {
         Err(error) if error.kind == ErrorKind::IsADirectory => {
             return Ok(PathStatus::new(path, PathKind::Directory, None));
         }

@@ -3,11 +3,13 @@
 mod cluster;
 mod download;
 mod fsck;
+mod gateway;
 mod history;
 mod init;
 mod listing;
 mod namespace;
 mod node;
+mod rotate_ca;
 mod settings;
 mod status;
 mod tag;
@@ -34,6 +36,8 @@ pub enum Command {
     Cluster(cluster::ClusterCommand),
     /// Create the credentials and configurations of a multi-machine cluster
     Init(init::InitCommand),
+    /// Replace the certificate authority of a running cluster, in three steps
+    RotateCa(rotate_ca::RotateCaCommand),
     /// Run or manage one node
     #[command(subcommand)]
     Node(node::NodeCommand),
@@ -41,6 +45,8 @@ pub enum Command {
     Client(ClientCommand),
     /// Wait until a version or tag exists, and print the version
     Wait(wait::WaitCommand),
+    /// Serve files, metrics and a dashboard over HTTP, in the foreground
+    Gateway(gateway::GatewayCommand),
     /// Measure a workload, and verify every byte that it reads
     Bench(BenchArguments),
     /// Verify recorded client histories against the consistency promises
@@ -105,7 +111,7 @@ pub enum ClientCommand {
 impl Command {
     /// Returns whether the command serves requests until it is stopped.
     pub fn is_service(&self) -> bool {
-        matches!(self, Self::Node(node::NodeCommand::Run(_)))
+        matches!(self, Self::Node(node::NodeCommand::Run(_)) | Self::Gateway(_))
     }
 
     pub fn run(self, options: &GlobalOptions) -> Result<()> {
@@ -113,11 +119,13 @@ impl Command {
             Self::Demo => verification::run_demo(options),
             Self::Cluster(command) => command.run(options),
             Self::Init(command) => command.run(options),
+            Self::RotateCa(command) => command.run(),
             Self::Node(command) => command.run(options),
             Self::Client(command) => {
                 options.run_with_client(async |client| command.run(client, options).await)
             }
             Self::Wait(command) => command.run(options),
+            Self::Gateway(command) => command.run(options),
             Self::Bench(arguments) => verification::run_benchmark(arguments, options),
             Self::Check(command) => command.run(options),
             Self::Completions { shell } => print_completions(shell),

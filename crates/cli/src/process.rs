@@ -58,3 +58,20 @@ pub fn listen_for_termination() -> Result<impl Future<Output = ()> + use<>> {
         }
     })
 }
+
+/// Handles SIGHUP from now on, and returns an endless future that calls `reload` at each one.
+pub fn reload_on_hangup(reload: impl Fn() -> Result<()>) -> Result<impl Future<Output = ()>> {
+    let mut hangup = signal(SignalKind::hangup())?;
+    Ok(async move {
+        while hangup.recv().await.is_some() {
+            log_reload(reload());
+        }
+    })
+}
+
+pub fn log_reload(result: Result<()>) {
+    match result {
+        Ok(()) => tracing::info!("reloaded the certificates"),
+        Err(error) => tracing::error!("keeping the current certificates: {error:#}"),
+    }
+}

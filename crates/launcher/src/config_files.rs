@@ -5,8 +5,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use piecelog_client::CONFIG_FILE_NAME;
-use piecelog_rpc::CertificateAuthority;
 use piecelog_server::{ClusterConfigs, NodeConfig};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 use tempfile::NamedTempFile;
 
 pub const AUTHORITY_FILE_NAME: &str = "ca.toml";
@@ -25,9 +26,9 @@ pub fn write_cluster_configs(directory: &Path, configs: &ClusterConfigs) -> Resu
     }
     configs.nodes.iter().try_for_each(|config| write_node_config(directory, config))?;
     if let Some(authority) = &configs.authority {
-        write_private_file(&authority_path, &toml::to_string_pretty(authority)?)?;
+        write_private_toml(&authority_path, authority)?;
     }
-    write_private_file(&client_path, &toml::to_string_pretty(&configs.client)?)
+    write_private_toml(&client_path, &configs.client)
 }
 
 pub fn write_node_config(directory: &Path, config: &NodeConfig) -> Result<()> {
@@ -54,15 +55,18 @@ pub fn read_node_configs(directory: &Path) -> Result<Vec<NodeConfig>> {
     Ok(configs)
 }
 
-pub fn read_authority(directory: &Path) -> Result<CertificateAuthority> {
-    let path = directory.join(AUTHORITY_FILE_NAME);
-    let text = std::fs::read_to_string(&path).with_context(|| format!("cannot read {path:?}"))?;
-    // The complete error would quote a line of the private key.
+/// Reads a file with secrets. An error does not quote its content.
+pub fn read_private_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
+    let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {path:?}"))?;
     toml::from_str(&text).map_err(|error| anyhow!("cannot parse {path:?}: {}", error.message()))
 }
 
+pub fn write_private_toml(path: &Path, value: &impl Serialize) -> Result<()> {
+    write_private_file(path, &toml::to_string_pretty(value)?)
+}
+
 /// Replaces `path` atomically and durably with a file of mode 0600, and creates its directory.
-pub fn write_private_file(path: &Path, content: &str) -> Result<()> {
+pub(crate) fn write_private_file(path: &Path, content: &str) -> Result<()> {
     let write = || -> Result<()> {
         let path = std::path::absolute(path)?;
         let directory = path.parent().context("the path has no parent directory")?;

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::Args;
 use piecelog_client::{CONFIG_FILE_NAME, Environment};
 use piecelog_launcher::config_files::{
-    AUTHORITY_FILE_NAME, get_node_config_path, read_authority, read_node_configs,
+    AUTHORITY_FILE_NAME, get_node_config_path, read_node_configs, read_private_toml,
     write_cluster_configs, write_node_config,
 };
 use piecelog_proto::cluster::{ClusterSettings, NodeRoles};
@@ -83,7 +83,8 @@ impl InitCommand {
         let mut configs = read_node_configs(directory)?;
         let member = configs.first().cloned();
         let member = member.with_context(|| format!("{directory:?} has no node configuration"))?;
-        let authority = member.tls.is_some().then(|| read_authority(directory)).transpose()?;
+        let read_authority = || read_private_toml(&directory.join(AUTHORITY_FILE_NAME));
+        let authority = member.tls.is_some().then(read_authority).transpose()?;
         let existing_count = configs.len();
         for node in &self.nodes {
             let NodeSpec { name, address, .. } = node;

@@ -97,11 +97,12 @@ fn format_totals(status: &ClusterStatus) -> String {
     format!(
         "Data:    {} retained\n\
          Disks:   {} used, {} free, in {} storage groups\n\
-         Backlog: {} pieces to repair",
+         Backlog: {} pieces to repair, {} to compact",
         format_size(space.retained_bytes),
         format_size(space.used_bytes),
         format_size(space.free_bytes),
         status.storage_groups.len(),
         status.repair_backlog_count,
+        format_size(status.compaction_backlog_bytes),
     )
 }

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand, ValueEnum};
 use piecelog_admin::{create_token, list_tokens, revoke_token};
 use piecelog_client::{Client, ClusterAccess, load_config};
-use piecelog_launcher::config_files::write_private_file;
+use piecelog_launcher::config_files::write_private_toml;
 use piecelog_proto::Role;
 use piecelog_proto::membership::TokenInfo;
 use serde_json::json;
@@ -87,10 +87,7 @@ impl CreateCommand {
         let access = load_config(options.config.as_deref())?;
         let token = create_token(client, name.clone(), role, ttl).await?;
         let delivery = match output {
-            Some(path) => write_private_file(
-                &path,
-                &toml::to_string_pretty(&ClusterAccess { token, ..access })?,
-            ),
+            Some(path) => write_private_toml(&path, &ClusterAccess { token, ..access }),
             None => {
                 let report = json!({ "name": name, "role": role, "token": token });
                 options.print_report(&report, token.as_str())

@@ -92,6 +92,7 @@ fn wrong_credentials_are_refused() {
             (ClusterAccess { token: "wrong".into(), ..access.clone() }, "token"),
             (ClusterAccess { token: other_access.token, ..access.clone() }, "token"),
             (ClusterAccess { cluster_id: other_access.cluster_id, ..access.clone() }, "cluster_id"),
+            (ClusterAccess { ca_certificate: None, ..access.clone() }, "ca_certificate"),
             (
                 ClusterAccess { ca_certificate: other_access.ca_certificate, ..access },
                 "ca_certificate",

@@ -12,7 +12,7 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use crate::arguments::GlobalOptions;
 use crate::exit_code::UsageError;
-use crate::process::{listen_for_termination, run_service};
+use crate::process::{listen_for_termination, log_reload, run_service};
 
 /// A flag overrides its environment variable, which overrides the file.
 #[derive(Args)]
@@ -68,10 +68,7 @@ impl RunCommand {
             tokio::select! {
                 failure = node.wait_for_failure() => return Ok(Some(failure)),
                 () = &mut termination => break,
-                _ = hangup.recv() => match self.reload_certificates(&node, path) {
-                    Ok(()) => tracing::info!("reloaded the certificates"),
-                    Err(error) => tracing::error!("keeping the current certificates: {error:#}"),
-                },
+                _ = hangup.recv() => log_reload(self.reload_certificates(&node, path)),
             }
         }
         node.shut_down().await;

@@ -1,0 +1,91 @@
+//! The status of one node, from the cluster map and from its own answers.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use piecelog_client::Client;
+use piecelog_proto::cluster::{Endpoint, NodeInfo, NodeRoles, NodeState};
+use piecelog_proto::consensus::{GetReplicaStatus, ReplicaStatus};
+use piecelog_proto::log::{Commit, GetLogStatus, LogGroupStatus};
+use piecelog_proto::statistics::{GetRequestStatistics, RequestSample};
+use piecelog_proto::storage::{GetStorageStatus, StorageStatus};
+use piecelog_proto::{GroupId, NodeId, Request, RpcError};
+use serde::Serialize;
+use tokio::time::Instant;
+
+/// A node that takes longer to answer is reported as down.
+const NODE_TIMEOUT: Duration = Duration::from_secs(3);
+
+#[derive(Clone, Debug, Serialize)]
+pub struct NodeStatus {
+    pub id: NodeId,
+    pub name: String,
+    pub address: String,
+    pub roles: NodeRoles,
+    pub failure_domain: String,
+    pub state: NodeState,
+    /// Whether the node answered.
+    pub is_up: bool,
+    /// Why the node did not answer.
+    pub error: Option<String>,
+    /// The nodes that must answer, or be declared lost, before this one completes its recovery.
+    pub awaited_nodes: BTreeSet<NodeId>,
+    pub storage: Option<StorageStatus>,
+    /// The durations of the commits that the node has served since it started.
+    #[serde(skip)]
+    pub commits: RequestSample,
+    #[serde(skip)]
+    replicas: Vec<ReplicaStatus>,
+    #[serde(skip)]
+    pub(crate) logs: Vec<LogGroupStatus>,
+}
+
+impl NodeStatus {
+    pub(crate) async fn fetch(client: &Client, id: NodeId, member: &NodeInfo) -> Self {
+        let mut status = Self {
+            id,
+            name: member.name.clone(),
+            address: member.address.to_string(),
+            roles: member.roles,
+            failure_domain: member.failure_domain.clone(),
+            state: member.state,
+            is_up: false,
+            error: None,
+            awaited_nodes: BTreeSet::new(),
+            storage: None,
+            commits: RequestSample::default(),
+            replicas: Vec::new(),
+            logs: Vec::new(),
+        };
+        match status.query_node(client).await {
+            Ok(()) => status.is_up = true,
+            Err(error) => status.error = Some(error.to_string()),
+        }
+        status
+    }
+
+    async fn query_node(&mut self, client: &Client) -> Result<(), RpcError> {
+        let pool = client.router().pool();
+        let endpoint = Endpoint { node: Some(self.id), address: self.address.as_str().into() };
+        let deadline = Instant::now() + NODE_TIMEOUT.min(client.options().timeout);
+        if self.roles.storage {
+            let storage = pool.call(&endpoint, &GetStorageStatus, deadline).await?;
+            self.awaited_nodes.extend(&storage.awaited_nodes);
+            self.storage = Some(storage);
+        }
+        if self.roles.log {
+            self.replicas = pool.call(&endpoint, &GetReplicaStatus, deadline).await?;
+            self.awaited_nodes
+                .extend(self.replicas.iter().flat_map(|replica| &replica.awaited_nodes));
+            self.logs = pool.call(&endpoint, &GetLogStatus, deadline).await?;
+            let methods = pool.call(&endpoint, &GetRequestStatistics, deadline).await?;
+            let commits = methods.into_iter().find(|method| method.method == Commit::METHOD);
+            self.commits = commits.map(|method| method.sample).unwrap_or_default();
+        }
+        client.router().fetch_map(endpoint.address, deadline).await
+    }
+
+    pub(crate) fn find_replica(&self, group: GroupId) -> Option<&ReplicaStatus> {
+        self.replicas.iter().find(|replica| replica.group == group)
+    }
+}

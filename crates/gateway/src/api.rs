@@ -1,0 +1,183 @@
+//! The JSON reports, event streams and signed URLs under `/api`.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::extract::State;
+use axum::http::{HeaderMap, Uri};
+use axum::response::IntoResponse;
+use axum::response::sse::{Event, KeepAlive, Sse};
+use axum::{Extension, Json};
+use futures::{StreamExt, TryStreamExt};
+use headers::{HeaderMapExt, Host};
+use piecelog_admin::{ClusterStatus, PathStatus, TagSummary, VersionEvent};
+use piecelog_client::{Version, VersionSelector, VersionSummary};
+use piecelog_proto::compaction::BLOCK_BYTES;
+use piecelog_proto::publication::MAX_PAGE_ITEMS;
+use serde::{Deserialize, Serialize};
+
+use crate::authentication::wait_for_revocation;
+use crate::error::{HttpError, HttpResult};
+use crate::file_request::{FileRequest, Parameters};
+use crate::sampler::Activity;
+use crate::server::Connection;
+use crate::state::SharedState;
+
+const DEFAULT_VERSION_COUNT: usize = 100;
+const MAX_SAMPLED_BLOCK_COUNT: u64 = 512;
+const MAX_CONCURRENT_SAMPLES: usize = 32;
+const DEFAULT_URL_TTL: Duration = Duration::from_secs(3600);
+const MAX_URL_TTL: Duration = Duration::from_secs(7 * 24 * 3600);
+
+pub(crate) async fn get_cluster_status(
+    State(state): State<SharedState>,
+) -> Json<Arc<ClusterStatus>> {
+    Json(state.sampler.get_status().await)
+}
+
+pub(crate) async fn get_activity(State(state): State<SharedState>) -> Json<Activity> {
+    Json(state.sampler.get_activity())
+}
+
+pub(crate) async fn list_directory(
+    State(state): State<SharedState>,
+    request: FileRequest,
+) -> HttpResult<Json<Vec<PathStatus>>> {
+    Ok(Json(piecelog_admin::list_directory(&state.client, &request.path, true).await?))
+}
+
+pub(crate) async fn get_path_status(
+    State(state): State<SharedState>,
+    request: FileRequest,
+) -> HttpResult<Json<PathStatus>> {
+    let opened = request.open_file(&state.client).await.map(|file| (file, request.selector));
+    Ok(Json(piecelog_admin::describe_path(&request.path, opened).await?))
+}
+
+#[derive(Deserialize)]
+pub(crate) struct HistoryParameters {
+    before: Option<u64>,
+    count: Option<usize>,
+}
+
+pub(crate) async fn list_versions(
+    State(state): State<SharedState>,
+    request: FileRequest,
+    Parameters(HistoryParameters { before, count }): Parameters<HistoryParameters>,
+) -> HttpResult<Json<Vec<VersionSummary>>> {
+    let count = count.unwrap_or(DEFAULT_VERSION_COUNT);
+    if count > MAX_PAGE_ITEMS {
+        let message = format!("count {count} exceeds the limit {MAX_PAGE_ITEMS}");
+        return Err(HttpError::from_bad_request(message));
+    }
+    let file = request.open_file(&state.client).await?;
+    Ok(Json(file.list_versions(before.map(Version), count).await?))
+}
+
+pub(crate) async fn list_tags(
+    State(state): State<SharedState>,
+    request: FileRequest,
+) -> HttpResult<Json<Vec<TagSummary>>> {
+    Ok(Json(piecelog_admin::list_tag_summaries(&request.open_file(&state.client).await?).await?))
+}
+
+/// The fragment counts of evenly spaced blocks of one version.
+#[derive(Serialize)]
+pub(crate) struct FragmentMap {
+    version: Version,
+    block_bytes: u64,
+    /// The distance between the offsets of consecutive sampled blocks.
+    stride_bytes: u64,
+    /// 0 is a hole.
+    fragment_counts: Vec<u64>,
+}
+
+pub(crate) async fn sample_fragments(
+    State(state): State<SharedState>,
+    request: FileRequest,
+) -> HttpResult<Json<FragmentMap>> {
+    let snapshot = request.open_file(&state.client).await?.pin(request.selector).await?;
+    let stride_bytes =
+        snapshot.size().div_ceil(MAX_SAMPLED_BLOCK_COUNT * BLOCK_BYTES).max(1) * BLOCK_BYTES;
+    let fragment_counts = futures::stream::iter(0..snapshot.size().div_ceil(stride_bytes))
+        .map(|index| snapshot.count_fragments(index * stride_bytes, BLOCK_BYTES))
+        .buffered(MAX_CONCURRENT_SAMPLES)
+        .try_collect()
+        .await?;
+    let version = snapshot.version();
+    Ok(Json(FragmentMap { version, block_bytes: BLOCK_BYTES, stride_bytes, fragment_counts }))
+}
+
+#[derive(Deserialize)]
+pub(crate) struct EventParameters {
+    after: Option<u64>,
+}
+
+/// Sends one event per version, whose ID is the version. It resumes after `Last-Event-ID`.
+pub(crate) async fn stream_events(
+    State(state): State<SharedState>,
+    request: FileRequest,
+    Parameters(EventParameters { after }): Parameters<EventParameters>,
+    uri: Uri,
+    headers: HeaderMap,
+) -> HttpResult<impl IntoResponse> {
+    let last_event_id = headers.get("last-event-id").and_then(|id| id.to_str().ok()?.parse().ok());
+    let min_version =
+        Version(last_event_id.or(after).map_or(0, |version| version.saturating_add(1)));
+    let watch = request.open_file(&state.client).await?.watch(request.selector, min_version);
+    let events = watch.map(|result| match result.map(VersionEvent::from) {
+        Ok(event) => Event::default().id(event.version.to_string()).json_data(event),
+        Err(error) => Event::default().event("failure").json_data(error),
+    });
+    let events = events.take_until(wait_for_revocation(state, uri, headers));
+    Ok(Sse::new(events).keep_alive(KeepAlive::default()))
+}
+
+#[derive(Deserialize)]
+pub(crate) struct SignParameters {
+    #[serde(default, with = "humantime_serde")]
+    ttl: Option<Duration>,
+}
+
+#[derive(Serialize)]
+pub(crate) struct SignedUrls {
+    /// The content of `version`, which stays pinned until the URL expires.
+    url: String,
+    /// The events of the file's new versions, or of those that the request's tag pattern selects.
+    events_url: String,
+    version: Version,
+    expires_unix_ms: u64,
+}
+
+pub(crate) async fn sign_urls(
+    State(state): State<SharedState>,
+    Extension(connection): Extension<Arc<Connection>>,
+    request: FileRequest,
+    Parameters(SignParameters { ttl }): Parameters<SignParameters>,
+    headers: HeaderMap,
+) -> HttpResult<Json<SignedUrls>> {
+    let ttl = ttl.unwrap_or(DEFAULT_URL_TTL);
+    if ttl > MAX_URL_TTL {
+        return Err(HttpError::from_bad_request(format!("ttl {ttl:?} exceeds {MAX_URL_TTL:?}")));
+    }
+    let host = headers.typed_get::<Host>();
+    let host = host.ok_or_else(|| HttpError::from_bad_request("the Host header is missing"))?;
+    let (key, _) =
+        state.pins.pin_version(&state.client, &request, ttl + state.pin_duration).await?;
+    let expiry_unix_seconds = (state.get_unix_ms() + ttl.as_millis() as u64).div_ceil(1000);
+    let sign = |prefix: &str, query| {
+        let url =
+            state.signer.sign_url(&(prefix.to_owned() + &request.path), query, expiry_unix_seconds);
+        format!("{}://{host}{url}", connection.scheme)
+    };
+    let events_query = match &request.selector {
+        VersionSelector::Tag(pattern) => vec![("version".to_owned(), pattern.clone())],
+        _ => Vec::new(),
+    };
+    Ok(Json(SignedUrls {
+        url: sign("/files", key.to_query()),
+        events_url: sign("/api/events", events_query),
+        version: key.version,
+        expires_unix_ms: expiry_unix_seconds * 1000,
+    }))
+}

@@ -1,0 +1,98 @@
+//! Converts between URLs and the files and versions that they name.
+
+use axum::extract::{FromRequestParts, Path, Query};
+use axum::http::request::Parts;
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
+use piecelog_client::{
+    Client, File, FileId, FileKey, GroupId, Result, Version, VersionSelector, parse_selector,
+};
+use piecelog_proto::format_error;
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+
+use crate::error::{HttpError, HttpResult};
+
+const ESCAPED_IN_PATHS: &AsciiSet =
+    &NON_ALPHANUMERIC.remove(b'/').remove(b'.').remove(b'-').remove(b'_').remove(b'~');
+
+pub(crate) type QueryPairs = Vec<(String, String)>;
+
+/// Percent-encodes `path` and `query` as a URL without scheme and host.
+pub(crate) fn format_url(path: &str, query: &QueryPairs) -> String {
+    let query = serde_urlencoded::to_string(query).expect("pairs of strings can be encoded");
+    format!("{}?{query}", utf8_percent_encode(path, ESCAPED_IN_PATHS))
+}
+
+/// Identifies immutable content, even if another file takes over the path.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct VersionKey {
+    pub(crate) file: FileKey,
+    pub(crate) version: Version,
+}
+
+impl VersionKey {
+    pub(crate) fn to_query(self) -> QueryPairs {
+        let FileKey { group, id } = self.file;
+        let pairs = [("version", self.version.to_string()), ("file", format!("{group}-{id}"))];
+        pairs.map(|(key, value)| (key.to_owned(), value)).into()
+    }
+}
+
+fn parse_file_key(text: &str) -> HttpResult<FileKey> {
+    let parse = || {
+        let (group, id) = text.split_once('-')?;
+        Some(FileKey { group: GroupId(group.parse().ok()?), id: FileId(id.parse().ok()?) })
+    };
+    parse().ok_or_else(|| HttpError::from_bad_request(format!("file {text:?} must be GROUP-ID")))
+}
+
+/// Like [`Query`], with a JSON error.
+pub(crate) struct Parameters<T>(pub(crate) T);
+
+impl<T: DeserializeOwned, S: Sync> FromRequestParts<S> for Parameters<T> {
+    type Rejection = HttpError;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> HttpResult<Self> {
+        Ok(Self(Query::try_from_uri(&parts.uri).map_err(HttpError::from_bad_request)?.0))
+    }
+}
+
+/// The part `PATH[?version=SELECTOR][&file=GROUP-ID]` of a URL.
+pub(crate) struct FileRequest {
+    pub(crate) path: String,
+    pub(crate) selector: VersionSelector,
+    /// Takes precedence over `path`.
+    pub(crate) key: Option<FileKey>,
+}
+
+#[derive(Deserialize)]
+struct FileParameters {
+    version: Option<String>,
+    file: Option<String>,
+}
+
+impl<S: Send + Sync> FromRequestParts<S> for FileRequest {
+    type Rejection = HttpError;
+
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> HttpResult<Self> {
+        let path = Option::<Path<String>>::from_request_parts(parts, state).await;
+        let path = path.map_err(HttpError::from_bad_request)?.map(|path| path.0);
+        let Parameters(FileParameters { version, file }) =
+            Parameters::from_request_parts(parts, state).await?;
+        Ok(Self {
+            path: format!("/{}", path.unwrap_or_default()),
+            selector: version.as_deref().map(parse_selector).transpose()?.unwrap_or_default(),
+            key: file.as_deref().map(parse_file_key).transpose()?,
+        })
+    }
+}
+
+impl FileRequest {
+    pub(crate) async fn open_file(&self, client: &Client) -> Result<File> {
+        let Some(key) = self.key else { return client.open(&self.path).await };
+        if !client.router().get_map().list_log_groups().any(|group| group == key.group) {
+            return Err(format_error!(NotFound, "log group {} does not exist", key.group));
+        }
+        client.open_key(key).await
+    }
+}

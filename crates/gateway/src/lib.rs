@@ -1,0 +1,26 @@
+//! A read-only HTTP interface to a cluster: file contents, JSON reports, events and a dashboard.
+//!
+//! Range readers do not send `If-Match`, so the gateway keeps them on one version. A URL without a
+//! version number never returns content. It redirects to an immutable URL, whose version the
+//! gateway keeps pinned.
+#![allow(clippy::disallowed_methods, reason = "this crate does not run in the simulator")]
+
+mod api;
+mod authentication;
+mod content;
+mod dashboard;
+mod error;
+mod file_request;
+mod metrics;
+mod opened_versions;
+mod pins;
+mod routes;
+mod sampler;
+mod server;
+mod signature;
+mod state;
+mod tls;
+mod token_cache;
+
+pub use server::{Gateway, GatewayOptions};
+pub use tls::CertificateFiles;

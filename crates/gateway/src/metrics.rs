@@ -1,0 +1,87 @@
+//! `/metrics`: totals of the whole cluster, and the gateway's own counters.
+
+use axum::extract::State;
+use axum::http::{StatusCode, header};
+use axum::response::IntoResponse;
+use piecelog_admin::{ClusterStatus, Health};
+use prometheus_client::encoding::text;
+use prometheus_client::metrics::counter::{ConstCounter, Counter};
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::registry::Registry;
+
+use crate::state::{GatewayState, SharedState};
+
+const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+/// A name, a help text and the function that returns the value.
+type ClusterMetric = (&'static str, &'static str, fn(&ClusterStatus) -> u64);
+
+const CLUSTER_GAUGES: &[ClusterMetric] = &[
+    ("healthy", "Whether there is no problem", |status| (status.health == Health::Healthy).into()),
+    ("available", "Whether every group has a majority", |status| {
+        (status.health != Health::Unavailable).into()
+    }),
+    ("nodes", "Nodes in the cluster map", |status| status.nodes.len() as u64),
+    ("up_nodes", "Nodes that answer", |status| {
+        status.nodes.iter().filter(|node| node.is_up).count() as u64
+    }),
+    ("files", "Files", |status| status.sum_logs(|log| log.file_count)),
+    ("pins", "Pinned versions", |status| status.sum_logs(|log| log.pin_count)),
+    ("retained_bytes", "One copy of all retained versions", |status| status.space.retained_bytes),
+    ("used_bytes", "Size of all segment files", |status| status.space.used_bytes),
+    ("free_bytes", "Space available for pieces", |status| status.space.free_bytes),
+    ("repair_backlog", "Missing copies of pieces", |status| status.repair_backlog_count),
+    ("compaction_backlog_bytes", "Data that is due for compaction", |status| {
+        status.compaction_backlog_bytes
+    }),
+];
+
+const CLUSTER_COUNTERS: &[ClusterMetric] = &[
+    ("writes", "Versions created", |status| status.sum_logs(|log| log.commit_count)),
+    ("written_bytes", "Bytes in those versions", |status| {
+        status.sum_logs(|log| log.ingested_bytes)
+    }),
+];
+
+#[derive(Default)]
+pub(crate) struct RequestMetrics {
+    responses: Family<[(&'static str, u16); 1], Counter>,
+    pub(crate) sent_bytes: Counter,
+}
+
+impl RequestMetrics {
+    pub(crate) fn count_response(&self, status: StatusCode) {
+        self.responses.get_or_create(&[("status", status.as_u16())]).inc();
+    }
+}
+
+pub(crate) async fn serve_metrics(State(state): State<SharedState>) -> impl IntoResponse {
+    let status = state.sampler.get_status().await;
+    let mut registry = Registry::with_prefix("piecelog");
+    register_cluster_metrics(registry.sub_registry_with_prefix("cluster"), &status);
+    register_gateway_metrics(registry.sub_registry_with_prefix("gateway"), &state);
+    let mut body = String::new();
+    text::encode(&mut body, &registry).expect("writing to a string succeeds");
+    ([(header::CONTENT_TYPE, OPEN_METRICS)], body)
+}
+
+fn register_cluster_metrics(registry: &mut Registry, status: &ClusterStatus) {
+    for &(name, help, get_value) in CLUSTER_GAUGES {
+        registry.register(name, help, ConstGauge::new(get_value(status)));
+    }
+    // A sum that lacks a group would look like a counter reset.
+    if status.health != Health::Unavailable {
+        for &(name, help, get_value) in CLUSTER_COUNTERS {
+            registry.register(name, help, ConstCounter::new(get_value(status)));
+        }
+    }
+}
+
+fn register_gateway_metrics(registry: &mut Registry, state: &GatewayState) {
+    let RequestMetrics { responses, sent_bytes } = &state.metrics;
+    let pin_count = ConstGauge::new(state.pins.count_pins() as u64);
+    registry.register("responses", "HTTP responses", responses.clone());
+    registry.register("sent_bytes", "File content in the responses", sent_bytes.clone());
+    registry.register("pins", "Versions that the gateway keeps readable", pin_count);
+}

@@ -1,0 +1,63 @@
+//! The table of URLs, and the headers that every response has.
+
+use axum::Router;
+use axum::extract::State;
+use axum::http::header::{self, HeaderValue};
+use axum::http::{Method, StatusCode};
+use axum::middleware::{from_fn_with_state, map_response_with_state};
+use axum::response::Response;
+use axum::routing::get;
+use tower_http::cors::{AllowHeaders, Any, CorsLayer};
+
+use crate::authentication::require_credentials;
+use crate::error::HttpError;
+use crate::state::SharedState;
+use crate::{api, content, dashboard, metrics};
+
+const CONTENT_SECURITY_POLICY: &str = "default-src 'self'; frame-ancestors 'none'";
+
+pub(crate) fn build_router(state: SharedState) -> Router {
+    // Any origin is safe, because a browser adds no credentials of its own: there are no cookies.
+    let cors = CorsLayer::new()
+        .allow_origin(Any)
+        .allow_methods([Method::GET, Method::HEAD])
+        .allow_headers(AllowHeaders::mirror_request())
+        .expose_headers(Any);
+    Router::new()
+        .route("/files/{*path}", get(content::serve_file))
+        .route("/api/list/", get(api::list_directory))
+        .route("/api/list/{*path}", get(api::list_directory))
+        .route("/api/stat/{*path}", get(api::get_path_status))
+        .route("/api/history/{*path}", get(api::list_versions))
+        .route("/api/tags/{*path}", get(api::list_tags))
+        .route("/api/fragments/{*path}", get(api::sample_fragments))
+        .route("/api/events/{*path}", get(api::stream_events))
+        .route("/api/sign/{*path}", get(api::sign_urls))
+        .route("/api/status", get(api::get_cluster_status))
+        .route("/api/activity", get(api::get_activity))
+        .route("/metrics", get(metrics::serve_metrics))
+        .fallback(async || {
+            HttpError::new(StatusCode::NOT_FOUND, "unknown URL; files are at /files/PATH")
+        })
+        .layer(from_fn_with_state(state.clone(), require_credentials))
+        .route("/health", get(async || "live\n"))
+        .merge(dashboard::build_router())
+        .layer(cors)
+        .layer(map_response_with_state(state.clone(), finish_response))
+        .with_state(state)
+}
+
+async fn finish_response(State(state): State<SharedState>, mut response: Response) -> Response {
+    let status = response.status();
+    state.metrics.count_response(status);
+    let mut set_default = |name, value| {
+        response.headers_mut().entry(name).or_insert(HeaderValue::from_static(value));
+    };
+    set_default(header::CACHE_CONTROL, "no-store");
+    set_default(header::CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY);
+    set_default(header::X_CONTENT_TYPE_OPTIONS, "nosniff");
+    if status == StatusCode::UNAUTHORIZED {
+        set_default(header::WWW_AUTHENTICATE, "Bearer realm=\"piecelog\"");
+    }
+    response
+}

@@ -1,0 +1,79 @@
+//! Asks the cluster whether a token is valid, and remembers a positive answer briefly.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use piecelog_client::{Client, ClientOptions, ClusterAccess, Environment, ErrorKind, Result};
+use piecelog_proto::format_error;
+use piecelog_rpc::Secret;
+use ring::digest::{SHA256, digest};
+use tokio::sync::Semaphore;
+use tokio::time::Instant;
+
+/// The gateway refuses a token at most this long after the nodes do.
+pub(crate) const VALIDITY_DURATION: Duration = Duration::from_secs(1);
+const VERIFICATION_TIMEOUT: Duration = Duration::from_secs(10);
+/// Bounds the handshakes that requests with invalid tokens cause on the nodes.
+const MAX_CONCURRENT_VERIFICATIONS: usize = 8;
+const MAX_TOKEN_BYTES: usize = 1024;
+
+/// Tokens are compared by their hashes, so that the time of a comparison reveals nothing.
+type TokenHash = [u8; 32];
+
+fn compute_hash(token: &Secret) -> TokenHash {
+    let hash = digest(&SHA256, token.as_str().as_bytes());
+    hash.as_ref().try_into().expect("a SHA-256 digest has 32 bytes")
+}
+
+pub(crate) struct TokenCache {
+    access: ClusterAccess,
+    expiry_times: Mutex<BTreeMap<TokenHash, Instant>>,
+    verifications: Semaphore,
+}
+
+impl TokenCache {
+    pub(crate) fn new(access: ClusterAccess) -> Self {
+        let verifications = Semaphore::new(MAX_CONCURRENT_VERIFICATIONS);
+        Self { access, expiry_times: Mutex::default(), verifications }
+    }
+
+    /// Accepts a token of any role, because every role may read.
+    pub(crate) async fn verify_token(&self, token: Secret) -> Result<()> {
+        if token.as_str().len() > MAX_TOKEN_BYTES {
+            return Err(format_error!(
+                PermissionDenied,
+                "the token exceeds {MAX_TOKEN_BYTES} bytes"
+            ));
+        }
+        let hash = compute_hash(&token);
+        if self.is_cached(&hash) {
+            return Ok(());
+        }
+        let _permit = self.verifications.acquire().await;
+        if !self.is_cached(&hash) {
+            let now = Instant::now();
+            self.connect_with_token(token).await?;
+            let mut expiry_times = self.expiry_times.lock();
+            expiry_times.retain(|_, expiry_time| *expiry_time > now);
+            expiry_times.insert(hash, now + VALIDITY_DURATION);
+        }
+        Ok(())
+    }
+
+    fn is_cached(&self, hash: &TokenHash) -> bool {
+        self.expiry_times.lock().get(hash).is_some_and(|&time| time > Instant::now())
+    }
+
+    /// While no node answers, the gateway's own token stays valid, so that it can show the outage.
+    async fn connect_with_token(&self, token: Secret) -> Result<()> {
+        let is_own_token = compute_hash(&token) == compute_hash(&self.access.token);
+        let access = ClusterAccess { token, ..self.access.clone() };
+        let timeout = if is_own_token { VALIDITY_DURATION / 2 } else { VERIFICATION_TIMEOUT };
+        let options = ClientOptions { timeout, ..ClientOptions::default() };
+        match Client::connect(Environment::from_current_runtime(), access, options).await {
+            Err(error) if is_own_token && error.kind == ErrorKind::Unavailable => Ok(()),
+            result => result.map(drop),
+        }
+    }
+}

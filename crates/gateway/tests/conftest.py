@@ -1,0 +1,55 @@
+"""Runs gateways in front of the clusters of the `cluster_fixtures` plugin."""
+
+import subprocess
+import tomllib
+
+import pytest
+import requests
+
+
+class Gateway:
+    def __init__(self, cluster, *options):
+        self.token = tomllib.loads(cluster.config.read_text())["token"]
+        self.headers = {"Authorization": f"Bearer {self.token}"}
+        command = ["piecelog", "gateway", "--config", cluster.config, "--listen", "127.0.0.1:0"]
+        self.process = subprocess.Popen([*command, *options], stdout=subprocess.PIPE, text=True)
+        self.url = self.process.stdout.readline().strip()
+
+    def send_request(self, path, headers=(), method="GET", **options):
+        """Sends a request with the token, on a new connection."""
+        headers = {**self.headers, **dict(headers)}
+        return requests.request(method, self.url + path, headers=headers, timeout=60, **options)
+
+    def get_json(self, path):
+        response = self.send_request(path)
+        assert response.status_code == 200, response.text
+        return response.json()
+
+    def stop(self):
+        self.process.terminate()
+        self.process.communicate()
+        assert self.process.returncode == 0
+
+
+@pytest.fixture
+def start_gateway():
+    gateways = []
+
+    def start(cluster, *options):
+        gateways.append(Gateway(cluster, *options))
+        return gateways[-1]
+
+    yield start
+    for gateway in gateways:
+        gateway.stop()
+
+
+@pytest.fixture
+def gateway(cluster, start_gateway):
+    return start_gateway(cluster)
+
+
+@pytest.fixture
+def path(file, directory):
+    """The path of the fixture `file`."""
+    return f"{directory}/grid"

@@ -1,0 +1,132 @@
+"""GET and HEAD of file contents."""
+
+import os
+from urllib.parse import quote
+
+import pytest
+import requests
+from cluster_fixtures import is_expired, wait_until
+
+
+def test_latest_version_redirects_to_an_immutable_url(gateway, client, file, path):
+    data = os.urandom(20_000_000)
+    file.write(0, data)
+    first = gateway.send_request(f"/files{path}")
+    assert [response.status_code for response in [*first.history, first]] == [307, 200]
+    assert first.history[0].headers["Cache-Control"] == "no-store"
+    assert first.headers["X-Piecelog-Version"] == "1"
+    assert first.content == data
+
+    client.rename(path, f"{path}.old")
+    client.create(path).write(0, b"another file")
+    second = gateway.send_request(f"/files{path}")
+    assert second.content == b"another file"
+    assert second.headers["ETag"] != first.headers["ETag"]
+    assert gateway.send_request(first.url.removeprefix(gateway.url)).content == data
+
+
+def test_selectors_and_head(gateway, file, path):
+    for step in [1, 2]:
+        file.add_tag(f"step-{step}", file.append(str(step).encode()).version)
+    file.append(b"3")
+    for selector, expected in [("0", ""), ("3", "123"), ("step-1", "1"), ("step-*", "12")]:
+        url = f"/files{path}?version={selector}"
+        assert gateway.send_request(url).text == expected
+        headers = gateway.send_request(url, method="HEAD").headers
+        assert headers["Content-Length"] == str(len(expected))
+        assert headers["Accept-Ranges"] == "bytes"
+
+
+def test_ranges(gateway, file, path):
+    file.write(0, b"0123456789")
+    for requested, expected_range, expected in [
+        ("2-4", "2-4", "234"),
+        ("7-", "7-9", "789"),
+        ("-2", "8-9", "89"),
+        ("-99", "0-9", "0123456789"),
+        ("9-18446744073709551615", "9-9", "9"),
+    ]:
+        response = gateway.send_request(f"/files{path}", {"Range": f"bytes={requested}"})
+        assert (response.status_code, response.text) == (206, expected)
+        assert response.headers["Content-Range"] == f"bytes {expected_range}/10"
+    for requested in ["10-", "5-2", "-0", "a-b", "0-1,4-5"]:
+        response = gateway.send_request(f"/files{path}", {"Range": f"bytes={requested}"})
+        assert (response.status_code, response.headers["Content-Range"]) == (416, "bytes */10")
+
+
+def test_conditional_requests(gateway, file, path):
+    def get_status(headers):
+        return gateway.send_request(f"/files{path}", headers).status_code
+
+    file.write(0, b"old")
+    etag = gateway.send_request(f"/files{path}").headers["ETag"]
+    conditions = [
+        {"If-None-Match": etag},
+        {"If-Match": etag},
+        {"If-Range": etag, "Range": "bytes=1-"},
+    ]
+    assert [get_status(headers) for headers in conditions] == [304, 200, 206]
+    file.write(0, b"new")
+    assert [get_status(headers) for headers in conditions] == [200, 412, 200]
+
+
+def test_connection_keeps_the_version_of_its_head(gateway, file, path):
+    url, first_bytes = f"{gateway.url}/files{path}", {"Range": "bytes=0-2"}
+    file.write(0, b"old")
+    with requests.Session() as session:
+        session.headers.update(gateway.headers)
+        session.head(url, allow_redirects=True)
+        file.write(0, b"new")
+        assert session.get(url, headers=first_bytes).text == "old"
+        assert gateway.send_request(f"/files{path}", first_bytes).text == "new"
+        session.head(url, allow_redirects=True)
+        assert session.get(url, headers=first_bytes).text == "new"
+
+
+def test_requested_version_outlives_the_retention(gateway, file, path):
+    file.set_retention(0, 0)
+    file.write(0, b"1")
+    gateway.send_request(f"/files{path}", method="HEAD")
+    file.write(0, b"2")
+    file.write(0, b"3")
+    wait_until(lambda: is_expired(file, 2))
+    assert gateway.send_request(f"/files{path}?version=1").text == "1"
+    assert gateway.send_request(f"/files{path}?version=2").status_code == 410
+
+
+def test_pin_ends_after_its_duration(cluster, start_gateway, file, path):
+    gateway = start_gateway(cluster, "--pin-duration", "100ms")
+    file.set_retention(0, 0)
+    file.write(0, b"1")
+    assert gateway.send_request(f"/files{path}").text == "1"
+    file.write(0, b"2")
+    wait_until(lambda: is_expired(file, 1))
+
+
+@pytest.mark.parametrize("name", ["a b+c%20?#&=@1", "münchen\r\nX-Header: 1"])
+def test_names_stay_text(gateway, client, directory, name):
+    client.create(f"{directory}/{name}").write(0, b"data")
+    encoded_path = quote(f"{directory}/{name}")
+    assert gateway.send_request(f"/files{encoded_path}").text == "data"
+    assert requests.get(gateway.get_json(f"/api/sign{encoded_path}")["url"]).text == "data"
+
+
+def test_errors_name_their_cause(gateway, directory, path):
+    for url, expected_status, expected_message in [
+        (f"/files{directory}/missing", 404, "missing"),
+        (f"/files{directory}", 400, "is a directory"),
+        ("/files/a%00b", 400, "NUL"),
+        ("/files/%ff", 400, "UTF-8"),
+        (f"/files{path}?version=7", 404, "version 7"),
+        (f"/files{path}?version=step", 404, "step"),
+        (f"/files{path}?version=0&file=x", 400, "GROUP-ID"),
+        (f"/files{path}?version=0&file=999-1", 404, "log group 999"),
+        (f"/api/history{path}?count=many", 400, "count"),
+        (f"/api/history{path}?count=9999", 400, "limit"),
+        (f"/api/sign{path}?ttl=1year", 400, "ttl"),
+        ("/unknown", 404, "/files/PATH"),
+    ]:
+        response = gateway.send_request(url)
+        assert response.status_code == expected_status, url
+        assert expected_message in response.json()["error"]
+    assert gateway.send_request(f"/files{path}", method="PUT").status_code == 405
