@@ -5,12 +5,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use piecelog_proto::cluster::Endpoint;
+use piecelog_proto::membership::GetMapUpdate;
 use piecelog_proto::{GroupId, NodeId, Request, Result, RpcError};
 use piecelog_rpc::{ClusterRouter, ConnectionPool, PoolOptions};
 use piecelog_runtime::Environment;
 use tokio::time::Instant;
 
 use crate::NodeConfig;
+use crate::config::require;
 
 /// Covers a node's storage peers and all log nodes. Beyond it, idle connections are closed.
 const MAX_PEER_CONNECTION_COUNT: usize = 256;
@@ -46,6 +48,20 @@ impl NodeContext {
         request: &R,
     ) -> impl Future<Output = Result<R::Response, RpcError>> + use<R> {
         self.cluster_router.pool().call(endpoint, request, Instant::now() + CALL_TIMEOUT)
+    }
+
+    /// Succeeds if the identity in `endpoint` answers at its address.
+    pub(crate) async fn probe_node(&self, endpoint: &Endpoint) -> Result<(), RpcError> {
+        self.call_node(endpoint, &GetMapUpdate { known_version: u64::MAX }).await.map(drop)
+    }
+
+    /// Checks an operator's statement that `node` is lost.
+    pub(crate) async fn require_unreachable(&self, node: NodeId) -> Result<()> {
+        if let Some(endpoint) = self.cluster_router.get_endpoint(node) {
+            let answer = self.probe_node(&endpoint).await;
+            require!(answer.is_err(), "the node at {endpoint} answers, so it is not lost");
+        }
+        Ok(())
     }
 }
 

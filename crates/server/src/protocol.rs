@@ -67,7 +67,8 @@ pub(crate) struct GetGroupAssignment {
 pub(crate) struct GroupAssignment {
     /// Includes every node that is a voter, or that a change may make one.
     pub(crate) hosts: Vec<NodeId>,
-    pub(crate) change: Option<VoterChange>,
+    /// If no change is pending, it has version 0 and its voters are the hosts.
+    pub(crate) change: VoterChange,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

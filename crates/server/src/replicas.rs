@@ -4,6 +4,7 @@
 //! not a host, because a restarted node's map can be older than its replicas.
 
 mod leader;
+mod recovery;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
@@ -12,6 +13,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use piecelog_proto::cluster::ClusterMap;
 use piecelog_proto::{GroupId, RpcError};
 use piecelog_raft::{GroupOrigin, RaftHost, Replica, StateMachine};
@@ -42,6 +44,7 @@ pub(crate) struct ReplicaManager {
     witness: DiskWitness,
     root_service: Arc<RootService>,
     pub(crate) log_service: Arc<LogService>,
+    log_replicas: Mutex<BTreeMap<GroupId, Replica<LogMachine>>>,
     /// The latest map version whose assignments are in effect.
     reconciled_version: watch::Sender<u64>,
     /// Every replica has a receiver, which it drops once this is true and it does not lead.
@@ -93,6 +96,7 @@ impl ReplicaManager {
             host,
             witness,
             raft_router,
+            log_replicas: Mutex::default(),
             reconciled_version: watch::Sender::default(),
             is_stopping: watch::Sender::default(),
         }))
@@ -104,6 +108,7 @@ impl ReplicaManager {
         self.root_service.register(router);
         self.log_service.register(router);
         router.add_async_handler(self, Self::wait_for_replicas);
+        router.add_async_handler(self, Self::recover_groups);
     }
 
     async fn wait_for_replicas(
@@ -217,6 +222,7 @@ impl ReplicaManager {
         let options = self.options.history.clone();
         let create_state = move || LogMachine::new(group, options.clone());
         let replica = self.host.open_group(group, origin, create_state).await?;
+        self.log_replicas.lock().insert(group, replica.clone());
         self.log_service.attach_replica(group, replica.clone());
         Ok(vec![self.spawn_leader_duties(replica)])
     }
@@ -243,6 +249,7 @@ impl ReplicaManager {
         }
         tracing::info!(%group, "removing a replica");
         replicas.remove(&group);
+        self.log_replicas.lock().remove(&group);
         match group {
             GroupId::ROOT => self.root_service.set_replica(None),
             _ => self.log_service.detach_replica(group),

@@ -111,6 +111,10 @@ impl RootService {
         tokio::join!(publish_maps, lead);
     }
 
+    pub(crate) async fn force_sole_voter(&self) -> Result<(), RpcError> {
+        self.get_replica()?.force_sole_voter(RootCommand::RecoverFromMinority).await
+    }
+
     fn publish_map(&self, replica: &Replica<RootMachine>) {
         let map = replica.read_state().membership.map.clone();
         self.context.cluster_router.install_map(map);

@@ -60,6 +60,12 @@ impl ClusterMap {
         }
     }
 
+    /// Advances the version by `count`. The holders of all earlier versions get the complete map.
+    pub fn skip_versions(&mut self, count: u64) {
+        self.version += count;
+        self.journal = MapJournal { base_version: self.version, changes: VecDeque::new() };
+    }
+
     /// Returns what a holder of `known_version` lacks, or `None` if this map is not newer.
     pub fn create_update(self: &Arc<Self>, known_version: u64) -> Option<MapUpdate> {
         if self.version <= known_version {

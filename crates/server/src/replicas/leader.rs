@@ -5,6 +5,7 @@
 //! before it reports completion. No leader can therefore apply an older change after the root has
 //! recorded a newer one as complete, which is when former voters delete their replicas.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use piecelog_proto::cluster::{ClusterMap, NodeState, QUORUM_COUNT, REPLICA_COUNT};
@@ -66,7 +67,11 @@ impl<S: StateMachine> LeaderDuties<S> {
     async fn run_voter_changes(&self, term: u64) {
         let group = self.replica.get_group();
         let mut maps = self.context.cluster_router.subscribe_map();
-        while maps.wait_for(|map| map.raft_groups[&group].len() > REPLICA_COUNT).await.is_ok() {
+        let needs_change = |map: &Arc<ClusterMap>| {
+            let (hosts, voters) = (&map.raft_groups[&group], self.replica.get_status().voters);
+            hosts.len() > REPLICA_COUNT || hosts.iter().any(|host| !voters.contains(host))
+        };
+        while maps.wait_for(needs_change).await.is_ok() {
             if let Err(error) = self.execute_pending_change(term).await {
                 tracing::debug!(%error, %group, "a voter change will be repeated");
             }
@@ -75,15 +80,11 @@ impl<S: StateMachine> LeaderDuties<S> {
     }
 
     async fn execute_pending_change(&self, term: u64) -> Result<(), RpcError> {
-        let Some(change) = self.get_pending_change().await? else { return Ok(()) };
+        let change = self.get_pending_change().await?;
         let wait_until_superseded = async {
             loop {
                 sleep(CHANGE_POLL_INTERVAL).await;
-                if self
-                    .get_pending_change()
-                    .await
-                    .is_ok_and(|other| other.as_ref() != Some(&change))
-                {
+                if self.get_pending_change().await.is_ok_and(|other| other != change) {
                     return Ok(());
                 }
             }
@@ -95,7 +96,7 @@ impl<S: StateMachine> LeaderDuties<S> {
         }
     }
 
-    async fn get_pending_change(&self) -> Result<Option<VoterChange>, RpcError> {
+    async fn get_pending_change(&self) -> Result<VoterChange, RpcError> {
         let request = GetGroupAssignment { group: self.replica.get_group() };
         Ok(self.context.call_group(GroupId::ROOT, &request).await?.change)
     }

@@ -5,8 +5,7 @@ use std::time::Duration;
 
 use piecelog_proto::cluster::Endpoint;
 use piecelog_proto::membership::{
-    ChangeNode, CreateToken, GetMapUpdate, ListTokens, NodeChange, RevokeToken, SetClusterSettings,
-    TokenInfo,
+    ChangeNode, CreateToken, ListTokens, NodeChange, RevokeToken, SetClusterSettings, TokenInfo,
 };
 use piecelog_proto::repair::ChangeStorageGroups;
 use piecelog_proto::{Epoch, Request, RpcError};
@@ -15,7 +14,6 @@ use piecelog_rpc::Router;
 use super::RootService;
 use super::machine::{RootCommand, RootOutput};
 use super::membership::MembershipCommand;
-use crate::config::require;
 use crate::protocol::{
     FinishVoterChange, GetGroupAssignment, GroupAssignment, Heartbeat, Standing,
 };
@@ -68,7 +66,7 @@ impl RootService {
     async fn register_node(&self, Heartbeat { node, info }: Heartbeat) -> Result<(), RpcError> {
         let name_owner = self.get_replica()?.read_state().membership.find_name_owner(&info.name);
         let endpoint = Endpoint { node: Some(node), address: info.address.clone() };
-        self.probe_node(&endpoint).await.map_err(|error| {
+        self.context.probe_node(&endpoint).await.map_err(|error| {
             RpcError::Refused(format!("the root group cannot reach the node's address: {error}"))
         })?;
         let (name, command) =
@@ -79,24 +77,15 @@ impl RootService {
     }
 
     async fn change_node(self: Arc<Self>, request: ChangeNode) -> Result<(), RpcError> {
-        // If the root group is waiting for the node, it cannot commit the declaration first.
-        if request.change == NodeChange::DeclareLost
-            && let Some(endpoint) = self.context.cluster_router.get_endpoint(request.node)
-        {
-            require!(
-                self.probe_node(&endpoint).await.is_err(),
-                "the node answers at {endpoint}, so it cannot be declared lost"
-            );
+        if request.change == NodeChange::DeclareLost {
+            self.context.require_unreachable(request.node).await?;
+            // If the root group is waiting for the node, it cannot commit the declaration first.
             if self.get_replica()?.get_leadership().leader.is_none() {
                 self.host.declare_lost(request.node);
             }
         }
         let command = RootCommand::Membership(MembershipCommand::ChangeNode(request));
         self.execute_command(command).await.map(drop)
-    }
-
-    async fn probe_node(&self, endpoint: &Endpoint) -> Result<(), RpcError> {
-        self.context.call_node(endpoint, &GetMapUpdate { known_version: u64::MAX }).await.map(drop)
     }
 
     async fn get_group_assignment(

@@ -1,5 +1,7 @@
 //! The state machine of the root group.
 
+use std::sync::Arc;
+
 use piecelog_proto::codec::{self, DecodeError};
 use piecelog_proto::membership::TokenInfo;
 use piecelog_proto::repair::StorageCommand;
@@ -16,6 +18,8 @@ use crate::storage::apply_storage_commands;
 use crate::token::TokenClaims;
 
 const INODES_PER_CHUNK: usize = 16_384;
+/// An upper bound for the number of committed commands that the last surviving replica lacks.
+const MAX_LOST_COMMAND_COUNT: u64 = 1 << 30;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum RootCommand {
@@ -23,7 +27,11 @@ pub(crate) enum RootCommand {
     Membership(MembershipCommand),
     Storage(Vec<StorageCommand>),
     AddToken(TokenInfo),
-    RevokeTokens { name: String },
+    RevokeTokens {
+        name: String,
+    },
+    /// Skips the numbers that commands lost with the majority may have used.
+    RecoverFromMinority,
 }
 
 #[derive(Debug)]
@@ -58,6 +66,16 @@ impl RootMachine {
         }
     }
 
+    fn skip_lost_commands(&mut self) {
+        Arc::make_mut(&mut self.membership.map).skip_versions(MAX_LOST_COMMAND_COUNT);
+        self.namespace.skip_changes(MAX_LOST_COMMAND_COUNT, &self.membership.map);
+        // Storage nodes may have sealed the epochs that this replica knows.
+        self.membership.update_map(|map| {
+            let commands = map.nodes.keys().map(|&node| StorageCommand::Rejoin { node });
+            apply_storage_commands(map, &Vec::from_iter(commands))
+        });
+    }
+
     fn publish_revocations(&mut self) {
         self.membership.update_map(|map| {
             map.revoked_tokens = self.tokens.list_revoked_ids().collect();
@@ -86,6 +104,10 @@ impl StateMachine for RootMachine {
                 let claims = self.tokens.add_token(token)?;
                 self.publish_revocations();
                 RootOutput::Claims(claims)
+            }
+            RootCommand::RecoverFromMinority => {
+                self.skip_lost_commands();
+                RootOutput::Done
             }
             RootCommand::RevokeTokens { name } => {
                 self.tokens.revoke_tokens(&name)?;

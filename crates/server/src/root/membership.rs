@@ -91,10 +91,11 @@ impl Membership {
     }
 
     pub(crate) fn get_assignment(&self, group: GroupId) -> GroupAssignment {
-        GroupAssignment {
-            hosts: self.map.raft_groups.get(&group).cloned().unwrap_or_default(),
-            change: self.voter_changes.get(&group).cloned(),
-        }
+        let hosts = self.map.raft_groups.get(&group).cloned().unwrap_or_default();
+        let change = self.voter_changes.get(&group).cloned();
+        let change =
+            change.unwrap_or_else(|| VoterChange { map_version: 0, voters: hosts.clone() });
+        GroupAssignment { hosts, change }
     }
 
     pub(crate) fn list_droppable_nodes(&self) -> Vec<NodeId> {

@@ -118,6 +118,14 @@ impl Namespace {
             .range(FileKey { group, id: FileId(0) }..=FileKey { group, id: FileId(u64::MAX) })
     }
 
+    /// Acts as if `count` changes had been applied whose results are no longer known.
+    pub(crate) fn skip_changes(&mut self, count: u64, map: &ClusterMap) {
+        self.results.skip_revisions(count);
+        for group in map.list_log_groups() {
+            *self.allocated_file_counts.entry(group).or_default() += count;
+        }
+    }
+
     /// Only a `Change` has an output.
     pub(crate) fn apply(
         &mut self,

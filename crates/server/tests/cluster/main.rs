@@ -7,5 +7,6 @@ mod membership;
 mod monitoring;
 mod namespace;
 mod permissions;
+mod recovery;
 mod scale;
 mod security;

@@ -39,6 +39,10 @@ impl RecentResults {
         }
     }
 
+    pub(super) fn skip_revisions(&mut self, count: u64) {
+        *self = Self { revision: self.revision + count, ..Self::new(self.max_count) };
+    }
+
     pub(super) fn record_result(&mut self, request_id: u128, mut result: Result<Entry>) {
         if let Err(error) = &mut result {
             let length = error.message.floor_char_boundary(MAX_MESSAGE_BYTES);

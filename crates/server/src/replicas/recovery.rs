@@ -1,0 +1,84 @@
+//! Revives the Raft groups that have lost their majority, at an operator's request.
+//!
+//! Two replicas of one group must never both continue alone. A replica therefore does so only if
+//! the lost nodes do not answer, and every other host of the group has an empty log.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use futures::future::join_all;
+use piecelog_history::Command;
+use piecelog_proto::cluster::{ClusterMap, NodeState};
+use piecelog_proto::consensus::GetReplicaStatus;
+use piecelog_proto::membership::RecoverGroups;
+use piecelog_proto::{GroupId, NodeId, RpcError};
+use tokio::time::Instant;
+
+use super::ReplicaManager;
+use crate::config::require;
+use crate::context::CALL_TIMEOUT;
+
+impl ReplicaManager {
+    pub(super) async fn recover_groups(
+        self: Arc<Self>,
+        request: RecoverGroups,
+    ) -> Result<Vec<GroupId>, RpcError> {
+        let map = self.fetch_newest_map().await;
+        let checks = request.lost_nodes.iter().map(|&node| self.context.require_unreachable(node));
+        join_all(checks).await.into_iter().collect::<Result<(), _>>()?;
+        let mut lost_nodes = BTreeSet::from_iter(request.lost_nodes);
+        let recorded = map.nodes.iter().filter(|(_, info)| info.state == NodeState::Lost);
+        lost_nodes.extend(recorded.map(|(&node, _)| node));
+
+        let (mut recovered_groups, assigned_groups) = (Vec::new(), self.list_assigned_groups(&map));
+        for replica in self.host.list_replica_statuses() {
+            let survivors = replica.voters.iter().filter(|voter| !lost_nodes.contains(voter));
+            if assigned_groups.contains(&replica.group) && survivors.eq([&self.context.node_id]) {
+                // With one voter, an earlier attempt of the request has recovered the group.
+                if replica.voters.len() > 1 {
+                    self.require_only_copy(&map, replica.group, &lost_nodes).await?;
+                    self.force_sole_voter(replica.group).await?;
+                }
+                recovered_groups.push(replica.group);
+            }
+        }
+        Ok(recovered_groups)
+    }
+
+    async fn fetch_newest_map(&self) -> Arc<ClusterMap> {
+        let router = &self.context.cluster_router;
+        let (map, deadline) = (router.get_map(), Instant::now() + CALL_TIMEOUT);
+        let log_nodes = map.nodes.values().filter(|info| info.roles.log);
+        join_all(log_nodes.map(|info| router.fetch_map(info.address.clone(), deadline))).await;
+        router.get_map()
+    }
+
+    async fn require_only_copy(
+        &self,
+        map: &ClusterMap,
+        group: GroupId,
+        lost_nodes: &BTreeSet<NodeId>,
+    ) -> Result<(), RpcError> {
+        let is_other =
+            |host: &&NodeId| **host != self.context.node_id && !lost_nodes.contains(host);
+        for host in map.raft_groups[&group].iter().filter(is_other) {
+            let endpoint = map.get_endpoint(*host).expect("a host is in the map");
+            let replicas = self.context.call_node(&endpoint, &GetReplicaStatus).await?;
+            require!(
+                replicas.iter().all(|replica| replica.group != group || replica.last_index == 0),
+                "node {:?} also has a replica of group {group}; stop it and name it as lost too",
+                map.nodes[host].name
+            );
+        }
+        Ok(())
+    }
+
+    async fn force_sole_voter(&self, group: GroupId) -> Result<(), RpcError> {
+        tracing::warn!(%group, "continuing as the only voter, which may discard commits");
+        if group == GroupId::ROOT {
+            return self.root_service.force_sole_voter().await;
+        }
+        let replica = self.log_replicas.lock().get(&group).cloned();
+        replica.ok_or(RpcError::StaleMap)?.force_sole_voter(Command::RecoverFromMinority).await
+    }
+}
