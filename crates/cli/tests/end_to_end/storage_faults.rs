@@ -4,7 +4,7 @@ use std::fs;
 use std::os::unix::fs::FileExt;
 use std::process::Command;
 
-use piecelog_client::Bytes;
+use piecelog_client::{Bytes, ErrorKind};
 use piecelog_launcher::ClusterOptions;
 use serde_json::{Value, json};
 
@@ -147,4 +147,30 @@ fn groups_are_rebuilt_after_two_members_are_declared_lost() {
     }
     wait_for_three_copies(&cluster);
     assert_bytes_equal(&cluster.cli.read_bytes("read /file"), &data);
+}
+
+#[test]
+fn full_disks_refuse_writes_until_a_file_is_removed() {
+    let mut cluster = TestCluster::start();
+    cluster.stop().unwrap();
+    for node in cluster.nodes() {
+        let config = fs::read_to_string(&node.config_file).unwrap().replace("[limits]", "");
+        fs::write(&node.config_file, config + "\n[limits]\ndisk_capacity = '128MiB'\n").unwrap();
+    }
+    cluster.start().unwrap();
+    let data = write_file(&cluster, "/kept", 1, 1 << 20);
+    let client = cluster.connect();
+    let file = client.create("/large", false).unwrap();
+    let error = (0..128).find_map(|_| file.append(data.clone()).err()).unwrap();
+    assert_eq!(error.kind, ErrorKind::NoSpace, "{error}");
+
+    cluster.kill().unwrap();
+    cluster.start().unwrap();
+    assert_bytes_equal(&cluster.cli.read_bytes("read /kept"), &data);
+    cluster.cli.run("rm /large");
+    let file = client.create("/next", false).unwrap();
+    for _ in 0..20 {
+        wait_until("writes resume", || file.append(data.clone()).is_ok());
+    }
+    wait_for_three_copies(&cluster);
 }
