@@ -25,10 +25,11 @@ use crate::context::{Budget, Context};
 use crate::index::{BlockIndex, PlacedRecord};
 use crate::versions::VersionLog;
 
-/// The budget of a commit, and its increase for each index entry. Both exceed the cost of analyzing
-/// and pruning what the commit adds, so that this work keeps up with any commit rate.
-const COMMIT_BUDGET: usize = 128;
-const ENTRY_BUDGET: usize = 32;
+/// The budget of a commit. It leaves larger work to `AdvanceClock`, which keeps bursts short.
+const COMMIT_BUDGET: usize = 160;
+/// After this long a backlog, commits also do more work than they add, so that analysis and pruning
+/// keep up with any commit rate.
+const MAX_BACKLOG_MS: u64 = 1000;
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 enum Timer {
@@ -46,6 +47,8 @@ pub(crate) struct File {
     pub is_deleted: bool,
     /// The time of the file's entry in the timer queue of the log group.
     pub maintenance_ms: Option<u64>,
+    /// Since when every maintenance has left work undone.
+    backlog_start_ms: Option<u64>,
     fence_count: u64,
     collective_tags: OrdMap<Arc<str>, CollectiveTag>,
     /// By deadline. Deadline 0 starts a timeout at the next maintenance, when the clock is current.
@@ -61,6 +64,7 @@ impl File {
             locks: LockTable::default(),
             is_deleted: false,
             maintenance_ms: None,
+            backlog_start_ms: None,
             fence_count: 0,
             collective_tags: OrdMap::new(),
             timers: OrdSet::new(),
@@ -161,7 +165,7 @@ impl File {
             }
         };
         if let Some(record) = record {
-            context.budget = Budget(COMMIT_BUDGET + ENTRY_BUDGET * record.entry_count);
+            context.budget = self.compute_commit_budget(record, context.clock.now_ms);
             self.index.insert_record(record, version, context);
         }
         let (end, written_bytes) =
@@ -169,6 +173,12 @@ impl File {
         self.versions.push_version(kind, min_size.max(end), written_bytes, context);
         self.index.prune_blocks(&self.versions, context);
         Ok(CommitResult { version, previous_size, fence_count: self.fence_count })
+    }
+
+    fn compute_commit_budget(&self, record: PlacedRecord, now_ms: u64) -> Budget {
+        let is_behind =
+            self.backlog_start_ms.is_some_and(|start_ms| now_ms - start_ms >= MAX_BACKLOG_MS);
+        Budget(COMMIT_BUDGET + if is_behind { record.estimate_deferred_work() } else { 0 })
     }
 
     pub fn raise_fence(&mut self, increment: u64, context: &mut Context) {
@@ -214,7 +224,9 @@ impl File {
     pub fn delete_content(&mut self, context: &mut Context) {
         self.is_deleted = true;
         self.remove_all_tags();
-        self.fail_collective_tags(&format_error!(NotFound, "the file was deleted"), context);
+        let error = format_error!(NotFound, "the file was deleted");
+        self.fail_collective_tags(&error, context);
+        self.locks.fail_waits(&error.into(), &mut context.leases);
         self.versions.push_version(ChangeKind::Truncate, 0, 0, context);
         self.versions.raise_floor(self.versions.get_latest(), context);
     }
@@ -238,8 +250,10 @@ impl File {
         let latest = self.versions.get_latest();
         let is_clearing = self.is_deleted && !self.index.clear_incrementally(latest, context);
         if is_clearing || self.index.has_due_work(self.versions.get_floor()) {
+            self.backlog_start_ms.get_or_insert(now_ms);
             return Some(now_ms);
         }
+        self.backlog_start_ms = None;
         let next_timer_ms = self.timers.get_min().map(|&(deadline_ms, _)| deadline_ms.max(now_ms));
         next_timer_ms.into_iter().chain(self.versions.get_next_expiry_ms()).min()
     }

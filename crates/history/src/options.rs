@@ -37,7 +37,7 @@ impl Default for HistoryOptions {
             max_results_per_lease: 1 << 18,
             max_index_bytes: 16 << 30,
             death_queue_length: 1 << 20,
-            maintenance_budget: 16_384,
+            maintenance_budget: 8192,
             max_analysis_rows: 65_536,
             max_rewind_entries: 16_384,
             max_plan_runs: 8192,

@@ -39,6 +39,10 @@ impl Block {
         let hidden_count = self.archive.entry_count - archived_count;
         if hidden_count > 0 {
             self.entries.retain(|entry| entry.visible_bytes > 0);
+            if self.is_analysis_forced && self.usage.image_run_count > 0 {
+                // A compacted block usually stays unchanged for a long time.
+                self.entries.shrink_to_fit();
+            }
             super::shrink_if_sparse(&mut self.entries);
         }
         if self.usage.image_run_count < image_run_count {

@@ -86,6 +86,12 @@ impl LockTable {
         });
     }
 
+    pub fn fail_waits(&mut self, failure: &StoredResult, leases: &mut LeaseTable) {
+        std::mem::take(&mut self.waiting)
+            .iter()
+            .for_each(|&(key, _)| leases.replace_result(key, failure));
+    }
+
     pub fn release_lease(&mut self, lease: LeaseId, leases: &mut LeaseTable) {
         let released = Arc::make_mut(&mut self.held).extract_if(.., |held| held.0 == lease);
         if let Some(bounds) = released.map(|(_, lock)| lock.range).reduce(ByteRange::span) {

@@ -26,7 +26,7 @@ pub(crate) struct PlacedRecord<'a> {
     /// The end of the last byte written, or `base_offset` if there are no runs.
     pub end: u64,
     pub written_bytes: u64,
-    pub entry_count: usize,
+    entry_count: usize,
 }
 
 impl<'a> PlacedRecord<'a> {
@@ -65,6 +65,12 @@ impl<'a> PlacedRecord<'a> {
             ));
         }
         Ok(placed)
+    }
+
+    /// Returns a high estimate of the budget units for analyzing and pruning the record.
+    pub fn estimate_deferred_work(self) -> usize {
+        let row_count: usize = self.record.runs.iter().map(|run| run.rows.count as usize).sum();
+        128 * self.entry_count + 8 * row_count.min(MAX_ENTRIES_PER_RECORD)
     }
 
     /// Iterates over `(block index, entry)` in the order in which the entries apply.

@@ -112,3 +112,18 @@ fn locks_and_waits_match_the_model() {
         model.check_waiting(&harness);
     }
 }
+
+#[test]
+fn deleting_the_file_ends_a_wait() {
+    let mut harness = Harness::default();
+    let holder = generate_request(&mut harness, &mut SmallRng::seed_from_u64(1));
+    let [holder, waiter] = [0, 1].map(|owner| {
+        let lock = Lock { owner, mode: LockMode::Exclusive, ..holder.lock };
+        let (header, poll_timeout) = (harness.create_header(), Some(Duration::ZERO));
+        Command::SetLock(SetLock { header, file: FILE, lock, poll_timeout })
+    });
+    assert_eq!(harness.apply(holder), Ok(Output::Done));
+    assert_eq!(harness.apply(waiter.clone()), Ok(Output::Pending));
+    harness.apply(Command::DeleteFile { file: FILE.id }).unwrap();
+    assert_eq!(get_error_kind(harness.apply(waiter)), ErrorKind::NotFound);
+}

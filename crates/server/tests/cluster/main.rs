@@ -3,6 +3,7 @@
 
 mod fixture;
 mod formation;
+mod log_service;
 mod membership;
 mod monitoring;
 mod namespace;

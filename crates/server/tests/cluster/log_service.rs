@@ -1,0 +1,171 @@
+//! Leases, long polls, locks and held versions, across failovers and restarts.
+
+use std::time::Duration;
+
+use piecelog_client::{Client, File};
+use piecelog_proto::log::locks::{Lock, LockKind, LockMode, SetLock};
+use piecelog_proto::log::space::GetSpaceReport;
+use piecelog_proto::log::{OpenLease, RenewLease, RequestHeader, VersionSelector};
+use piecelog_proto::publication::NewTag;
+use piecelog_proto::{ByteRange, ErrorKind, LeaseId, Request, RpcError, Sequence, Version};
+use tokio::time::{Instant, sleep};
+
+use crate::fixture::{TestCluster, run_cluster};
+
+/// The lease timeout of the fixture is 10 s.
+const MOST_OF_LEASE_TIMEOUT: Duration = Duration::from_secs(8);
+
+async fn call_log<R: Request>(
+    client: &Client,
+    file: &File,
+    request: &R,
+) -> Result<R::Response, RpcError> {
+    let deadline = Instant::now() + Duration::from_secs(60);
+    client
+        .router()
+        .call_group(file.key().group, request, deadline)
+        .await
+        .map_err(|failure| failure.error)
+}
+
+async fn open_lease(client: &Client, file: &File) -> LeaseId {
+    let request = OpenLease { group: file.key().group, client: "test".into() };
+    call_log(client, file, &request).await.unwrap()
+}
+
+async fn renew_lease(client: &Client, file: &File, lease: LeaseId) -> Result<(), RpcError> {
+    let request = RenewLease { group: file.key().group, lease, settled: Default::default() };
+    call_log(client, file, &request).await
+}
+
+/// Cuts the power of the file's log leader, and returns its index.
+async fn stop_leader(cluster: &mut TestCluster, client: &Client, file: &File) -> usize {
+    file.stat().await.unwrap();
+    let leader = client.router().get_presumed_leader(file.key().group);
+    let index = (0..3).find(|&index| Some(cluster.get_node_id(index)) == leader).unwrap();
+    cluster.cut_power(index);
+    index
+}
+
+fn create_tag(name: &str) -> NewTag {
+    NewTag { name: name.into(), ..NewTag::default() }
+}
+
+#[test]
+fn lease_expires_only_after_a_whole_timeout_under_one_leader() {
+    run_cluster(3, async |cluster, client| {
+        let file = client.create("/file", false).await.unwrap();
+        let lease = open_lease(client, &file).await;
+        sleep(MOST_OF_LEASE_TIMEOUT).await;
+        stop_leader(cluster, client, &file).await;
+        for _ in 0..3 {
+            sleep(MOST_OF_LEASE_TIMEOUT).await;
+            assert_eq!(renew_lease(client, &file, lease).await, Ok(()));
+        }
+        sleep(Duration::from_secs(12)).await;
+        assert_eq!(renew_lease(client, &file, lease).await, Err(RpcError::LeaseEnded));
+    });
+}
+
+#[test]
+fn lock_survives_a_failover_and_passes_on_when_its_lease_expires() {
+    run_cluster(3, async |cluster, client| {
+        let file = client.create("/file", false).await.unwrap();
+        let (kind, range, mode) = (LockKind::Fcntl, ByteRange::new(0, 10), LockMode::Exclusive);
+        let create_request = |lease| SetLock {
+            header: RequestHeader { lease, sequence: Sequence(0), settled: Default::default() },
+            file: file.key(),
+            lock: Lock { kind, owner: 1, process_id: 1, range, mode },
+            poll_timeout: Some(MOST_OF_LEASE_TIMEOUT),
+        };
+        let holder = create_request(open_lease(client, &file).await);
+        assert_eq!(call_log(client, &file, &holder).await, Ok(true));
+        stop_leader(cluster, client, &file).await;
+        let waiter = create_request(open_lease(client, &file).await);
+        assert_eq!(call_log(client, &file, &waiter).await, Ok(false));
+        assert_eq!(call_log(client, &file, &waiter).await, Ok(true));
+        assert_eq!(
+            renew_lease(client, &file, holder.header.lease).await,
+            Err(RpcError::LeaseEnded)
+        );
+    });
+}
+
+#[test]
+fn collective_tag_survives_a_failover_and_wakes_all_waiters_at_once() {
+    run_cluster(3, async |cluster, client| {
+        let file = client.create("/file", false).await.unwrap();
+        let other_file = cluster.connect_client().await.open("/file").await.unwrap();
+        let join = async |file: &File, rank| {
+            (file.add_collective_tag(create_tag("step-1"), rank, 2, None).await, Instant::now())
+        };
+        let reader = async {
+            (
+                file.wait_for_version(VersionSelector::Tag("step-*".into()), None).await,
+                Instant::now(),
+            )
+        };
+        let last_rank = async {
+            sleep(Duration::from_secs(1)).await;
+            stop_leader(cluster, client, &file).await;
+            sleep(Duration::from_secs(3)).await;
+            other_file.append("step".into()).await.unwrap();
+            join(&other_file, 1).await
+        };
+        let (first, reader, last) = futures::join!(join(&file, 0), reader, last_rank);
+        for (result, wake_time) in [&first, &reader, &last] {
+            assert_eq!(*result, Ok(Version(1)));
+            assert!(*wake_time - last.1 < Duration::from_millis(10));
+        }
+    });
+}
+
+#[test]
+fn minority_serves_only_numbered_and_stale_reads() {
+    run_cluster(3, async |cluster, client| {
+        let file = client.create("/file", false).await.unwrap();
+        file.append("data".into()).await.unwrap();
+        sleep(Duration::from_secs(1)).await;
+        (0..2).for_each(|index| cluster.cut_power(index));
+        let read_number =
+            |version| file.read_version(0, 0, VersionSelector::Number(Version(version)));
+        assert_eq!(read_number(1).await.unwrap().size, 4);
+        assert_eq!(file.read_stale(0, 0).await.unwrap().version, Version(1));
+        assert_eq!(read_number(2).await.unwrap_err().kind, ErrorKind::Unavailable);
+        assert_eq!(file.read(0, 0).await.unwrap_err().kind, ErrorKind::Unavailable);
+        cluster.start_nodes(0..2).await;
+    });
+}
+
+#[test]
+fn tag_and_clone_stay_exact_through_compaction_reclamation_and_a_restart() {
+    run_cluster(3, async |cluster, client| {
+        let source = client.create("/source", false).await.unwrap();
+        let mut expected = Vec::new();
+        for index in 0..100 {
+            source.write(u64::from(index) * 100, vec![index; 300].into()).await.unwrap();
+            expected.splice(usize::from(index) * 100.., [index; 300]);
+        }
+        let clone = source.clone_to("/clone", VersionSelector::Latest).await.unwrap();
+        let tagged = source.clone_to("/tagged", VersionSelector::Latest).await.unwrap();
+        client.remove("/source").await.unwrap();
+        tagged.add_tag(create_tag("old"), VersionSelector::Latest).await.unwrap();
+        tagged.write(0, vec![0xff; expected.len()].into()).await.unwrap();
+        for file in [&clone, &tagged] {
+            file.set_retention(Some(Duration::ZERO), Some(0)).await.unwrap();
+        }
+        sleep(Duration::from_secs(60)).await;
+        (0..3).for_each(|index| cluster.cut_power(index));
+        cluster.start_nodes(0..3).await;
+
+        let (length, old) = (expected.len() as u64, VersionSelector::Tag("old".into()));
+        assert_eq!(tagged.read_version(0, length, old).await.unwrap().data, expected);
+        let snapshot = clone.pin(VersionSelector::Latest).await.unwrap();
+        assert_eq!(snapshot.read(0, length).await.unwrap(), expected);
+        assert_eq!(snapshot.count_fragments(0, length).await.unwrap(), 1);
+        let report = call_log(client, &clone, &GetSpaceReport { group: clone.key().group }).await;
+        let files = report.unwrap().files;
+        assert!(files.iter().all(|file| file.file != source.key().id));
+        assert_eq!(files[0].held_versions[0].tags, ["old"]);
+    });
+}

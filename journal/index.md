@@ -1,0 +1,74 @@
+# The versioned index
+
+## Problem
+
+One file takes up to 500,000 commits a second, and every version of the last minute stays readable. A commit may cost
+about 2 µs. A block can hold a million retained overwrites, and must still resolve quickly at any of them. Pruning must
+release exactly what no retained version shows, without stalling commits.
+
+All figures come from `cargo run --release -p piecelog-history --example index_benchmark`, on one core of a 32-core AMD
+EPYC VM that other jobs kept fully busy. Repeats differed by up to a factor of two, so variants ran at the same time.
+
+## Blocks: intervals instead of checkpoints
+
+The starting design kept a run list per block, with checkpoints of what is visible. Options:
+
+| Option | Verdict |
+|---|---|
+| Checkpoints | Not built. An image must rewrite later checkpoints, and each pruning pass repeats the geometry: an estimated 25 µs per write at 500 fragments per block |
+| On each write, walk back through the list and subtract overlaps | Not built. Quadratic: a record of 524,288 runs in one block takes 10^11 steps |
+| Give each entry the interval of versions in which it is visible | Chosen |
+
+Geometry runs once per entry. When a block has half as many new entries as analyzed ones, both are replayed into an
+extent map, and an entry whose last byte is overwritten gets its `hidden_at` version. Reads and pruning then only compare
+versions. `hidden_at` needs only to be an upper bound, so analysis may be late, or skipped for a block with over 65,536
+rows, without changing any read.
+
+Hidden entries leave the list that latest-version reads scan. They arrive in order of `hidden_at`, which is the order
+of pruning, and are stored in about √n batches, each sorted by version. With 1.2 million retained 4 KiB writes in one
+block, resolving that block took 8.5 µs (p99 13 µs) at the latest version and 19 µs (p99 27 µs) at a random one.
+
+A run is split at block boundaries and stored inline, at 56 bytes per block. A hierarchy of block sizes would store
+large strides once, but would hide them from pruning and compaction. A limit of 4,194,304 entries per version bounds
+them instead. A truncation adds one zero entry per block with data, for the same reason.
+
+## Tables: cache misses, not geometry
+
+I expected overlap analysis to dominate. It did not: the first version took nearly as long for 4-byte writes to one offset
+(2.6 µs) as for 4 KiB writes all over one block (3.2 µs). Leases, pieces and blocks were each in a persistent
+B-tree (`imbl`), and each lookup missed the cache several times.
+
+Median and range of five runs, in µs per 4 KiB commit, without the pruning done by clock commands:
+
+| Variant | 2 GiB file, 12,000 leases | 64 MiB file, 64 leases |
+|---|---|---|
+| Three B-trees | 4.10 (3.81 to 4.67) | 1.68 (1.38 to 2.23) |
+| Liveness as two bits per piece in its lease; leases and blocks in pages of 64; newest result inline | 1.84 (1.71 to 2.14) | 1.40 (1.20 to 1.49) |
+| Also `triomphe::Arc` (no atomic write in `make_mut`) and the next due version cached in the block | 1.77 (1.14 to 2.32) | 1.29 (1.11 to 1.47) |
+
+The three parts of the second row were not measured separately. It also cut the resident memory of the 2 GiB case from
+494 to 284 MiB, because only a piece that is not exactly one entry has a reference count. The gain of the third row is
+within the noise.
+
+## Time
+
+A commit carries no timestamp, and an idle group logs no clock commands. Stamping a version with the replicated clock
+would therefore expire it early, as soon as the clock caught up. Every timeout starts at the first clock command after
+its cause instead. Clock commands first carried elapsed time. That loses the time of each refused proposal, and lets two
+racing proposals apply out of order, so they now carry the clock's absolute value.
+
+## Superseded images
+
+A quiet file that gets one byte every 20 s is compacted each time, and kept every 1 MiB image for a day. An image above
+the retention floor is redundant, so the next image of the block removes it. Removing all of them would keep the oldest
+retained version fragmented forever. An image therefore stays if a held version may read it, or if it will release
+three times its own size. That ratio needs no timer, and keeps retained images smaller than the writes between them.
+
+## What the tests found
+
+- A plan that was cut inside a block went on with the rest of that block, whose runs then overwrote the first part.
+  The model test failed on its first seeds.
+- After a skipped analysis, visible bytes are overestimated, so even a write of the whole block never brought them to
+  zero, and a deleted file leaked. Only the profile with tiny limits reached this.
+- A plan over deeply overlapping runs advanced one byte per request. The model test required only some progress;
+  the cluster simulation timed out.
