@@ -55,7 +55,7 @@ impl Cleaner {
         }
     }
 
-    /// Recycles empty segments, and keeps as many free files as the recent puts have filled.
+    /// Recycles empty segments, and keeps free files in proportion to the rate of puts.
     async fn manage_space(&self, recent_put_bytes: u64) -> io::Result<()> {
         let Disk { options, directory, .. } = &*self.disk;
         let empty_segments = list_empty_segments(self.catalog.lock().iterate_segments(&self.disk));
@@ -64,7 +64,7 @@ impl Cleaner {
         }
         let used_bytes = self.catalog.lock().count_used_bytes(&self.disk);
         let is_file_system_full = self.disk.measure_free_space(used_bytes).await?;
-        let surplus_bytes = if is_file_system_full { 0 } else { recent_put_bytes };
+        let surplus_bytes = if is_file_system_full { 0 } else { recent_put_bytes / 4 };
         let surplus_count = surplus_bytes.div_ceil(options.segment_bytes) as usize;
         directory.trim_pool(RESERVED_FILE_COUNT + surplus_count).await?;
         // A store with few segments gains nothing from cleaning, so it needs no reserve.

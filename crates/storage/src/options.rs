@@ -11,12 +11,16 @@ pub struct StoreOptions {
     pub capacity_bytes: Option<u64>,
     /// Puts leave this much of the file system, but at most a tenth, to the logs and the cleaner.
     pub reserved_bytes: u64,
-    /// A put fails with `Overloaded` while this many bytes wait for its writer.
+    /// A put fails with `Overloaded` while this many bytes wait for each writer.
     pub max_queued_bytes: u64,
     /// A batch takes no further piece once it has this size.
     pub max_batch_bytes: u64,
     /// Pieces of at least this size have their own writer, so that they do not delay small ones.
     pub large_piece_bytes: u64,
+    /// The number of additional writers. One writer cannot copy and fsync at the same time.
+    pub overflow_writer_count: usize,
+    /// A put goes to an overflow writer while its usual writer has this many bytes queued.
+    pub overflow_bytes: u64,
     /// The cleaner of a busy disk runs while there is more garbage than this per live byte.
     pub busy_garbage_ratio: f64,
     /// The same limit for a disk that is idle or nearly full.
@@ -32,12 +36,14 @@ pub struct StoreOptions {
 impl Default for StoreOptions {
     fn default() -> Self {
         Self {
-            segment_bytes: 32 << 20,
+            segment_bytes: 24 << 20,
             capacity_bytes: None,
             reserved_bytes: 1 << 30,
-            max_queued_bytes: 256 << 20,
+            max_queued_bytes: 96 << 20,
             max_batch_bytes: 8 << 20,
             large_piece_bytes: 256 << 10,
+            overflow_writer_count: 2,
+            overflow_bytes: 512 << 10,
             busy_garbage_ratio: 0.7,
             idle_garbage_ratio: 0.05,
             idle_window: Duration::from_secs(5),

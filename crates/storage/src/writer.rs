@@ -1,9 +1,10 @@
 //! Admits puts, and commits them in groups: one fsync covers everything that was waiting.
 
-use std::io;
+use std::cmp::Reverse;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
+use std::{io, iter};
 
 use parking_lot::Mutex;
 use piecelog_proto::{PieceId, RpcError, format_error};
@@ -29,9 +30,16 @@ enum Job {
     Flush(oneshot::Sender<()>),
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum QueueKind {
+    SmallPieces,
+    LargePieces,
+    Overflow,
+}
+
 struct Queue {
     disk: Arc<Disk>,
-    is_for_large_pieces: bool,
+    kind: QueueKind,
     sender: mpsc::UnboundedSender<Job>,
     queued_bytes: u64,
     failure_time: Option<Instant>,
@@ -58,11 +66,15 @@ impl Writers {
         let mut tasks = Vec::new();
         for disk in disks {
             let spare_segment = Some(SpareSegment::default());
-            for is_for_large_pieces in [false, true] {
+            let overflow_kinds =
+                iter::repeat_n(QueueKind::Overflow, disk.options.overflow_writer_count);
+            for kind in
+                [QueueKind::SmallPieces, QueueKind::LargePieces].into_iter().chain(overflow_kinds)
+            {
                 let (sender, receiver) = mpsc::unbounded_channel();
                 admission.lock().queues.push(Queue {
                     disk: disk.clone(),
-                    is_for_large_pieces,
+                    kind,
                     sender,
                     queued_bytes: 0,
                     failure_time: None,
@@ -148,12 +160,21 @@ impl Admission {
 /// Selects the shortest queue of a healthy disk with space, and on a tie the emptiest disk.
 fn select_queue(queues: &mut [Queue], stored_bytes: u64) -> Result<&mut Queue, RpcError> {
     let is_eligible = |queue: &&mut Queue| {
-        queue.is_for_large_pieces == (stored_bytes >= queue.disk.options.large_piece_bytes)
-            && queue.disk.get_free_bytes() >= stored_bytes
+        let is_large = stored_bytes >= queue.disk.options.large_piece_bytes;
+        let other_kind = if is_large { QueueKind::SmallPieces } else { QueueKind::LargePieces };
+        queue.kind != other_kind && queue.disk.get_free_bytes() >= stored_bytes
     };
     let queue = queues.iter_mut().filter(is_eligible).min_by_key(|queue| {
         let has_failed = queue.failure_time.is_some_and(|time| time.elapsed() < FAILURE_PENALTY);
-        (has_failed, queue.queued_bytes, std::cmp::Reverse(queue.disk.get_free_bytes()))
+        let load_level = queue.queued_bytes / queue.disk.options.overflow_bytes;
+        let is_overflow = queue.kind == QueueKind::Overflow;
+        (
+            has_failed,
+            load_level,
+            is_overflow,
+            queue.queued_bytes,
+            Reverse(queue.disk.get_free_bytes()),
+        )
     });
     let queue = queue.ok_or_else(|| {
         format_error!(NoSpace, "no disk of the storage node has space for {stored_bytes} bytes")

@@ -74,6 +74,7 @@ fn a_known_id_accepts_only_the_same_content() {
 fn flush_waits_for_earlier_puts_and_a_full_queue_refuses_more() {
     let mut setup = Setup::default();
     setup.options.max_queued_bytes = 10_000;
+    setup.options.overflow_writer_count = 0;
     setup.run(1, async |fixture| {
         for number in 0..10 {
             let piece = build_piece_with_length(number, 1000);

@@ -9,8 +9,8 @@ use crate::fixture::{
     Fixture, SEGMENT_BYTES, Setup, build_piece, get_error_kind, wait_for_cleaner,
 };
 
-/// Three open segments, a spare one and two reserved files.
-const FIXED_BYTES: u64 = 6 * SEGMENT_BYTES;
+/// Five open segments, a spare one and two reserved files.
+const FIXED_BYTES: u64 = 8 * SEGMENT_BYTES;
 
 fn assert_usage_at_most(fixture: &Fixture, max_ratio: f64) {
     let piece_bytes = fixture.store.get_statistics().piece_bytes;
