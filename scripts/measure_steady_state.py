@@ -41,8 +41,8 @@ class Cluster:
 
     def collect_sample(self, second: float) -> Sample:
         """Storage counters are means per node, and log counters are totals."""
-        process = subprocess.run(self.build_client_command("status"), capture_output=True)
-        status = json.loads(process.stdout)
+        command = self.build_client_command("status")
+        status = json.loads(subprocess.run(command, check=False, capture_output=True).stdout)
         stores = [node["storage"] for node in status["nodes"] if node["storage"]]
         logs = [group["log"] for group in status["raft_groups"] if group["log"]]
         return {

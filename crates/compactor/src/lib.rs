@@ -5,8 +5,8 @@
 //! ordinary client. An image changes no content, so neither has state that must survive a crash,
 //! and a repeated or abandoned task only wastes work.
 
+mod activity;
 mod ranking;
-mod read_heat;
 mod scheduler;
 mod survey;
 mod worker;

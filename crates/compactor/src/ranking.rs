@@ -25,14 +25,22 @@ pub(crate) struct Candidate {
     pub is_delta: bool,
 }
 
+/// What is known of a block besides its statistics.
+pub(crate) struct BlockContext {
+    pub read_count: u32,
+    pub is_idle: bool,
+    /// An older retained version keeps the fragments beneath the block's image.
+    pub lacks_base_image: bool,
+    pub mean_write_bytes: u64,
+}
+
 /// Returns `None` if the block is not worth compacting.
 pub(crate) fn rate_block(
     block: &BlockStatistics,
-    read_count: u32,
-    is_idle: bool,
-    mean_write_bytes: u64,
+    context: BlockContext,
     options: &SchedulerOptions,
 ) -> Option<Candidate> {
+    let BlockContext { read_count, is_idle, lacks_base_image, mean_write_bytes } = context;
     let cost_bytes = block.visible_bytes + REWRITE_FETCH_COUNT * options.fetch_cost_bytes;
     // For a fixed budget, the mean read cost is lowest if a block is rewritten at a frequency
     // proportional to the square root of its read rate.
@@ -48,7 +56,11 @@ pub(crate) fn rate_block(
         && write_count >= MIN_DELTA_WRITE_COUNT
         && (block.stored_bytes as f64) < block.visible_bytes as f64 * MAX_DELTA_SPACE_RATIO;
     let cost_bytes = if is_delta { write_count * mean_write_bytes } else { cost_bytes };
-    let is_due = if is_idle { !is_fully_compacted(block) } else { is_delta || score >= 1.0 };
+    let is_due = if is_idle {
+        lacks_base_image || !is_fully_compacted(block)
+    } else {
+        is_delta || score >= 1.0
+    };
     let block = (block.file, block.block_index);
     is_due.then_some(Candidate { block, score, cost_bytes, is_idle, is_delta })
 }

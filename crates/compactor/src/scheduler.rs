@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use piecelog_history::{BlockStatistics, LogState};
+use piecelog_history::{BlockStatistics, FileStatistics, LogState};
 use piecelog_proto::compaction::{
     BLOCK_BYTES, CompactionBacklog, CompactionTask, TakeCompactionTasks,
 };
@@ -15,8 +15,8 @@ use piecelog_proto::{ByteRange, FileId, FileKey, GroupId, NodeId, Version};
 use tokio::time::Instant;
 
 use crate::BlockKey;
-use crate::ranking::{Candidate, rate_block};
-use crate::read_heat::ReadHeat;
+use crate::activity::Activity;
+use crate::ranking::{BlockContext, Candidate, rate_block};
 use crate::survey::Survey;
 
 const MAX_CANDIDATE_COUNT: usize = 1024;
@@ -80,12 +80,12 @@ struct SchedulerState {
 pub struct Scheduler {
     options: SchedulerOptions,
     state: Mutex<SchedulerState>,
-    read_heat: Mutex<ReadHeat>,
+    activity: Mutex<Activity>,
 }
 
 impl Scheduler {
     pub fn new(options: SchedulerOptions) -> Self {
-        Self { options, state: Mutex::default(), read_heat: Mutex::new(ReadHeat::new()) }
+        Self { options, state: Mutex::default(), activity: Mutex::new(Activity::new()) }
     }
 
     /// Raises the priority of the blocks that the ascending `ranges` touch.
@@ -93,11 +93,11 @@ impl Scheduler {
         let block_bytes = self.options.block_bytes;
         let list_indexes =
             |range: &ByteRange| range.start / block_bytes..range.end.div_ceil(block_bytes);
-        let mut read_heat = self.read_heat.lock();
+        let mut activity = self.activity.lock();
         let mut previous_index = None;
         for index in ranges.iter().flat_map(list_indexes).take(MAX_RECORDED_BLOCKS_PER_READ) {
             if previous_index.replace(index) != Some(index) {
-                read_heat.record_read((file, index));
+                activity.record_read((file, index));
             }
         }
     }
@@ -112,7 +112,7 @@ impl Scheduler {
         self.credit_budget(state, log);
         if state.last_survey_time.is_none_or(|time| time.elapsed() >= MIN_SURVEY_INTERVAL) {
             state.last_survey_time = Some(Instant::now());
-            self.read_heat.lock().decay_counts();
+            self.activity.lock().decay_counts();
             let candidates = state.survey.find_candidates(log, |block| self.rate_block(log, block));
             state.merge_candidates(candidates);
         }
@@ -145,11 +145,18 @@ impl Scheduler {
     }
 
     fn rate_block(&self, log: &LogState, block: &BlockStatistics) -> Option<Candidate> {
-        let is_idle = self.is_idle(block.idle_ms)
-            && log.get_file_statistics(block.file).is_some_and(|file| self.is_idle(file.idle_ms));
-        let read_count = self.read_heat.lock().get_read_count((block.file, block.block_index));
-        let mean_write_bytes = log.get_ingested_bytes() / log.get_commit_count().max(1);
-        rate_block(block, read_count, is_idle, mean_write_bytes, &self.options)
+        let file = self.is_idle(block.idle_ms).then(|| log.get_file_statistics(block.file));
+        let idle_file = file.flatten().filter(|file| self.is_idle(file.idle_ms));
+        let (key, activity) = ((block.file, block.block_index), self.activity.lock());
+        let context = BlockContext {
+            read_count: activity.get_read_count(key),
+            is_idle: idle_file.is_some(),
+            lacks_base_image: idle_file.is_some_and(|file| {
+                activity.is_provisional(key) && find_base_version(&file, block).is_some()
+            }),
+            mean_write_bytes: log.get_ingested_bytes() / log.get_commit_count().max(1),
+        };
+        rate_block(block, context, &self.options)
     }
 
     /// Takes the best candidates that are still due, and charges them to the budget.
@@ -174,6 +181,7 @@ impl Scheduler {
             {
                 let cost_bytes = if current.is_idle { 0 } else { current.cost_bytes };
                 state.budget_bytes = state.budget_bytes.saturating_sub(cost_bytes);
+                self.activity.lock().record_compaction(current.block, !current.is_idle);
                 blocks.push((current.is_delta, current.block));
             }
         }
@@ -186,19 +194,21 @@ impl Scheduler {
         let (id, block_bytes) = (blocks[0].0, self.options.block_bytes);
         let get_range =
             |&(_, index): &BlockKey| ByteRange::new(index * block_bytes, (index + 1) * block_bytes);
-        let has_write_after = |&version: &Version| {
-            let mut statistics = blocks.iter().filter_map(|&block| get_statistics(log, block));
-            statistics.any(|block| block.last_version > version)
-        };
         let idle_file = log.get_file_statistics(id).filter(|file| self.is_idle(file.idle_ms));
-        let floor = idle_file.map(|file| file.history_floor).filter(|&floor| floor > Version(0));
+        let base_version = (blocks.iter())
+            .find_map(|&block| find_base_version(&idle_file?, &get_statistics(log, block)?));
         CompactionTask {
             file: FileKey { group, id },
             ranges: blocks.iter().map(get_range).collect(),
-            base_version: floor.filter(has_write_after),
+            base_version,
             delta_piece_bytes: None,
         }
     }
+}
+
+/// Returns the oldest version that an idle file will retain, if it differs in `block`.
+fn find_base_version(file: &FileStatistics, block: &BlockStatistics) -> Option<Version> {
+    (Version(1)..block.last_version).contains(&file.history_floor).then_some(file.history_floor)
 }
 
 fn get_statistics(log: &LogState, (file, index): BlockKey) -> Option<BlockStatistics> {
