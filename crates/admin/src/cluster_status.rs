@@ -6,7 +6,7 @@ use std::fmt;
 
 use futures::StreamExt;
 use piecelog_client::Client;
-use piecelog_proto::cluster::{ClusterMap, QUORUM_COUNT, StorageGroup};
+use piecelog_proto::cluster::{ClusterMap, QUORUM_COUNT, REPLICA_COUNT, StorageGroup};
 use piecelog_proto::log::LogGroupStatus;
 use piecelog_proto::storage::StorageStatus;
 use piecelog_proto::{Epoch, GroupId, NodeId, StorageGroupId};
@@ -56,6 +56,8 @@ pub struct ClusterStatus {
 pub struct SpaceStatus {
     /// One copy of the pieces to which a retained version refers.
     pub retained_bytes: u64,
+    /// An estimate of one copy of the other stored pieces: dead, orphaned or not yet committed.
+    pub awaiting_reclamation_bytes: u64,
     /// All copies of all pieces that have not been reclaimed.
     pub stored_bytes: u64,
     /// The size of all segment files.
@@ -163,9 +165,13 @@ fn sum_logs(groups: &[RaftGroupStatus], get_value: fn(&LogGroupStatus) -> u64) -
 
 impl SpaceStatus {
     fn new(nodes: &[NodeStatus], groups: &[RaftGroupStatus]) -> Self {
+        let retained_bytes = sum_logs(groups, |log| log.live_piece_bytes);
+        let stored_bytes = sum_storage(nodes, |storage| storage.piece_bytes);
         Self {
-            retained_bytes: sum_logs(groups, |log| log.live_piece_bytes),
-            stored_bytes: sum_storage(nodes, |storage| storage.piece_bytes),
+            retained_bytes,
+            awaiting_reclamation_bytes: (stored_bytes / REPLICA_COUNT as u64)
+                .saturating_sub(retained_bytes),
+            stored_bytes,
             used_bytes: sum_storage(nodes, |storage| storage.used_bytes),
             free_bytes: sum_storage(nodes, |storage| storage.free_bytes),
         }

@@ -3,6 +3,7 @@
 //! The serialized form of each report is the JSON that both of them return.
 
 mod cluster_status;
+mod data_usage;
 mod fsck;
 mod node_status;
 mod operations;
@@ -13,10 +14,11 @@ mod versions;
 pub use cluster_status::{
     ClusterStatus, Health, RaftGroupStatus, SpaceStatus, StorageGroupStatus, collect_cluster_status,
 };
+pub use data_usage::{DataUsage, FileUsage, VersionHolders, collect_data_usage, find_paths};
 pub use fsck::{FileDamage, FsckReport, verify_path};
 pub use node_status::NodeStatus;
 pub use operations::{
-    change_node, create_token, find_node, list_tokens, revoke_token, set_settings,
+    change_node, create_token, find_node, list_tokens, recover_groups, revoke_token, set_settings,
 };
 pub use path_status::{
     FileSummary, PathKind, PathStatus, describe_path, get_path_status, list_directory,

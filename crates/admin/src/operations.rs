@@ -1,29 +1,85 @@
 //! Requests that need an admin token: changes to nodes, settings and tokens.
 
+use std::fmt::Display;
 use std::time::Duration;
 
-use piecelog_client::{Client, Result};
-use piecelog_proto::cluster::{ClusterMap, ClusterSettings, NodeState};
+use piecelog_client::{Client, Error, Result};
+use piecelog_proto::cluster::{ClusterMap, ClusterSettings, Endpoint, NodeState};
 use piecelog_proto::membership::{
-    ChangeNode, CreateToken, ListTokens, NodeChange, RevokeToken, SetClusterSettings, TokenInfo,
+    ChangeNode, CreateToken, ListTokens, NodeChange, RecoverGroups, RevokeToken,
+    SetClusterSettings, TokenInfo,
 };
 use piecelog_proto::{GroupId, NodeId, Request, Role, RpcError, format_error};
 use piecelog_rpc::Secret;
 use tokio::time::Instant;
 
+const RETRY_DELAY: Duration = Duration::from_millis(200);
+
 /// Finds a node by its name, address or ID. A lost identity matches only if it has no successor.
 pub fn find_node(map: &ClusterMap, node: &str) -> Result<NodeId> {
-    let matches = map.nodes.iter().filter(|(id, member)| {
+    Ok(find_identities(map, node)?[0])
+}
+
+/// Returns one or more identities, of which the lost ones come last.
+fn find_identities(map: &ClusterMap, node: &str) -> Result<Vec<NodeId>> {
+    let mut matches = Vec::from_iter(map.nodes.iter().filter(|(id, member)| {
         member.name == node || &*member.address == node || id.to_string() == node
-    });
-    match matches.min_by_key(|(_, member)| member.state == NodeState::Lost) {
-        Some((&id, _)) => Ok(id),
-        None => Err(format_error!(NotFound, "no node has the name, address or ID {node:?}")),
+    }));
+    if matches.is_empty() {
+        return Err(format_error!(NotFound, "no node has the name, address or ID {node:?}"));
     }
+    matches.sort_by_key(|(_, member)| member.state == NodeState::Lost);
+    Ok(matches.into_iter().map(|(&id, _)| id).collect())
 }
 
 pub async fn change_node(client: &Client, node: NodeId, change: NodeChange) -> Result<()> {
     send_change(client, &ChangeNode { node, change }).await
+}
+
+/// Rebuilds every Raft group that lost its majority with `lost_nodes`, declares those nodes lost,
+/// and returns the rebuilt groups. Commits that only the lost nodes had are discarded.
+pub async fn recover_groups(client: &Client, lost_nodes: &[String]) -> Result<Vec<GroupId>> {
+    let map = client.router().get_map();
+    let mut request = RecoverGroups { lost_nodes: Vec::new() };
+    for node in lost_nodes {
+        request.lost_nodes.extend(find_identities(&map, node)?.last());
+    }
+    let survivors = map.nodes.iter().filter(|(id, node)| {
+        node.roles.log && node.state != NodeState::Lost && !request.lost_nodes.contains(id)
+    });
+    let mut groups = Vec::new();
+    for endpoint in survivors.filter_map(|(&id, _)| map.get_endpoint(id)) {
+        match send_recovery(client, &endpoint, &request).await {
+            Ok(recovered) => groups.extend(recovered),
+            Err(RpcError::Failed(error)) if groups.is_empty() => return Err(error),
+            Err(error) => return Err(describe_incomplete_recovery(error)),
+        }
+    }
+    for &node in &request.lost_nodes {
+        change_node(client, node, NodeChange::DeclareLost)
+            .await
+            .map_err(describe_incomplete_recovery)?;
+    }
+    Ok(groups)
+}
+
+async fn send_recovery(
+    client: &Client,
+    endpoint: &Endpoint,
+    request: &RecoverGroups,
+) -> Result<Vec<GroupId>, RpcError> {
+    let deadline = compute_deadline(client);
+    loop {
+        match client.router().pool().call(endpoint, request, deadline).await {
+            Err(RpcError::Refused(_)) if Instant::now() + RETRY_DELAY < deadline => {}
+            result => return result,
+        }
+        tokio::time::sleep(RETRY_DELAY).await;
+    }
+}
+
+fn describe_incomplete_recovery(cause: impl Display) -> Error {
+    format_error!(OutcomeUnknown, "the recovery is incomplete and can be repeated: {cause}")
 }
 
 pub async fn set_settings(client: &Client, settings: ClusterSettings) -> Result<()> {

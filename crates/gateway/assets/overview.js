@@ -22,12 +22,22 @@ import {
 const HEALTH_TONES = { healthy: "teal", degraded: "amber", unavailable: "red" };
 const NODE_TONES = { up: "teal", draining: "amber", down: "red", lost: "red" };
 const QUORUM_COUNT = 2;
+const MAX_USAGE_ROW_COUNT = 5;
+const SPACE_CATEGORIES = [
+  { key: "visible_bytes", label: "visible", tone: "blue" },
+  { key: "history_bytes", label: "history", tone: "teal" },
+  { key: "tagged_bytes", label: "tagged", tone: "violet" },
+  { key: "pinned_bytes", label: "pinned", tone: "amber" },
+  { key: "awaiting_reclamation_bytes", label: "to reclaim", tone: "gray" },
+];
 
 export async function renderOverview() {
-  const [status, activity] = await Promise.all([fetchJson("status"), fetchJson("activity")]);
+  const reports = ["status", "activity", "hot-files", "usage"].map((name) => fetchJson(name));
+  const [status, samples, hotFiles, usage] = await Promise.all(reports);
   return [
     renderHealth(status),
-    createBlock("row", renderTraffic(activity.samples)),
+    createBlock("row", renderTraffic(samples)),
+    createBlock("row", renderHotFiles(hotFiles), renderSpace(status.space, usage)),
     createBlock("row", renderNodes(status), renderRaftGroups(status.raft_groups)),
   ];
 }
@@ -82,6 +92,61 @@ function renderTraffic(samples) {
     ),
     renderChart("Commit latency at the leaders", latencySeries, formatMilliseconds),
   ];
+}
+
+const renderFileName = (file) =>
+  file.path ? createPathLink(file.path) : `removed file ${file.file_id}`;
+
+function renderHotFiles(files) {
+  const renderShare = (file) =>
+    createStackedBar([{ value: file.writes_per_second, tone: "blue" }], files[0].writes_per_second);
+  const columns = [
+    ["File", renderFileName],
+    ["", renderShare, "wide"],
+    ["Writes/s", (file) => formatNumber(file.writes_per_second), "number"],
+    ["Throughput", (file) => formatThroughput(file.write_bytes_per_second), "number"],
+    ["Version", (file) => formatCount(file.version), "number"],
+  ];
+  return createCard("Hot files", createTable(columns, files, "No file is being written."));
+}
+
+const listSegments = (usage) =>
+  SPACE_CATEGORIES.map((category) => ({ ...category, value: usage[category.key] ?? 0 }));
+const countBytes = (usage) => listSegments(usage).reduce((sum, { value }) => sum + value, 0);
+
+function renderSpace(space, usage) {
+  const total = { ...space, ...usage };
+  const legend = listSegments(total).map(({ label, value, tone }) => ({
+    label: `${formatSize(value)} ${label}`,
+    tone,
+  }));
+  const columns = [
+    ["File", renderFileName],
+    ["", (file) => createStackedBar(listSegments(file), countBytes(usage.files[0])), "wide"],
+    ["Data", (file) => formatSize(countBytes(file)), "number"],
+  ];
+  const files = usage.files.slice(0, MAX_USAGE_ROW_COUNT);
+  return createCard(
+    "Space per replica",
+    createStackedBar(listSegments(total), countBytes(total)),
+    createLegend(legend),
+    createTable(columns, files, "No file holds data."),
+    renderHeldVersions(usage.files),
+  );
+}
+
+function renderHeldVersions(files) {
+  const versions = files
+    .flatMap((file) => file.held_versions.map((held) => ({ ...held, file })))
+    .filter((held) => held.held_bytes > 0)
+    .sort((left, right) => right.held_bytes - left.held_bytes)
+    .slice(0, MAX_USAGE_ROW_COUNT);
+  const columns = [
+    ["Held version", ({ file, version }) => [renderFileName(file), `@${version}`]],
+    ["Held by", ({ holders }) => holders.join(", "), "wide"],
+    ["Data", (held) => formatSize(held.held_bytes), "number"],
+  ];
+  return versions.length > 0 ? createTable(columns, versions) : [];
 }
 
 function renderNodeState(node) {

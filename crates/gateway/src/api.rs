@@ -1,5 +1,6 @@
 //! The JSON reports, event streams and signed URLs under `/api`.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,7 +11,9 @@ use axum::response::sse::{Event, KeepAlive, Sse};
 use axum::{Extension, Json};
 use futures::{StreamExt, TryStreamExt};
 use headers::{HeaderMapExt, Host};
-use piecelog_admin::{ClusterStatus, PathStatus, TagSummary, VersionEvent};
+use piecelog_admin::{
+    ClusterStatus, DataUsage, PathStatus, TagSummary, VersionEvent, collect_data_usage,
+};
 use piecelog_client::{Version, VersionSelector, VersionSummary};
 use piecelog_proto::compaction::BLOCK_BYTES;
 use piecelog_proto::publication::MAX_PAGE_ITEMS;
@@ -19,7 +22,7 @@ use serde::{Deserialize, Serialize};
 use crate::authentication::wait_for_revocation;
 use crate::error::{HttpError, HttpResult};
 use crate::file_request::{FileRequest, Parameters};
-use crate::sampler::Activity;
+use crate::sampler::{HotFile, Sample};
 use crate::server::Connection;
 use crate::state::SharedState;
 
@@ -35,8 +38,17 @@ pub(crate) async fn get_cluster_status(
     Json(state.sampler.get_status().await)
 }
 
-pub(crate) async fn get_activity(State(state): State<SharedState>) -> Json<Activity> {
-    Json(state.sampler.get_activity())
+pub(crate) async fn get_activity(State(state): State<SharedState>) -> Json<VecDeque<Sample>> {
+    Json(state.sampler.list_samples())
+}
+
+pub(crate) async fn list_hot_files(State(state): State<SharedState>) -> Json<Vec<HotFile>> {
+    Json(state.hot_files.get_or_compute(state.sampler.list_hot_files(&state.client)).await)
+}
+
+pub(crate) async fn get_data_usage(State(state): State<SharedState>) -> Json<DataUsage> {
+    let status = state.sampler.get_status().await;
+    Json(state.data_usage.get_or_compute(collect_data_usage(&state.client, &status)).await)
 }
 
 pub(crate) async fn list_directory(

@@ -7,6 +7,7 @@
 
 mod api;
 mod authentication;
+mod cached;
 mod content;
 mod dashboard;
 mod error;

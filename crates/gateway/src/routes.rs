@@ -35,6 +35,8 @@ pub(crate) fn build_router(state: SharedState) -> Router {
         .route("/api/sign/{*path}", get(api::sign_urls))
         .route("/api/status", get(api::get_cluster_status))
         .route("/api/activity", get(api::get_activity))
+        .route("/api/hot-files", get(api::list_hot_files))
+        .route("/api/usage", get(api::get_data_usage))
         .route("/metrics", get(metrics::serve_metrics))
         .fallback(async || {
             HttpError::new(StatusCode::NOT_FOUND, "unknown URL; files are at /files/PATH")

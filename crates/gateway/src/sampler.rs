@@ -7,7 +7,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use piecelog_admin::{ClusterStatus, collect_cluster_status};
+use piecelog_admin::{ClusterStatus, collect_cluster_status, find_paths};
+use piecelog_client::{Client, FileId, Version};
 use piecelog_proto::log::LogGroupStatus;
 use piecelog_proto::statistics::{DURATION_BUCKET_COUNT, get_bucket_bound};
 use serde::Serialize;
@@ -16,20 +17,25 @@ use tokio::time::Instant;
 
 use crate::state::GatewayState;
 
-const SAMPLE_INTERVAL: Duration = Duration::from_secs(2);
+pub(crate) const SAMPLE_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_SAMPLE_COUNT: usize = 300;
+const MAX_HOT_FILE_COUNT: usize = 10;
 
 type BucketCounts = [u64; DURATION_BUCKET_COUNT];
 
-#[derive(Clone, Default, Serialize)]
-pub(crate) struct Activity {
-    /// Oldest first.
-    samples: VecDeque<Sample>,
+/// The writes to one file during the last interval.
+#[derive(Clone, Serialize)]
+pub(crate) struct HotFile {
+    file_id: FileId,
+    path: Option<String>,
+    version: Version,
+    writes_per_second: f64,
+    write_bytes_per_second: f64,
 }
 
 /// The writes of one interval.
 #[derive(Clone, Serialize)]
-struct Sample {
+pub(crate) struct Sample {
     unix_ms: u64,
     writes_per_second: f64,
     write_bytes_per_second: f64,
@@ -41,7 +47,10 @@ struct Sample {
 #[derive(Default)]
 pub(crate) struct Sampler {
     status: watch::Sender<Option<Arc<ClusterStatus>>>,
-    activity: Mutex<Activity>,
+    /// Oldest first.
+    samples: Mutex<VecDeque<Sample>>,
+    /// Without paths, which are looked up only on demand.
+    hot_files: Mutex<Vec<HotFile>>,
 }
 
 impl Sampler {
@@ -52,8 +61,14 @@ impl Sampler {
         status.ok().and_then(|status| status.clone()).expect("the sampler owns the sender")
     }
 
-    pub(crate) fn get_activity(&self) -> Activity {
-        self.activity.lock().clone()
+    pub(crate) fn list_samples(&self) -> VecDeque<Sample> {
+        self.samples.lock().clone()
+    }
+
+    pub(crate) async fn list_hot_files(&self, client: &Client) -> Vec<HotFile> {
+        let files = self.hot_files.lock().clone();
+        let paths = find_paths(client, files.iter().map(|file| file.file_id).collect()).await;
+        files.into_iter().zip(paths).map(|(file, path)| HotFile { path, ..file }).collect()
     }
 
     pub(crate) async fn run(&self, state: &GatewayState) {
@@ -63,6 +78,7 @@ impl Sampler {
             let current = self.poll_status(state).await;
             let interval = Interval { start: &previous, end: &current };
             self.record_sample(interval.compute_sample(state.get_unix_ms()));
+            *self.hot_files.lock() = interval.rank_files();
             previous = current;
         }
     }
@@ -75,11 +91,11 @@ impl Sampler {
     }
 
     fn record_sample(&self, sample: Sample) {
-        let mut activity = self.activity.lock();
-        if activity.samples.len() == MAX_SAMPLE_COUNT {
-            activity.samples.pop_front();
+        let mut samples = self.samples.lock();
+        if samples.len() == MAX_SAMPLE_COUNT {
+            samples.pop_front();
         }
-        activity.samples.push_back(sample);
+        samples.push_back(sample);
     }
 }
 
@@ -110,6 +126,26 @@ impl Interval<'_> {
             commit_p50_ms: estimate_quantile_ms(&bucket_counts, 0.5),
             commit_p99_ms: estimate_quantile_ms(&bucket_counts, 0.99),
         }
+    }
+
+    fn rank_files(&self) -> Vec<HotFile> {
+        let mut files = Vec::new();
+        for (start_log, end_log) in self.list_logs() {
+            files.extend(end_log.busy_files.iter().filter_map(|end| {
+                let start = start_log.busy_files.iter().find(|start| start.file == end.file)?;
+                (end.version > start.version).then(|| HotFile {
+                    file_id: end.file,
+                    path: None,
+                    version: end.version,
+                    writes_per_second: self.compute_rate(start.version.0, end.version.0),
+                    write_bytes_per_second: self
+                        .compute_rate(start.ingested_bytes, end.ingested_bytes),
+                })
+            }));
+        }
+        files.sort_by(|left, right| right.writes_per_second.total_cmp(&left.writes_per_second));
+        files.truncate(MAX_HOT_FILE_COUNT);
+        files
     }
 
     fn compute_rate(&self, start_value: u64, end_value: u64) -> f64 {

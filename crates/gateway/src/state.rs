@@ -3,16 +3,19 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use piecelog_admin::DataUsage;
 use piecelog_client::{Client, ClusterAccess};
 
+use crate::cached::Cached;
 use crate::metrics::RequestMetrics;
 use crate::opened_versions::OpenedVersions;
 use crate::pins::PinTable;
-use crate::sampler::Sampler;
+use crate::sampler::{HotFile, SAMPLE_INTERVAL, Sampler};
 use crate::signature::UrlSigner;
 use crate::token_cache::TokenCache;
 
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
+const DATA_USAGE_MAX_AGE: Duration = Duration::from_secs(10);
 
 pub(crate) type SharedState = Arc<GatewayState>;
 
@@ -25,6 +28,8 @@ pub(crate) struct GatewayState {
     pub(crate) signer: UrlSigner,
     pub(crate) tokens: TokenCache,
     pub(crate) sampler: Sampler,
+    pub(crate) hot_files: Cached<Vec<HotFile>>,
+    pub(crate) data_usage: Cached<DataUsage>,
     pub(crate) metrics: RequestMetrics,
 }
 
@@ -38,6 +43,8 @@ impl GatewayState {
             signer: UrlSigner::new(&access.token),
             tokens: TokenCache::new(access),
             sampler: Sampler::default(),
+            hot_files: Cached::new(SAMPLE_INTERVAL),
+            data_usage: Cached::new(DATA_USAGE_MAX_AGE),
             metrics: RequestMetrics::default(),
         }
     }

@@ -14,7 +14,8 @@ from cluster_fixtures import wait_until
 
 def test_every_resource_needs_a_valid_token(gateway, path):
     reports = ["list", "stat", "history", "tags", "fragments", "events", "sign"]
-    urls = ["/", "/metrics", "/api/status", "/api/activity", f"/files{path}"]
+    urls = ["/", "/metrics", f"/files{path}"]
+    urls += [f"/api/{report}" for report in ["status", "activity", "hot-files", "usage"]]
     for url in urls + [f"/api/{report}{path}" for report in reports]:
         for authorization in [None, "Bearer wrong", f"Bearer {'x' * 10_000}"]:
             response = gateway.send_request(url, {"Authorization": authorization})

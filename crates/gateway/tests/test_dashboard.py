@@ -3,7 +3,10 @@
 import shutil
 
 import pytest
+from cluster_fixtures import wait_until
 from playwright.sync_api import expect, sync_playwright
+
+import piecelog
 
 expect.set_options(timeout=60_000)
 
@@ -53,6 +56,21 @@ def test_overview_follows_a_node_failure(page, private_cluster, start_gateway):
     expect(page.get_by_label("Health")).to_contain_text("node-1 is down")
     private_cluster.start()
     expect(page.get_by_label("Health")).to_contain_text("The cluster is healthy")
+
+
+def test_overview_names_hot_files_and_tags_that_hold_space(page, private_cluster, start_gateway):
+    with piecelog.connect(private_cluster.config) as client:
+        file = client.create("/grid")
+        file.set_retention(0, 0)
+        file.add_tag("checkpoint", file.write(0, b"1" * (1 << 20)))
+        file.write(0, b"2" * (1 << 20))
+        gateway = start_gateway(private_cluster)
+        sign_in(page, gateway.url, gateway.token)
+        hot_file = page.get_by_label("Hot files").get_by_role("link", name="/grid")
+        wait_until(lambda: file.write(0, b"3") and hot_file.is_visible())
+    assert any(sample["commit_p99_ms"] for sample in gateway.get_json("/api/activity"))
+    expect(page.get_by_label("Space per replica")).to_contain_text("1 MiB tagged")
+    expect(page.get_by_label("Space per replica")).to_contain_text("tag checkpoint")
 
 
 def test_file_view_shows_versions_tags_and_fragments(page, gateway, client, directory):

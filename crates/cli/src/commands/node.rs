@@ -1,5 +1,6 @@
 //! `node`: runs one node, or changes its membership.
 
+mod recover;
 mod run;
 
 use std::time::Duration;
@@ -32,6 +33,8 @@ pub enum NodeCommand {
         #[arg(long)]
         lost: bool,
     },
+    /// Resume after the permanent loss of a majority of a group, which may lose recent writes
+    Recover(recover::RecoverCommand),
     /// Cancel the draining or removal of a node
     Activate {
         /// Name, address or ID of the node
@@ -52,6 +55,9 @@ impl NodeCommand {
     pub fn run(self, options: &GlobalOptions) -> Result<()> {
         let (node, change, should_wait) = match self {
             Self::Run(command) => return command.run(options),
+            Self::Recover(command) => {
+                return options.run_with_client(async |client| command.run(client, options).await);
+            }
             Self::Drain(arguments) => (arguments.node, NodeChange::Drain, !arguments.no_wait),
             Self::Remove { arguments, lost: false } => {
                 (arguments.node, NodeChange::Remove, !arguments.no_wait)

@@ -1,32 +1,58 @@
 //! `status`.
 
+use std::cmp::Reverse;
+
 use anyhow::{Result, ensure};
 use clap::Args;
-use piecelog_admin::{ClusterStatus, Health, NodeStatus, RaftGroupStatus, collect_cluster_status};
+use piecelog_admin::{
+    ClusterStatus, DataUsage, FileUsage, Health, NodeStatus, RaftGroupStatus,
+    collect_cluster_status, collect_data_usage,
+};
 use piecelog_client::Client;
 use piecelog_proto::GroupId;
 use piecelog_proto::cluster::NodeState;
+use piecelog_proto::log::space::SpaceUsage;
+use serde::Serialize;
 
 use crate::arguments::GlobalOptions;
 use crate::output::{escape_control_characters, format_size, format_table};
+
+/// The text lists this many files and held versions. The JSON has more.
+const MAX_USAGE_ROW_COUNT: usize = 10;
 
 #[derive(Args)]
 pub struct StatusCommand {
     /// Exit with 1 unless the cluster is healthy
     #[arg(long)]
     check: bool,
+    /// Omit what holds the data, which takes a scan of every index; use this for frequent polls
+    #[arg(long)]
+    brief: bool,
+}
+
+#[derive(Serialize)]
+struct StatusReport<'a> {
+    #[serde(flatten)]
+    status: &'a ClusterStatus,
+    data_usage: Option<DataUsage>,
 }
 
 impl StatusCommand {
     pub async fn run(self, client: &Client, options: &GlobalOptions) -> Result<()> {
         let status = collect_cluster_status(client).await;
-        let sections = [
+        let data_usage =
+            if self.brief { None } else { Some(collect_data_usage(client, &status).await) };
+        let mut sections = vec![
             format_summary(&status),
             format_nodes(&status.nodes),
             format_raft_groups(&status.raft_groups),
             format_totals(&status),
         ];
-        options.print_report(&status, sections.join("\n\n"))?;
+        if let Some(usage) = &data_usage {
+            sections.extend([format_file_usage(usage), format_held_versions(&usage.files)]);
+        }
+        options
+            .print_report(&StatusReport { status: &status, data_usage }, sections.join("\n\n"))?;
         ensure!(
             !self.check || status.health == Health::Healthy,
             "the cluster is {}",
@@ -95,14 +121,45 @@ fn format_raft_groups(groups: &[RaftGroupStatus]) -> String {
 fn format_totals(status: &ClusterStatus) -> String {
     let space = &status.space;
     format!(
-        "Data:    {} retained\n\
+        "Data:    {} retained, {} awaiting reclamation (one copy)\n\
          Disks:   {} used, {} free, in {} storage groups\n\
          Backlog: {} pieces to repair, {} to compact",
         format_size(space.retained_bytes),
+        format_size(space.awaiting_reclamation_bytes),
         format_size(space.used_bytes),
         format_size(space.free_bytes),
         status.storage_groups.len(),
         status.repair_backlog_count,
         format_size(status.compaction_backlog_bytes),
     )
+}
+
+fn format_file_name(file: &FileUsage) -> String {
+    file.path.clone().unwrap_or_else(|| format!("removed file {}", file.file_id))
+}
+
+fn format_file_usage(data_usage: &DataUsage) -> String {
+    let format_row = |name, usage: SpaceUsage| {
+        let [visible, history, tagged, pinned] =
+            [usage.visible_bytes, usage.history_bytes, usage.tagged_bytes, usage.pinned_bytes]
+                .map(format_size);
+        [name, visible, history, tagged, pinned]
+    };
+    let total_name = if data_usage.is_complete { "all files" } else { "all available files" };
+    let total_row = format_row(total_name.to_owned(), data_usage.total);
+    let files = data_usage.files.iter().take(MAX_USAGE_ROW_COUNT);
+    let rows = files.map(|file| format_row(format_file_name(file), file.usage)).chain([total_row]);
+    format_table(["FILE", ">VISIBLE", ">HISTORY", ">TAGGED", ">PINNED"], rows)
+}
+
+fn format_held_versions(files: &[FileUsage]) -> String {
+    let versions =
+        files.iter().flat_map(|file| file.held_versions.iter().map(move |held| (file, held)));
+    let mut versions = Vec::from_iter(versions);
+    versions.sort_by_key(|(_, held)| Reverse(held.held_bytes));
+    let rows = versions.into_iter().take(MAX_USAGE_ROW_COUNT).map(|(file, held)| {
+        let name = format!("{}@{}", format_file_name(file), held.version);
+        [name, format_size(held.held_bytes), held.holders.join(", ")]
+    });
+    format_table(["VERSION", ">HOLDS", "HELD BY"], rows)
 }

@@ -11,6 +11,7 @@ use piecelog_launcher::{ClusterOptions, TemporaryCluster};
 use tokio::sync::oneshot;
 
 use crate::arguments::{GlobalOptions, parse_duration};
+use crate::exit_code::UsageError;
 use crate::output::print_message;
 use crate::process::{listen_for_termination, run_command};
 
@@ -28,8 +29,11 @@ pub fn run_demo(options: &GlobalOptions) -> Result<()> {
             "Running a forecast cycle: clients write overlapping ranges of shared files, while \
              readers verify whole versions.\n$ piecelog bench {DEMO_WORKLOAD}"
         ));
-        let options =
-            GlobalOptions { config: Some(cluster.get_client_config_path()), ..options.clone() };
+        let options = GlobalOptions {
+            config: Some(cluster.get_client_config_path()),
+            timeout: None,
+            ..options.clone()
+        };
         let (sender, receiver) = oneshot::channel();
         std::thread::spawn(move || sender.send(run_benchmark(arguments, &options)));
         tokio::select! {
@@ -45,6 +49,10 @@ pub fn run_demo(options: &GlobalOptions) -> Result<()> {
 }
 
 pub fn run_benchmark(arguments: BenchArguments, options: &GlobalOptions) -> Result<()> {
+    ensure!(
+        options.timeout.is_none(),
+        UsageError("`bench` takes --operation-timeout instead of --timeout".to_owned())
+    );
     let Some(report) = run_bench(arguments, options.config.as_deref())? else { return Ok(()) };
     let printed = options.print_report(&report, &report);
     ensure!(report.is_success(), "the benchmark had errors or mismatches");

@@ -4,12 +4,13 @@ use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
+use piecelog_client::VersionSelector;
 use piecelog_launcher::LocalCluster;
 use predicates::str::contains;
 use serde_json::Value;
 use tempfile::TempDir;
 
-use crate::support::{Cli, TestCluster, get_binary_path, wait_until};
+use crate::support::{Cli, TestCluster, generate_data, get_binary_path, wait_until};
 
 /// A value for `XDG_DATA_HOME`. Dropping it kills the nodes of its default cluster.
 struct DataHome(TempDir);
@@ -128,4 +129,27 @@ fn status_names_a_node_that_is_down() {
     let status = cli.read_json("status");
     assert_eq!(status["nodes"][1]["is_up"], false);
     assert_eq!(status["raft_groups"][0]["available_member_count"], 2);
+}
+
+#[test]
+fn status_names_what_holds_data() {
+    const SIZE: usize = 1 << 20;
+    let cluster = TestCluster::start_without_retention();
+    let cli = &cluster.cli;
+    let file = cluster.connect().create("/grid", false).unwrap();
+    file.write(0, generate_data(1, SIZE)).unwrap();
+    cli.run("tag add /grid checkpoint");
+    file.write(0, generate_data(2, SIZE)).unwrap();
+    let _snapshot = file.pin(VersionSelector::Latest).unwrap();
+    file.write(0, generate_data(3, SIZE)).unwrap();
+
+    wait_until("the retention window ends", || {
+        let usage = &cli.read_json("status")["data_usage"];
+        ["visible_bytes", "tagged_bytes", "pinned_bytes"].iter().all(|key| usage[key] == SIZE)
+    });
+    let report = cli.run("status");
+    let has_row = |version, holder| {
+        report.lines().any(|line| line.starts_with(version) && line.contains(holder))
+    };
+    assert!(has_row("/grid@1", "tag checkpoint") && has_row("/grid@2", "pin of"), "{report}");
 }
