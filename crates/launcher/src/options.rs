@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::ports::PortAllocator;
 
-const MAX_NODE_COUNT: usize = 256;
+const MAX_NODE_COUNT: usize = 1024;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterOptions {

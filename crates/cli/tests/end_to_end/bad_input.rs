@@ -40,7 +40,7 @@ fn overflowing_offsets_and_bad_paths_are_refused() {
         cli.assert_failure("create relative", 1, "must start with \"/\"");
         cli.assert_failure("create /a/../b", 1, "\"..\" component");
         cli.assert_failure(&format!("create /{}", "x".repeat(256)), 1, "longer than 255 bytes");
-        cli.assert_failure("create /file/child", 1, "not a directory");
+        cli.assert_failure("create /file/child", 1, "is a file");
         cli.assert_failure("write /missing --offset 0", 1, "/missing");
         cli.assert_failure("read /", 1, "is a directory");
     });
