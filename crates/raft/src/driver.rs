@@ -95,6 +95,8 @@ struct Driver<S: StateMachine> {
 
     incarnation: Incarnation,
     peers: BTreeMap<NodeId, Peer>,
+    /// The committed index in each of the last two probes from a leader.
+    advertised_indexes: [Option<u64>; 2],
     /// Present from the start until the replica is known to be up to date.
     recovery: Option<Recovery>,
     vote_limits: Option<VoteLimits>,
@@ -186,6 +188,7 @@ impl<S: StateMachine> Driver<S> {
             snapshots: SnapshotActivity::new(initial.create_state),
             incarnation: Incarnation(host.environment.generate_random()),
             peers: BTreeMap::new(),
+            advertised_indexes: [None; 2],
             recovery: Some(Recovery::new(host.node)),
             vote_limits: None,
             start_time: Instant::now(),
@@ -291,6 +294,9 @@ impl<S: StateMachine> Driver<S> {
     }
 
     fn publish_status(&self) {
+        let applied_index = *self.replica.applied_index.borrow();
+        let has_applied_advertised =
+            self.advertised_indexes.into_iter().flatten().any(|index| index <= applied_index);
         let status = ReplicaStatus {
             group: self.replica.group,
             term: self.node.raft.term,
@@ -299,8 +305,9 @@ impl<S: StateMachine> Driver<S> {
             learners: self.membership.learners.clone(),
             last_index: self.get_last_position().index,
             committed_index: self.node.raft.raft_log.committed,
-            applied_index: *self.replica.applied_index.borrow(),
+            applied_index,
             snapshot_index: self.node.store().snapshot.position.index,
+            is_caught_up: self.is_leader() || (self.recovery.is_none() && has_applied_advertised),
             awaited_nodes: self.list_awaited_nodes(),
         };
         *self.replica.driver.status.lock() = status;

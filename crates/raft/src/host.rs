@@ -150,7 +150,7 @@ impl RaftHost {
             task.await;
         }
         context.snapshots.remove_snapshot(group).await?;
-        context.wal.remove_group(group).await?;
+        context.wal.write_update(group, None).await?;
         guard.next_slot = None;
         Ok(())
     }

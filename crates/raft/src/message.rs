@@ -22,7 +22,7 @@ define_methods! {
 }
 
 /// A random number that identifies a replica from its opening until it stops.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Incarnation(pub u64);
 
 /// A one-way message between two replicas of `group`.
@@ -46,10 +46,17 @@ pub(crate) enum Content {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Probe {
     pub report: Report,
-    /// The uptime of the requesting host when it sent the request.
-    pub request_time: Duration,
+    /// A response repeats that of its request.
+    pub origin: ProbeOrigin,
     /// The round-trip time between the sender and its nearest voter.
     pub best_round_trip: Option<Duration>,
+}
+
+/// The state of a replica when it sent a probe request.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct ProbeOrigin {
+    pub uptime: Duration,
+    pub recovery_round: u64,
 }
 
 /// Returns the frame at `offset` of the recipient's snapshot file, if that is at `snapshot_index`.

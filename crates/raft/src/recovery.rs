@@ -4,6 +4,13 @@
 //! to another voter, so the replica collects a [`Report`] from each before it handles any Raft
 //! message. It then votes only in terms above all reported ones, and only for a log that is as up
 //! to date as all reported ones. Recovery ends when its own log is.
+//!
+//! A leader can commit an entry on its two followers, and then lose its own copy in a crash. Reports
+//! from before and after that crash could all miss the entry. They therefore count only together
+//! with others of the same *round*, which begins anew whenever a peer shows a new incarnation.
+
+#[cfg(test)]
+mod model;
 
 use std::collections::BTreeMap;
 
@@ -12,6 +19,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::log::LogPosition;
 use crate::membership::Membership;
+use crate::message::Incarnation;
 
 /// The state of a replica, at some time after the recipient's restart.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -37,6 +45,9 @@ pub(crate) struct VoteLimits {
 pub(crate) struct Recovery {
     node: NodeId,
     highest_term: u64,
+    incarnations: BTreeMap<NodeId, Incarnation>,
+    round: u64,
+    /// From each peer's first report in `round`.
     last_positions: BTreeMap<NodeId, LogPosition>,
     /// The newest known membership, since the one on the disk may be outdated.
     membership: Membership,
@@ -51,11 +62,17 @@ impl Recovery {
         Self {
             node,
             highest_term: 0,
+            incarnations: BTreeMap::new(),
+            round: 0,
             last_positions: BTreeMap::new(),
             membership: Membership::default(),
             membership_position: LogPosition::default(),
             was_nonvoter: false,
         }
+    }
+
+    pub fn round(&self) -> u64 {
+        self.round
     }
 
     pub fn membership(&self) -> &Membership {
@@ -68,15 +85,24 @@ impl Recovery {
         }
     }
 
-    pub fn record_report(&mut self, peer: NodeId, report: &Report) {
-        self.record_membership(report.committed_position, &report.membership);
-        // Any one report of a peer suffices, so the least restrictive one counts. Otherwise the
-        // replica could wait for entries that the peer has since lost in a crash.
-        if !self.has_report(peer) {
-            self.highest_term = self.highest_term.max(report.term);
+    /// Returns whether a new round has begun.
+    pub fn record_incarnation(&mut self, peer: NodeId, incarnation: Incarnation) -> bool {
+        let is_new = self.incarnations.insert(peer, incarnation) != Some(incarnation);
+        if is_new {
+            self.round += 1;
+            self.last_positions.clear();
         }
-        let position = self.last_positions.entry(peer).or_insert(report.last_position);
-        *position = report.last_position.min(*position);
+        is_new
+    }
+
+    /// Takes the answer to a request that was sent in `round`.
+    pub fn record_report(&mut self, peer: NodeId, round: u64, report: &Report) {
+        self.record_membership(report.committed_position, &report.membership);
+        if round != self.round || self.has_report(peer) {
+            return;
+        }
+        self.highest_term = self.highest_term.max(report.term);
+        self.last_positions.insert(peer, report.last_position);
         self.was_nonvoter |=
             self.has_quorum_of_reports() && !self.membership.list_voters().contains(&self.node);
     }

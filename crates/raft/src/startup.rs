@@ -13,7 +13,7 @@ use crate::log::{EntryLog, LogPosition, LogStore};
 use crate::membership::Membership;
 use crate::snapshot::{SnapshotFile, SnapshotMetadata};
 use crate::state_machine::StateFactory;
-use crate::wal::RecoveredLog;
+use crate::wal::{LogUpdate, RecoveredLog};
 
 /// Founders start from a snapshot, so that every later member receives the membership in one.
 const FOUNDING_POSITION: LogPosition = LogPosition { term: 1, index: 1 };
@@ -52,6 +52,9 @@ pub(crate) async fn create_replica<S: StateMachine>(
         let file = host.snapshots.write_snapshot(group, metadata, state.create_snapshot()).await?;
         snapshot = Some((file, state));
         recovered.state.lineage = Some(Lineage::INITIAL);
+        let update =
+            LogUpdate { state: recovered.state, previous: FOUNDING_POSITION, entries: Vec::new() };
+        host.wal.write_update(group, Some(update)).await?;
     }
     Ok(combine_snapshot_and_log(group, snapshot, recovered, create_state))
 }

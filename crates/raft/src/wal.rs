@@ -98,9 +98,10 @@ impl WriteAheadLog {
         self.submit_record(&Record { group, update: Some(update) }, Box::new(on_durable));
     }
 
-    pub async fn remove_group(&self, group: GroupId) -> io::Result<()> {
+    /// Waits until `update` is durable. `None` removes the group.
+    pub async fn write_update(&self, group: GroupId, update: Option<LogUpdate>) -> io::Result<()> {
         let (sender, receiver) = oneshot::channel::<()>();
-        self.submit_record(&Record { group, update: None }, Box::new(|| drop(sender)));
+        self.submit_record(&Record { group, update }, Box::new(|| drop(sender)));
         tokio::select! {
             biased;
             error = self.wait_for_failure() => Err(error),

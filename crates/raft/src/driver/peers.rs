@@ -38,6 +38,11 @@ impl<S: StateMachine> Driver<S> {
         if peer.incarnation.replace(incarnation).is_some_and(|old| old != incarnation) {
             self.reset_peer(sender);
         }
+        if let Some(recovery) = &mut self.recovery
+            && recovery.record_incarnation(sender, incarnation)
+        {
+            self.probe_peers();
+        }
         match envelope.content {
             _ if !is_current => drop(self.send_probe(sender)),
             Content::ProbeRequest(probe) => self.handle_probe_request(sender, &probe),

@@ -3,11 +3,13 @@
 use std::time::Duration;
 
 use piecelog_proto::{NodeId, RpcError};
+use raft::StateRole;
 
 use super::Driver;
 use crate::StateMachine;
-use crate::message::{Content, Probe};
-use crate::recovery::Report;
+use crate::log::LogPosition;
+use crate::message::{Content, Probe, ProbeOrigin};
+use crate::recovery::{Recovery, Report};
 
 const PROBE_INTERVAL_TICKS: u64 = 8;
 
@@ -28,24 +30,29 @@ impl<S: StateMachine> Driver<S> {
     }
 
     pub(super) fn send_probe(&self, recipient: NodeId) -> Result<(), RpcError> {
-        let probe = self.create_probe(self.host.start_time.elapsed());
+        let probe = self.create_probe(ProbeOrigin {
+            uptime: self.host.start_time.elapsed(),
+            recovery_round: self.recovery.as_ref().map_or(0, Recovery::round),
+        });
         self.send_content(recipient, Content::ProbeRequest(probe))
     }
 
     pub(super) fn handle_probe_request(&mut self, sender: NodeId, probe: &Probe) {
-        self.handle_report(sender, &probe.report);
-        drop(
-            self.send_content(
-                sender,
-                Content::ProbeResponse(self.create_probe(probe.request_time)),
-            ),
-        );
+        self.learn_committed_position(&probe.report);
+        if self.get_leader() == Some(sender) {
+            let index = probe.report.committed_position.index;
+            self.advertised_indexes = [self.advertised_indexes[1], Some(index)];
+        }
+        drop(self.send_content(sender, Content::ProbeResponse(self.create_probe(probe.origin))));
     }
 
     pub(super) fn handle_probe_response(&mut self, sender: NodeId, probe: &Probe) {
-        self.handle_report(sender, &probe.report);
+        if let Some(recovery) = &mut self.recovery {
+            recovery.record_report(sender, probe.origin.recovery_round, &probe.report);
+            self.advance_recovery();
+        }
         if let Some(peer) = self.peers.get_mut(&sender) {
-            peer.round_trip = self.host.start_time.elapsed().checked_sub(probe.request_time);
+            peer.round_trip = self.host.start_time.elapsed().checked_sub(probe.origin.uptime);
             peer.best_round_trip = probe.best_round_trip;
         }
     }
@@ -58,13 +65,21 @@ impl<S: StateMachine> Driver<S> {
         self.membership.voters.iter().filter_map(|voter| self.peers.get(voter)?.round_trip).min()
     }
 
-    fn create_probe(&self, request_time: Duration) -> Probe {
+    /// Even without a leader, the replica with the longest log must learn that it has become a voter.
+    fn learn_committed_position(&mut self, report: &Report) {
+        let LogPosition { term, index } = report.committed_position;
+        if self.node.raft.state == StateRole::Follower {
+            self.node.raft.raft_log.maybe_commit(index, term);
+        }
+    }
+
+    fn create_probe(&self, origin: ProbeOrigin) -> Probe {
         let report = Report {
             term: self.node.raft.term,
             last_position: self.get_last_position(),
             committed_position: self.dispatched_position,
             membership: self.membership.clone(),
         };
-        Probe { report, request_time, best_round_trip: self.get_best_round_trip(self.host.node) }
+        Probe { report, origin, best_round_trip: self.get_best_round_trip(self.host.node) }
     }
 }

@@ -1,27 +1,14 @@
 //! Enforces the rules of [`crate::recovery`], and waives them for a disk that is provably intact.
 
 use piecelog_proto::NodeId;
-use raft::StateRole;
 use raft::eraftpb::{Message, MessageType};
 
 use super::Driver;
 use crate::StateMachine;
 use crate::log::LogPosition;
-use crate::recovery::{Recovery, Report, VoteLimits};
+use crate::recovery::{Recovery, VoteLimits};
 
 impl<S: StateMachine> Driver<S> {
-    pub(super) fn handle_report(&mut self, sender: NodeId, report: &Report) {
-        // The replica with the longest log must learn that it is a voter, even without a leader.
-        let LogPosition { term, index } = report.committed_position;
-        if self.node.raft.state == StateRole::Follower {
-            self.node.raft.raft_log.maybe_commit(index, term);
-        }
-        if let Some(recovery) = &mut self.recovery {
-            recovery.record_report(sender, report);
-            self.advance_recovery();
-        }
-    }
-
     pub(super) fn advance_recovery(&mut self) {
         if let Some(mut recovery) = self.recovery.take() {
             recovery.record_membership(self.dispatched_position, &self.membership);
@@ -34,7 +21,7 @@ impl<S: StateMachine> Driver<S> {
             }
             let (group, node) = (self.replica.group, self.host.node);
             tracing::debug!(%group, %node, is_waived = !is_up_to_date, ?recovery, "recovered");
-            if self.get_leader().is_none() {
+            if self.get_leader().is_none() && self.membership.voters.first() == Some(&node) {
                 self.expire_leader_timeout();
             }
         }

@@ -71,6 +71,8 @@ impl NodeReport {
             Some("has no leader".into())
         } else if !replica.voters.contains(&self.node) {
             Some("is changing its voters".into())
+        } else if !replica.is_caught_up {
+            Some("is catching up".into())
         } else {
             None
         }
