@@ -11,6 +11,8 @@ pub const MAX_MESSAGE_COUNT: usize = 10;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Report {
+    /// The end of the warm-up, which is also the start of `time_series`.
+    pub start_unix_ms: u64,
     /// From the end of the warm-up until the last measured operation completed.
     pub duration_seconds: f64,
     pub write_count: u64,

@@ -166,6 +166,7 @@ impl Statistics {
         let compute_rate = |count: u64| count as f64 / duration_seconds.max(f64::EPSILON);
         let Self { totals, phases, .. } = self;
         Report {
+            start_unix_ms: self.start.unwrap_or_default().0 / 1000,
             duration_seconds,
             write_count: totals.write_latency.0.len(),
             writes_per_second: compute_rate(totals.write_latency.0.len()),
