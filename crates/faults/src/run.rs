@@ -1,0 +1,193 @@
+//! Injects one fault after another while recording clients and a benchmark run.
+//!
+//! The run fails on a violation in the history, a mismatch in the benchmark, a node that exits by
+//! itself, a majority that refuses writes, or a cluster that does not regain full redundancy.
+
+use std::collections::BTreeSet;
+use std::io::{BufRead, BufReader};
+use std::ops::Range;
+use std::path::PathBuf;
+use std::process::{Command, Stdio};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, ensure};
+use clap::{Args, ValueEnum};
+use piecelog_check::Entry;
+use piecelog_launcher::ClusterOptions;
+use rand::prelude::*;
+use rustix::process::Signal;
+
+use crate::child_process::ChildProcess;
+use crate::cluster::{Cli, Cluster, ClusterArguments};
+use crate::fault::{Fault, Injection};
+use crate::load::Benchmark;
+use crate::proxy::Peer;
+use crate::recording::{load_histories, verify_history};
+
+const RECORDER_COUNT: usize = 3;
+/// The recording processes share the machine's clock.
+const CLOCK_SKEW: Duration = Duration::from_micros(100);
+
+#[derive(Args)]
+pub struct RunArguments {
+    /// The faults to inject [default: all that the other options allow]
+    #[arg(long, value_enum, value_delimiter = ',')]
+    faults: Vec<Fault>,
+    /// How often to inject each fault. Each round has a new random order
+    #[arg(long, default_value_t = 1)]
+    rounds: u32,
+    /// Each fault lasts for a random time up to this
+    #[arg(long, default_value = "12s", value_parser = humantime::parse_duration)]
+    max_fault_duration: Duration,
+    /// Selects the order, the targets and the durations of the faults
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    #[arg(long, default_value_t = 3)]
+    nodes: usize,
+    /// Writes per second of the benchmark
+    #[arg(long, default_value_t = 1000)]
+    rate: u32,
+    #[command(flatten)]
+    cluster: ClusterArguments,
+}
+
+/// A process that records a history.
+struct RecorderProcess {
+    process: ChildProcess,
+    history_path: PathBuf,
+    isolations_us: Vec<Range<u64>>,
+}
+
+impl RecorderProcess {
+    fn start(cluster: &Cluster, index: usize) -> anyhow::Result<Self> {
+        let history_path = cluster.get_log_directory().join(format!("history-{index}.jsonl"));
+        let mut command = Command::new(std::env::current_exe()?);
+        command.args(["record", "--clock", &index.to_string(), "--config"]);
+        command.args([&cluster.cli.config_path, &history_path]).stdout(Stdio::piped());
+        let mut process = ChildProcess::spawn(&mut command)?;
+        cluster.proxy.register_process(process.0.id().try_into()?, Peer::Recorder(index));
+        let output = BufReader::new(process.0.stdout.take().expect("stdout is piped"));
+        output.lines().next().context("a recording process failed to start")??;
+        Ok(Self { process, history_path, isolations_us: Vec::new() })
+    }
+
+    fn finish(mut self) -> anyhow::Result<Vec<Entry>> {
+        self.process.send_signal(Signal::TERM)?;
+        let status = self.process.0.wait()?;
+        ensure!(status.success(), "a recording process failed with {status}");
+        let mut history = load_histories(&[self.history_path])?;
+        let get_client = |entry: &Entry| match entry {
+            Entry::Operation(operation) => Some(operation.client),
+            _ => None,
+        };
+        for client in history.iter().filter_map(get_client).collect::<BTreeSet<_>>() {
+            let intervals = self.isolations_us.iter();
+            history.extend(intervals.map(|interval| Entry::Isolation {
+                client,
+                start_us: interval.start,
+                end_us: interval.end,
+            }));
+        }
+        Ok(history)
+    }
+}
+
+pub fn run_faults(arguments: &RunArguments) -> anyhow::Result<()> {
+    let options = ClusterOptions { node_count: arguments.nodes, ..Default::default() };
+    arguments.cluster.run_with_cluster(options, |cluster| {
+        let start_recorder = |index| RecorderProcess::start(cluster, index);
+        let mut recorders: Vec<_> =
+            (0..RECORDER_COUNT).map(start_recorder).collect::<Result<_, _>>()?;
+        let (cli, is_finished) = (cluster.cli.clone(), AtomicBool::new(false));
+        std::thread::scope(|scope| {
+            let load = scope.spawn(|| run_benchmarks(&cli, arguments, &is_finished));
+            let result = inject_faults(cluster, &mut recorders, arguments);
+            is_finished.store(true, Ordering::Relaxed);
+            result.and(load.join().expect("the load does not panic"))
+        })?;
+        let histories: Vec<_> =
+            recorders.into_iter().map(RecorderProcess::finish).collect::<Result<_, _>>()?;
+        verify_history(
+            histories.into_iter().flatten().collect(),
+            Some(&cli.config_path),
+            CLOCK_SKEW,
+        )?;
+        cluster.wait_until_repaired()
+    })
+}
+
+fn inject_faults(
+    cluster: &mut Cluster,
+    recorders: &mut [RecorderProcess],
+    arguments: &RunArguments,
+) -> anyhow::Result<()> {
+    let mut faults = arguments.faults.clone();
+    if faults.is_empty() {
+        faults.extend(Fault::value_variants());
+        faults.retain(|fault| arguments.cluster.disk_size.is_some() || !fault.needs_small_disks());
+    }
+    let mut rng = SmallRng::seed_from_u64(arguments.seed);
+    for _ in 0..arguments.rounds {
+        faults.shuffle(&mut rng);
+        for &fault in &faults {
+            let mut targets: Vec<usize> = (0..arguments.nodes).collect();
+            targets.shuffle(&mut rng);
+            let duration = arguments.max_fault_duration.mul_f64(rng.random_range(0.1..1.0));
+            let description = format!("{fault} for {duration:.1?} with node order {targets:?}");
+            eprintln!(
+                "{} {description}",
+                humantime::format_rfc3339_millis(std::time::SystemTime::now())
+            );
+
+            let recorder_index = rng.random_range(0..recorders.len());
+            let recorder = Some((recorder_index, &recorders[recorder_index].process));
+            let injection = Injection {
+                cluster,
+                targets,
+                recorder,
+                duration,
+                rng: SmallRng::from_rng(&mut rng),
+            };
+            let isolation_us =
+                injection.run(fault).with_context(|| format!("during {description}"))?;
+            recorders[recorder_index].isolations_us.extend(isolation_us);
+            let end_time = Instant::now();
+            cluster.wait_until_redundant().with_context(|| format!("after {description}"))?;
+            eprintln!("  fully redundant after {:.1?}", end_time.elapsed());
+        }
+    }
+    Ok(())
+}
+
+/// Runs short benchmarks, each of which ends by reading its files back and removing them.
+fn run_benchmarks(
+    cli: &Cli,
+    arguments: &RunArguments,
+    is_finished: &AtomicBool,
+) -> anyhow::Result<()> {
+    let bench_arguments = format!(
+        "--rate {} --duration {}ms --warmup 0s --clients 32 --processes 2 --write-size 512..32KiB \
+         --file-size 8MiB --scan-rate 20MB --read-size 64KiB --read-back-duration 10m",
+        arguments.rate,
+        2 * arguments.max_fault_duration.as_millis()
+    );
+    let (mut write_count, mut verified_bytes, mut error_count) = (0, 0, 0);
+    while !is_finished.load(Ordering::Relaxed) {
+        let report = Benchmark::start(cli, &bench_arguments)?.wait_for_report()?;
+        ensure!(report.verdict.mismatch_count == 0, "the benchmark found a mismatch:\n{report}");
+        if let Some(message) = report.errors.first() {
+            eprintln!(
+                "  {} benchmark operations failed, the first with: {message}",
+                report.error_count
+            );
+        }
+        write_count += report.write_count;
+        verified_bytes += report.verdict.verified_bytes;
+        error_count += report.error_count;
+    }
+    println!(
+        "benchmark: {write_count} writes, {verified_bytes} bytes verified, {error_count} errors"
+    );
+    Ok(())
+}

@@ -1,0 +1,64 @@
+//! Finds the process at the other end of a loopback connection.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::time::Instant;
+
+use procfs::process::{FDTarget, Process};
+use tokio::sync::Mutex;
+
+/// The local and the remote address of a socket.
+pub type SocketAddresses = (SocketAddr, SocketAddr);
+
+/// Concurrent lookups share one scan of `/proc`.
+pub struct SocketOwners(Mutex<Scan>);
+
+struct Scan {
+    start_time: Instant,
+    pids: BTreeMap<SocketAddresses, i32>,
+}
+
+impl SocketOwners {
+    pub fn new() -> Self {
+        Self(Mutex::new(Scan { start_time: Instant::now(), pids: BTreeMap::new() }))
+    }
+
+    /// Returns which of `pids` owns a socket that has existed since `accept_time`.
+    pub async fn find_owner(
+        &self,
+        socket: SocketAddresses,
+        accept_time: Instant,
+        pids: Vec<i32>,
+    ) -> Option<i32> {
+        let mut scan = self.0.lock().await;
+        if scan.start_time < accept_time {
+            let start_time = Instant::now();
+            let pids = tokio::task::spawn_blocking(move || scan_sockets(&pids)).await.ok()?;
+            *scan = Scan { start_time, pids };
+        }
+        scan.pids.get(&socket).copied()
+    }
+}
+
+fn scan_sockets(pids: &[i32]) -> BTreeMap<SocketAddresses, i32> {
+    let mut pids_by_inode = BTreeMap::new();
+    for &pid in pids {
+        // A process that has exited has no descriptors.
+        let descriptors = Process::new(pid).and_then(|process| process.fd());
+        for descriptor in descriptors.into_iter().flatten().flatten() {
+            if let FDTarget::Socket(inode) = descriptor.target {
+                pids_by_inode.insert(inode, pid);
+            }
+        }
+    }
+    // One pass over the table can skip an entry while other sockets close.
+    let sockets = (0..2).flat_map(|_| procfs::net::tcp().expect("/proc/net/tcp is readable"));
+    sockets
+        .filter_map(|socket| {
+            Some((
+                (socket.local_address, socket.remote_address),
+                *pids_by_inode.get(&socket.inode)?,
+            ))
+        })
+        .collect()
+}

@@ -1,0 +1,28 @@
+//! A short run of each kind of fault. It needs the `piecelog` executable of the same build, which
+//! building the tests of the whole workspace provides.
+
+use std::process::Command;
+
+#[track_caller]
+fn run_faults(faults: &str) {
+    let status = Command::new(env!("CARGO_BIN_EXE_piecelog-faults"))
+        .args(["run", "--rate", "200", "--max-fault-duration", "2s", "--faults", faults])
+        .status()
+        .expect("piecelog-faults starts");
+    assert!(status.success(), "{faults}: {status}");
+}
+
+#[test]
+fn promises_hold_when_processes_fail() {
+    run_faults("kill,pause,pause-client,kill-all");
+}
+
+#[test]
+fn promises_hold_when_links_fail() {
+    run_faults("cut-off,block-inbound,block-outbound,cut-link,slow,reset-connections");
+}
+
+#[test]
+fn promises_hold_when_disks_fail() {
+    run_faults("wipe-without-peer,roll-back-without-peer,flip-bits");
+}
