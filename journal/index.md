@@ -72,3 +72,7 @@ three times its own size. That ratio needs no timer, and keeps retained images s
   zero, and a deleted file leaked. Only the profile with tiny limits reached this.
 - A plan over deeply overlapping runs advanced one byte per request. The model test required only some progress;
   the cluster simulation timed out.
+- Conditional writes on a version that only a tag retained were wrong in both directions. An image looked like a write
+  of its whole block, and a write that a restore had turned back into a hole left no trace. I had accepted the first as
+  conservative, and the model test excused both; the history checker did not. Refusing such conditions would break a
+  long read-modify-write under a pin. Blocks now keep the ranges of pruned writes, merged between consecutive holds.

@@ -21,6 +21,7 @@ use piecelog_proto::{
 };
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
+use rangemap::RangeSet;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -84,7 +85,7 @@ impl Benchmark {
     }
 
     /// Returns a request of a random lease, which settles the lease's earlier sequences.
-    fn create_request(&mut self, rows: StridedRange) -> (RequestHeader, Record) {
+    fn create_request(&mut self, runs: &[StridedRange]) -> (RequestHeader, Record) {
         let lease_index = self.rng.random_range(0..self.next_sequences.len());
         let sequence = Sequence(self.next_sequences[lease_index]);
         self.next_sequences[lease_index] += 2;
@@ -94,15 +95,19 @@ impl Benchmark {
             settled: std::iter::once(Sequence(0)..sequence).collect(),
         };
         let storage_group = StorageGroupId(self.rng.random_range(0..STORAGE_GROUP_COUNT));
-        let piece = UploadedPiece { sequence, storage_group, length: rows.count_bytes() as u32 };
-        let run = Run { rows, piece_index: 0, piece_offset: 0 };
-        (header, Record { pieces: [piece].into(), runs: [run].into() })
+        let (mut record, mut length) = (Record::default(), 0);
+        for &rows in runs {
+            record.runs.push(Run { rows, piece_index: 0, piece_offset: length });
+            length += rows.count_bytes() as u32;
+        }
+        record.pieces.push(UploadedPiece { sequence, storage_group, length });
+        (header, record)
     }
 
     fn create_commit(&mut self, create_change: impl FnOnce(Record) -> Change) -> Command {
         let (length, count) = (self.arguments.write_size.0, self.arguments.row_count);
         let rows = StridedRange { offset: self.choose_offset(), length, stride: 4 * length, count };
-        let (header, record) = self.create_request(rows);
+        let (header, record) = self.create_request(&[rows]);
         Command::Commit(Commit {
             header,
             file: FILE,
@@ -176,11 +181,22 @@ impl Benchmark {
         );
     }
 
+    /// Returns the parts of `range` that are not holes.
+    fn list_extents(&self, range: ByteRange) -> Vec<StridedRange> {
+        let plan = self.state.resolve_read(FILE.id, &VersionSelector::Latest, &[range]).unwrap();
+        let rows = plan
+            .runs
+            .iter()
+            .flat_map(|run| (0..run.rows.count).map(|index| run.rows.get_row(index)));
+        let extents: RangeSet<u64> = rows.map(|row| row.start..row.end).collect();
+        extents.into_iter().map(|extent| ByteRange::new(extent.start, extent.end).into()).collect()
+    }
+
     fn measure_compaction(&mut self) {
         let FileStatus { version, size, .. } = self.get_status();
         let durations = (0..size).step_by(BLOCK_BYTES as usize).map(|start| {
             let range = ByteRange::new(start, size.min(start + BLOCK_BYTES));
-            let (header, record) = self.create_request(range.into());
+            let (header, record) = self.create_request(&self.list_extents(range));
             let image = CommitImage { header, file: FILE, version, cleared: vec![range], record };
             self.time_command(Command::CommitImage(image))
         });

@@ -10,6 +10,7 @@ mod analysis;
 mod archive;
 mod entry;
 mod image;
+mod pruned_writes;
 
 use std::cell::Cell;
 use std::ops::Range;
@@ -18,8 +19,9 @@ use piecelog_proto::Version;
 use serde::{Deserialize, Serialize};
 
 use self::archive::{Archive, Verdict};
-pub(crate) use self::entry::{Entry, get_block_range, split_run};
+pub(crate) use self::entry::{Entry, get_block_range, merge_rows, split_run};
 use self::image::RecentImage;
+use self::pruned_writes::PrunedWrites;
 use crate::context::Context;
 use crate::versions::VersionLog;
 
@@ -70,6 +72,9 @@ pub(crate) struct Block {
     is_analysis_forced: bool,
     archive: Archive,
     recent_images: Vec<RecentImage>,
+    /// The highest version of any image that the block has had.
+    last_image_version: Version,
+    pub pruned_writes: PrunedWrites,
     pub usage: Usage,
     pub last_version: Version,
     pub last_write_ms: u64,
@@ -77,7 +82,7 @@ pub(crate) struct Block {
 
 impl Block {
     pub fn count_entries(&self) -> usize {
-        self.entries.len() + self.archive.entry_count
+        self.entries.len() + self.archive.entry_count + self.pruned_writes.len()
     }
 
     pub fn is_fragmented(&self) -> bool {
@@ -166,6 +171,9 @@ impl Block {
         if self.first_new_version.is_some_and(|version| version <= floor) {
             self.analyze_entries(context);
         }
+        let oldest_hold = versions.find_hold(Version(0)..floor).unwrap_or(floor);
+        let is_write_after_hold = |entry: &Entry| entry.version > oldest_hold && !entry.is_image();
+        let mut uncovered_writes = Vec::new();
         let has_budget = Cell::new(true);
         self.archive.filter_entries(
             |bounds| {
@@ -182,13 +190,23 @@ impl Block {
                     on_held(hold);
                     return Verdict::KeepForHold;
                 }
+                if hidden.entry.version <= self.last_image_version
+                    && is_write_after_hold(&hidden.entry)
+                {
+                    context.budget.consume_units(RELEASE_UNITS + hidden.entry.row_count as usize);
+                    uncovered_writes.push(hidden.entry);
+                }
                 context.release_entry(&hidden.entry);
                 Verdict::Remove
             },
         );
         let zero_count = self.iter_redundant_zeros().filter(|zeros| zeros.version <= floor).count();
-        self.entries.drain(..zero_count);
+        uncovered_writes.extend(self.entries.drain(..zero_count).filter(is_write_after_hold));
         self.analyzed_count -= zero_count;
+        self.pruned_writes.record_writes(uncovered_writes, versions, &mut on_held);
+        if let Some(hold) = released_hold {
+            self.pruned_writes.release_hold(hold, versions, &mut on_held);
+        }
     }
 }
 

@@ -139,6 +139,11 @@ impl VersionLog {
         (version < versions.end).then_some(version)
     }
 
+    /// Returns the highest held version below `version`.
+    pub fn find_hold_before(&self, version: Version) -> Option<Version> {
+        Some(*self.holds.get_prev(&Version(version.0.checked_sub(1)?))?.0)
+    }
+
     pub fn acquire_hold(&mut self, version: Version) -> Result<VersionInfo> {
         let info = self.get_info(version)?;
         self.holds.entry(version).or_insert(Hold { count: 0, info }).count += 1;

@@ -8,6 +8,9 @@ use crate::pieces::PieceAddress;
 /// The lowest rank of an image entry, which applies after every write of its version.
 pub(super) const FIRST_IMAGE_RANK: u32 = 1 << 31;
 
+/// The most rows that [`merge_rows`] takes one by one. Further runs count with their gaps.
+const MAX_EXACT_ROWS: u64 = 1 << 18;
+
 /// Entries apply in the order of `(version, rank)`. Offsets are relative to the block.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Entry {
@@ -122,4 +125,23 @@ pub(crate) fn split_run(
 pub(crate) fn get_block_range(block_index: u64, block_bytes: u32) -> ByteRange {
     let start = block_index * u64::from(block_bytes);
     ByteRange::new(start, start + u64::from(block_bytes))
+}
+
+/// Returns ascending ranges that cover `runs`, and are neither overlapping nor adjacent.
+pub(crate) fn merge_rows(runs: impl IntoIterator<Item = StridedRange>) -> Vec<ByteRange> {
+    let (mut ranges, mut row_count) = (Vec::new(), 0);
+    for rows in runs {
+        row_count += u64::from(rows.count);
+        let rows = if row_count <= MAX_EXACT_ROWS { rows } else { rows.get_bounds().into() };
+        ranges.extend((0..rows.count).map(|row_index| rows.get_row(row_index)));
+    }
+    ranges.sort_by_key(|range| range.start);
+    ranges.dedup_by(|next, previous| {
+        let is_connected = next.start <= previous.end;
+        if is_connected {
+            *previous = previous.span(*next);
+        }
+        is_connected
+    });
+    ranges
 }

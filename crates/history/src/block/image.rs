@@ -44,6 +44,7 @@ impl Block {
             let data_bytes = data.map(|entry| u64::from(entry.count_bytes())).sum();
             self.recent_images.push(RecentImage { version, data_bytes });
         }
+        self.last_image_version = self.last_image_version.max(version);
         self.unarchive_entries(version.next());
         let same_version = self.entries.iter().filter(|entry| entry.version == version);
         let first_rank = same_version.map(|entry| entry.rank + 1).fold(FIRST_IMAGE_RANK, u32::max);

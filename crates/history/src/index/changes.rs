@@ -1,8 +1,7 @@
 //! Finds the bytes written between two versions, for diffs and conditional writes.
 //!
-//! Every write above the retention floor is still in the index, so the answer is exact if the older
-//! version is not below the floor. Otherwise, and in very hot blocks, it comes from the entries
-//! visible at the newer version, where an image counts as a write of all of its bytes.
+//! The entries visible at the newer version show what was written, unless one is an image. The
+//! writes beneath an image are then found in the archive and in the record of pruned writes.
 
 use std::collections::BTreeMap;
 
@@ -12,11 +11,11 @@ use rangemap::RangeSet;
 
 use super::{BlockIndex, PlacedRecord};
 use crate::HistoryOptions;
-use crate::block::{Block, get_block_range};
+use crate::block::{Block, get_block_range, merge_rows};
 use crate::versions::VersionLog;
 
-/// The most rows of one block that are compared one by one. Further runs count with their gaps.
-const MAX_EXACT_ROWS: u64 = 1 << 18;
+/// Beyond this many archived entries, an image counts as a write of all of its bytes.
+const MAX_SCANNED_ENTRIES: usize = 1 << 17;
 
 impl BlockIndex {
     /// Returns a range of `record` that a version after the retained version `since` wrote.
@@ -36,11 +35,12 @@ impl BlockIndex {
             }
         }
         written_rows.into_iter().find_map(|(block_index, rows)| {
-            let written: RangeSet<u64> = iter_rows(rows).map(|row| row.start..row.end).collect();
+            let written = merge_rows(rows);
             let changes = interval.list_changes(block_index, self.blocks.get(block_index)?);
-            iter_rows(changes).find_map(|row| {
-                let overlap = written.overlapping(row.start..row.end).next()?;
-                Some(row.intersect(ByteRange::new(overlap.start, overlap.end)))
+            changes.into_iter().find_map(|change| {
+                let next =
+                    written.get(written.partition_point(|range| range.end <= change.start))?;
+                Some(next.intersect(change)).filter(|overlap| !overlap.is_empty())
             })
         })
     }
@@ -61,12 +61,12 @@ impl BlockIndex {
                 next_start = Some(block_start).filter(|&start| start < range.end);
                 break;
             }
-            for row in iter_rows(interval.list_changes(index, block)) {
+            for row in interval.list_changes(index, block) {
                 let row = row.intersect(range);
                 changed.extend((!row.is_empty()).then_some(row.start..row.end));
                 cost += 1;
             }
-            cost += 1;
+            cost += 1 + if block.last_version > old { block.count_entries() } else { 0 };
         }
         let ranges = changed.into_iter().map(|range| ByteRange::new(range.start, range.end));
         DiffPage { ranges: ranges.collect(), next_start }
@@ -82,28 +82,24 @@ struct Interval<'a> {
 }
 
 impl Interval<'_> {
-    fn list_changes(&self, block_index: u64, block: &Block) -> Vec<StridedRange> {
-        if block.last_version <= self.old {
+    fn list_changes(&self, block_index: u64, block: &Block) -> Vec<ByteRange> {
+        let Self { old, new, versions, options } = *self;
+        if block.last_version <= old {
             return Vec::new();
         }
-        let block_start = get_block_range(block_index, self.options.block_bytes).start;
-        let has_all_writes = self.old >= self.versions.get_floor();
-        if has_all_writes && block.count_hidden_after(self.old) <= self.options.max_rewind_entries {
-            let entries = block.iter_newer(self.old);
-            let writes = entries.filter(|entry| entry.version <= self.new && !entry.is_image());
-            return writes.map(|entry| entry.get_rows(block_start)).collect();
+        let (block_start, floor) =
+            (get_block_range(block_index, options.block_bytes).start, versions.get_floor());
+        let mut entries: Vec<_> =
+            block.iter_visible(new).filter(|entry| entry.version > old).collect();
+        let has_image = entries.iter().any(|entry| entry.is_image());
+        if has_image && block.count_hidden_after(old) <= MAX_SCANNED_ENTRIES {
+            // A pruned write may be known only from the writes up to the floor that covered it.
+            let writes = block.iter_newer(old).filter(|entry| !entry.is_image());
+            entries = writes.filter(|entry| entry.version <= new.max(floor)).collect();
         }
-        let entries = block.iter_visible(self.new).filter(|entry| entry.version > self.old);
-        entries.map(|entry| entry.get_rows(block_start)).collect()
+        let pruned =
+            (has_image || new >= floor).then(|| block.pruned_writes.iter_after(old, block_start));
+        let pruned_rows = pruned.into_iter().flatten().map(StridedRange::from);
+        merge_rows(entries.iter().map(|entry| entry.get_rows(block_start)).chain(pruned_rows))
     }
-}
-
-/// Iterates over ranges that cover `runs`, exactly for the first [`MAX_EXACT_ROWS`] rows.
-fn iter_rows(runs: Vec<StridedRange>) -> impl Iterator<Item = ByteRange> {
-    let mut row_count = 0;
-    runs.into_iter().flat_map(move |rows| {
-        row_count += u64::from(rows.count);
-        let rows = if row_count <= MAX_EXACT_ROWS { rows } else { rows.get_bounds().into() };
-        (0..rows.count).map(move |row_index| rows.get_row(row_index))
-    })
 }

@@ -81,7 +81,10 @@ impl Scenario {
         let result = self.harness.commit_change(file, change.clone());
         assert!(!is_exact || result.is_err() == is_written, "since {since}: {result:?}");
         if result.is_ok() {
-            assert!(!has_changed, "a change since version {since} caused no conflict");
+            assert!(
+                !has_changed && !is_written,
+                "a change since version {since} caused no conflict"
+            );
             self.get_model(file).apply_change(&change, lease);
         } else {
             assert_eq!(get_error_kind(result), ErrorKind::Conflict);
@@ -183,11 +186,7 @@ impl Scenario {
     /// Whether diffs and conditions between the versions must report exactly the written bytes.
     pub fn is_change_set_exact(&self, file: FileKey, old: Version, new: Version) -> bool {
         let later = &self.files[&file].versions[old.0 as usize + 1..=new.0 as usize];
-        let has_all_writes = match self.profile {
-            Profile::Exact => true,
-            Profile::Images => old >= self.harness.get_floor(file),
-            Profile::LowLimits => false,
-        };
+        let has_all_writes = self.profile == Profile::Exact || new >= self.harness.get_floor(file);
         has_all_writes && !later.iter().any(|version| version.has_cleared)
     }
 }
