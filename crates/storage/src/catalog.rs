@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use piecelog_proto::PieceId;
 use tokio::time::Instant;
 
@@ -14,8 +14,8 @@ use crate::index::{PieceIndex, SegmentId, StoredPiece};
 use crate::piece::PieceInfo;
 use crate::record::compute_stored_bytes;
 
-/// A bulk operation releases the lock after this many pieces, so that it does not delay puts.
-pub(crate) const PIECES_PER_LOCK: usize = 256;
+/// A bulk operation releases the lock after this many items, so that it does not delay puts.
+pub(crate) const ITEMS_PER_LOCK: usize = 256;
 
 pub(crate) type SharedCatalog = Arc<Mutex<Catalog>>;
 
@@ -54,6 +54,31 @@ pub(crate) struct Catalog {
     pub piece_bytes: u64,
 }
 
+/// Returns a copy of the segments of `disk`. A large disk has over 100,000, so it takes the lock
+/// once per page.
+pub(crate) fn list_segments(
+    catalog: &SharedCatalog,
+    disk: &Arc<Disk>,
+) -> Vec<(SegmentId, Segment)> {
+    let (mut segments, mut next_id) = (Vec::new(), Some(SegmentId(0)));
+    while let Some(first_id) = next_id {
+        let catalog = catalog.lock();
+        let mut entries = catalog.segments.range(first_id..);
+        let page = entries.by_ref().take(ITEMS_PER_LOCK);
+        let page = page.filter(|(_, segment)| Arc::ptr_eq(&segment.disk, disk));
+        segments.extend(page.map(|(&id, segment)| (id, segment.clone())));
+        next_id = entries.next().map(|(&id, _)| id);
+        MutexGuard::unlock_fair(catalog);
+    }
+    segments
+}
+
+/// Returns the total length of the segment files and free files of `disk`.
+pub(crate) fn count_used_bytes(catalog: &SharedCatalog, disk: &Arc<Disk>) -> u64 {
+    let lengths = list_segments(catalog, disk).into_iter().map(|(_, segment)| segment.file_length);
+    lengths.sum::<u64>() + disk.directory.count_free_bytes()
+}
+
 impl Catalog {
     pub fn index(&self) -> &PieceIndex {
         &self.index
@@ -79,20 +104,6 @@ impl Catalog {
 
     pub fn get_segment_mut(&mut self, id: SegmentId) -> &mut Segment {
         self.segments.get_mut(&id).expect("a segment stays registered while it is in use")
-    }
-
-    pub fn iterate_segments(
-        &self,
-        disk: &Arc<Disk>,
-    ) -> impl Iterator<Item = (SegmentId, &Segment)> {
-        let segments = self.segments.iter().map(|(&id, segment)| (id, segment));
-        segments.filter(move |(_, segment)| Arc::ptr_eq(&segment.disk, disk))
-    }
-
-    /// Returns the total length of the segment files and free files of `disk`.
-    pub fn count_used_bytes(&self, disk: &Arc<Disk>) -> u64 {
-        let lengths = self.iterate_segments(disk).map(|(_, segment)| segment.file_length);
-        lengths.sum::<u64>() + disk.directory.count_free_bytes()
     }
 
     /// Returns whether the index still refers to this copy of the piece.

@@ -13,14 +13,17 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
 use crate::appender::Appender;
-use crate::catalog::{PIECES_PER_LOCK, SegmentState, SharedCatalog};
-use crate::cleaning_policy::{list_empty_segments, select_victim};
+use crate::catalog::{
+    ITEMS_PER_LOCK, SegmentState, SharedCatalog, count_used_bytes, list_segments,
+};
+use crate::cleaning_policy::{select_empty_segments, select_victims};
 use crate::disk::{Disk, RESERVED_FILE_COUNT};
 use crate::index::{SegmentId, StoredPiece};
 use crate::reader::read_pieces;
 use crate::recovery::read_footer;
 
 const RETRY_DELAY: Duration = Duration::from_secs(5);
+const WRITE_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// The cleaner fsyncs this much at a time, which bounds the delay that it causes to a put.
 const STEP_BYTES: u64 = 1 << 20;
 
@@ -58,11 +61,10 @@ impl Cleaner {
     /// Recycles empty segments, and keeps free files in proportion to the rate of puts.
     async fn manage_space(&self, recent_put_bytes: u64) -> io::Result<()> {
         let Disk { options, directory, .. } = &*self.disk;
-        let empty_segments = list_empty_segments(self.catalog.lock().iterate_segments(&self.disk));
-        for id in empty_segments {
+        for id in select_empty_segments(&list_segments(&self.catalog, &self.disk)) {
             self.discard_segment(id).await?;
         }
-        let used_bytes = self.catalog.lock().count_used_bytes(&self.disk);
+        let used_bytes = count_used_bytes(&self.catalog, &self.disk);
         let is_file_system_full = self.disk.measure_free_space(used_bytes).await?;
         let surplus_bytes = if is_file_system_full { 0 } else { recent_put_bytes / 4 };
         let surplus_count = surplus_bytes.div_ceil(options.segment_bytes) as usize;
@@ -100,34 +102,36 @@ impl Cleaner {
     async fn run_cleaning(&self) {
         let mut appender = Appender::new(self.disk.clone(), self.catalog.clone(), None);
         loop {
-            sleep(self.disk.options.maintenance_interval).await;
-            while let Some((id, sequence)) = self.select_segment() {
-                let result = self.clean_segment(&mut appender, id, sequence).await;
-                // A segment that holds a corrupt piece stays until that is replaced or deleted.
-                if let Some(segment) = self.catalog.lock().segments.get_mut(&id)
-                    && segment.live_bytes > 0
-                {
-                    segment.retry_time = Instant::now() + RETRY_DELAY;
-                }
-                if let Err(error) = result {
-                    tracing::warn!(disk = %self.disk, sequence, %error, "failed to clean a segment");
-                    break;
-                }
+            if self.clean_segments(&mut appender).await == 0 {
+                sleep(self.disk.options.maintenance_interval).await;
             }
         }
     }
 
-    fn select_segment(&self) -> Option<(SegmentId, u64)> {
-        let options = &self.disk.options;
-        let max_garbage_ratio = if self.disk.is_nearly_full() || self.is_idle.load(Relaxed) {
-            options.idle_garbage_ratio
+    /// Cleans the segments that are due, and returns how many of them became empty.
+    async fn clean_segments(&self, appender: &mut Appender) -> usize {
+        let disk = &self.disk;
+        let max_garbage_ratio = if disk.is_nearly_full() || self.is_idle.load(Relaxed) {
+            disk.options.idle_garbage_ratio
         } else {
-            options.busy_garbage_ratio
+            disk.options.busy_garbage_ratio
         };
-        let catalog = self.catalog.lock();
-        let segments = catalog.iterate_segments(&self.disk);
-        let segments = segments.filter(|(_, segment)| segment.live_bytes > 0);
-        select_victim(segments, max_garbage_ratio).map(|id| (id, catalog.segments[&id].sequence))
+        let mut emptied_count = 0;
+        for (id, victim) in select_victims(list_segments(&self.catalog, disk), max_garbage_ratio) {
+            if let Err(error) = self.clean_segment(appender, id, victim.sequence).await {
+                tracing::warn!(%disk, victim.sequence, %error, "failed to clean a segment");
+                sleep(WRITE_RETRY_DELAY).await;
+                break;
+            }
+            match self.catalog.lock().segments.get_mut(&id) {
+                // It holds a corrupt piece, and stays until that is replaced or deleted.
+                Some(segment) if segment.live_bytes > 0 => {
+                    segment.retry_time = Instant::now() + RETRY_DELAY;
+                }
+                _ => emptied_count += 1,
+            }
+        }
+        emptied_count
     }
 
     async fn clean_segment(
@@ -161,7 +165,7 @@ impl Cleaner {
         let (mut pieces, mut cursor) = (Vec::new(), None);
         loop {
             let page: Vec<_> =
-                self.catalog.lock().index().iterate_all(cursor).take(PIECES_PER_LOCK).collect();
+                self.catalog.lock().index().iterate_all(cursor).take(ITEMS_PER_LOCK).collect();
             let Some(last_piece) = page.last() else { return pieces };
             cursor = Some(last_piece.info);
             pieces.extend(page.iter().filter(|piece| piece.location.segment == id));

@@ -3,6 +3,8 @@
 //! Most segments empty on their own as their pieces are overwritten, and a copy of a piece that
 //! dies soon afterwards is wasted. A busy disk therefore tolerates garbage up to a limit.
 
+use std::cmp::Reverse;
+
 use piecelog_segment::ALIGNMENT_BYTES;
 use tokio::time::Instant;
 
@@ -11,43 +13,55 @@ use crate::index::SegmentId;
 
 /// Moving pieces adds padding, so less garbage than this cannot be reclaimed.
 const MIN_GARBAGE_BYTES: u64 = 2 * ALIGNMENT_BYTES;
+/// Segments are rated again after this many have been cleaned.
+const MAX_VICTIM_COUNT: usize = 16;
 
 /// Returns the segments that can be discarded without copying anything.
-pub(crate) fn list_empty_segments<'a>(
-    segments: impl Iterator<Item = (SegmentId, &'a Segment)>,
-) -> Vec<SegmentId> {
+pub(crate) fn select_empty_segments(segments: &[(SegmentId, Segment)]) -> Vec<SegmentId> {
     let now = Instant::now();
     let is_empty = |segment: &Segment| segment.live_bytes == 0 && is_cleanable(segment, now);
-    segments.filter(|(_, segment)| is_empty(segment)).map(|(id, _)| id).collect()
+    segments.iter().filter(|(_, segment)| is_empty(segment)).map(|&(id, _)| id).collect()
 }
 
-/// Returns a failed segment, or else the segment with the best ratio of benefit to cost if the
-/// garbage per live byte exceeds `max_garbage_ratio`.
-pub(crate) fn select_victim<'a>(
-    segments: impl Iterator<Item = (SegmentId, &'a Segment)>,
+/// Returns the failed segments, followed by the most rewarding ones until the remaining garbage
+/// per live byte is at most `max_garbage_ratio`.
+pub(crate) fn select_victims(
+    mut segments: Vec<(SegmentId, Segment)>,
     max_garbage_ratio: f64,
-) -> Option<SegmentId> {
+) -> Vec<(SegmentId, Segment)> {
     let now = Instant::now();
-    let mut total_excess_bytes = 0.0;
-    let mut best: Option<(f64, SegmentId)> = None;
-    for (id, segment) in segments.filter(|(_, segment)| is_cleanable(segment, now)) {
-        if segment.state == SegmentState::Failed {
-            return Some(id);
-        }
-        let garbage_bytes = segment.written_bytes.saturating_sub(segment.live_bytes);
-        let excess_bytes = garbage_bytes as f64 - segment.live_bytes as f64 * max_garbage_ratio;
-        total_excess_bytes += excess_bytes;
-        // The survivors of an old segment are likely to stay, so moving them frees space for long.
-        let age_seconds = (now - segment.creation_time).as_secs_f64() + 1.0;
-        let score = age_seconds * garbage_bytes as f64 / (segment.live_bytes + 1) as f64;
-        if excess_bytes > 0.0
-            && garbage_bytes > MIN_GARBAGE_BYTES
-            && best.is_none_or(|(best_score, _)| score > best_score)
-        {
-            best = Some((score, id));
-        }
-    }
-    best.filter(|_| total_excess_bytes > 0.0).map(|(_, id)| id)
+    let is_failed = |segment: &Segment| segment.state == SegmentState::Failed;
+    let count_excess_bytes = |segment: &Segment| {
+        count_garbage_bytes(segment) as f64 - segment.live_bytes as f64 * max_garbage_ratio
+    };
+    segments.retain(|(_, segment)| segment.live_bytes > 0 && is_cleanable(segment, now));
+    let mut excess_bytes: f64 =
+        segments.iter().map(|(_, segment)| count_excess_bytes(segment)).sum();
+    segments.retain(|(_, segment)| {
+        let is_sparse =
+            count_excess_bytes(segment) > 0.0 && count_garbage_bytes(segment) > MIN_GARBAGE_BYTES;
+        is_failed(segment) || (is_sparse && excess_bytes > 0.0)
+    });
+    segments.sort_by_cached_key(|(_, segment)| {
+        Reverse((is_failed(segment), compute_score(segment, now)))
+    });
+    segments.truncate(MAX_VICTIM_COUNT);
+    segments.retain(|(_, segment)| {
+        let is_needed = is_failed(segment) || excess_bytes > 0.0;
+        excess_bytes -= count_garbage_bytes(segment) as f64;
+        is_needed
+    });
+    segments
+}
+
+fn count_garbage_bytes(segment: &Segment) -> u64 {
+    segment.written_bytes.saturating_sub(segment.live_bytes)
+}
+
+/// The survivors of an old segment are likely to stay, so moving them frees space for long.
+fn compute_score(segment: &Segment, now: Instant) -> u128 {
+    let age_ms = (now - segment.creation_time).as_millis() + 1000;
+    age_ms * u128::from(count_garbage_bytes(segment)) / u128::from(segment.live_bytes)
 }
 
 fn is_cleanable(segment: &Segment, now: Instant) -> bool {

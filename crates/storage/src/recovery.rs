@@ -12,7 +12,7 @@ use piecelog_runtime::Environment;
 use piecelog_segment::{FIRST_BATCH_OFFSET, SegmentDirectory, SegmentReader};
 
 use crate::StoreOptions;
-use crate::catalog::{SegmentState, SharedCatalog};
+use crate::catalog::{SegmentState, SharedCatalog, count_used_bytes};
 use crate::disk::Disk;
 use crate::reader::read_pieces;
 use crate::record::{
@@ -47,8 +47,7 @@ pub(crate) async fn recover_disk(
         register_segment(catalog, &disk, sequence, content?).await;
     }
     drop(contents);
-    let used_bytes = catalog.lock().count_used_bytes(&disk);
-    disk.measure_free_space(used_bytes).await?;
+    disk.measure_free_space(count_used_bytes(catalog, &disk)).await?;
     Ok(disk)
 }
 

@@ -12,7 +12,7 @@ use piecelog_proto::storage::{Fragment, FragmentStatus};
 use piecelog_proto::{PieceId, Result, RpcError, StorageGroupId, format_error};
 use piecelog_runtime::{Environment, Task};
 
-use crate::catalog::{PIECES_PER_LOCK, SegmentState, SharedCatalog};
+use crate::catalog::{ITEMS_PER_LOCK, SegmentState, SharedCatalog, count_used_bytes};
 use crate::cleaner::Cleaner;
 use crate::disk::Disk;
 use crate::reader::{ReadError, SpanRead, read_pieces, read_spans};
@@ -162,7 +162,7 @@ impl PieceStore {
     /// Deletes pieces without any I/O. They may reappear after a restart.
     pub fn delete_pieces(&self, ids: impl IntoIterator<Item = PieceId>) {
         let ids: Vec<_> = ids.into_iter().collect();
-        for ids in ids.chunks(PIECES_PER_LOCK) {
+        for ids in ids.chunks(ITEMS_PER_LOCK) {
             let mut catalog = self.catalog.lock();
             ids.iter().for_each(|&id| catalog.remove_piece(id));
             MutexGuard::unlock_fair(catalog);
@@ -208,12 +208,13 @@ impl PieceStore {
     }
 
     pub fn get_statistics(&self) -> StoreStatistics {
-        let catalog = self.catalog.lock();
         let sum = |get_value: &dyn Fn(&Arc<Disk>) -> u64| self.disks.iter().map(get_value).sum();
+        let used_bytes = sum(&|disk| count_used_bytes(&self.catalog, disk));
+        let catalog = self.catalog.lock();
         StoreStatistics {
             piece_count: catalog.piece_count,
             piece_bytes: catalog.piece_bytes,
-            used_bytes: sum(&|disk| catalog.count_used_bytes(disk)),
+            used_bytes,
             free_bytes: sum(&|disk| disk.get_free_bytes()),
             put_bytes: sum(&|disk| disk.counters.put_bytes.load(Relaxed)),
             moved_bytes: sum(&|disk| disk.counters.moved_bytes.load(Relaxed)),
