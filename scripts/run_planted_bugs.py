@@ -48,7 +48,7 @@ def build_simulator() -> Path:
 def find_failures(simulator: Path, bug: Bug, options: list[str]) -> list[tuple[str, str]]:
     """Returns the seed and the first line of each failure."""
     episode_options = ["--episode", bug.episode] if bug.episode else []
-    command = [str(simulator),  *episode_options, *options]
+    command = [str(simulator), *episode_options, *options]
     output = subprocess.run(command, capture_output=True, text=True, check=False).stdout
     return re.findall(r"^seed (\d+) failed: (.*)", output, re.MULTILINE)
 
@@ -57,7 +57,9 @@ def detect_bug(bug: Bug, correct_simulator: Path, seed_count: int) -> bool:
     path = SOURCE_COPY / bug.file
     source = path.read_text()
     path.write_text(bug.apply_to(source))
-    failures = find_failures(build_simulator(), bug, ["--count", str(seed_count), "--max-failures", "5"])
+    failures = find_failures(
+        build_simulator(), bug, ["--count", str(seed_count), "--max-failures", "5"]
+    )
     path.write_text(source)
     for seed, message in failures:
         if bug.symptom in message and not find_failures(correct_simulator, bug, ["--seed", seed]):
@@ -81,7 +83,9 @@ def main() -> None:
         return
 
     ignored = shutil.ignore_patterns(".git", ".venv", "target")
-    shutil.copytree(REPOSITORY, SOURCE_COPY, ignore=ignored, copy_function=shutil.copy, dirs_exist_ok=True)
+    shutil.copytree(
+        REPOSITORY, SOURCE_COPY, ignore=ignored, copy_function=shutil.copy, dirs_exist_ok=True
+    )
     correct_simulator = Path(shutil.copy(build_simulator(), SOURCE_COPY / "target/correct-sim"))
     results = [detect_bug(bug, correct_simulator, arguments.count) for bug in selected]
     print(f"{results.count(True)} passed, {results.count(False)} failed")

@@ -1,0 +1,49 @@
+//! The fixed set of seeds that every change must pass.
+#![cfg(test)]
+
+use piecelog_sim::{Episode, run_seed};
+
+const SEED_COUNT: u64 = 20;
+
+fn run_seeds(episode: Option<Episode>) {
+    for seed in 0..SEED_COUNT {
+        let summary = run_seed(seed, episode, None)
+            .unwrap_or_else(|error| panic!("seed {seed} failed: {error:#}"));
+        assert!(
+            summary.report.acknowledged_write_count > 0 && summary.report.verified_read_count > 0,
+            "{summary:?}"
+        );
+    }
+}
+
+#[test]
+fn a_seed_reproduces_its_run() {
+    for seed in 0..5 {
+        let [first, second] = [(); 2].map(|()| run_seed(seed, None, None).unwrap().fingerprint);
+        assert_eq!(first, second, "seed {seed}");
+    }
+}
+
+macro_rules! define_tests {
+    ($($name:ident: $episode:expr;)*) => {$(
+        #[test]
+        fn $name() {
+            run_seeds($episode);
+        }
+    )*};
+}
+
+define_tests! {
+    promises_hold_through_random_episodes: None;
+    promises_hold_through_transient_faults: Some(Episode::TransientFaults);
+    one_failed_node_causes_no_error: Some(Episode::SingleFailure);
+    a_minority_refuses_writes: Some(Episode::MinorityPartition);
+    a_bare_majority_resumes_after_a_power_loss: Some(Episode::BareMajority);
+    a_wiped_or_old_disk_catches_up: Some(Episode::DiskRollback);
+    a_commit_survives_the_loss_of_its_second_copy: Some(Episode::LostSecondCopy);
+    io_errors_lose_nothing: Some(Episode::IoErrors);
+    flipped_bits_are_repaired: Some(Episode::BitFlips);
+    full_disks_stay_readable_and_recover: Some(Episode::FullDisks);
+    nodes_are_replaced_online: Some(Episode::NodeReplacement);
+    a_paused_writer_cannot_commit_reclaimed_pieces: Some(Episode::ExpiredLeases);
+}

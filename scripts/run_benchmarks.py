@@ -1,0 +1,128 @@
+#!/usr/bin/env python3
+"""Runs named workloads, each on a new local cluster, and prints one line for each.
+
+Options of `piecelog bench` may follow a name, as in: run_benchmarks.py 'headline --rate 8000' scan
+Every read is verified, and an error or a mismatch ends the run.
+"""
+
+import argparse
+import json
+import os
+import shlex
+import statistics
+import subprocess
+import sys
+import tempfile
+import time
+from dataclasses import dataclass
+from itertools import pairwise
+from pathlib import Path
+from typing import Any
+
+from measure_steady_state import Cluster
+
+ONE_FILE = "forecast --files 1 --file-size 2GiB --hot-share 1 --readers 0 --orphan-rate 0 --rate 0"
+WORKLOADS = {
+    "headline": "forecast --clients 256",
+    "small": f"{ONE_FILE} --write-size 4KiB --align 4KiB --clients 16 --depth 16",
+    "small-open": f"{ONE_FILE} --write-size 4KiB --align 4KiB --clients 256 --rate 65000",
+    "single": f"{ONE_FILE} --write-size 4KiB --align 4KiB --clients 1 --processes 1",
+    "unaligned": f"{ONE_FILE} --write-size 47008 --offsets interleaved --clients 8 --depth 4",
+    "large": f"{ONE_FILE} --write-size 1MiB --align 1MiB --offsets sequential --clients 32",
+    "commit": "commit",
+    "commit-clients": "commit --clients 10000 --depth 1",
+    "read": "read --offsets uniform --align 4KiB --file-size 2GiB",
+    "scan": "scan --file-size 2GiB",
+    "step": "step",
+    "step-contiguous": "step --contiguous",
+}
+SAMPLE_INTERVAL_SECONDS = 0.5
+# Lets the deletion of the previous cluster's files finish.
+SETTLING_SECONDS = 1
+
+
+@dataclass
+class Usage:
+    """What the nodes have used since they started."""
+
+    time: float
+    cpu_seconds: float
+    written_bytes: float
+
+
+def measure_usage(cluster: Cluster, process_ids: list[int]) -> Usage:
+    written_bytes = cluster.collect_sample(0)["written_bytes"] * len(process_ids)
+    usage = Usage(time.monotonic(), 0, written_bytes)
+    for process_id in process_ids:
+        status = Path(f"/proc/{process_id}/stat").read_text().rpartition(")")[2].split()
+        usage.cpu_seconds += (int(status[11]) + int(status[12])) / os.sysconf("SC_CLK_TCK")
+    return usage
+
+
+def expand_workload(text: str) -> list[str]:
+    """Returns the arguments of a named workload, in which later options replace earlier ones."""
+    name, _, overrides = text.partition(" ")
+    command, *options = f"{WORKLOADS[name]} {overrides}".split(" --")
+    by_name = {option.split()[0]: option for option in options}
+    return shlex.split(" --".join([command, *by_name.values()]))
+
+
+def run_workload(cluster: Cluster, text: str) -> str:
+    nodes = json.loads((cluster.directory / "cluster.json").read_text())["nodes"]
+    samples = []
+    command = cluster.build_client_command("bench", *expand_workload(text))
+    with tempfile.TemporaryFile("w+") as output, tempfile.TemporaryFile("w+") as messages:
+        with subprocess.Popen(command, stdout=output, stderr=messages) as benchmark:
+            while benchmark.poll() is None:
+                samples.append(measure_usage(cluster, [node["pid"] for node in nodes]))
+                time.sleep(SAMPLE_INTERVAL_SECONDS)
+        output.seek(0)
+        messages.seek(0)
+        if benchmark.returncode != 0:
+            sys.exit(f"{text} failed: {output.read(1500)}\n{messages.read()}")
+        return format_result(json.load(output), samples)
+
+
+def format_result(report: dict[str, Any], samples: list[Usage]) -> str:
+    kind = "write" if report["write_count"] else "read"
+    rate, latency = report[f"{kind}s_per_second"], report[f"{kind}_latency_ms"]
+    # The measurement is the longest phase of a run, so the medians describe it.
+    core_count, disk_rate = (
+        statistics.median(
+            (getattr(end, counter) - getattr(start, counter)) / (end.time - start.time)
+            for start, end in pairwise(samples)
+        )
+        for counter in ["cpu_seconds", "written_bytes"]
+    )
+    fields = [
+        f"{rate:.0f}/s",
+        f"{report[f'{kind}_bytes_per_second'] / 2**20:.0f} MiB/s",
+        "/".join(f"{latency[key]:.3g}" for key in ["p50", "p99", "p999"]) + " ms",
+        f"{core_count:.1f} cores",
+        f"disk {disk_rate / 2**20:.0f} MiB/s",
+        *(f"{name} {value['p50']:.3g} ms" for name, value in report["phase_latency_ms"].items()),
+    ]
+    return ", ".join(fields)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--binary", default="target/release/piecelog")
+    parser.add_argument("--cluster", default="", help="further arguments of `piecelog cluster up`")
+    parser.add_argument("--retention", default="2s", help="short, so that the data fits the disk")
+    parser.add_argument("workloads", nargs="+", help=", ".join(WORKLOADS))
+    arguments = parser.parse_args()
+    for text in arguments.workloads:
+        with tempfile.TemporaryDirectory(prefix="piecelog-benchmark-") as directory:
+            cluster = Cluster(arguments.binary, Path(directory))
+            options = ["--retention", arguments.retention, *shlex.split(arguments.cluster)]
+            cluster.run_command("up", *options)
+            try:
+                time.sleep(SETTLING_SECONDS)
+                print(f"{text}: {run_workload(cluster, text)}", flush=True)
+            finally:
+                cluster.run_command("down")
+
+
+if __name__ == "__main__":
+    main()
