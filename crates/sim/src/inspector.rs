@@ -119,6 +119,19 @@ impl Inspector {
         .await
     }
 
+    /// Waits until every retained piece has three valid copies. No client may be writing.
+    pub(crate) async fn check_replication(&self) -> Result<()> {
+        wait_until("every piece has three copies", async || {
+            let report = piecelog_admin::verify_path(&self.client, "/", |_| {}).await?;
+            ensure!(
+                report.pending_piece_count == 0 && report.damaged_files.is_empty(),
+                "{report:?}"
+            );
+            Ok(())
+        })
+        .await
+    }
+
     /// Removes every file, and waits until no node holds a piece or a history.
     pub(crate) async fn check_reclamation(&self, cluster: &Cluster) -> Result<()> {
         wait_until("all pieces are reclaimed", async || {

@@ -90,5 +90,6 @@ async fn run_episodes(cluster: &Cluster, episode: Option<Episode>) -> Result<()>
     clients.clients.iter().for_each(|client| client.machine.kill_process());
     read_back(&inspector.environment, &inspector.client, &clients.recorder, &clients.workload)
         .await;
+    inspector.check_replication().await?;
     inspector.check_reclamation(cluster).await
 }
