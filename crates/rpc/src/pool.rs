@@ -1,7 +1,7 @@
 //! A bounded set of connections, opened on demand.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::TryFutureExt;
@@ -23,10 +23,14 @@ const RECONNECT_DELAY: Duration = Duration::from_millis(100);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// The limit for TLS and authentication, during which a node may be serving thousands of others.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// A pool exceeds this count only with connections in recent use, such as those of a scan.
+const RETAINED_CONNECTION_COUNT: usize = 32;
+/// A connection beyond the retained ones is closed after a whole interval without a call.
+const SHRINK_INTERVAL: Duration = Duration::from_secs(15);
 
 #[derive(Clone, Debug)]
 pub struct PoolOptions {
-    /// Beyond this count, the least recently used idle connections are closed.
+    /// Beyond this count, the least recently used idle connections are closed at once.
     pub max_connection_count: usize,
     /// A call fails with `Overloaded` while this many bytes wait to be sent to its address.
     pub max_queued_bytes: usize,
@@ -36,7 +40,7 @@ pub struct PoolOptions {
 
 impl Default for PoolOptions {
     fn default() -> Self {
-        Self { max_connection_count: 32, max_queued_bytes: 64 << 20, sender: None }
+        Self { max_connection_count: 512, max_queued_bytes: 64 << 20, sender: None }
     }
 }
 
@@ -54,6 +58,8 @@ struct Shared {
 struct State {
     entries: BTreeMap<Arc<str>, Entry>,
     last_call_id: u64,
+    /// Runs while the pool has more connections than it retains.
+    shrink_task: Option<Task>,
 }
 
 struct Entry {
@@ -161,7 +167,8 @@ impl ConnectionPool {
             return (entry.connection.clone(), call_id);
         }
         state.entries.remove(address);
-        state.close_idle_connections(self.0.options.max_connection_count.saturating_sub(1));
+        state
+            .close_idle_connections(self.0.options.max_connection_count.saturating_sub(1), call_id);
         let connection =
             Arc::new(Connection::new(address.clone(), self.0.options.max_queued_bytes));
         let connector = self.0.connector.clone();
@@ -169,14 +176,35 @@ impl ConnectionPool {
             self.environment().spawn(connector.run_connection(address.clone(), connection.clone()));
         let entry = Entry { connection: connection.clone(), last_call_id: call_id, _task: task };
         state.entries.insert(address.clone(), entry);
+        if state.entries.len() > RETAINED_CONNECTION_COUNT && state.shrink_task.is_none() {
+            state.shrink_task =
+                Some(self.environment().spawn(shrink_pool(Arc::downgrade(&self.0), call_id)));
+        }
         (connection, call_id)
     }
 }
 
+async fn shrink_pool(pool: Weak<Shared>, mut max_call_id: u64) {
+    loop {
+        tokio::time::sleep(SHRINK_INTERVAL).await;
+        let Some(pool) = pool.upgrade() else { return };
+        let mut state = pool.state.lock();
+        state.close_idle_connections(RETAINED_CONNECTION_COUNT, max_call_id);
+        max_call_id = state.last_call_id;
+        if state.entries.len() <= RETAINED_CONNECTION_COUNT {
+            state.shrink_task = None;
+            return;
+        }
+    }
+}
+
 impl State {
-    fn close_idle_connections(&mut self, max_count: usize) {
+    /// Closes only connections whose last call is not after `max_call_id`.
+    fn close_idle_connections(&mut self, max_count: usize, max_call_id: u64) {
         while self.entries.len() > max_count {
-            let idle = self.entries.iter().filter(|(_, entry)| entry.connection.is_idle());
+            let idle = self.entries.iter().filter(|(_, entry)| {
+                entry.last_call_id <= max_call_id && entry.connection.is_idle()
+            });
             let Some((address, _)) = idle.min_by_key(|(_, entry)| entry.last_call_id) else {
                 return;
             };
@@ -216,5 +244,30 @@ impl Connector {
             Ok(stream)
         };
         tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(std::io::Error::from)?
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use piecelog_proto::ClusterId;
+
+    use super::*;
+
+    /// The addresses have no port, so no connection is attempted.
+    #[tokio::test(start_paused = true)]
+    async fn the_pool_grows_up_to_its_limit_and_shrinks_to_the_connections_in_use() {
+        let (cluster_id, token) = (ClusterId(1), "token".into());
+        let access = ClusterAccess { cluster_id, seeds: Vec::new(), token, ca_certificate: None };
+        let options = PoolOptions { max_connection_count: 64, ..PoolOptions::default() };
+        let pool =
+            ConnectionPool::new(Environment::from_current_runtime(), &access, options).unwrap();
+        for (used_count, expected) in [(100, 64), (40, 40), (0, 32)] {
+            for _ in 0..5 {
+                (0..used_count)
+                    .for_each(|index| drop(pool.acquire_connection(&index.to_string().into())));
+                tokio::time::sleep(SHRINK_INTERVAL / 2).await;
+            }
+            assert_eq!(pool.0.state.lock().entries.len(), expected);
+        }
     }
 }
