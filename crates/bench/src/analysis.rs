@@ -1,5 +1,6 @@
 //! Turns the events of a run into a report, live or from the record files of several machines.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::BufReader;
 use std::path::{Path, PathBuf};
@@ -80,13 +81,12 @@ impl Analysis {
 struct RecordReader<'a> {
     path: &'a Path,
     input: BufReader<File>,
-    watermark: Timestamp,
 }
 
 impl<'a> RecordReader<'a> {
     fn open(path: &'a Path) -> anyhow::Result<Self> {
         let file = File::open(path).with_context(|| format!("cannot open {path:?}"))?;
-        Ok(Self { path, input: BufReader::new(file), watermark: Timestamp(0) })
+        Ok(Self { path, input: BufReader::new(file) })
     }
 
     fn read_message<T: serde::de::DeserializeOwned>(&mut self) -> anyhow::Result<T> {
@@ -104,13 +104,16 @@ pub fn merge_records(paths: &[PathBuf], clock_skew: Duration) -> anyhow::Result<
         readers.iter_mut().map(RecordReader::read_message).collect::<Result<_, _>>()?,
     )?;
     let mut analysis = Analysis::new(Some(Verifier::new(clock_skew)?));
-    // `readers` is sorted by watermark.
-    while readers[0].watermark < Timestamp::MAX {
-        let mut event = readers[0].read_message()?;
+    let mut watermarks: BTreeSet<_> =
+        (0..readers.len()).map(|index| (Timestamp(0), index)).collect();
+    while let Some(&(watermark, index)) = watermarks.first()
+        && watermark < Timestamp::MAX
+    {
+        let mut event = readers[index].read_message()?;
         if let Event::Batch(batch) = &mut event {
-            readers[0].watermark = batch.watermark;
-            readers.sort_by_key(|reader| reader.watermark);
-            batch.watermark = readers[0].watermark;
+            watermarks.pop_first();
+            watermarks.insert((batch.watermark, index));
+            batch.watermark = watermarks.first().expect("every reader has a watermark").0;
         }
         analysis.add_event(event);
     }

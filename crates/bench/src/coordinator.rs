@@ -26,7 +26,8 @@ use crate::workloads::WorkloadArguments;
 const QUEUE_CAPACITY: usize = 1 << 15;
 const PROGRESS_INTERVAL_SECONDS: u64 = 5;
 const DISK_USAGE_INTERVAL: Duration = Duration::from_secs(1);
-const BARRIER_POLL_INTERVAL: Duration = Duration::from_millis(2);
+/// The interval between the polls of all machines together.
+const BARRIER_POLL_INTERVAL: Duration = Duration::from_micros(500);
 
 pub fn run_workload(workload: WorkloadArguments, config: Option<&Path>) -> anyhow::Result<Report> {
     let common = workload.as_workload().common();
@@ -178,10 +179,10 @@ impl Coordinator {
         let Some(path) = self.get_barrier_path() else { return Ok(()) };
         let file = self.client.open(&path).await?;
         let arrival_count = file.append(Bytes::from_static(&[0])).await?.offset + 1;
-        let final_size =
-            arrival_count.next_multiple_of(self.assignment.common().machine_count.into());
+        let machine_count = self.assignment.common().machine_count;
+        let final_size = arrival_count.next_multiple_of(machine_count.into());
         while should_wait && file.stat().await?.size < final_size {
-            tokio::time::sleep(BARRIER_POLL_INTERVAL).await;
+            tokio::time::sleep(BARRIER_POLL_INTERVAL * machine_count).await;
         }
         Ok(())
     }

@@ -24,6 +24,8 @@ use crate::recorder::Recorder;
 use crate::workloads::{Layout, WorkloadArguments};
 
 const BATCH_INTERVAL: Duration = Duration::from_millis(20);
+/// Records of several machines are verified later, and most short batches in them would be empty.
+const RECORDED_BATCH_INTERVAL: Duration = Duration::from_secs(1);
 /// The number of clients of one process that connect or close at the same time.
 const SETUP_CONCURRENCY: usize = 16;
 
@@ -194,6 +196,8 @@ pub async fn set_up_clients<T, F: Future<Output = anyhow::Result<T>>>(
 pub fn run_worker() -> anyhow::Result<()> {
     let assignment: Assignment = receive_message()?;
     let access = piecelog_client::load_config(Some(&assignment.config_path))?;
+    let is_only_machine = assignment.common().machine_count == 1;
+    let batch_interval = if is_only_machine { BATCH_INTERVAL } else { RECORDED_BATCH_INTERVAL };
     let recorder = Arc::new(Recorder::new(assignment.clock));
     let worker =
         Worker { recorder: recorder.clone(), assignment, access, clients: Default::default() };
@@ -201,7 +205,7 @@ pub fn run_worker() -> anyhow::Result<()> {
     runtime.block_on(async {
         let mut task = tokio::spawn(worker.run());
         loop {
-            match tokio::time::timeout(BATCH_INTERVAL, &mut task).await {
+            match tokio::time::timeout(batch_interval, &mut task).await {
                 Ok(result) => return result?,
                 Err(_) => send_message(&WorkerMessage::Batch(recorder.take_batch()))?,
             }
