@@ -7,8 +7,9 @@ mod operations;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use piecelog_history::HistoryOptions;
-use piecelog_proto::{FileKey, Version};
+use piecelog_history::{Command, HistoryOptions};
+use piecelog_proto::limits::MAX_FILE_BYTES;
+use piecelog_proto::{FileKey, Version, codec};
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
@@ -140,4 +141,43 @@ fn images_change_no_retained_version() {
 #[test]
 fn omitted_analyses_and_images_change_no_retained_version() {
     run_scenarios(Profile::LowLimits);
+}
+
+/// Replaces one byte of the encoding of `command` with the encoding of a boundary value.
+fn mutate_command(command: &Command, rng: &mut SmallRng) -> Option<Command> {
+    let value = *[0, 1, 2, 1 << 22, u32::MAX.into(), MAX_FILE_BYTES, u64::MAX].choose(rng)?;
+    let mut bytes = codec::encode(command);
+    let index = rng.random_range(0..bytes.len());
+    bytes.splice(index..=index, codec::encode(&value.wrapping_sub(rng.random_range(0..2))));
+    codec::decode(&bytes).ok()
+}
+
+/// A panic would stop every replica, and again at each restart.
+#[test]
+fn malformed_commands_leave_a_state_that_can_be_reclaimed() {
+    let mut commit_count = 0;
+    for seed in 0..100 {
+        let mut scenario = Scenario::new(seed, Profile::Images);
+        let mut harness = Harness::new(scenario.options.clone());
+        for _ in 0..STEP_COUNT {
+            (scenario.snapshot, scenario.harness.trace) = (None, Some(Vec::new()));
+            scenario.run_step();
+            for (command, _) in scenario.harness.trace.take().unwrap() {
+                let is_from_client = !matches!(command, Command::AdvanceClock { .. });
+                let mutant = mutate_command(&command, &mut scenario.rng).filter(|_| is_from_client);
+                let is_settlement = matches!(command, Command::SettleLease { .. });
+                let mutant = mutant.filter(|_| !is_settlement || scenario.rng.random_ratio(1, 50));
+                let _ = harness.apply(mutant.unwrap_or(command));
+            }
+        }
+        for file in harness.state.list_file_statistics(None, usize::MAX) {
+            harness.apply(Command::DeleteFile { file: file.file }).unwrap();
+        }
+        harness.apply(Command::EndLeases { leases: harness.state.list_active_leases() }).unwrap();
+        harness.expire_history();
+        let status = harness.state.get_status();
+        assert_eq!((status.live_piece_count, status.index_bytes), (0, 0), "seed {seed}");
+        commit_count += status.commit_count;
+    }
+    assert!(commit_count > 1000, "only {commit_count} commits reached the index");
 }
