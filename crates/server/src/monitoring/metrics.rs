@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use piecelog_proto::GroupId;
 use piecelog_proto::cluster::NodeState;
 use piecelog_proto::consensus::ReplicaStatus;
 use piecelog_proto::log::LogGroupStatus;
@@ -56,6 +57,14 @@ const LOG_GAUGES: &[Metric<LogGroupStatus>] = &[
     ("log_live_pieces", "Pieces that retained versions need", |status| status.live_piece_count),
     ("log_live_piece_bytes", "Length of those pieces", |status| status.live_piece_bytes),
     ("log_index_bytes", "Memory of the index", |status| status.index_bytes),
+    ("log_compaction_backlog_blocks", "Blocks due for compaction", |status| {
+        status.compaction_backlog.block_count
+    }),
+];
+
+const LOG_COUNTERS: &[Metric<LogGroupStatus>] = &[
+    ("log_commits", "Versions created", |status| status.commit_count),
+    ("log_ingested_bytes", "Bytes that those versions wrote", |status| status.ingested_bytes),
 ];
 
 const STORAGE_GAUGES: &[Metric<StorageStatus>] = &[
@@ -106,10 +115,13 @@ impl Collector for Metrics {
         encode_table(encoder, gauge, NODE_GAUGES, std::slice::from_ref(report), |_| None)?;
         encode_table(encoder, gauge, &[CONNECTION_GAUGE], &[self.connection_count], |_| None)?;
         encode_table(encoder, gauge, REPLICA_GAUGES, &report.replicas, |status| {
-            Some(("group", status.group.to_string()))
+            label_group(status.group)
         })?;
         encode_table(encoder, gauge, LOG_GAUGES, &report.log_groups, |status| {
-            Some(("group", status.group.to_string()))
+            label_group(status.group)
+        })?;
+        encode_table(encoder, counter, LOG_COUNTERS, &report.log_groups, |status| {
+            label_group(status.group)
         })?;
         encode_table(encoder, gauge, STORAGE_GAUGES, report.storage.as_slice(), |_| None)?;
         encode_table(encoder, counter, STORAGE_COUNTERS, report.storage.as_slice(), |_| None)?;
@@ -118,6 +130,10 @@ impl Collector for Metrics {
         })?;
         encode_method_durations(encoder, &self.methods)
     }
+}
+
+fn label_group(group: GroupId) -> Option<(&'static str, String)> {
+    Some(("group", group.to_string()))
 }
 
 fn encode_method_durations(

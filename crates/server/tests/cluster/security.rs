@@ -2,12 +2,14 @@
 
 use std::time::Duration;
 
+use futures::future::join_all;
 use piecelog_client::Client;
 use piecelog_proto::membership::{CreateToken, ListTokens, RevokeToken};
 use piecelog_proto::{ErrorKind, Result, Role};
-use piecelog_rpc::{CertificateAuthority, ClusterAccess};
+use piecelog_rpc::{CertificateAuthority, ClusterAccess, ServerOptions};
 use piecelog_server::{ClusterSpec, NodeConfig};
-use tokio::time::sleep;
+use tokio::io::AsyncWriteExt;
+use tokio::time::{Instant, sleep};
 
 use crate::fixture::{TestCluster, call_root, create_spec, read_text, run_cluster, run_unstarted};
 
@@ -64,6 +66,46 @@ fn invalid_tokens_are_not_created() {
             let error = create_access(cluster, admin, name, role, None).await.unwrap_err();
             assert_eq!(error.kind, expected);
         }
+    });
+}
+
+#[test]
+fn a_new_node_token_invalidates_all_client_tokens() {
+    run_cluster(3, async |cluster, _| {
+        for index in 0..3 {
+            cluster.shut_down_node(index).await;
+            cluster.configs.nodes[index].cluster.token = "new node token".into();
+        }
+        cluster.start_nodes(0..3).await;
+        let error = cluster.connect_with(cluster.configs.client.clone()).await.err().unwrap();
+        assert_eq!(error.kind, ErrorKind::PermissionDenied);
+        let node = cluster.connect_with(cluster.configs.nodes[0].cluster.clone()).await.unwrap();
+        let access = create_access(cluster, &node, "new admin", Role::Admin, None).await;
+        cluster.configs.client = access.unwrap();
+    });
+}
+
+#[test]
+fn unauthenticated_connections_lock_out_neither_clients_nor_peers() {
+    run_cluster(3, async |cluster, _| {
+        let ServerOptions { max_client_connection_count, max_handshake_count, .. } =
+            ServerOptions::default();
+        let network = cluster.environment.network();
+        let open_stream = async |index: usize| {
+            let mut stream = network.connect("node0:7000").await.unwrap();
+            // Half of them are idle, and half are in the middle of a frame.
+            let _ = stream.write_all(&[0; 8][..index % 2 * 8]).await;
+            stream
+        };
+        let stream_count = max_client_connection_count + max_handshake_count;
+        let _streams = join_all((0..stream_count).map(open_stream)).await;
+        let start_time = Instant::now();
+        (1..3).for_each(|index| cluster.cut_power(index));
+        cluster.start_nodes([1]).await;
+        let file = cluster.connect_client().await.create("/file", false).await.unwrap();
+        file.append("data".into()).await.unwrap();
+        // The handshake timeout has not closed the connections yet.
+        assert!(start_time.elapsed() < Duration::from_secs(10));
     });
 }
 

@@ -1,0 +1,29 @@
+# The namespace
+
+## When a new path becomes visible
+
+Creating a file spans the root group and a log group.
+
+| Option | Log entries before the reply | Consequence |
+|---|---|---|
+| Link the path first, then create the history | 2 | Every lookup and listing must wait for pending histories, and a failed clone must take back a path that others have seen |
+| **Create the history first, then link the path** | 3 | Lookups never wait, and a failed clone is invisible. The path must be checked twice |
+
+Creation is not on the data path, so the second was chosen. With it, 12,000 workers that create one
+path at once could each allocate a history. A request therefore waits while another creation of its
+path is pending.
+
+Answering `exist_ok` from a read, without a log entry, was rejected: an earlier attempt of the same
+request could still apply later, and recreate a file that has been removed in between.
+
+## File IDs
+
+Log groups keep tombstones as ranges of IDs. With one global counter and 8 groups, each group would
+see every eighth ID, and no two tombstones would merge. Each group has its own counter instead.
+
+## Tokens
+
+A table of token hashes would make a node ask the root about every unknown token. Strangers could
+then load the root, and a wrong token would get no clear answer while the root is down. Signed tokens
+need no lookup, and only revocations travel in the cluster map. The cost is that the node token,
+which signs them, cannot change without invalidating all of them.
