@@ -27,5 +27,9 @@ meaning, it votes with an empty log, and acknowledged writes can be lost.
   the owner of the name, probes the address, and commits only if the owner is unchanged.
 - **A replaced identity returns.** Restarting the services within the process could race with disk
   writes still in flight, so the process discards its identity and executes itself again.
+- **All seeds start without their disks**, for example after a mistake in `fstab`. They form a
+  second cluster with the same cluster ID. An original disk that came back could adopt that
+  cluster's map and delete its replicas. Each formation therefore has a random ID, which maps and
+  directory labels carry, and a seed with any labelled disk refuses to form a cluster.
 
 `formation_survives_a_power_loss_or_a_wipe_at_any_time` covers 48 timings of these faults.

@@ -125,6 +125,8 @@ impl StorageGroup {
 pub struct ClusterMap {
     /// Increases with every change. Version 0 is the empty map of a node that has not joined yet.
     pub version: u64,
+    /// Random. It tells apart clusters that were formed from the same configuration files.
+    pub formation_id: u64,
     pub settings: ClusterSettings,
     pub nodes: BTreeMap<NodeId, NodeInfo>,
     /// The nodes that host a replica of each Raft group, including [`GroupId::ROOT`]. The first

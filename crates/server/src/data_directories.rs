@@ -25,11 +25,13 @@ const MAP_FILE: &str = "cluster-map";
 const IDENTITY_DIRECTORY_PREFIX: &str = "node-";
 
 /// Names the owner of a data directory.
-#[derive(PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 struct Label {
     cluster_id: ClusterId,
     name: String,
     roles: NodeRoles,
+    /// Set once the cluster has formed.
+    formation_id: Option<u64>,
 }
 
 impl ControlValue for Label {
@@ -67,7 +69,14 @@ impl ControlValue for CachedMap {
 pub(crate) struct DataDirectories {
     environment: Environment,
     first_directory: PathBuf,
-    _locks: Vec<Arc<dyn File>>,
+    directories: Vec<LockedDirectory>,
+}
+
+struct LockedDirectory {
+    path: PathBuf,
+    /// As it was when the node started.
+    label: Label,
+    _lock: Arc<dyn File>,
 }
 
 impl DataDirectories {
@@ -76,19 +85,37 @@ impl DataDirectories {
         config: &NodeConfig,
     ) -> Result<Self, NodeError> {
         let file_system = environment.file_system();
-        let (cluster_id, name) = (config.cluster.cluster_id, config.name.clone());
-        let label = Label { cluster_id, name, roles: config.roles };
-        let mut locks = Vec::new();
-        for (index, directory) in config.data_directories.iter().enumerate() {
-            locks.push(lock_directory(file_system, directory).await?);
-            check_label(file_system, directory, &label).await?;
-            if index > 0
-                && file_system.list_directory(directory).await?.contains(&IDENTITY_FILE.into())
+        let mut directories = Vec::new();
+        for (index, path) in config.data_directories.iter().cloned().enumerate() {
+            let lock = lock_directory(file_system, &path).await?;
+            let label = check_label(file_system, &path, config).await?;
+            if index > 0 && file_system.list_directory(&path).await?.contains(&IDENTITY_FILE.into())
             {
-                return Err(NodeError::MisplacedIdentity(directory.clone()));
+                return Err(NodeError::MisplacedIdentity(path));
+            }
+            directories.push(LockedDirectory { path, label, _lock: lock });
+        }
+        Ok(Self { environment, first_directory: config.data_directories[0].clone(), directories })
+    }
+
+    /// Returns a directory that belonged to a formed cluster when the node started.
+    pub(crate) fn find_used_directory(&self) -> Option<&Path> {
+        let mut directories = self.directories.iter();
+        Some(&directories.find(|directory| directory.label.formation_id.is_some())?.path)
+    }
+
+    /// Records in each label that the directory belongs to this formation, and to no other.
+    pub(crate) async fn claim_directories(&self, formation_id: u64) -> Result<(), NodeError> {
+        for LockedDirectory { path, label, .. } in &self.directories {
+            if label.formation_id.is_none() {
+                let label = Label { formation_id: Some(formation_id), ..label.clone() };
+                write_control_file(self.environment.file_system(), &path.join(LABEL_FILE), &label)
+                    .await?;
+            } else if label.formation_id != Some(formation_id) {
+                return Err(NodeError::OtherFormation(path.clone()));
             }
         }
-        Ok(Self { environment, first_directory: config.data_directories[0].clone(), _locks: locks })
+        Ok(())
     }
 
     /// Returns the stored identity. If it is missing or damaged, stores a new one.
@@ -167,24 +194,26 @@ async fn lock_directory(
     Ok(file)
 }
 
-/// Fails if `directory` has another label, and writes `expected` if it has none.
+/// Returns the label of `directory`, which must match `config`. Writes one if it has none.
 async fn check_label(
     file_system: &dyn FileSystem,
     directory: &Path,
-    expected: &Label,
-) -> Result<(), NodeError> {
-    let path = directory.join(LABEL_FILE);
-    let directory = directory.to_owned();
-    match read_undamaged_value::<Label>(file_system, &path).await? {
-        None => Ok(write_control_file(file_system, &path, expected).await?),
-        Some(label) if label == *expected => Ok(()),
-        Some(Label { cluster_id: actual, .. }) if actual != expected.cluster_id => {
-            Err(NodeError::OtherCluster { directory, actual, expected: expected.cluster_id })
-        }
-        Some(label) => {
-            let (actual, expected) = (label.to_string(), expected.to_string());
-            Err(NodeError::OtherNode { directory, actual, expected })
-        }
+    config: &NodeConfig,
+) -> Result<Label, NodeError> {
+    let (cluster_id, name) = (config.cluster.cluster_id, config.name.clone());
+    let expected = Label { cluster_id, name, roles: config.roles, formation_id: None };
+    let (path, directory) = (directory.join(LABEL_FILE), directory.to_owned());
+    let Some(label) = read_undamaged_value::<Label>(file_system, &path).await? else {
+        write_control_file(file_system, &path, &expected).await?;
+        return Ok(expected);
+    };
+    if label.cluster_id != cluster_id {
+        Err(NodeError::OtherCluster { directory, actual: label.cluster_id, expected: cluster_id })
+    } else if (&label.name, label.roles) != (&config.name, config.roles) {
+        let (actual, expected) = (label.to_string(), expected.to_string());
+        Err(NodeError::OtherNode { directory, actual, expected })
+    } else {
+        Ok(label)
     }
 }
 

@@ -23,6 +23,8 @@ pub enum NodeError {
         "data directory {0:?} holds the node's identity, so it must be first in data_directories"
     )]
     MisplacedIdentity(PathBuf),
+    #[error("data directory {0:?} belongs to another cluster that was formed from the same files")]
+    OtherFormation(PathBuf),
     #[error(transparent)]
     Disk(#[from] io::Error),
     /// The caller should start the node again at once.

@@ -21,7 +21,7 @@ use tokio::time::Instant;
 use crate::config::{are_distinct, require};
 use crate::data_directories::{DataDirectories, Identity};
 use crate::protocol::{FormationState, FoundingRecord, GetFormationState};
-use crate::provisioning::validate_role_counts;
+use crate::provisioning::{generate_id, validate_role_counts};
 use crate::root::place_initial_groups;
 use crate::storage::{apply_storage_commands, plan_storage_commands};
 use crate::{NodeConfig, NodeContext, NodeError};
@@ -75,6 +75,7 @@ impl Formation {
         if let Some(founding) = &state.identity.founding {
             return Ok(FormationState::Formed(founding.clone()));
         }
+        self.check_unused().map_err(RpcError::Refused)?;
         state.denial_count += u64::from(request.is_from_coordinator);
         Ok(FormationState::Unformed {
             node: self.context.node_id,
@@ -125,6 +126,13 @@ impl Formation {
         self.directories.store_identity(identity).await
     }
 
+    /// A node that has lost its identity, but not all of its data, must not help to form a cluster.
+    fn check_unused(&self) -> Result<(), String> {
+        self.directories.find_used_directory().map_or(Ok(()), |directory| {
+            Err(format!("{directory:?} on {:?} has the data of a formed cluster", self.config.name))
+        })
+    }
+
     fn is_coordinator(&self) -> bool {
         self.config.address == self.config.cluster.seeds[0]
     }
@@ -137,7 +145,7 @@ impl Formation {
             .map(|seed| Endpoint { node: None, address: seed.as_str().into() })
             .map(|endpoint| self.context.call_node(&endpoint, &request))
             .collect();
-        let (mut nodes, mut errors) = (BTreeMap::new(), Vec::new());
+        let (mut nodes, mut errors) = (BTreeMap::new(), Vec::from_iter(self.check_unused().err()));
         while let Some(result) = calls.next().await {
             match result {
                 Ok(FormationState::Formed(founding)) => return PollResult::Formed(founding),
@@ -164,6 +172,7 @@ impl Formation {
         let names: Vec<_> = map.nodes.values().map(|info| &info.name).collect();
         require!(are_distinct(&names), "the names {names:?} of the seeds must be distinct");
         validate_role_counts(map.nodes.values().map(|info| info.roles))?;
+        map.formation_id = generate_id(&self.context.environment);
         map.settings = settings.to_cluster_settings();
         map.raft_groups = place_initial_groups(&map, settings.log_group_count);
         let commands = plan_storage_commands(&map, &BTreeSet::new());

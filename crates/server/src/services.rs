@@ -104,6 +104,7 @@ impl Services {
 
     pub(crate) async fn run(self: Arc<Self>) -> Result<Infallible, NodeError> {
         let founding = self.formation.obtain_record().await?;
+        self.directories.claim_directories(founding.map.formation_id).await?;
         self.context.cluster_router.install_map(founding.map.clone());
         let run_replicas = self.replicas.as_ref().map(|role| role.run(&self.formation, &founding));
         tokio::select! {

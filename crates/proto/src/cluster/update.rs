@@ -80,8 +80,16 @@ impl ClusterMap {
         Some(MapUpdate::Partial(Box::new(partial)))
     }
 
-    /// Returns the map that `update` leads to, unless it is not newer or has a newer base.
+    /// Returns the map that `update` leads to, unless it is not newer, has a newer base, or is of
+    /// another formation.
     pub fn apply_update(&self, update: MapUpdate) -> Option<Arc<Self>> {
+        let formation_id = match &update {
+            MapUpdate::Complete(map) => map.formation_id,
+            MapUpdate::Partial(map) => map.formation_id,
+        };
+        if self.version > 0 && formation_id != self.formation_id {
+            return None;
+        }
         match update {
             MapUpdate::Complete(map) => (map.version > self.version).then_some(map),
             MapUpdate::Partial(partial) => {
@@ -95,8 +103,16 @@ impl ClusterMap {
     }
 
     fn copy_changes(&mut self, source: &Self) {
-        let Self { version, settings, nodes, raft_groups, storage_groups, revoked_tokens, journal } =
-            source;
+        let Self {
+            version,
+            formation_id,
+            settings,
+            nodes,
+            raft_groups,
+            storage_groups,
+            revoked_tokens,
+            journal,
+        } = source;
         for change in journal.list_changes_after(self.version) {
             match change.1 {
                 MapKey::Node(node) => copy_value(nodes, &mut self.nodes, node),
@@ -107,6 +123,7 @@ impl ClusterMap {
             self.journal.push(change);
         }
         self.version = *version;
+        self.formation_id = *formation_id;
         self.settings = *settings;
         self.raft_groups.clone_from(raft_groups);
         self.revoked_tokens.clone_from(revoked_tokens);

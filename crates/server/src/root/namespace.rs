@@ -141,6 +141,7 @@ impl Namespace {
             }
             NamespaceCommand::FinishDeletion { file } => drop(self.intents.remove(&file)),
             NamespaceCommand::HoldFiles(request) => {
+                self.holds.check_capacity(&request)?;
                 let released_files = self.holds.set_files(request);
                 self.delete_files(released_files);
             }

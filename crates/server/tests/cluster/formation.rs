@@ -71,6 +71,44 @@ fn a_majority_of_empty_disks_never_forms_a_second_cluster() {
 }
 
 #[test]
+fn a_disk_of_an_earlier_formation_stays_apart_from_a_later_one() {
+    run_cluster(3, async |cluster, old_client| {
+        let images = [0, 1, 2].map(|index| cluster.machines[index].disk().copy_files());
+        let old_version = cluster.get_map().version;
+        (0..3).for_each(|index| cluster.wipe_node(index));
+        cluster.start_nodes(0..3).await;
+        while cluster.get_map().version <= old_version {
+            cluster.wait_until_ready().await;
+            cluster.start_nodes([0]).await;
+        }
+        let error = old_client.lookup("/sentinel").await.unwrap_err();
+        assert_eq!(error.kind, ErrorKind::Unavailable);
+        for (index, image) in images.into_iter().enumerate() {
+            cluster.cut_power(index);
+            cluster.machines[index].disk().restore_files(image);
+            cluster.start_nodes([index]).await;
+            sleep(Duration::from_secs(10)).await;
+        }
+    });
+}
+
+#[test]
+fn nodes_that_all_lack_their_first_disk_form_no_new_cluster() {
+    run_cluster(3, async |cluster, _| {
+        for first_directory in ["/data", "/unmounted", "/data"] {
+            for index in 0..3 {
+                cluster.cut_power(index);
+                let directories = vec![first_directory.into(), "/second".into()];
+                cluster.configs.nodes[index].data_directories = directories;
+            }
+            cluster.start_nodes(0..3).await;
+            sleep(Duration::from_secs(5)).await;
+            assert_eq!(cluster.get_map().version == 0, first_directory == "/unmounted");
+        }
+    });
+}
+
+#[test]
 fn a_foreign_data_directory_is_refused_and_left_intact() {
     run_cluster(3, async |cluster, _| {
         let original = cluster.configs.nodes[0].clone();

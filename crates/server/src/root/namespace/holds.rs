@@ -1,9 +1,12 @@
 //! Holds, which defer the deletion of a file that has lost its path while it is open.
 
 use imbl::{OrdMap, OrdSet};
-use piecelog_proto::FileKey;
 use piecelog_proto::namespace::HoldFiles;
+use piecelog_proto::{FileKey, Result, format_error};
 use serde::{Deserialize, Serialize};
+
+const MAX_HOLDER_COUNT: usize = 65_536;
+const MAX_HOLD_COUNT: usize = 1 << 22;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Holds {
@@ -21,6 +24,21 @@ struct HeldFiles {
 impl Holds {
     pub(crate) fn list_holders(&self) -> Vec<u64> {
         self.by_holder.keys().copied().collect()
+    }
+
+    /// Fails if `request` would take the holds of all holders together past their limits.
+    pub(super) fn check_capacity(&self, request: &HoldFiles) -> Result<()> {
+        let others = self.by_holder.iter().filter(|&(&holder, _)| holder != request.holder);
+        let counts = Vec::from_iter(others.map(|(_, held)| held.files.len()));
+        if counts.len() >= MAX_HOLDER_COUNT
+            || counts.iter().sum::<usize>() + request.files.len() > MAX_HOLD_COUNT
+        {
+            return Err(format_error!(
+                NoSpace,
+                "the limit of {MAX_HOLDER_COUNT} holders or {MAX_HOLD_COUNT} held files is reached"
+            ));
+        }
+        Ok(())
     }
 
     pub(crate) fn is_applied(&self, request: &HoldFiles) -> bool {
