@@ -31,5 +31,7 @@ meaning, it votes with an empty log, and acknowledged writes can be lost.
   second cluster with the same cluster ID. An original disk that came back could adopt that
   cluster's map and delete its replicas. Each formation therefore has a random ID, which maps and
   directory labels carry, and a seed with any labelled disk refuses to form a cluster.
+- **The last remaining seed is wiped.** The simulator found a node that waited forever for seeds
+  that had been removed. The root leader now announces itself at the addresses of absent nodes.
 
 `formation_survives_a_power_loss_or_a_wipe_at_any_time` covers 48 timings of these faults.

@@ -14,7 +14,7 @@ use futures::stream::FuturesUnordered;
 use piecelog_proto::cluster::{ClusterMap, Endpoint, NodeInfo};
 use piecelog_proto::{NodeId, Result, RpcError};
 use piecelog_rpc::Router;
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, IteratorRandom};
 use tokio::sync::Mutex;
 use tokio::time::Instant;
 
@@ -29,8 +29,8 @@ use crate::{NodeConfig, NodeContext, NodeError};
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(1);
 const REPORT_INTERVAL: Duration = Duration::from_secs(5);
-/// How many seeds, besides the coordinator, another node asks at a time.
-const SEED_SAMPLE_COUNT: usize = 2;
+/// How many random seeds, and how many random members, a node asks at a time.
+const SAMPLE_COUNT: usize = 2;
 
 pub(crate) struct Formation {
     context: NodeContext,
@@ -128,9 +128,14 @@ impl Formation {
 
     /// A node that has lost its identity, but not all of its data, must not help to form a cluster.
     fn check_unused(&self) -> Result<(), String> {
-        self.directories.find_used_directory().map_or(Ok(()), |directory| {
-            Err(format!("{directory:?} on {:?} has the data of a formed cluster", self.config.name))
-        })
+        let name = &self.config.name;
+        if let Some(directory) = self.directories.find_used_directory() {
+            Err(format!("{directory:?} on {name:?} has the data of a formed cluster"))
+        } else if self.context.cluster_router.get_map().version > 0 {
+            Err(format!("{name:?} has the map of a formed cluster"))
+        } else {
+            Ok(())
+        }
     }
 
     fn is_coordinator(&self) -> bool {
@@ -140,9 +145,9 @@ impl Formation {
     async fn poll_seeds(&self) -> PollResult {
         let request = GetFormationState { is_from_coordinator: self.is_coordinator() };
         let mut calls: FuturesUnordered<_> = self
-            .select_seeds()
+            .select_addresses()
             .into_iter()
-            .map(|seed| Endpoint { node: None, address: seed.as_str().into() })
+            .map(|address| Endpoint { node: None, address })
             .map(|endpoint| self.context.call_node(&endpoint, &request))
             .collect();
         let (mut nodes, mut errors) = (BTreeMap::new(), Vec::from_iter(self.check_unused().err()));
@@ -156,13 +161,18 @@ impl Formation {
         PollResult::Unformed { nodes, errors }
     }
 
-    fn select_seeds(&self) -> Vec<&String> {
+    /// The coordinator asks all other seeds. Any node also asks members that it has heard of.
+    fn select_addresses(&self) -> Vec<Arc<str>> {
         let (coordinator, others) = self.config.cluster.seeds.split_at(1);
-        if self.is_coordinator() {
-            return others.iter().collect();
-        }
-        let mut rng = self.context.environment.create_rng();
-        others.choose_multiple(&mut rng, SEED_SAMPLE_COUNT).chain(coordinator).collect()
+        let rng = &mut self.context.environment.create_rng();
+        let seeds: Vec<_> = match self.is_coordinator() {
+            true => others.iter().collect(),
+            false => others.choose_multiple(rng, SAMPLE_COUNT).chain(coordinator).collect(),
+        };
+        let map = self.context.cluster_router.get_map();
+        let members = map.nodes.values().map(|info| info.address.clone());
+        let seeds = seeds.into_iter().map(|seed| seed.as_str().into());
+        seeds.chain(members.choose_multiple(rng, SAMPLE_COUNT)).collect()
     }
 
     fn create_record(&self, other_seeds: BTreeMap<NodeId, NodeInfo>) -> Result<FoundingRecord> {

@@ -16,8 +16,9 @@ use piecelog_rpc::Router;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::NodeContext;
+use crate::context::CALL_TIMEOUT;
 use crate::data_directories::DataDirectories;
-use crate::protocol::{Heartbeat, Standing, WaitForMapUpdate};
+use crate::protocol::{AnnounceMember, Heartbeat, Standing, WaitForMapUpdate};
 
 /// After an update, a node waits this long for each node of the cluster before it asks again. That
 /// bounds the root leader's load at 5,000 updates a second, however fast the map changes.
@@ -46,6 +47,10 @@ impl MapService {
             responder.respond(Ok(service.create_update(request.known_version)));
         });
         router.add_async_handler(self, Self::wait_for_update);
+        router.add_async_handler(self, |service, AnnounceMember { member }| async move {
+            let deadline = Instant::now() + CALL_TIMEOUT;
+            service.context.cluster_router.fetch_map(member.address, deadline).await
+        });
     }
 
     fn create_update(&self, known_version: u64) -> Option<MapUpdate> {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use piecelog_proto::cluster::{ClusterMap, MapUpdate, NodeInfo};
+use piecelog_proto::cluster::{ClusterMap, Endpoint, MapUpdate, NodeInfo};
 use piecelog_proto::{GroupId, NodeId, define_methods};
 use serde::{Deserialize, Serialize};
 
@@ -13,6 +13,7 @@ define_methods! {
     153, Node: GetGroupAssignment => GroupAssignment;
     154, Node: WaitForReplicas => ();
     155, Node: FinishVoterChange => ();
+    156, Node: AnnounceMember => ();
 }
 
 /// The state from which the root group starts. It is the same on all nodes and never changes.
@@ -33,6 +34,13 @@ pub(crate) struct GetFormationState {
 pub(crate) enum FormationState {
     Unformed { node: NodeId, info: NodeInfo },
     Formed(FoundingRecord),
+}
+
+/// The root leader sends it to the addresses of the nodes that are down. A node with an empty disk
+/// thus finds the cluster even if all of its other seeds have left.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct AnnounceMember {
+    pub(crate) member: Endpoint,
 }
 
 /// Tells the root leader that a node is up, and adds or updates its entry in the map.

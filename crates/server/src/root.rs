@@ -21,7 +21,7 @@ use piecelog_proto::{NodeId, RpcError};
 use piecelog_raft::{RaftHost, Replica};
 use piecelog_rpc::{Router, Secret};
 
-use self::controller::Controller;
+use self::controller::{Controller, announce_leader};
 use self::idle_timers::IdleTimers;
 pub(crate) use self::machine::RootMachine;
 use self::machine::{RootCommand, RootOutput};
@@ -105,6 +105,7 @@ impl RootService {
         let lead = run_while_leading(replica, |term| async move {
             tokio::join!(
                 Controller::new(service, replica, term).run(),
+                announce_leader(&service.context),
                 intents::drive_intents(&service.context, replica)
             );
         });

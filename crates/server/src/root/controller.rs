@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use piecelog_proto::cluster::{ClusterMap, NodeState};
+use piecelog_proto::cluster::{ClusterMap, Endpoint, NodeState};
 use piecelog_proto::{NodeId, RpcError};
 use piecelog_raft::Replica;
 
@@ -14,9 +14,12 @@ use super::membership::MembershipCommand;
 use super::namespace::NamespaceCommand;
 use super::placement::plan_raft_commands;
 use super::{RootMachine, RootService};
+use crate::NodeContext;
+use crate::protocol::AnnounceMember;
 use crate::storage::plan_storage_commands;
 
 const TICK: Duration = Duration::from_millis(100);
+const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(5);
 
 pub(super) struct Controller<'a> {
     service: &'a RootService,
@@ -123,5 +126,18 @@ impl<'a> Controller<'a> {
 
     async fn execute_command(&self, command: RootCommand) -> Result<(), RpcError> {
         self.replica.execute_in_term(self.term, command).await?.map(drop)
+    }
+}
+
+pub(super) async fn announce_leader(context: &NodeContext) {
+    loop {
+        tokio::time::sleep(ANNOUNCEMENT_INTERVAL).await;
+        let map = context.cluster_router.get_map();
+        let Some(member) = map.get_endpoint(context.node_id) else { continue };
+        let announcement = AnnounceMember { member };
+        for info in map.nodes.values().filter(|info| !info.is_up) {
+            let endpoint = Endpoint { node: None, address: info.address.clone() };
+            let _ = context.cluster_router.pool().notify(&endpoint, &announcement, Vec::new());
+        }
     }
 }

@@ -114,6 +114,12 @@ fn all_seeds_can_be_exchanged_for_new_nodes() {
         assert!(matches!(cluster.wait_for_failure(2).await, NodeError::Removed));
         (3..6).for_each(|index| cluster.cut_power(index));
         cluster.start_nodes(3..6).await;
+        cluster.wait_until_ready().await;
+
+        let old_id = cluster.get_node_id(3);
+        cluster.wipe_node(3);
+        cluster.start_nodes([3]).await;
+        wait_for_replacement(cluster, old_id).await;
     });
 }
 
