@@ -38,18 +38,27 @@ pub fn read_pieces(recording: &Recording, input: &[u8]) -> Result<()> {
 }
 
 pub fn replay_logs(recording: &Recording, input: &[u8]) -> Result<()> {
-    start_patched_node(recording, "wal", input)
-}
-
-pub fn load_snapshots(recording: &Recording, input: &[u8]) -> Result<()> {
-    start_patched_node(recording, "snapshots", input)
-}
-
-fn start_patched_node(recording: &Recording, directory_name: &str, input: &[u8]) -> Result<()> {
-    run_on_patched_disk(recording, directory_name, input, async |environment| {
-        let _node = Node::start(environment, recording.config.clone(), create_node_options()).await;
-        tokio::time::sleep(Duration::from_millis(200)).await;
+    run_on_patched_disk(recording, "wal", input, async |environment| {
+        run_node(recording, environment).await
     })
+}
+
+/// Starts the node without its log. A snapshot can be well-formed and yet violate the invariants of
+/// its state machine, which later commands assert.
+pub fn load_snapshots(recording: &Recording, input: &[u8]) -> Result<()> {
+    run_on_patched_disk(recording, "snapshots", input, async |environment| {
+        for (path, _) in
+            recording.files.iter().filter(|(path, _)| get_directory(path).ends_with("wal"))
+        {
+            let _ = environment.file_system().remove_file(path).await;
+        }
+        run_node(recording, environment).await;
+    })
+}
+
+async fn run_node(recording: &Recording, environment: Environment) {
+    let _node = Node::start(environment, recording.config.clone(), create_node_options()).await;
+    tokio::time::sleep(Duration::from_millis(200)).await;
 }
 
 /// Patches the recorded files whose directory is called `directory_name`, and runs `scenario`.
