@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering;
 use bytes::Bytes;
 use tokio::sync::{mpsc, oneshot};
 
+use crate::driver::Event;
 use crate::log::LogPosition;
 use crate::replica::SharedReplica;
 use crate::requests::{Completion, complete_all};
@@ -34,7 +35,12 @@ pub(crate) async fn run_applier<S: StateMachine>(
     while let Some(job) = jobs.recv().await {
         match job {
             ApplierJob::ApplyEntry { position, commands, completions } => {
-                apply_commands(&mut *replica.state.write(), &commands, &mut outputs);
+                if let Err(error) =
+                    apply_commands(&mut *replica.state.write(), &commands, &mut outputs)
+                {
+                    replica.host.wal.report_invalid_entry(replica.group, position.index, &error);
+                    return replica.driver.send_event(Event::Stop);
+                }
                 replica.unapplied_bytes.fetch_sub(commands.len(), Ordering::Relaxed);
                 publish_position(&replica, position);
                 for (completion, output) in completions.into_iter().zip(outputs.drain(..)) {
@@ -59,13 +65,13 @@ fn apply_commands<S: StateMachine>(
     state: &mut S,
     mut commands: &[u8],
     outputs: &mut Vec<S::Output>,
-) {
+) -> postcard::Result<()> {
     while !commands.is_empty() {
-        let (command, remaining) =
-            postcard::take_from_bytes(commands).expect("a checksummed entry holds valid commands");
+        let (command, remaining) = postcard::take_from_bytes(commands)?;
         outputs.push(state.apply(command));
         commands = remaining;
     }
+    Ok(())
 }
 
 fn publish_position<S: StateMachine>(replica: &SharedReplica<S>, position: LogPosition) {

@@ -15,6 +15,7 @@ mod snapshots;
 mod transfer;
 
 use std::collections::{BTreeMap, VecDeque};
+use std::io;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 
@@ -25,6 +26,7 @@ use piecelog_proto::consensus::ReplicaStatus;
 use piecelog_proto::{GroupId, NodeId};
 use piecelog_runtime::Task;
 use piecelog_witness::{DiskWitness, Lineage};
+use raft::eraftpb::Message;
 use raft::{RawNode, StateRole};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, MissedTickBehavior};
@@ -87,6 +89,8 @@ struct Driver<S: StateMachine> {
     last_fast_time: Instant,
     /// For how many ticks this node has led without a responsive quorum.
     isolated_tick_count: usize,
+    /// The leader's request that this node take over.
+    transfer_request: Option<Message>,
 
     pending_writes: VecDeque<PendingWrite>,
     submitted_state: DurableState,
@@ -111,7 +115,7 @@ pub(crate) async fn start_replica<S: StateMachine>(
     witness: DiskWitness,
     group: GroupId,
     initial: InitialReplica<S>,
-) -> (Replica<S>, Task) {
+) -> io::Result<(Replica<S>, Task)> {
     let (envelope_sender, envelopes) = mpsc::channel(MAX_QUEUED_ENVELOPES);
     let (event_sender, events) = mpsc::unbounded_channel();
     let handle = Arc::new(DriverHandle {
@@ -124,11 +128,13 @@ pub(crate) async fn start_replica<S: StateMachine>(
     driver.dispatch_committed_entries();
     let applier_jobs = driver.applier_jobs.clone();
     let queue_barrier = move |read| drop(applier_jobs.send(ApplierJob::CompleteReads(vec![read])));
-    drop(wait_for_completion(queue_barrier).await);
+    if wait_for_completion(queue_barrier).await.is_err() || driver.is_stopping {
+        return Err(host.wal.wait_for_failure().await);
+    }
     driver.start_time = Instant::now();
     driver.publish_status();
     host.drivers.write().insert(group, handle);
-    (Replica(driver.replica.clone()), host.environment.spawn(driver.run(events, envelopes)))
+    Ok((Replica(driver.replica.clone()), host.environment.spawn(driver.run(events, envelopes))))
 }
 
 fn create_raft_node(node: NodeId, options: &RaftOptions, store: LogStore) -> RawNode<LogStore> {
@@ -182,6 +188,7 @@ impl<S: StateMachine> Driver<S> {
             earlier_committed_indexes: [0; 2],
             last_fast_time: Instant::now(),
             isolated_tick_count: 0,
+            transfer_request: None,
             pending_writes: VecDeque::new(),
             submitted_state: DurableState::default(),
             last_write_time: Instant::now(),
@@ -265,6 +272,7 @@ impl<S: StateMachine> Driver<S> {
         loop {
             self.process_ready();
             self.dispatch_committed_entries();
+            self.accept_transfer();
             self.update_leadership();
             self.advance_voter_change();
             self.propose_commands();
@@ -289,14 +297,11 @@ impl<S: StateMachine> Driver<S> {
     }
 
     fn send_job(&self, job: ApplierJob<S>) {
-        // The applier ends before the driver only when the runtime shuts down.
+        // If the applier has ended, the driver is about to stop.
         drop(self.applier_jobs.send(job));
     }
 
     fn publish_status(&self) {
-        let applied_index = *self.replica.applied_index.borrow();
-        let has_applied_advertised =
-            self.advertised_indexes.into_iter().flatten().any(|index| index <= applied_index);
         let status = ReplicaStatus {
             group: self.replica.group,
             term: self.node.raft.term,
@@ -305,9 +310,9 @@ impl<S: StateMachine> Driver<S> {
             learners: self.membership.learners.clone(),
             last_index: self.get_last_position().index,
             committed_index: self.node.raft.raft_log.committed,
-            applied_index,
+            applied_index: *self.replica.applied_index.borrow(),
             snapshot_index: self.node.store().snapshot.position.index,
-            is_caught_up: self.is_leader() || (self.recovery.is_none() && has_applied_advertised),
+            is_caught_up: self.is_caught_up(),
             awaited_nodes: self.list_awaited_nodes(),
         };
         *self.replica.driver.status.lock() = status;

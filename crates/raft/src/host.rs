@@ -133,7 +133,8 @@ impl RaftHost {
             }
             Some(_) => return Err(io::Error::other(format!("group {group} is already open"))),
         };
-        let (replica, task) = start_replica(context, self.0.witness.clone(), group, initial).await;
+        let (replica, task) =
+            start_replica(context, self.0.witness.clone(), group, initial).await?;
         guard.next_slot = Some(GroupSlot::Running(task));
         Ok(replica)
     }
@@ -165,7 +166,8 @@ impl RaftHost {
         self.0.context.list_replica_statuses()
     }
 
-    /// Resolves when the write-ahead log has failed many times in a row, so the disk is unusable.
+    /// Resolves when the write-ahead log has failed many times in a row, or holds an entry that this
+    /// version cannot decode. The node should then exit.
     pub async fn wait_for_failure(&self) -> io::Error {
         self.0.context.wal.wait_for_failure().await
     }

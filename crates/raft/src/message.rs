@@ -50,6 +50,7 @@ pub(crate) struct Probe {
     pub origin: ProbeOrigin,
     /// The round-trip time between the sender and its nearest voter.
     pub best_round_trip: Option<Duration>,
+    pub is_caught_up: bool,
 }
 
 /// The state of a replica when it sent a probe request.

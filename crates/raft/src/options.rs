@@ -24,7 +24,8 @@ pub struct RaftOptions {
     pub snapshot_frame_bytes: usize,
     /// An entry takes no more commands, and a message no more entries, once it has this size.
     pub max_entry_bytes: usize,
-    /// While this many entries are uncommitted, new commands accumulate for the next one.
+    /// While this many entries are uncommitted, new commands accumulate for the next one. A slow
+    /// network raises the limit.
     pub max_uncommitted_entries: u64,
     /// A replica refuses commands while this many bytes wait to be logged or applied.
     pub max_backlog_bytes: usize,
@@ -34,9 +35,9 @@ impl Default for RaftOptions {
     fn default() -> Self {
         Self {
             tick_interval: Duration::from_millis(50),
-            election_timeout: Duration::from_millis(500),
+            election_timeout: Duration::from_millis(400),
             recovery_timeout: Duration::from_millis(500),
-            slow_leader_timeout: Duration::from_secs(2),
+            slow_leader_timeout: Duration::from_millis(1500),
             slow_round_trip: Duration::from_millis(40),
             segment_bytes: 8 << 20,
             log_bytes: 48 << 20,

@@ -163,7 +163,7 @@ impl<S: StateMachine> Replica<S> {
         }
     }
 
-    /// Has no effect unless this node leads and `target` is a responsive voter.
+    /// Has no effect unless this node leads and `target` is a voter that neither lags nor is slow.
     pub fn transfer_leadership(&self, target: NodeId) {
         self.0.driver.send_event(Event::TransferLeadership(target));
     }

@@ -129,6 +129,12 @@ impl WriteAheadLog {
         self.queued_bytes.load(Ordering::Relaxed)
     }
 
+    /// The checksum of the entry matches, so a copy from a peer would not help.
+    pub fn report_invalid_entry(&self, group: GroupId, index: u64, error: &codec::DecodeError) {
+        let message = format!("cannot decode entry {index} of group {group}: {error}");
+        drop(self.failure.set(io::Error::other(message)));
+    }
+
     pub async fn wait_for_failure(&self) -> io::Error {
         let error = self.failure.wait().await;
         io::Error::new(error.kind(), format!("{}: {error}", self.directory.path().display()))

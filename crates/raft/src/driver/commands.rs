@@ -2,21 +2,28 @@
 
 use std::collections::VecDeque;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use bytes::Bytes;
-use piecelog_proto::{NodeId, RpcError};
+use piecelog_proto::{NodeId, RpcError, codec};
 use raft::ReadState;
+use tokio::time::Instant;
 
-use super::Driver;
 use super::reconfiguration::VoterChange;
+use super::{Driver, MAX_INFLIGHT_MESSAGES};
 use crate::applier::ApplierJob;
-use crate::log::LogPosition;
+use crate::log::{LogEntry, LogPosition};
 use crate::requests::{Completion, RequestQueue, complete_all};
 use crate::{Leadership, StateMachine};
+
+/// This long after the last entry, another may exceed `max_uncommitted_entries`. Commands would
+/// otherwise wait for a whole round trip of a slow network.
+const MAX_BATCHING_DELAY: Duration = Duration::from_millis(20);
 
 /// The requests in progress during one term of leadership.
 pub(super) struct LeaderRequests<T> {
     proposals: VecDeque<(LogPosition, Vec<Completion<T>>)>,
+    last_proposal_time: Instant,
     /// One quorum check runs at a time. Later reads accumulate for the next.
     read_barrier: Option<ReadBarrier>,
     read_barrier_count: u64,
@@ -31,8 +38,13 @@ struct ReadBarrier {
 
 impl<T> LeaderRequests<T> {
     fn new() -> Self {
-        let proposals = VecDeque::new();
-        Self { proposals, read_barrier: None, read_barrier_count: 0, voter_change: None }
+        Self {
+            proposals: VecDeque::new(),
+            last_proposal_time: Instant::now(),
+            read_barrier: None,
+            read_barrier_count: 0,
+            voter_change: None,
+        }
     }
 
     fn take_completions(&mut self, position: LogPosition) -> Option<Vec<Completion<T>>> {
@@ -64,13 +76,19 @@ impl<S: StateMachine> Driver<S> {
     pub(super) fn publish_leadership(&mut self, leader: Option<NodeId>) {
         let term = self.node.raft.term;
         let leading_term = (leader == Some(self.host.node)).then_some(term);
-        let queue = RequestQueue::new(leading_term, leader);
+        // During a transfer, callers are sent to the candidate that is about to win.
+        let vote = NodeId(self.node.raft.vote);
+        let candidate = Some(vote).filter(|&vote| {
+            vote != self.host.node && vote.0 != raft::INVALID_ID && self.leader_requests.is_some()
+        });
+        let presumed_leader = leader.or(candidate);
+        let queue = RequestQueue::new(leading_term, presumed_leader);
         let old_queue = std::mem::replace(&mut *self.replica.requests.lock(), queue);
         self.replica.leadership.send_replace(Leadership { term, leader, is_leading: false });
         if let Some(requests) = self.leader_requests.take() {
-            requests.fail_all(leader);
+            requests.fail_all(presumed_leader);
         }
-        old_queue.refuse_all(leader);
+        old_queue.refuse_all(presumed_leader);
         self.leader_requests = leading_term.map(|_| LeaderRequests::new());
     }
 
@@ -80,13 +98,19 @@ impl<S: StateMachine> Driver<S> {
             return;
         }
         let log = &self.node.raft.raft_log;
-        let max_index = log.committed + self.host.options.max_uncommitted_entries;
+        let mut max_index = log.committed + self.host.options.max_uncommitted_entries;
+        if requests.last_proposal_time.elapsed() >= MAX_BATCHING_DELAY {
+            max_index = max_index
+                .max(log.last_index() + 1)
+                .min(log.committed + MAX_INFLIGHT_MESSAGES as u64);
+        }
         for index in log.last_index() + 1..=max_index {
             let Some(mut batch) = self.replica.requests.lock().pop_batch() else { return };
             batch.data.shrink_to_fit();
             self.node.propose(Vec::new(), batch.data).expect("a leader accepts proposals");
             let position = LogPosition { term: self.node.raft.term, index };
             requests.proposals.push_back((position, batch.completions));
+            requests.last_proposal_time = Instant::now();
         }
     }
 
@@ -126,10 +150,7 @@ impl<S: StateMachine> Driver<S> {
             let position = LogPosition { term: entry.term, index };
             if entry.membership_command.is_empty() {
                 self.dispatch_commands(position, entry.data);
-            } else if index <= persisted_index {
-                self.dispatch_commands(position, Bytes::new());
-                self.apply_membership_command(&entry.membership_command);
-            } else {
+            } else if index > persisted_index || !self.dispatch_membership_entry(position, &entry) {
                 break;
             }
         }
@@ -144,6 +165,21 @@ impl<S: StateMachine> Driver<S> {
         {
             self.send_job(ApplierJob::CompleteReads(barrier.completions));
         }
+    }
+
+    /// Returns false, and stops the replica, if `entry` is invalid.
+    fn dispatch_membership_entry(&mut self, position: LogPosition, entry: &LogEntry) -> bool {
+        match codec::decode(&entry.membership_command) {
+            Ok(command) => {
+                self.dispatch_commands(position, Bytes::new());
+                self.apply_membership_command(command);
+            }
+            Err(error) => {
+                self.host.wal.report_invalid_entry(self.replica.group, position.index, &error);
+                self.is_stopping = true;
+            }
+        }
+        !self.is_stopping
     }
 
     fn dispatch_commands(&mut self, position: LogPosition, commands: Bytes) {

@@ -23,6 +23,7 @@ pub(super) struct Peer {
     pub round_trip: Option<Duration>,
     /// The round-trip time between the peer and its nearest voter.
     pub best_round_trip: Option<Duration>,
+    pub is_caught_up: bool,
 }
 
 impl<S: StateMachine> Driver<S> {
@@ -36,6 +37,7 @@ impl<S: StateMachine> Driver<S> {
         let peer = self.peers.entry(sender).or_default();
         peer.contact_time = is_current.then(Instant::now);
         if peer.incarnation.replace(incarnation).is_some_and(|old| old != incarnation) {
+            peer.is_caught_up = false;
             self.reset_peer(sender);
         }
         if let Some(recovery) = &mut self.recovery
@@ -71,9 +73,13 @@ impl<S: StateMachine> Driver<S> {
     }
 
     fn handle_message(&mut self, message: Message) {
+        if !message.entries.is_empty() {
+            // The leader has abandoned any transfer.
+            self.transfer_request = None;
+        }
         match message.msg_type {
             MessageType::MsgSnapshot => self.handle_snapshot_offer(message),
-            MessageType::MsgTimeoutNow if !self.may_campaign() => {}
+            MessageType::MsgTimeoutNow => self.transfer_request = Some(message),
             MessageType::MsgAppend if self.replica.count_available_bytes() == 0 => {}
             _ => self.step_message(message),
         }

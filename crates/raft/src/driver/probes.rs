@@ -53,7 +53,7 @@ impl<S: StateMachine> Driver<S> {
         }
         if let Some(peer) = self.peers.get_mut(&sender) {
             peer.round_trip = self.host.start_time.elapsed().checked_sub(probe.origin.uptime);
-            peer.best_round_trip = probe.best_round_trip;
+            (peer.best_round_trip, peer.is_caught_up) = (probe.best_round_trip, probe.is_caught_up);
         }
     }
 
@@ -63,6 +63,14 @@ impl<S: StateMachine> Driver<S> {
             return self.peers.get(&node)?.best_round_trip;
         }
         self.membership.voters.iter().filter_map(|voter| self.peers.get(voter)?.round_trip).min()
+    }
+
+    /// Returns whether this node leads, or has applied what the leader had committed a moment ago.
+    pub(super) fn is_caught_up(&self) -> bool {
+        let applied_index = *self.replica.applied_index.borrow();
+        let mut advertised_indexes = self.advertised_indexes.into_iter().flatten();
+        self.is_leader()
+            || (self.recovery.is_none() && advertised_indexes.any(|index| index <= applied_index))
     }
 
     /// Even without a leader, the replica with the longest log must learn that it has become a voter.
@@ -80,6 +88,11 @@ impl<S: StateMachine> Driver<S> {
             committed_position: self.dispatched_position,
             membership: self.membership.clone(),
         };
-        Probe { report, origin, best_round_trip: self.get_best_round_trip(self.host.node) }
+        Probe {
+            report,
+            origin,
+            best_round_trip: self.get_best_round_trip(self.host.node),
+            is_caught_up: self.is_caught_up(),
+        }
     }
 }

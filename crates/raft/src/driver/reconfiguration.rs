@@ -135,8 +135,7 @@ impl<S: StateMachine> Driver<S> {
         Ok(term)
     }
 
-    pub(super) fn apply_membership_command(&mut self, encoded_command: &[u8]) {
-        let command = codec::decode(encoded_command).expect("a checksummed entry is valid");
+    pub(super) fn apply_membership_command(&mut self, command: MembershipCommand) {
         for change in self.membership.expand_command(command) {
             tracing::info!(group = %self.replica.group, ?change, "changing the membership");
             let raft_change = self.membership.convert_change(&change);

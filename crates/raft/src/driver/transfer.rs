@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use piecelog_proto::NodeId;
-
 use tokio::time::Instant;
 
 use super::Driver;
@@ -55,11 +54,29 @@ impl<S: StateMachine> Driver<S> {
             && index >= self.earlier_committed_indexes[0]
         {
             self.node.transfer_leader(target.0);
+            // The library would first wait a round trip for the entries that are on their way.
+            let raft = &mut self.node.raft;
+            let last_index = raft.raft_log.last_index();
+            let has_sent_all =
+                raft.prs().get(target.0).is_some_and(|progress| progress.next_idx > last_index);
+            if raft.lead_transferee.is_some() && has_sent_all && index < last_index {
+                raft.send_timeout_now(target.0);
+            }
+        }
+    }
+
+    /// Starts the election that the leader has asked for, once the entries before it are durable.
+    pub(super) fn accept_transfer(&mut self) {
+        if self.may_campaign()
+            && let Some(request) = self.transfer_request.take()
+        {
+            self.step_message(request);
         }
     }
 
     pub(super) fn handle_transfer_request(&mut self, target: NodeId) {
-        if !self.is_slower(target, self.host.node) {
+        let is_caught_up = self.peers.get(&target).is_some_and(|peer| peer.is_caught_up);
+        if is_caught_up && !self.is_slower(target, self.host.node) {
             self.transfer_leadership([target]);
         }
     }

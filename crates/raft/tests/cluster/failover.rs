@@ -45,7 +45,7 @@ fn a_leader_that_sends_but_receives_nothing_is_replaced() {
 
 #[test]
 fn a_leader_with_a_slow_network_is_replaced() {
-    for latency in [50, 200].map(Duration::from_millis) {
+    for latency in [50, 150, 200, 400].map(Duration::from_millis) {
         check_failover(4000, |cluster| cluster.simulation.network.set_added_latency("1", latency));
     }
 }
