@@ -80,6 +80,7 @@ pub fn check_history(history: &[Entry], options: &CheckOptions) -> CheckReport {
         order::check_real_time_order(file, &options, &mut report);
         order::check_selectors(file, &mut report);
         retention::check_missing_versions(file, &options, &mut report);
+        retention::check_permanent_expiry(file, &options, &mut report);
         conditions::check_conditional_writes(file, &options, &mut report);
         conditions::check_fencing(file, &options, &mut report);
     }

@@ -79,7 +79,7 @@ pub enum Call {
         old_version: u64,
         new_version: u64,
     },
-    /// Adds a tag under a name that the file never had.
+    /// Adds a tag under a name that the file never had. A collective tag has one call per rank.
     AddTag {
         name: String,
         selector: Selector,

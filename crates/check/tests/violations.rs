@@ -257,11 +257,14 @@ fn conditional_write_fails_exactly_on_an_overlap() {
         .with_success(create_call(1), 3)
         .assert_violations(&[Promise::ConditionalWrite]);
     let reject_call = |offset| {
-        create_history().with_error(create_call(offset), ErrorKind::Conflict).with_read(
-            Selector::Latest,
-            2,
-            "aabbb",
-        )
+        create_history()
+            .with_error(create_call(offset), ErrorKind::Conflict)
+            .with_read(Selector::Latest, 2, "aabbb")
+            .with_entry(Entry::Settings {
+                retention_us: 9000,
+                history_bytes: 0,
+                lease_timeout_us: 0,
+            })
     };
     reject_call(1).assert_violations(&[]);
     reject_call(0).assert_violations(&[Promise::ConditionalWrite]);
@@ -348,4 +351,34 @@ fn edited_file_parses_and_a_bad_line_is_named() {
     assert_eq!(parse_history(&text).expect("the history parses"), history);
     let error = parse_history(&(text + "{}")).expect_err("line 5 is invalid");
     assert!(error.to_string().starts_with("line 5 "), "{error}");
+}
+
+#[test]
+fn collective_tag_has_one_outcome_for_all_ranks() {
+    let call = Call::AddTag { name: "step".to_owned(), selector: Selector::Latest };
+    let history = create_history()
+        .with_success(call.clone(), 2)
+        .edit_last(|operation| operation.end_us = 4500);
+    history.clone().with_success(call.clone(), 2).assert_violations(&[]);
+    history.with_error(call, ErrorKind::WaitTimeout).assert_violations(&[Promise::Naming]);
+}
+
+#[test]
+fn pin_survives_the_removal_of_its_file() {
+    let selector = Selector::Pinned { version: 2, since_us: 2600 };
+    let settings = Entry::Settings { retention_us: 0, history_bytes: 0, lease_timeout_us: 9000 };
+    let history = create_history().with_entry(settings).with_success(Call::Remove, 0);
+    history.clone().with_read(selector.clone(), 2, "aabbb").assert_violations(&[]);
+    history
+        .with_error(create_read(selector), ErrorKind::NotFound)
+        .assert_violations(&[Promise::Retention]);
+}
+
+#[test]
+fn expired_version_cannot_be_restored() {
+    let history =
+        create_history().with_error(create_read(Selector::Version(1)), ErrorKind::VersionExpired);
+    history
+        .with_success(Call::Restore { version: 1, fence: false }, 3)
+        .assert_violations(&[Promise::Retention]);
 }

@@ -11,7 +11,7 @@ use clap::ValueEnum;
 use rand::prelude::*;
 use rustix::process::Signal;
 
-use crate::child_process::ChildProcess;
+use crate::child_process::{ChildProcess, run_command};
 use crate::cluster::Cluster;
 use crate::disk::{SmallDisk, copy_directory, flip_bits};
 use crate::proxy::{LinkFaults, Peer};
@@ -25,6 +25,8 @@ const FLIPPED_BIT_COUNT: usize = 4;
 pub enum Fault {
     /// SIGKILL, and a restart
     Kill,
+    /// SIGTERM, and a restart
+    Stop,
     /// SIGSTOP
     Pause,
     /// Delay the traffic to and from a node by 200 ms each way
@@ -53,6 +55,8 @@ pub enum Fault {
     RollBackWithoutPeer,
     /// Flip bits in the files of a node, first while it runs and then across a restart
     FlipBits,
+    /// Drain a node while another is killed, and activate it again. It needs four nodes
+    Drain,
     /// Fill the disk of one node
     FillDisk,
     /// Fill the disks of all nodes
@@ -89,6 +93,7 @@ impl Injection<'_> {
         let node = Peer::Node(index);
         match fault {
             Fault::Kill => self.kill_node(index),
+            Fault::Stop => self.stop_node(index),
             Fault::Pause => self.pause_node(index),
             Fault::Slow => self.slow_node(node),
             Fault::CutOff => return self.cut_off_node(node).map(Some),
@@ -108,6 +113,7 @@ impl Injection<'_> {
             Fault::WipeWithoutPeer => self.replace_disk(false, true),
             Fault::RollBackWithoutPeer => self.replace_disk(true, true),
             Fault::FlipBits => self.damage_disk(index),
+            Fault::Drain => self.drain_node(index),
             Fault::FillDisk => self.fill_disks(index..index + 1),
             Fault::FillAllDisks => self.fill_disks(0..self.targets.len()),
         }?;
@@ -124,6 +130,23 @@ impl Injection<'_> {
         self.cluster.nodes.kill_node(index)?;
         self.hold_fault()?;
         self.cluster.start_node(index)
+    }
+
+    fn stop_node(&mut self, index: usize) -> anyhow::Result<()> {
+        self.cluster.nodes.stop_node(index)?;
+        self.hold_fault()?;
+        self.cluster.start_node(index)
+    }
+
+    fn drain_node(&mut self, index: usize) -> anyhow::Result<()> {
+        let (cli, name) =
+            (self.cluster.cli.clone(), self.cluster.nodes.nodes()[index].name.clone());
+        let change_node =
+            |action| run_command(&mut cli.create_command(&format!("node {action} {name}")));
+        change_node("drain --no-wait")?;
+        self.kill_node(self.targets[1])?;
+        change_node("drain")?;
+        change_node("activate")
     }
 
     fn kill_all_nodes(&mut self) -> anyhow::Result<()> {

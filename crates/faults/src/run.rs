@@ -1,6 +1,6 @@
 //! Injects one fault after another while recording clients and a benchmark run.
 //!
-//! The run fails on a violation in the history, a mismatch in the benchmark, a node that exits by
+//! The run fails on a violation in the history, an error in the benchmark, a node that exits by
 //! itself, a majority that refuses writes, or a cluster that does not regain full redundancy.
 
 use std::collections::BTreeSet;
@@ -15,6 +15,7 @@ use anyhow::{Context, ensure};
 use clap::{Args, ValueEnum};
 use piecelog_check::Entry;
 use piecelog_launcher::ClusterOptions;
+use piecelog_proto::cluster::REPLICA_COUNT;
 use rand::prelude::*;
 use rustix::process::Signal;
 
@@ -126,6 +127,7 @@ fn inject_faults(
     if faults.is_empty() {
         faults.extend(Fault::value_variants());
         faults.retain(|fault| arguments.cluster.disk_size.is_some() || !fault.needs_small_disks());
+        faults.retain(|&fault| arguments.nodes > REPLICA_COUNT || fault != Fault::Drain);
     }
     let mut rng = SmallRng::seed_from_u64(arguments.seed);
     for _ in 0..arguments.rounds {
@@ -175,7 +177,12 @@ fn run_benchmarks(
     let (mut write_count, mut verified_bytes, mut error_count) = (0, 0, 0);
     while !is_finished.load(Ordering::Relaxed) {
         let report = Benchmark::start(cli, &bench_arguments)?.wait_for_report()?;
-        ensure!(report.verdict.mismatch_count == 0, "the benchmark found a mismatch:\n{report}");
+        // Only a full disk may cause errors, because the timeout outlasts every fault.
+        let has_unexpected_errors = report.error_count > 0 && arguments.cluster.disk_size.is_none();
+        ensure!(
+            report.verdict.mismatch_count == 0 && !has_unexpected_errors,
+            "the benchmark failed:\n{report}"
+        );
         if let Some(message) = report.errors.first() {
             eprintln!(
                 "  {} benchmark operations failed, the first with: {message}",

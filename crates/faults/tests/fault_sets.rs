@@ -14,7 +14,7 @@ fn run_faults(faults: &str) {
 
 #[test]
 fn promises_hold_when_processes_fail() {
-    run_faults("kill,pause,pause-client,kill-all");
+    run_faults("kill,stop,pause,pause-client,kill-all");
 }
 
 #[test]

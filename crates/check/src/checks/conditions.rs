@@ -4,6 +4,7 @@ use piecelog_proto::{ByteRange, ErrorKind};
 
 use super::CheckOptions;
 use super::file_history::{FileHistory, Observation};
+use super::retention::is_within_window;
 use crate::{Call, CheckReport, Data, Operation, Promise};
 
 pub fn check_conditional_writes(
@@ -27,7 +28,10 @@ pub fn check_conditional_writes(
                 );
                 report.add_violation(Promise::ConditionalWrite, message);
             }
-        } else if operation.error_kind() == Some(ErrorKind::Conflict) {
+        } else if operation.error_kind() == Some(ErrorKind::Conflict)
+            && is_within_window(file, options, operation, since)
+        {
+            // Outside the window, compaction may widen a change to its whole block.
             let mut later_calls = file.list_later_calls(since, options.add_skew(operation.end_us));
             if !later_calls.any(|call| is_possible_conflict(call, ranges)) {
                 let message =

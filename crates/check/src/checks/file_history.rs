@@ -26,6 +26,7 @@ pub struct FileHistory<'a> {
     pub path: &'a str,
     /// Sorted by start.
     pub operations: Vec<&'a Operation>,
+    pub removal: Option<&'a Operation>,
     /// Sorted by rank.
     pub observations: Vec<Observation<'a>>,
     /// For each observation, the latest start of a linearizable one up to and including it.
@@ -57,7 +58,16 @@ impl<'a> FileHistory<'a> {
         earliest_ends_us.reverse();
         let mut commits = observations.clone();
         commits.retain(|observation| observation.operation.call.is_commit());
-        Self { path, operations, observations, latest_starts_us, earliest_ends_us, commits }
+        let removal = operations.iter().copied().find(|operation| operation.call == Call::Remove);
+        Self {
+            path,
+            operations,
+            removal,
+            observations,
+            latest_starts_us,
+            earliest_ends_us,
+            commits,
+        }
     }
 
     /// Returns the acknowledged commits of the versions above `version`.

@@ -14,8 +14,9 @@ type Name<'a> = (&'a str, Option<&'a str>);
 
 #[derive(Default)]
 struct Lifecycle<'a> {
-    /// Absent for a path that the history does not create, and which therefore exists.
-    addition: Option<&'a Operation>,
+    /// The call that adds the name, or one per rank of a collective tag. A path that the history
+    /// does not create has none.
+    additions: Vec<&'a Operation>,
     /// The operations that may have removed the name.
     removals: Vec<&'a Operation>,
     /// The operations during which the name was present, and those that found it absent.
@@ -40,7 +41,7 @@ fn collect_lifecycles<'a>(operations: &[&'a Operation]) -> BTreeMap<Name<'a>, Li
         let (required_name, added_name) = get_names(operation);
         if let Some(name) = added_name {
             let lifecycle = lifecycles.entry(name).or_default();
-            lifecycle.addition = Some(operation);
+            lifecycle.additions.push(operation);
             lifecycle.hits.extend(operation.reply().map(|_| operation));
         }
         if let Some(name) = required_name {
@@ -77,6 +78,7 @@ fn get_names(operation: &Operation) -> (Option<Name<'_>>, Option<Name<'_>>) {
         (Call::RemoveTag { name }, _) | (_, Some(Selector::Tag(name))) => {
             (Some((path, Some(name))), None)
         }
+        (_, Some(Selector::Pinned { .. })) if operation.reply().is_some() => (None, None),
         _ => (Some((path, None)), None),
     }
 }
@@ -84,9 +86,10 @@ fn get_names(operation: &Operation) -> (Option<Name<'_>>, Option<Name<'_>>) {
 impl Lifecycle<'_> {
     fn check_hits(&self, options: &CheckOptions) -> Result<(), String> {
         for hit in &self.hits {
-            if let Some(addition) = self.addition
-                && (!addition.may_have_effect() || options.precedes(hit, addition))
-            {
+            let is_missing = |addition: &&&Operation| {
+                !addition.may_have_effect() || options.precedes(hit, addition)
+            };
+            if let Some(addition) = self.additions.iter().find(is_missing) {
                 return Err(format!("{hit} found a name that {addition} had not added"));
             }
             let is_complete =

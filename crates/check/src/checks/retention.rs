@@ -1,5 +1,7 @@
 //! Checks that a version was reported as expired or as not found only when that was allowed.
 
+use std::collections::BTreeMap;
+
 use piecelog_proto::ErrorKind;
 
 use super::CheckOptions;
@@ -24,12 +26,49 @@ pub fn check_missing_versions(
             (Some(ErrorKind::VersionNotFound | ErrorKind::WaitTimeout), Some(version)) => {
                 check_absence(file, options, operation, version)
             }
+            (Some(ErrorKind::NotFound), _) => check_pin_expiry(file, options, operation),
             _ => Ok(()),
         };
         if let Err((promise, reason)) = result {
             report.add_violation(promise, format!("{operation}, but {reason}"));
         }
     }
+}
+
+/// A lagging replica may still serve an expired version, but nothing can retain it again.
+pub fn check_permanent_expiry(
+    file: &FileHistory,
+    options: &CheckOptions,
+    report: &mut CheckReport,
+) {
+    let mut expiries = BTreeMap::new();
+    for &operation in &file.operations {
+        let Some(version) = get_requested_version(&operation.call) else { continue };
+        match (&operation.call, operation.error_kind()) {
+            (Call::Read { .. }, Some(ErrorKind::VersionExpired)) => {
+                expiries.entry(version).or_insert(operation);
+            }
+            (Call::AddTag { .. } | Call::Restore { .. }, None) => {
+                if let Some(expiry) =
+                    expiries.get(&version).filter(|expiry| options.precedes(expiry, operation))
+                {
+                    report.add_violation(Promise::Retention, format!("{operation} after {expiry}"));
+                }
+            }
+            _ => {}
+        }
+    }
+}
+
+pub fn is_within_window(
+    file: &FileHistory,
+    options: &CheckOptions,
+    operation: &Operation,
+    version: u64,
+) -> bool {
+    let window_us = options.retention.window.as_micros() as u64;
+    options.add_skew(operation.end_us)
+        < file.get_earliest_successor_time(version).saturating_add(window_us)
 }
 
 type CheckResult = Result<(), (Promise, &'static str)>;
@@ -76,9 +115,11 @@ fn check_expiry(
     operation: &Operation,
     version: u64,
 ) -> CheckResult {
-    let end_us = options.add_skew(operation.end_us);
-    let window_us = options.retention.window.as_micros() as u64;
-    if end_us < file.get_earliest_successor_time(version).saturating_add(window_us) {
+    check_pin_expiry(file, options, operation)?;
+    if file.removal.is_some_and(|removal| !options.precedes(operation, removal)) {
+        return Ok(());
+    }
+    if is_within_window(file, options, operation, version) {
         return Err((Promise::Retention, "the version was within the retention window"));
     }
     let mut written_bytes = 0u64;
@@ -86,9 +127,18 @@ fn check_expiry(
         written_bytes = written_bytes.saturating_add(count_commit_bytes(call));
         written_bytes >= options.retention.history_bytes
     };
-    if !file.list_later_calls(version, end_us).any(&mut is_history_full) {
+    if !file.list_later_calls(version, options.add_skew(operation.end_us)).any(&mut is_history_full)
+    {
         return Err((Promise::Retention, "less than the history size had been written since"));
     }
+    Ok(())
+}
+
+fn check_pin_expiry(
+    file: &FileHistory,
+    options: &CheckOptions,
+    operation: &Operation,
+) -> CheckResult {
     if let Some(&Selector::Pinned { since_us, .. }) = operation.call.selector()
         && operation.end_us < find_earliest_lease_expiry(file, options, operation.client, since_us)
     {

@@ -1,5 +1,6 @@
 //! The actions on tags, clones, restores, diffs and waits.
 
+use futures::future::join_all;
 use piecelog_client::VersionSelector;
 use piecelog_proto::publication::NewTag;
 use piecelog_proto::{Result, Version};
@@ -9,6 +10,7 @@ use super::{Actor, Handle, SEARCH_DEPTH, Target, generate_id, select_version};
 use crate::{Call, Reply, Selector};
 
 const MAX_TAG_COUNT: usize = 2;
+const RANK_COUNT: u32 = 3;
 
 impl Actor<'_> {
     pub(super) async fn change_tag(&mut self, handle: &Handle) -> Result<()> {
@@ -19,15 +21,29 @@ impl Actor<'_> {
             return self.session.record_version(&handle, call, future).await;
         }
         let name = format!("tag-{:x}", generate_id(&mut self.rng));
-        let (selector, version_selector) = self.choose_selector(handle);
-        let future = handle
-            .file
-            .add_tag(NewTag { name: name.clone(), ..NewTag::default() }, version_selector);
-        self.session
-            .record_version(handle, Call::AddTag { name: name.clone(), selector }, future)
-            .await?;
+        let tag = NewTag { name: name.clone(), ..NewTag::default() };
+        if self.rng.random_bool(0.3) {
+            self.add_collective_tag(handle, &tag).await?;
+        } else {
+            let (selector, version_selector) = self.choose_selector(handle);
+            let call = Call::AddTag { name: name.clone(), selector };
+            self.session
+                .record_version(handle, call, handle.file.add_tag(tag, version_selector))
+                .await?;
+        }
         self.tags.push((handle.clone(), name));
         Ok(())
+    }
+
+    /// Reports several ranks, one after another.
+    async fn add_collective_tag(&self, handle: &Handle, tag: &NewTag) -> Result<()> {
+        let report_rank = |rank| async move {
+            tokio::time::sleep(self.session.options.mean_pause * rank).await;
+            let call = Call::AddTag { name: tag.name.clone(), selector: Selector::Latest };
+            let future = handle.file.add_collective_tag(tag.clone(), rank, RANK_COUNT, None);
+            self.session.record_version(handle, call, future).await
+        };
+        join_all((0..RANK_COUNT).map(report_rank)).await.into_iter().collect()
     }
 
     /// Reads one of this actor's tags, or one that any client has just added or removed.
@@ -100,7 +116,6 @@ impl Actor<'_> {
             return Ok(());
         }
         let (old_path, _) = self.files.remove(clone_index);
-        self.pins.retain(|pin| pin.target.path != old_path);
         self.tags.retain(|(handle, _)| handle.target.path != old_path);
         self.record_path_call(&old_path, Call::Remove, self.session.client.remove(&old_path)).await
     }

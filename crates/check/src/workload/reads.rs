@@ -14,7 +14,7 @@ const MAX_PIN_COUNT: usize = 3;
 
 #[derive(Clone)]
 pub struct HeldPin {
-    pub target: Target,
+    target: Target,
     snapshot: Snapshot,
     selector: Selector,
 }
