@@ -75,7 +75,7 @@ pub enum ClientCommand {
     Stat(listing::StatCommand),
     /// List a directory
     Ls(listing::ListCommand),
-    /// Remove a file with all of its versions, or an empty directory
+    /// Remove a file with all of its versions, or a directory
     Rm(namespace::RemoveCommand),
     /// Rename a file or directory
     Mv(namespace::MoveCommand),

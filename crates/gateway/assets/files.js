@@ -13,7 +13,7 @@ import {
 } from "./elements.js";
 import { formatCount, formatDuration, formatNumber, formatSize, formatTime } from "./format.js";
 
-const MAX_VERSION_COUNT = 25;
+const MAX_VERSION_COUNT = 15;
 const MAX_TAG_COUNT = 200;
 /** A fragment map takes hundreds of index queries, so it is refreshed less often. */
 const FRAGMENT_MAP_MAX_AGE_MS = 10_000;

@@ -121,7 +121,8 @@ async fn download_snapshot(snapshot: &Snapshot, path: &Path) -> Result<()> {
     let output = temporary.reopen()?;
     output.set_len(snapshot.size())?;
     copy_range(snapshot, 0, snapshot.size(), output, write_sparse).await??;
-    temporary.persist(path)?;
+    temporary.as_file().sync_data()?;
+    temporary.persist(path).map_err(io::Error::from)?;
     Ok(())
 }
 

@@ -1,11 +1,15 @@
 //! `create`, `mkdir`, `rm` and `mv`. They print nothing unless `--json` is given.
 
-use anyhow::Result;
+use anyhow::{Context, Result, ensure};
 use clap::Args;
-use piecelog_client::Client;
+use futures::TryStreamExt;
+use piecelog_client::{Client, DirectoryEntry, EntryKind};
+use piecelog_proto::path::StorePath;
 use serde_json::json;
 
 use crate::arguments::GlobalOptions;
+
+const MAX_CONCURRENT_REMOVALS: usize = 64;
 
 #[derive(Args)]
 pub struct CreateCommand {
@@ -43,16 +47,37 @@ impl MakeDirectoryCommand {
 
 #[derive(Args)]
 pub struct RemoveCommand {
-    /// File or empty directory
+    /// File or directory
     path: String,
+    /// Also remove everything below a directory, one entry at a time
+    #[arg(long, short)]
+    recursive: bool,
 }
 
 impl RemoveCommand {
     pub async fn run(self, client: &Client, options: &GlobalOptions) -> Result<()> {
+        if self.recursive && client.lookup(&self.path).await? == EntryKind::Directory {
+            let directory = StorePath::parse(&self.path)?;
+            ensure!(directory.as_str() != "/", "cannot remove the root directory");
+            let removal = remove_entries(client, directory.as_str()).await;
+            removal.with_context(|| format!("{:?} may be partly removed", self.path))?;
+        }
         client.remove(&self.path).await?;
         options.print_change(&json!({ "path": self.path }), "");
         Ok(())
     }
+}
+
+async fn remove_entries(client: &Client, directory: &str) -> Result<()> {
+    let get_path = |entry: &DirectoryEntry| format!("{directory}/{}", entry.name);
+    let entries = client.list(directory).await?;
+    for entry in entries.iter().filter(|entry| entry.kind == EntryKind::Directory) {
+        Box::pin(remove_entries(client, &get_path(entry))).await?;
+    }
+    let paths = futures::stream::iter(entries.iter().map(get_path).map(Ok));
+    Ok(paths
+        .try_for_each_concurrent(MAX_CONCURRENT_REMOVALS, async |path| client.remove(&path).await)
+        .await?)
 }
 
 #[derive(Args)]

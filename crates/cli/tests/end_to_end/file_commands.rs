@@ -60,6 +60,12 @@ fn paths_are_listed_moved_and_removed() {
     cli.run("rm /archive/run/empty");
     assert_eq!(cli.read_json("ls /archive/run"), json!([]));
     cli.assert_failure("read /archive/run/b", 1, "/archive/run/b");
+
+    cli.run("create /archive/run/nested/c");
+    cli.run("create /kept");
+    cli.assert_failure("rm -r //", 1, "root directory");
+    cli.run("rm -r /archive/");
+    assert_eq!(cli.run("ls"), "kept");
 }
 
 #[test]
