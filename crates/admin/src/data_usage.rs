@@ -50,8 +50,10 @@ pub struct VersionHolders {
 impl From<HeldVersion> for VersionHolders {
     fn from(held: HeldVersion) -> Self {
         let tags = held.tags.iter().map(|name| format!("tag {name}"));
-        let pins =
-            held.pins.iter().map(|(lease, client)| format!("pin of {client} (lease {lease})"));
+        let pins = held.pins.iter().map(|(lease, client)| match client.as_str() {
+            "" => format!("pin of lease {lease}"),
+            client => format!("pin of {client}"),
+        });
         Self {
             version: held.version,
             held_bytes: held.held_bytes,

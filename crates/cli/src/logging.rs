@@ -3,11 +3,13 @@
 use std::io::IsTerminal;
 
 use clap::ValueEnum;
-use tracing::level_filters::LevelFilter;
 use tracing_subscriber::EnvFilter;
 
 /// Holds a filter such as `debug` or `info,piecelog_raft=trace`.
 const FILTER_VARIABLE: &str = "PIECELOG_LOG";
+/// fuser warns about every unsupported ioctl, such as that of `isatty`.
+const SERVICE_FILTER: &str = "info,fuser=error";
+const COMMAND_FILTER: &str = "warn";
 
 #[derive(Clone, Copy, Debug, ValueEnum)]
 pub enum LogFormat {
@@ -15,13 +17,10 @@ pub enum LogFormat {
     Json,
 }
 
-/// By default a service logs from the level `info`, and any other command from `warn`.
 pub fn initialize_logging(format: LogFormat, is_service: bool) {
-    let default_level = if is_service { LevelFilter::INFO } else { LevelFilter::WARN };
-    let filter = EnvFilter::builder()
-        .with_env_var(FILTER_VARIABLE)
-        .with_default_directive(default_level.into())
-        .from_env_lossy();
+    let default_filter = if is_service { SERVICE_FILTER } else { COMMAND_FILTER };
+    let filter =
+        EnvFilter::new(std::env::var(FILTER_VARIABLE).as_deref().unwrap_or(default_filter));
     let builder = tracing_subscriber::fmt()
         .with_env_filter(filter)
         .with_writer(std::io::stderr)

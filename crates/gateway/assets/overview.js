@@ -37,7 +37,11 @@ export async function renderOverview() {
   return [
     renderHealth(status),
     createBlock("row", renderTraffic(samples)),
-    createBlock("row", renderHotFiles(hotFiles), renderSpace(status.space, usage)),
+    createBlock(
+      "row",
+      createBlock("column", renderHotFiles(hotFiles), renderHeldVersions(usage.files)),
+      renderSpace(status.space, usage),
+    ),
     createBlock("row", renderNodes(status), renderRaftGroups(status.raft_groups)),
   ];
 }
@@ -131,7 +135,6 @@ function renderSpace(space, usage) {
     createStackedBar(listSegments(total), countBytes(total)),
     createLegend(legend),
     createTable(columns, files, "No file holds data."),
-    renderHeldVersions(usage.files),
   );
 }
 
@@ -142,11 +145,12 @@ function renderHeldVersions(files) {
     .sort((left, right) => right.held_bytes - left.held_bytes)
     .slice(0, MAX_USAGE_ROW_COUNT);
   const columns = [
-    ["Held version", ({ file, version }) => [renderFileName(file), `@${version}`]],
+    ["Version", ({ file, version }) => [renderFileName(file), `@${version}`]],
     ["Held by", ({ holders }) => holders.join(", "), "wide"],
     ["Data", (held) => formatSize(held.held_bytes), "number"],
   ];
-  return versions.length > 0 ? createTable(columns, versions) : [];
+  const table = createTable(columns, versions, "No tag or pin holds overwritten data.");
+  return createCard("Held versions", table);
 }
 
 function renderNodeState(node) {

@@ -78,8 +78,12 @@ impl Gateway {
         if self.tls.is_some() { "https" } else { "http" }
     }
 
-    /// Reads the certificate files again, and uses them for later connections.
-    pub fn reload_certificate(&self) -> Result<()> {
+    /// For later connections, trusts the CAs of `access` and reads the certificate files again.
+    pub fn reload_certificates(&self, access: &ClusterAccess) -> Result<()> {
+        if let Some(ca_certificate) = &access.ca_certificate {
+            self.state.client.router().pool().set_ca_certificate(ca_certificate)?;
+            self.state.tokens.set_ca_certificate(ca_certificate);
+        }
         self.tls.iter().try_for_each(TlsIdentity::reload)
     }
 

@@ -36,12 +36,12 @@ pub(crate) struct GatewayState {
 impl GatewayState {
     pub(crate) fn new(client: Client, access: ClusterAccess, pin_duration: Duration) -> Self {
         Self {
+            signer: UrlSigner::new(&access.token),
+            tokens: TokenCache::new(client.router().clone(), access),
             client,
             pin_duration,
             pins: PinTable::default(),
             opened_versions: OpenedVersions::new(pin_duration),
-            signer: UrlSigner::new(&access.token),
-            tokens: TokenCache::new(access),
             sampler: Sampler::default(),
             hot_files: Cached::new(SAMPLE_INTERVAL),
             data_usage: Cached::new(DATA_USAGE_MAX_AGE),

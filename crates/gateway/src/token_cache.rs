@@ -6,7 +6,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use piecelog_client::{Client, ClientOptions, ClusterAccess, Environment, ErrorKind, Result};
 use piecelog_proto::format_error;
-use piecelog_rpc::Secret;
+use piecelog_rpc::{ClusterRouter, Secret};
 use ring::digest::{SHA256, digest};
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
@@ -16,6 +16,7 @@ pub(crate) const VALIDITY_DURATION: Duration = Duration::from_secs(1);
 const VERIFICATION_TIMEOUT: Duration = Duration::from_secs(10);
 /// Bounds the handshakes that requests with invalid tokens cause on the nodes.
 const MAX_CONCURRENT_VERIFICATIONS: usize = 8;
+const MAX_SEED_COUNT: usize = 8;
 const MAX_TOKEN_BYTES: usize = 1024;
 
 /// Tokens are compared by their hashes, so that the time of a comparison reveals nothing.
@@ -27,15 +28,20 @@ fn compute_hash(token: &Secret) -> TokenHash {
 }
 
 pub(crate) struct TokenCache {
-    access: ClusterAccess,
+    router: ClusterRouter,
+    access: Mutex<ClusterAccess>,
     expiry_times: Mutex<BTreeMap<TokenHash, Instant>>,
     verifications: Semaphore,
 }
 
 impl TokenCache {
-    pub(crate) fn new(access: ClusterAccess) -> Self {
+    pub(crate) fn new(router: ClusterRouter, access: ClusterAccess) -> Self {
         let verifications = Semaphore::new(MAX_CONCURRENT_VERIFICATIONS);
-        Self { access, expiry_times: Mutex::default(), verifications }
+        Self { router, access: access.into(), expiry_times: Mutex::default(), verifications }
+    }
+
+    pub(crate) fn set_ca_certificate(&self, ca_certificate: &str) {
+        self.access.lock().ca_certificate = Some(ca_certificate.to_owned());
     }
 
     /// Accepts a token of any role, because every role may read.
@@ -65,10 +71,20 @@ impl TokenCache {
         self.expiry_times.lock().get(hash).is_some_and(|&time| time > Instant::now())
     }
 
+    /// The configured seeds may have left the cluster since the gateway started.
+    fn list_current_seeds(&self) -> Vec<String> {
+        let map = self.router.get_map();
+        let mut nodes = Vec::from_iter(map.nodes.values());
+        nodes.sort_by_key(|node| !node.is_up);
+        nodes.iter().take(MAX_SEED_COUNT).map(|node| node.address.to_string()).collect()
+    }
+
     /// While no node answers, the gateway's own token stays valid, so that it can show the outage.
     async fn connect_with_token(&self, token: Secret) -> Result<()> {
-        let is_own_token = compute_hash(&token) == compute_hash(&self.access.token);
-        let access = ClusterAccess { token, ..self.access.clone() };
+        let mut access = self.access.lock().clone();
+        let is_own_token = compute_hash(&token) == compute_hash(&access.token);
+        access.token = token;
+        access.seeds = self.list_current_seeds();
         let timeout = if is_own_token { VALIDITY_DURATION / 2 } else { VERIFICATION_TIMEOUT };
         let options = ClientOptions { timeout, ..ClientOptions::default() };
         match Client::connect(Environment::from_current_runtime(), access, options).await {

@@ -70,7 +70,7 @@ def test_overview_names_hot_files_and_tags_that_hold_space(page, private_cluster
         wait_until(lambda: file.write(0, b"3") and hot_file.is_visible())
     assert any(sample["commit_p99_ms"] for sample in gateway.get_json("/api/activity"))
     expect(page.get_by_label("Space per replica")).to_contain_text("1 MiB tagged")
-    expect(page.get_by_label("Space per replica")).to_contain_text("tag checkpoint")
+    expect(page.get_by_label("Held versions")).to_contain_text("tag checkpoint")
 
 
 def test_file_view_shows_versions_tags_and_fragments(page, gateway, client, directory):

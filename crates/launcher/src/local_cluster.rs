@@ -35,6 +35,7 @@ pub struct LocalCluster {
     directory: PathBuf,
     state: ClusterState,
     pub(crate) is_detached: bool,
+    _ports: PortAllocator,
 }
 
 impl LocalCluster {
@@ -53,7 +54,8 @@ impl LocalCluster {
         write_cluster_configs(&directory, &configs)?;
         let nodes = configs.nodes.iter().map(|config| LocalNode::new(&directory, config));
         let state = ClusterState { nodes: nodes.collect(), options: options.clone() };
-        let cluster = Self { binary: binary.to_owned(), directory, state, is_detached: true };
+        let cluster =
+            Self { binary: binary.to_owned(), directory, state, is_detached: true, _ports: ports };
         cluster.save_state()?;
         Ok(cluster)
     }
@@ -65,7 +67,13 @@ impl LocalCluster {
             std::fs::read_to_string(&path).with_context(|| format!("cannot read {path:?}"))?;
         let state =
             serde_json::from_str(&text).with_context(|| format!("cannot parse {path:?}"))?;
-        Ok(Self { binary: binary.to_owned(), directory, state, is_detached: true })
+        Ok(Self {
+            binary: binary.to_owned(),
+            directory,
+            state,
+            is_detached: true,
+            _ports: PortAllocator::default(),
+        })
     }
 
     fn save_state(&self) -> Result<()> {

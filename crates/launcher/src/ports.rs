@@ -1,6 +1,7 @@
 //! Chooses free loopback ports.
 
-use std::net::{Ipv4Addr, TcpListener};
+use std::io;
+use std::net::{Ipv4Addr, TcpListener, UdpSocket};
 use std::ops::Range;
 
 use anyhow::{Context, Result};
@@ -10,20 +11,27 @@ use anyhow::{Context, Result};
 const PORTS: Range<u16> = 10_000..32_768;
 const MAX_ATTEMPTS: usize = 1000;
 
-/// Keeps its ports bound until it is dropped, so that they are distinct.
-#[derive(Default)]
+/// Reserves each TCP port by binding the UDP port with the same number. Until it is dropped, no
+/// allocator in any process returns that port again, even while nothing listens on it.
+#[derive(Debug, Default)]
 pub struct PortAllocator {
-    listeners: Vec<TcpListener>,
+    reservations: Vec<UdpSocket>,
 }
 
 impl PortAllocator {
     /// Returns `127.0.0.1:PORT` for a random free port.
     pub fn allocate_address(&mut self) -> Result<String> {
-        let listener = (0..MAX_ATTEMPTS)
-            .find_map(|_| TcpListener::bind((Ipv4Addr::LOCALHOST, rand::random_range(PORTS))).ok())
+        let reservation = (0..MAX_ATTEMPTS)
+            .find_map(|_| reserve_port(rand::random_range(PORTS)).ok())
             .with_context(|| format!("found no free loopback port in the range {PORTS:?}"))?;
-        let address = listener.local_addr()?.to_string();
-        self.listeners.push(listener);
+        let address = reservation.local_addr()?.to_string();
+        self.reservations.push(reservation);
         Ok(address)
     }
+}
+
+fn reserve_port(port: u16) -> io::Result<UdpSocket> {
+    let reservation = UdpSocket::bind((Ipv4Addr::LOCALHOST, port))?;
+    TcpListener::bind((Ipv4Addr::LOCALHOST, port))?;
+    Ok(reservation)
 }

@@ -16,7 +16,6 @@ fn initialized_cluster_runs_grows_and_shrinks() {
         let address = ports.allocate_address().unwrap();
         format!("--node {address},name={name},domain=rack-{name},data={directory}/{name}")
     });
-    drop(ports);
     let start_node = |name| cli.spawn(&format!("node run {directory}/nodes/{name}.toml"));
 
     cli.run(&format!("init --dir {directory} --log-groups 2 {a} {b} {c}"));
