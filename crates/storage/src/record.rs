@@ -26,6 +26,10 @@ pub(crate) struct FooterEntry {
 }
 
 impl FooterEntry {
+    pub fn get_end_offset(&self) -> u64 {
+        u64::from(self.offset) + u64::from(compute_record_length(self.info.length))
+    }
+
     pub fn locate_in(&self, segment: SegmentId) -> StoredPiece {
         StoredPiece { info: self.info, location: Location { segment, offset: self.offset } }
     }

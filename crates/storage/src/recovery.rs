@@ -8,16 +8,17 @@ use std::sync::Arc;
 
 use futures::{StreamExt, stream};
 use piecelog_proto::codec;
+use piecelog_proto::limits::MAX_PIECE_BYTES;
 use piecelog_runtime::Environment;
-use piecelog_segment::{FIRST_BATCH_OFFSET, SegmentDirectory, SegmentReader};
+use piecelog_segment::{Batch, FIRST_BATCH_OFFSET, SegmentDirectory, SegmentReader};
 
-use crate::StoreOptions;
 use crate::catalog::{SegmentState, SharedCatalog, count_used_bytes};
 use crate::disk::Disk;
 use crate::reader::read_pieces;
 use crate::record::{
     FooterEntry, assign_offsets, compute_record_length, decode_chunks, locate_chunks,
 };
+use crate::{PieceInfo, StoreOptions};
 
 const MAX_CONCURRENT_SEGMENT_COUNT: usize = 8;
 
@@ -53,7 +54,24 @@ pub(crate) async fn recover_disk(
 
 /// Returns `None` if the segment has no intact footer.
 pub(crate) async fn read_footer(reader: &SegmentReader) -> io::Result<Option<Vec<FooterEntry>>> {
-    Ok(reader.read_footer().await?.and_then(|footer| codec::decode(&footer).ok()))
+    let footer = reader.read_footer().await?;
+    let entries = footer.and_then(|footer| codec::decode::<Vec<FooterEntry>>(&footer).ok());
+    let is_valid = |entry: &FooterEntry| {
+        has_valid_length(&entry.info) && entry.get_end_offset() <= reader.file_length()
+    };
+    Ok(entries.filter(|entries| entries.iter().all(is_valid)))
+}
+
+/// Returns `None` unless the body of `batch` describes exactly its attachment.
+fn decode_batch_body(batch: &Batch) -> Option<Vec<PieceInfo>> {
+    let infos: Vec<PieceInfo> = codec::decode(&batch.body).ok()?;
+    let lengths = infos.iter().map(|info| compute_record_length(info.length) as usize);
+    (infos.iter().all(has_valid_length) && lengths.sum::<usize>() == batch.attachment.len())
+        .then_some(infos)
+}
+
+fn has_valid_length(info: &PieceInfo) -> bool {
+    info.length as usize <= MAX_PIECE_BYTES
 }
 
 async fn read_segment(disk: &Disk, sequence: u64) -> io::Result<SegmentContent> {
@@ -64,9 +82,8 @@ async fn read_segment(disk: &Disk, sequence: u64) -> io::Result<SegmentContent> 
         result => result?,
     };
     let Some(entries) = read_footer(&reader).await? else { return scan_segment(&reader).await };
-    let written_bytes = entries.last().map_or(0, |entry| {
-        u64::from(entry.offset + compute_record_length(entry.info.length)) - FIRST_BATCH_OFFSET
-    });
+    let written_bytes =
+        entries.last().map_or(0, |entry| entry.get_end_offset().saturating_sub(FIRST_BATCH_OFFSET));
     let file_length = reader.file_length();
     Ok(SegmentContent { file_length, written_bytes, entries, ..SegmentContent::default() })
 }
@@ -81,7 +98,10 @@ async fn scan_segment(reader: &SegmentReader) -> io::Result<SegmentContent> {
         ..SegmentContent::default()
     };
     for mut batch in scan.batches {
-        let infos = codec::decode(&batch.body).map_err(io::Error::other)?;
+        let Some(infos) = decode_batch_body(&batch) else {
+            content.has_lost_pieces = true;
+            continue;
+        };
         for entry in assign_offsets(infos, batch.attachment_offset as u32) {
             let (checksums, data) = locate_chunks(entry.info.length, &(0..entry.info.length));
             let checksums = batch.attachment.split_to(checksums.len());
