@@ -10,10 +10,6 @@ const IDLE_SPACE_RATIO: f64 = 1.1;
 /// The fixed cost of rewriting a block, in fetches.
 const REWRITE_FETCH_COUNT: u64 = 8;
 
-const MIN_DELTA_WRITE_COUNT: u64 = 32;
-/// Beyond this, a block gets an image instead of another delta.
-const MAX_DELTA_SPACE_RATIO: f64 = 1.8;
-
 /// A block that is due for compaction.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Candidate {
@@ -22,7 +18,6 @@ pub(crate) struct Candidate {
     pub cost_bytes: u64,
     /// The blocks of an idle file are compacted without a budget.
     pub is_idle: bool,
-    pub is_delta: bool,
 }
 
 /// What is known of a block besides its statistics.
@@ -31,7 +26,6 @@ pub(crate) struct BlockContext {
     pub is_idle: bool,
     /// An older retained version keeps the fragments beneath the block's image.
     pub lacks_base_image: bool,
-    pub mean_write_bytes: u64,
 }
 
 /// Returns `None` if the block is not worth compacting.
@@ -40,7 +34,7 @@ pub(crate) fn rate_block(
     context: BlockContext,
     options: &SchedulerOptions,
 ) -> Option<Candidate> {
-    let BlockContext { read_count, is_idle, lacks_base_image, mean_write_bytes } = context;
+    let BlockContext { read_count, is_idle, lacks_base_image } = context;
     let cost_bytes = block.visible_bytes + REWRITE_FETCH_COUNT * options.fetch_cost_bytes;
     // For a fixed budget, the mean read cost is lowest if a block is rewritten at a frequency
     // proportional to the square root of its read rate.
@@ -50,19 +44,10 @@ pub(crate) fn rate_block(
     let benefit =
         (saved_bytes as f64 * read_weight).max(hidden_bytes as f64 / (BUSY_SPACE_RATIO - 1.0));
     let score = benefit / cost_bytes as f64;
-    let write_count = u64::from(block.piece_count - block.image_piece_count);
-    let is_delta = !is_idle
-        && options.delta_piece_bytes.is_some_and(|piece_bytes| mean_write_bytes < piece_bytes)
-        && write_count >= MIN_DELTA_WRITE_COUNT
-        && (block.stored_bytes as f64) < block.visible_bytes as f64 * MAX_DELTA_SPACE_RATIO;
-    let cost_bytes = if is_delta { write_count * mean_write_bytes } else { cost_bytes };
-    let is_due = if is_idle {
-        lacks_base_image || !is_fully_compacted(block)
-    } else {
-        is_delta || score >= 1.0
-    };
+    let is_due =
+        if is_idle { lacks_base_image || !is_fully_compacted(block) } else { score >= 1.0 };
     let block = (block.file, block.block_index);
-    is_due.then_some(Candidate { block, score, cost_bytes, is_idle, is_delta })
+    is_due.then_some(Candidate { block, score, cost_bytes, is_idle })
 }
 
 fn is_fully_compacted(block: &BlockStatistics) -> bool {

@@ -36,8 +36,6 @@ pub struct SchedulerOptions {
     pub max_budget_bytes: u64,
     /// Fetching from one more piece costs a reader as much as transferring this many bytes.
     pub fetch_cost_bytes: u64,
-    /// Enables packed deltas for pieces below this size.
-    pub delta_piece_bytes: Option<u64>,
     /// A file without a commit for this long is compacted fully.
     pub idle_delay: Duration,
     /// The blocks of a failed or unreported task are assigned again after this time.
@@ -48,11 +46,10 @@ impl Default for SchedulerOptions {
     fn default() -> Self {
         Self {
             block_bytes: BLOCK_BYTES,
-            budget_ratio: 0.25,
-            budget_bytes_per_commit: 3 << 10,
+            budget_ratio: 0.2,
+            budget_bytes_per_commit: 5 << 10,
             max_budget_bytes: 512 << 20,
             fetch_cost_bytes: 8 << 10,
-            delta_piece_bytes: None,
             idle_delay: Duration::from_secs(10),
             task_timeout: Duration::from_secs(15),
         }
@@ -118,18 +115,13 @@ impl Scheduler {
         }
         let mut blocks = self.select_blocks(state, log, request.max_block_count as usize);
         let expiry_time = Instant::now() + self.options.task_timeout;
-        for &(_, block) in &blocks {
+        for &block in &blocks {
             let assignment = Assignment { worker: Some(request.worker), expiry_time };
             state.assignments.insert(block, assignment);
         }
         blocks.sort_unstable();
-        let files = blocks.chunk_by(|left, right| (left.0, left.1.0) == (right.0, right.1.0));
-        let build_task = |blocks: &[(bool, BlockKey)]| {
-            let keys: Vec<_> = blocks.iter().map(|block| block.1).collect();
-            let delta_piece_bytes = self.options.delta_piece_bytes.filter(|_| blocks[0].0);
-            CompactionTask { delta_piece_bytes, ..self.build_task(log, request.group, &keys) }
-        };
-        files.map(build_task).collect()
+        let files = blocks.chunk_by(|left, right| left.0 == right.0);
+        files.map(|blocks| self.build_task(log, request.group, blocks)).collect()
     }
 
     fn credit_budget(&self, state: &mut SchedulerState, log: &LogState) {
@@ -154,7 +146,6 @@ impl Scheduler {
             lacks_base_image: idle_file.is_some_and(|file| {
                 activity.is_provisional(key) && find_base_version(&file, block).is_some()
             }),
-            mean_write_bytes: log.get_ingested_bytes() / log.get_commit_count().max(1),
         };
         rate_block(block, context, &self.options)
     }
@@ -165,7 +156,7 @@ impl Scheduler {
         state: &mut SchedulerState,
         log: &LogState,
         max_count: usize,
-    ) -> Vec<(bool, BlockKey)> {
+    ) -> Vec<BlockKey> {
         let (mut blocks, mut deferred) = (Vec::new(), Vec::new());
         while blocks.len() < max_count
             && let Some(known) = state.candidates.pop()
@@ -182,7 +173,7 @@ impl Scheduler {
                 let cost_bytes = if current.is_idle { 0 } else { current.cost_bytes };
                 state.budget_bytes = state.budget_bytes.saturating_sub(cost_bytes);
                 self.activity.lock().record_compaction(current.block, !current.is_idle);
-                blocks.push((current.is_delta, current.block));
+                blocks.push(current.block);
             }
         }
         state.candidates.extend(deferred.into_iter().rev());
@@ -201,7 +192,6 @@ impl Scheduler {
             file: FileKey { group, id },
             ranges: blocks.iter().map(get_range).collect(),
             base_version,
-            delta_piece_bytes: None,
         }
     }
 }

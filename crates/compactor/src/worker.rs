@@ -128,10 +128,6 @@ impl Worker {
     async fn compact_blocks(&self, task: &CompactionTask) -> Result<u64> {
         // Fencing applies only to commits that create a version.
         let file = self.client.attach_file(task.file, 0);
-        if let Some(piece_bytes) = task.delta_piece_bytes {
-            let snapshot = file.pin(VersionSelector::Latest).await?;
-            return snapshot.commit_delta(&task.ranges, piece_bytes).await;
-        }
         let base = match task.base_version {
             Some(version) => {
                 Some(file.open_unpinned(VersionSelector::Number(version), false).await?)

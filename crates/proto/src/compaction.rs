@@ -28,8 +28,6 @@ pub struct CompactionTask {
     pub ranges: Vec<ByteRange>,
     /// An older version that stays retained, and so needs an image too.
     pub base_version: Option<Version>,
-    /// Asks for a packed delta of the pieces with fewer visible bytes than this, not for an image.
-    pub delta_piece_bytes: Option<u64>,
 }
 
 /// The state of compaction in one log group, as its leader sees it.

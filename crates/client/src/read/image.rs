@@ -8,10 +8,9 @@ use std::sync::Arc;
 
 use futures::TryStreamExt;
 use piecelog_proto::cluster::REPLICA_COUNT;
-use piecelog_proto::log::{CommitImage, VersionSelector};
+use piecelog_proto::log::CommitImage;
 use piecelog_proto::record::{Record, Run};
 use piecelog_proto::{ByteRange, Result, format_error};
-use rustc_hash::FxHashMap;
 
 use super::merge_overlaps;
 use super::window::Window;
@@ -53,29 +52,6 @@ impl Snapshot {
             Some(base) => base.commit_base_image(ranges, self, record, &pieces).await,
             None => Ok(count_piece_bytes(&record)),
         }
-    }
-
-    /// Copies the data of the pieces with fewer than `piece_bytes` visible in `ranges` into one
-    /// piece above the others. Returns the number of bytes uploaded.
-    pub async fn commit_delta(&self, ranges: &[ByteRange], piece_bytes: u64) -> Result<u64> {
-        let (file, selector) = (self.file(), VersionSelector::Number(self.version()));
-        let deadline = file.session.compute_deadline();
-        let mut resolution = file.resolve_ranges(ranges, selector, false, deadline).await?;
-        let mut visible_bytes = FxHashMap::<_, u64>::default();
-        for extent in &resolution.extents {
-            *visible_bytes.entry(extent.piece.id).or_default() += extent.range.len();
-        }
-        resolution.extents.retain(|extent| visible_bytes[&extent.piece.id] < piece_bytes);
-        resolution.ranges = resolution.extents.iter().map(|extent| extent.range).collect();
-        let window = file.fetch_window(resolution, deadline).await?;
-        let mut builder = self.create_builder();
-        for extent in WriteRange::from_pairs(window.list_extents())? {
-            builder.add_range(&extent).await?;
-        }
-        let (record, pieces) = builder.finish_record(deadline).await?;
-        let byte_count = count_piece_bytes(&record);
-        self.send_image(&[], record, &pieces).await?;
-        Ok(byte_count)
     }
 
     /// Commits an image that shares `record`, the image of `latest`. Returns the size of both.
