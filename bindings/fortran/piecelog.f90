@@ -1,7 +1,7 @@
 !> The Fortran client of piecelog, a thin layer over the C library.
 !>
-!> Data is a scalar or an array of any type and rank, and may be a section. Offsets, lengths and
-!> strides count bytes from 0. A selector is a version number in decimal, or a tag name or pattern.
+!> Data is an array of any type and rank, and may be a section. Offsets, lengths and strides
+!> count bytes from 0. A selector is a version number in decimal, or a tag name or pattern.
 !> A failure stops the program with its message, unless the optional argument `stat` is present.
 module piecelog
   use piecelog_c
@@ -415,8 +415,10 @@ contains
     if (present(stride)) range%stride = stride
   end function
 
+  !> Scalars are refused, because gfortran 12 passes an incorrect length for a character scalar.
   integer(c_size_t) function count_bytes(data)
     type(*), intent(in) :: data(..)
+    if (rank(data) == 0) error stop "piecelog: data must be an array; pass a scalar x as [x]"
     count_bytes = c_get_element_bytes(data)*size(data, kind=c_size_t)
   end function
 

@@ -90,9 +90,11 @@ contains
 
   subroutine read_field()
     type(piecelog_snapshot) :: snapshot
+    integer(int64) :: header(2)
     integer :: level
     call file%pin(snapshot, "checkpoint-*")
-    call snapshot%read_into(0_int64, step)
+    call snapshot%read_into(0_int64, header)
+    step = header(1)
     do level = 0, LEVEL_COUNT - 1
       call snapshot%read_strided(compute_offset(first, level), (last(1) - first(1) + 1)*CELL_BYTES, &
                                  ROW_BYTES, field(first(1):last(1), first(2):last(2), level))

@@ -41,18 +41,18 @@ contains
     integer(int64) :: version, offset
     integer :: stat
     call file%begin_transaction(transaction, PIECELOG_MODE_REPLACE)
-    call transaction%write(0_int64, "abcdefghij")
+    call transaction%write(0_int64, [trim("abcde ")//"fghij"])
     call transaction%commit(version)
     call transaction%abort()
-    call file%writev([4_int64, 0_int64], [2_int64, 1_int64], "123")
-    call file%write(0_int64, "x", if_unchanged_since=version, stat=stat)
+    call file%writev([4_int64, 0_int64], [2_int64, 1_int64], ["123"])
+    call file%write(0_int64, ["x"], if_unchanged_since=version, stat=stat)
     call check_condition(stat == PIECELOG_STATUS_CONFLICT, "if_unchanged_since")
-    call file%start_write(1_int64, "AB", request, length=1_int64, stride=2_int64)
+    call file%start_write(1_int64, ["AB"], request, length=1_int64, stride=2_int64)
     do while (.not. request%test())
     end do
     call request%wait()
     call file%truncate(7_int64)
-    call file%append("!", offset=offset)
+    call file%append(["!"], offset=offset)
     call file%stat(status)
     call check_condition(offset == 7 .and. status%version == 6, "append")
     call check_content(file, "3AcB12g!")
@@ -81,10 +81,10 @@ contains
   subroutine check_content(file, expected)
     type(piecelog_file), intent(in) :: file
     character(*), intent(in) :: expected
-    character(32) :: actual
+    character(32) :: actual(1)
     integer(int64) :: byte_count
     call file%read(0_int64, actual, byte_count=byte_count)
-    call check_condition(actual(:byte_count) == expected, actual(:byte_count)//" /= "//expected)
+    call check_condition(actual(1)(:byte_count) == expected, "content "//expected)
   end subroutine
 
   subroutine check_condition(condition, description)

@@ -95,7 +95,9 @@ def test_dask_workers_read_one_version_during_overwrites(cluster, file):
     write_step(1)
     stop_event = threading.Event()
     with (
-        distributed.Client(n_workers=2, threads_per_worker=1, dashboard_address=None),
+        distributed.Client(
+            n_workers=2, threads_per_worker=1, dashboard_address=None, set_as_default=False
+        ) as scheduler,
         ThreadPoolExecutor(1) as executor,
     ):
         writer = executor.submit(overwrite_until_stopped)
@@ -107,8 +109,8 @@ def test_dask_workers_read_one_version_during_overwrites(cluster, file):
                 storage_options={"config": str(cluster.config)},
             )
             file.wait_for_version(dataset.step + 3, timeout=60)
-            values = dataset.temperature.compute()
+            values = dataset.temperature.compute(scheduler=scheduler)
         finally:
             stop_event.set()
-        writer.result()
+            writer.result()
     assert np.unique(values).tolist() == [dataset.step]
