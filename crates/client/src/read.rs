@@ -2,6 +2,7 @@
 //!
 //! Once a read has selected its version, every retry resolves that same version (I4).
 
+mod extent_cache;
 mod fetch;
 mod image;
 mod layout;
@@ -179,6 +180,7 @@ impl File {
         let session = &self.session;
         let start_time = Instant::now();
         let mut corrupt_attempt_count = 0;
+        let mut was_resolved_again = false;
         loop {
             let Resolution { version, ranges, extents, .. } = resolution;
             let layout = FragmentLayout::new(extents, session.options.max_gap_bytes);
@@ -187,7 +189,9 @@ impl File {
             let error =
                 match fetch_fragments(session, &map, &layout.fragments, retry_time, deadline).await
                 {
-                    Ok(fragment_data) => return Ok(Window { ranges, layout, fragment_data }),
+                    Ok(fragment_data) => {
+                        return Ok(Window { ranges, layout, fragment_data, was_resolved_again });
+                    }
                     Err(error) => error,
                 };
             corrupt_attempt_count += u32::from(error.kind == ErrorKind::Corruption);
@@ -205,6 +209,7 @@ impl File {
             }
             let selector = VersionSelector::Number(version);
             resolution = Box::pin(self.resolve_ranges(&ranges, selector, false, deadline)).await?;
+            was_resolved_again = true;
         }
     }
 

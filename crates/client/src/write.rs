@@ -7,8 +7,9 @@ mod transaction;
 mod upload;
 
 use bytes::Bytes;
+use piecelog_proto::limits::MAX_FILE_BYTES;
 use piecelog_proto::log::{Change, Commit, CommitResult, RequestHeader};
-use piecelog_proto::{ByteRange, Result, Version};
+use piecelog_proto::{Result, Version, format_error};
 
 use crate::File;
 use crate::lease::LeaseError;
@@ -61,7 +62,7 @@ impl File {
 
     /// Shrinks the file, or extends it with a hole.
     pub async fn truncate(&self, size: u64) -> Result<Version> {
-        ByteRange::from_offset(0, size)?;
+        validate_size(size)?;
         Ok(self.commit_change(Change::Truncate { size }).await?.version)
     }
 
@@ -111,4 +112,14 @@ impl File {
     fn build_commit(&self, header: RequestHeader, change: Change) -> Commit {
         Commit { header, file: self.key, fence_count: self.fence_count(), change }
     }
+}
+
+fn validate_size(size: u64) -> Result<()> {
+    if size > MAX_FILE_BYTES {
+        return Err(format_error!(
+            InvalidArgument,
+            "size {size} exceeds the maximum file size {MAX_FILE_BYTES}"
+        ));
+    }
+    Ok(())
 }

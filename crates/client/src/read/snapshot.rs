@@ -6,11 +6,13 @@ use std::sync::{Arc, OnceLock};
 use bytes::{BufMut, Bytes};
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
+use parking_lot::Mutex;
 use piecelog_proto::log::VersionSelector;
 use piecelog_proto::{ByteRange, Result, StridedRange, Version, format_error};
 use piecelog_runtime::Task;
 use tokio::time::Instant;
 
+use super::extent_cache::{CacheLookup, ExtentCache, clip_extents};
 use super::layout::FragmentLayout;
 use super::window::{Window, split_windows};
 use super::{Resolution, clamp_range};
@@ -28,12 +30,18 @@ pub struct Snapshot {
     file: File,
     version: Version,
     size: u64,
-    pin_task: Arc<OnceLock<Task>>,
+    shared: Arc<Shared>,
+}
+
+#[derive(Default)]
+struct Shared {
+    pin_task: OnceLock<Task>,
+    extent_cache: Mutex<ExtentCache>,
 }
 
 impl Snapshot {
     pub(crate) fn new(file: File, version: Version, size: u64) -> Self {
-        Self { file, version, size, pin_task: Arc::default() }
+        Self { file, version, size, shared: Arc::default() }
     }
 
     pub fn file(&self) -> &File {
@@ -139,7 +147,8 @@ impl Snapshot {
     /// Keeps the version pinned from now on, starting with `pin` if there is one.
     pub(crate) fn start_pin_task(&self, pin: Option<SequenceGuard>) {
         let environment = &self.file.session.environment;
-        self.pin_task
+        self.shared
+            .pin_task
             .get_or_init(|| environment.spawn(self.file.clone().maintain_pin(self.version, pin)));
     }
 
@@ -218,9 +227,31 @@ impl Snapshot {
     }
 
     async fn read_window(&self, ranges: &[ByteRange]) -> Result<Window> {
-        let deadline = self.file.session.compute_deadline();
-        let resolution = self.resolve_window(ranges, deadline).await?;
-        self.file.fetch_window(resolution, deadline).await
+        let (cache, deadline) = (&self.shared.extent_cache, self.file.session.compute_deadline());
+        let lookup = match ranges {
+            [range] => cache.lock().find_extents(*range),
+            _ => CacheLookup::Bypass,
+        };
+        let extents = match lookup {
+            CacheLookup::Bypass => {
+                let resolution = self.resolve_window(ranges, deadline).await?;
+                return self.file.fetch_window(resolution, deadline).await;
+            }
+            CacheLookup::Hit(extents) => extents,
+            CacheLookup::Admit(block) => {
+                let block_extents = self.resolve_window(&[block], deadline).await?.extents;
+                let extents = clip_extents(&block_extents, ranges[0]);
+                cache.lock().set_block(block.start, Some(block_extents.into()));
+                extents
+            }
+        };
+        let resolution =
+            Resolution { version: self.version, size: self.size, ranges: ranges.into(), extents };
+        let window = self.file.fetch_window(resolution, deadline).await?;
+        if window.was_resolved_again {
+            cache.lock().set_block(ranges[0].start, None);
+        }
+        Ok(window)
     }
 
     async fn resolve_window(&self, ranges: &[ByteRange], deadline: Instant) -> Result<Resolution> {

@@ -53,6 +53,8 @@ pub(crate) struct Window {
     pub(crate) layout: FragmentLayout,
     /// The data of each fragment of `layout`.
     pub(crate) fragment_data: Vec<Bytes>,
+    /// Whether the fragments of the first resolution could not be fetched.
+    pub(crate) was_resolved_again: bool,
 }
 
 impl Window {
@@ -138,6 +140,7 @@ mod tests {
             ranges: [ByteRange::new(10, 14), ByteRange::new(20, 22)].into_iter().collect(),
             layout: FragmentLayout::new(extents.into(), 1),
             fragment_data: vec![Bytes::from_static(b"ab-c")],
+            was_resolved_again: false,
         };
         assert_eq!(window.into_bytes(), &b"\0ab\0c\0"[..]);
     }

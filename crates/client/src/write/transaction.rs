@@ -2,9 +2,9 @@
 
 use bytes::Bytes;
 use piecelog_proto::log::{Change, CommitResult};
-use piecelog_proto::{ByteRange, Error, Result, Version, format_error};
+use piecelog_proto::{Error, Result, Version, format_error};
 
-use super::{RecordBuilder, WriteRange};
+use super::{RecordBuilder, WriteRange, validate_size};
 use crate::File;
 use crate::lease::LeaseError;
 
@@ -77,7 +77,8 @@ impl Transaction {
 
     /// In `Replace` mode, ends the file with a hole if its data ends before `size`.
     pub fn extend_size(&mut self, size: u64) -> Result<()> {
-        self.size = self.size.max(ByteRange::from_offset(0, size)?.end);
+        validate_size(size)?;
+        self.size = self.size.max(size);
         Ok(())
     }
 
