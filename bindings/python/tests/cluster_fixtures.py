@@ -12,6 +12,13 @@ import pytest
 
 import piecelog
 
+# CI runs as root, on few cores.
+OPEN_MPI_VARIABLES = {
+    "OMPI_ALLOW_RUN_AS_ROOT": "1",
+    "OMPI_ALLOW_RUN_AS_ROOT_CONFIRM": "1",
+    "OMPI_MCA_rmaps_base_oversubscribe": "1",
+}
+
 
 class Cluster:
     def __init__(self, directory, *options):
@@ -30,7 +37,7 @@ class Cluster:
         os.kill(nodes[index]["pid"], signal.SIGKILL)
 
     def get_environment(self):
-        return {**os.environ, "PIECELOG_CONFIG": str(self.config)}
+        return {**os.environ, **OPEN_MPI_VARIABLES, "PIECELOG_CONFIG": str(self.config)}
 
 
 def wait_until(condition, timeout=60):

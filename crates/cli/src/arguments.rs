@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::Result;
 use bytesize::ByteSize;
 use clap::{Args, Parser};
-use piecelog_client::{Client, ClientOptions, Environment, load_config};
+use piecelog_client::{Client, ClientOptions, Environment, describe_current_process, load_config};
 use serde::Serialize;
 
 use crate::commands::Command;
@@ -52,7 +52,11 @@ pub struct GlobalOptions {
 impl GlobalOptions {
     pub fn get_client_options(&self) -> ClientOptions {
         let defaults = ClientOptions::default();
-        ClientOptions { timeout: self.timeout.unwrap_or(defaults.timeout), ..defaults }
+        ClientOptions {
+            name: describe_current_process(),
+            timeout: self.timeout.unwrap_or(defaults.timeout),
+            ..defaults
+        }
     }
 
     /// Connects, runs `operation` and closes the client, which releases its pins at once.

@@ -7,6 +7,7 @@ mod gateway;
 mod history;
 mod init;
 mod listing;
+mod mount;
 mod namespace;
 mod node;
 mod rotate_ca;
@@ -45,6 +46,8 @@ pub enum Command {
     Client(ClientCommand),
     /// Wait until a version or tag exists, and print the version
     Wait(wait::WaitCommand),
+    /// Mount the store on a directory, until SIGTERM
+    Mount(mount::MountCommand),
     /// Serve files, metrics and a dashboard over HTTP, in the foreground
     Gateway(gateway::GatewayCommand),
     /// Measure a workload, and verify every byte that it reads
@@ -111,7 +114,7 @@ pub enum ClientCommand {
 impl Command {
     /// Returns whether the command serves requests until it is stopped.
     pub fn is_service(&self) -> bool {
-        matches!(self, Self::Node(node::NodeCommand::Run(_)) | Self::Gateway(_))
+        matches!(self, Self::Node(node::NodeCommand::Run(_)) | Self::Gateway(_) | Self::Mount(_))
     }
 
     pub fn run(self, options: &GlobalOptions) -> Result<()> {
@@ -124,6 +127,7 @@ impl Command {
             Self::Client(command) => {
                 options.run_with_client(async |client| command.run(client, options).await)
             }
+            Self::Mount(command) => command.run(options),
             Self::Wait(command) => command.run(options),
             Self::Gateway(command) => command.run(options),
             Self::Bench(arguments) => verification::run_benchmark(arguments, options),

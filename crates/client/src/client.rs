@@ -181,7 +181,8 @@ impl Client {
         router.call_group(GroupId::ROOT, &request, deadline).await.map_err(classify_failed_change)
     }
 
-    async fn lookup_entry(&self, path: &str, allow_stale: bool) -> Result<Entry> {
+    /// Like [`Self::lookup`], but also returns the mode and the modification time.
+    pub async fn lookup_entry(&self, path: &str, allow_stale: bool) -> Result<Entry> {
         let request = LookupPath { path: StorePath::parse(path)?, allow_stale };
         self.session.query_group(GroupId::ROOT, &request).await
     }

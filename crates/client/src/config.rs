@@ -44,9 +44,11 @@ pub fn load_config(path: Option<&Path>) -> Result<ClusterAccess> {
 
 /// The error names the key but does not quote its line, which may hold the token.
 fn parse_config(text: &str) -> Result<ClusterAccess, String> {
-    toml::from_str(&text.replace("\r\n", "\n")).map_err(|mut error: toml::de::Error| {
+    let text = text.replace("\r\n", "\n");
+    toml::from_str(&text).map_err(|mut error: toml::de::Error| {
+        let line_number = text[..error.span().unwrap_or_default().start].matches('\n').count() + 1;
         error.set_input(None);
-        error.to_string().trim_end().replace('\n', " ")
+        format!("line {line_number}: {}", error.to_string().trim_end().replace('\n', " "))
     })
 }
 
@@ -69,7 +71,11 @@ mod tests {
 
     #[test]
     fn errors_name_the_key_but_not_the_token() {
-        for (old, new, key) in [("7\n", "\"x\"\n", "cluster_id"), ("token", "tokn", "tokn")] {
+        for (old, new, key) in [
+            ("7\n", "\"x\"\n", "cluster_id"),
+            ("token", "tokn", "tokn"),
+            ("token =", "token", "line 3"),
+        ] {
             let message = parse_config(&CONFIG.replace(old, new)).unwrap_err();
             assert!(message.contains(key) && !message.contains("secret"), "{message}");
         }

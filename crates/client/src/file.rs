@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use piecelog_proto::log::{FileStatus, RequestHeader};
-use piecelog_proto::{FileKey, Request, Result};
+use piecelog_proto::{FileKey, Request, Result, format_error};
 use tokio::time::Instant;
 
 use crate::lease::{Lease, LeaseError, SequenceGuard};
@@ -16,11 +16,13 @@ pub struct File {
     pub(crate) session: Arc<Session>,
     pub(crate) key: FileKey,
     fence_count: Arc<AtomicU64>,
+    /// The only lease that the handle may use. See [`Self::bind_lease`].
+    pub(crate) bound_lease: Option<Arc<Lease>>,
 }
 
 impl File {
     pub(crate) fn new(session: Arc<Session>, key: FileKey, fence_count: u64) -> Self {
-        Self { session, key, fence_count: Arc::new(fence_count.into()) }
+        Self { session, key, fence_count: Arc::new(fence_count.into()), bound_lease: None }
     }
 
     pub fn key(&self) -> FileKey {
@@ -47,7 +49,13 @@ impl File {
     }
 
     pub(crate) async fn acquire_lease(&self, deadline: Instant) -> Result<Arc<Lease>> {
-        self.session.leases.acquire_lease(self.key.group, deadline).await
+        match &self.bound_lease {
+            None => self.session.leases.acquire_lease(self.key.group, deadline).await,
+            Some(lease) if lease.is_ended() => {
+                Err(format_error!(Fenced, "lease {} has ended, and its locks with it", lease.id))
+            }
+            Some(lease) => Ok(lease.clone()),
+        }
     }
 
     /// Sends a request that takes effect once, and repeats it under a new lease if necessary.

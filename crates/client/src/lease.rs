@@ -135,17 +135,19 @@ impl Lease {
         let sequences = mem::take(&mut self.state.lock().unreported);
         let mut settlement = Settlement { lease: self, sequences };
         let request = build_request(compress_sequences(&mut settlement.sequences));
-        let result = self.router.call_group(self.group, &request, deadline).await;
-        match &result {
-            Ok(_) => {
-                settlement.sequences.clear();
-                let mut state = self.state.lock();
-                state.renewal_time = state.renewal_time.max(start_time);
-            }
-            Err(CallError { error: RpcError::LeaseEnded | RpcError::ResultExpired, .. }) => {
-                self.mark_ended();
-            }
-            Err(_) => {}
+        let response =
+            self.check_result(self.router.call_group(self.group, &request, deadline).await)?;
+        settlement.sequences.clear();
+        let mut state = self.state.lock();
+        state.renewal_time = state.renewal_time.max(start_time);
+        Ok(response)
+    }
+
+    /// Returns `result`, and marks the lease as ended if the result says so.
+    pub(crate) fn check_result<T>(&self, result: Result<T, CallError>) -> Result<T, CallError> {
+        if let Err(CallError { error: RpcError::LeaseEnded | RpcError::ResultExpired, .. }) = result
+        {
+            self.mark_ended();
         }
         result
     }
@@ -154,7 +156,7 @@ impl Lease {
         let _ = self.end.set(());
     }
 
-    fn is_ended(&self) -> bool {
+    pub(crate) fn is_ended(&self) -> bool {
         self.end.initialized()
     }
 }
@@ -163,6 +165,17 @@ impl Lease {
 pub(crate) struct SequenceGuard {
     pub(crate) lease: Arc<Lease>,
     pub(crate) sequence: Sequence,
+}
+
+impl SequenceGuard {
+    /// Returns the header of a long poll, which would delay any settlement that it carried.
+    pub(crate) fn build_header(&self) -> RequestHeader {
+        RequestHeader {
+            lease: self.lease.id,
+            sequence: self.sequence,
+            settled: SettledSequences::new(),
+        }
+    }
 }
 
 impl Drop for SequenceGuard {

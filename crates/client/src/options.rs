@@ -1,6 +1,7 @@
 //! The timeouts, sizes and concurrency limits of a client.
 
 use std::time::Duration;
+use std::{env, process};
 
 use piecelog_proto::limits::{MAX_FETCH_BYTES, MAX_PIECE_BYTES};
 use piecelog_proto::{Result, format_error};
@@ -10,6 +11,8 @@ pub const MAX_TIMEOUT: Duration = Duration::from_secs(365 * 24 * 3600);
 
 #[derive(Clone, Debug)]
 pub struct ClientOptions {
+    /// Names the client as the holder of its pins in `piecelog status`.
+    pub name: String,
     /// How long an operation is retried. In a large transfer it applies to each piece or window.
     pub timeout: Duration,
     /// Larger writes are divided into pieces of this size.
@@ -31,6 +34,7 @@ pub struct ClientOptions {
 impl Default for ClientOptions {
     fn default() -> Self {
         Self {
+            name: String::new(),
             timeout: Duration::from_secs(60),
             piece_bytes: 1 << 20,
             max_concurrent_uploads: 16,
@@ -74,4 +78,12 @@ impl ClientOptions {
         }
         Ok(())
     }
+}
+
+/// Returns the host name, the process ID and the program name, for [`ClientOptions::name`].
+pub fn describe_current_process() -> String {
+    let system = rustix::system::uname();
+    let program = env::current_exe().unwrap_or_default();
+    let program_name = program.file_name().unwrap_or_default().display();
+    format!("{} {} {program_name}", system.nodename().to_string_lossy(), process::id())
 }

@@ -34,7 +34,7 @@ impl Session {
     pub(crate) fn new(router: ClusterRouter, options: ClientOptions) -> Self {
         let environment = router.pool().environment().clone();
         Self {
-            leases: LeaseTable::new(router.clone(), options.settlement_delay),
+            leases: LeaseTable::new(router.clone(), options.clone()),
             hedge_policy: Mutex::new(HedgePolicy::new(options.min_hedge_delay)),
             placement: Mutex::new(Placement::new(environment.create_rng())),
             observed_versions: Mutex::default(),

@@ -7,7 +7,7 @@ use super::executor::{Executor, InterruptCheck};
 use super::process_local::ProcessLocal;
 use crate::{
     ClientOptions, ClusterAccess, DirectoryEntry, EntryKind, FileKey, FileStatus, Result,
-    VersionSelector,
+    VersionSelector, describe_current_process,
 };
 
 /// A connection to a cluster. It closes when it and all of its files have been dropped.
@@ -34,7 +34,11 @@ impl Connection {
     ) -> Result<Self> {
         let executor = Executor::new(is_interrupted)?;
         let environment = executor.create_environment();
-        let connect = crate::Client::connect(environment, access.clone(), options.clone());
+        let mut options = options.clone();
+        if options.name.is_empty() {
+            options.name = describe_current_process();
+        }
+        let connect = crate::Client::connect(environment, access.clone(), options);
         Ok(Self { client: executor.run_interruptible(connect)?, executor })
     }
 }

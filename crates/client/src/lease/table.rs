@@ -14,12 +14,13 @@ use piecelog_runtime::Task;
 use tokio::time::Instant;
 
 use super::Lease;
+use crate::ClientOptions;
 
 const MIN_RENEWAL_TICK: Duration = Duration::from_millis(50);
 
 pub(crate) struct LeaseTable {
     router: ClusterRouter,
-    settlement_delay: Duration,
+    options: ClientOptions,
     state: Mutex<State>,
 }
 
@@ -45,8 +46,8 @@ enum LeaseLookup {
 }
 
 impl LeaseTable {
-    pub(crate) fn new(router: ClusterRouter, settlement_delay: Duration) -> Self {
-        Self { router, settlement_delay, state: Mutex::default() }
+    pub(crate) fn new(router: ClusterRouter, options: ClientOptions) -> Self {
+        Self { router, options, state: Mutex::default() }
     }
 
     /// Returns the current lease with `group`, or opens one.
@@ -107,13 +108,11 @@ impl LeaseTable {
     }
 
     async fn open_lease(&self, group: GroupId, deadline: Instant) -> Result<Arc<Lease>> {
-        let id = self
-            .router
-            .call_group(group, &OpenLease { group, client: String::new() }, deadline)
-            .await?;
+        let request = OpenLease { group, client: self.options.name.clone() };
+        let id = self.router.call_group(group, &request, deadline).await?;
         let lease = Arc::new(Lease::new(self.router.clone(), group, id));
         let timeout = self.router.get_map().settings.lease_timeout;
-        let renewals = renew_until_ended(lease.clone(), timeout, self.settlement_delay);
+        let renewals = renew_until_ended(lease.clone(), timeout, self.options.settlement_delay);
         let task = self.router.pool().environment().spawn(renewals);
         let entry = Entry { lease: lease.clone(), timeout, _renewal_task: task };
         self.state.lock().entries.insert(group, entry);

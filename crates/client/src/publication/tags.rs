@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use piecelog_proto::log::{RequestHeader, VersionSelector};
+use piecelog_proto::log::VersionSelector;
 use piecelog_proto::publication::{
     AddTag, JoinCollectiveTag, ListTags, NewTag, RemoveTag, Tag, validate_tag_name,
 };
@@ -42,9 +42,8 @@ impl File {
         validate_tag_name(&tag.name)?;
         let session = &self.session;
         let guard = self.acquire_lease(session.compute_deadline()).await?.allocate_sequence();
-        let (lease, sequence) = (guard.lease.id, guard.sequence);
         let request = JoinCollectiveTag {
-            header: RequestHeader { lease, sequence, settled: Default::default() },
+            header: guard.build_header(),
             file: self.key,
             fence_count: self.fence_count(),
             tag,
@@ -56,7 +55,8 @@ impl File {
         let mut has_joined = false;
         loop {
             let deadline = session.compute_deadline() + request.poll_timeout;
-            match session.router.poll_group(self.key.group, &request, deadline).await {
+            let result = session.router.poll_group(self.key.group, &request, deadline).await;
+            match guard.lease.check_result(result) {
                 Ok(Some(version)) => {
                     session.observe_version(self.key, version);
                     return Ok(version);

@@ -1,0 +1,48 @@
+//! `mount`.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use clap::Args;
+use piecelog_client::{Client, Environment, load_config};
+use piecelog_fuse::{MountOptions, serve_mount};
+
+use crate::arguments::GlobalOptions;
+use crate::process::{listen_for_termination, run_service};
+
+#[derive(Args)]
+pub struct MountCommand {
+    /// An existing directory
+    directory: PathBuf,
+    /// Commit a descriptor's writes together at fsync, close or unlock; until then they are neither
+    /// durable nor visible
+    #[arg(long)]
+    batch_writes: bool,
+    /// Store a large write as several versions if its length cannot be determined, instead of
+    /// refusing it
+    #[arg(long)]
+    allow_split_writes: bool,
+    /// Let other users access the mount, subject to file modes
+    #[arg(long)]
+    allow_other: bool,
+    /// Refuse all changes
+    #[arg(long)]
+    read_only: bool,
+}
+
+impl MountCommand {
+    pub fn run(self, options: &GlobalOptions) -> Result<()> {
+        let Self { directory, batch_writes, allow_split_writes, allow_other, read_only } = self;
+        let mount_options =
+            MountOptions { batch_writes, allow_split_writes, allow_other, read_only };
+        let access = load_config(options.config.as_deref())?;
+        run_service(async {
+            let environment = Environment::from_current_runtime();
+            let client = Client::connect(environment, access, options.get_client_options()).await?;
+            let termination = listen_for_termination()?;
+            let result = serve_mount(client.clone(), &directory, mount_options, termination).await;
+            client.close().await;
+            result.with_context(|| format!("the mount on {directory:?} failed"))
+        })
+    }
+}

@@ -1,0 +1,73 @@
+//! Advisory locks, which affect only other lock requests.
+//!
+//! A lock ends with its lease. It is therefore set through a handle that is *bound* to one lease,
+//! and writes through that handle fail once the lock may have passed to another client.
+
+use piecelog_proto::log::locks::{FindLockConflict, Lock, SetLock};
+use piecelog_proto::{ErrorKind, LeaseId, Result, RpcError};
+use piecelog_rpc::CallError;
+
+use crate::File;
+use crate::lease::LeaseError;
+
+impl File {
+    /// Returns a handle that uses only the current lease, and fails with `Fenced` after its end.
+    pub async fn bind_lease(&self) -> Result<Self> {
+        let mut file = self.clone();
+        file.bound_lease = Some(self.acquire_lease(self.session.compute_deadline()).await?);
+        Ok(file)
+    }
+
+    pub fn get_bound_lease_id(&self) -> Option<LeaseId> {
+        self.bound_lease.as_ref().map(|lease| lease.id)
+    }
+
+    /// Returns whether the handle is bound to a lease that is known to have ended.
+    pub fn has_lost_lease(&self) -> bool {
+        self.bound_lease.as_ref().is_some_and(|lease| lease.is_ended())
+    }
+
+    /// Replaces what `lock.owner` holds in `lock.range`. While another owner's lock conflicts, it
+    /// waits until `cancellation` resolves, and then returns false.
+    ///
+    /// After an error, or if the future is dropped, the lock may be held.
+    pub async fn set_lock(&self, lock: Lock, cancellation: impl Future) -> Result<bool> {
+        let session = &self.session;
+        let guard = self.acquire_lease(session.compute_deadline()).await?.allocate_sequence();
+        let send_request = async |poll_timeout| {
+            let request =
+                SetLock { header: guard.build_header(), file: self.key, lock, poll_timeout };
+            let deadline = session.compute_deadline() + poll_timeout.unwrap_or_default();
+            guard
+                .lease
+                .check_result(session.router.call_group(self.key.group, &request, deadline).await)
+        };
+        let wait_for_grant = async {
+            while !send_request(Some(session.get_poll_timeout())).await? {}
+            Ok(true)
+        };
+        let outcome = tokio::select! {
+            biased;
+            _ = cancellation => None,
+            result = wait_for_grant => Some(result),
+        };
+        let result = match outcome {
+            Some(result) => result,
+            None => send_request(None).await,
+        };
+        match result {
+            Err(CallError { error: RpcError::Failed(error), .. })
+                if error.kind == ErrorKind::Conflict =>
+            {
+                Ok(false)
+            }
+            result => Ok(result.map_err(LeaseError::from)?),
+        }
+    }
+
+    /// Returns a lock of another owner that conflicts with `lock`.
+    pub async fn find_lock_conflict(&self, lock: Lock) -> Result<Option<Lock>> {
+        let lease = self.acquire_lease(self.session.compute_deadline()).await?.id;
+        self.query_log(&FindLockConflict { file: self.key, lease, lock }).await
+    }
+}

@@ -1,0 +1,224 @@
+//! The attributes of files and directories, and the statistics of the file system.
+
+use std::hash::BuildHasher;
+use std::time::{Duration, Instant, SystemTime};
+
+use fuser::asynchronous::{AttrResponse, StatfsResponse};
+use fuser::{Errno, FileAttr, FileHandle, FileType, INodeNo, SetAttr, TimeOrNow};
+use piecelog_admin::collect_cluster_status;
+use piecelog_client::{EntryKind, FileStatus, Snapshot, Version, VersionSelector};
+use piecelog_proto::cluster::REPLICA_COUNT;
+use piecelog_proto::limits::MAX_FILE_BYTES;
+use piecelog_proto::namespace::{Entry, ModificationTime, NamespaceChange};
+use piecelog_proto::path::StorePath;
+use rustc_hash::FxBuildHasher;
+use rustix::process::{getgid, getuid};
+
+use crate::error::{Result, convert_error};
+use crate::mount::Mount;
+use crate::nodes::Node;
+
+/// Programs size their buffers by `st_blksize`. The kernel never splits a write of this size.
+const PREFERRED_IO_BYTES: u32 = 512 << 10;
+const STATFS_BLOCK_BYTES: u32 = 4096;
+/// Every MPI rank calls `statfs` when it opens a file, and an answer needs a request to every node.
+const SPACE_TTL: Duration = Duration::from_secs(30);
+/// The attributes of a pinned version never change.
+const SNAPSHOT_ATTRIBUTE_TTL: Duration = Duration::from_secs(3600);
+
+/// The attributes of one version of a file.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct VersionStatus {
+    version: Version,
+    pub(crate) size: u64,
+    commit_unix_ms: u64,
+}
+
+impl From<FileStatus> for VersionStatus {
+    fn from(status: FileStatus) -> Self {
+        Self { version: status.version, size: status.size, commit_unix_ms: status.modified_unix_ms }
+    }
+}
+
+pub(crate) async fn describe_snapshot(snapshot: &Snapshot) -> Result<VersionStatus> {
+    let version = snapshot.version();
+    let summaries =
+        snapshot.file().list_versions(Some(version.next()), 1).await.map_err(convert_error)?;
+    let commit_unix_ms = summaries.first().map_or(0, |summary| summary.committed_unix_ms);
+    Ok(VersionStatus { version, size: snapshot.size(), commit_unix_ms })
+}
+
+impl Mount {
+    pub(crate) async fn get_attributes(&self, number: INodeNo) -> Result<AttrResponse> {
+        let mut node = self.get_node(number)?;
+        let (status, ttl) = match node.open_file.upgrade() {
+            Some(file) if file.is_snapshot() => {
+                (file.fetch_status().await?, SNAPSHOT_ATTRIBUTE_TTL)
+            }
+            Some(file) => (file.fetch_status().await?, Duration::ZERO),
+            None => (self.fetch_status(&node).await.map_err(request_new_lookup)?, Duration::ZERO),
+        };
+        if node.entry.kind == EntryKind::Directory {
+            node.entry = self.confirm_path(&node).await?;
+        }
+        Ok(AttrResponse::new(ttl, build_attributes(&node, status)))
+    }
+
+    pub(crate) async fn fetch_status(&self, node: &Node) -> Result<VersionStatus> {
+        let EntryKind::File(key) = node.entry.kind else { return Ok(VersionStatus::default()) };
+        let selector = node.selector.clone().unwrap_or_default();
+        if selector == VersionSelector::Latest {
+            return Ok(self.client.stat_key(key).await.map_err(convert_error)?.into());
+        }
+        let snapshot = self.client.attach_file(key, 0).open_unpinned(selector, false).await;
+        describe_snapshot(&snapshot.map_err(convert_error)?).await
+    }
+
+    pub(crate) async fn set_attributes(
+        &self,
+        number: INodeNo,
+        changes: SetAttr,
+        handle: Option<FileHandle>,
+    ) -> Result<AttrResponse> {
+        let mut node = self.get_node(number)?;
+        if node.selector.is_some() {
+            return Err(Errno::EROFS);
+        }
+        if changes.uid.is_some_and(|uid| uid != getuid().as_raw())
+            || changes.gid.is_some_and(|gid| gid != getgid().as_raw())
+        {
+            return Err(Errno::EPERM);
+        }
+        if let EntryKind::File(key) = node.entry.kind {
+            self.commit_batches(Some(key)).await?;
+        }
+        if let Some(size) = changes.size {
+            self.truncate_file(&node, handle, size).await?;
+        }
+        let mode = changes.mode.map(|mode| mode.bits());
+        // A truncation sets the time by itself.
+        let time = changes.mtime.filter(|_| changes.size.is_none());
+        if mode.is_some() || time.is_some() {
+            self.confirm_path(&node).await?;
+            self.store_attributes(&mut node, mode, time).await?;
+            self.nodes.lock().get_node(number)?.entry = node.entry;
+        }
+        self.get_attributes(number).await
+    }
+
+    pub(crate) async fn store_attributes(
+        &self,
+        node: &mut Node,
+        mode: Option<u16>,
+        time: Option<TimeOrNow>,
+    ) -> Result<()> {
+        let mut modified = None;
+        if let Some(time) = time {
+            let version = self.fetch_status(node).await?.version;
+            modified = Some(ModificationTime { unix_ns: convert_to_unix_ns(time)?, version });
+        }
+        let path = StorePath::parse(&node.path).map_err(convert_error)?;
+        let change = NamespaceChange::SetAttributes { path, mode, modified };
+        node.entry = self.client.change_namespace(change).await.map_err(convert_error)?;
+        Ok(())
+    }
+
+    /// Reports the space for user data, which is a third of that on the disks.
+    pub(crate) async fn get_statistics(&self) -> StatfsResponse {
+        let mut cache = self.space_cache.lock().await;
+        let entry = match cache.take().filter(|(time, _)| time.elapsed() < SPACE_TTL) {
+            Some(entry) => entry,
+            None => (Instant::now(), collect_cluster_status(&self.client).await.space),
+        };
+        let (_, space) = cache.insert(entry);
+        let count_blocks =
+            |byte_count| byte_count / REPLICA_COUNT as u64 / u64::from(STATFS_BLOCK_BYTES);
+        let free_count = count_blocks(space.free_bytes);
+        let mut response = StatfsResponse::default();
+        response.blocks = count_blocks(space.used_bytes) + free_count;
+        (response.bfree, response.bavail) = (free_count, free_count);
+        (response.bsize, response.frsize) = (STATFS_BLOCK_BYTES, STATFS_BLOCK_BYTES);
+        response
+    }
+
+    async fn truncate_file(
+        &self,
+        node: &Node,
+        handle: Option<FileHandle>,
+        size: u64,
+    ) -> Result<()> {
+        if size > MAX_FILE_BYTES {
+            return Err(Errno::EFBIG);
+        }
+        let file = match handle {
+            Some(handle) => self.locks.select_write_handle(&*self.files.get_item(handle)?, None),
+            None => self.client.open_key(node.get_file_key()?).await.map_err(convert_error)?,
+        };
+        file.truncate(size).await.map(drop).map_err(convert_error)
+    }
+
+    /// Returns the entry at the node's path, unless another machine has put something else there.
+    async fn confirm_path(&self, node: &Node) -> Result<Entry> {
+        let entry = self.client.lookup_entry(&node.path, false).await.map_err(convert_error)?;
+        if entry.kind == node.entry.kind { Ok(entry) } else { Err(Errno::ESTALE) }
+    }
+}
+
+/// A file that was replaced just after its lookup gives `ESTALE`, upon which the kernel retries.
+pub(crate) fn request_new_lookup(number: Errno) -> Errno {
+    if number == Errno::ENOENT { Errno::ESTALE } else { number }
+}
+
+/// Returns the `st_ino` and the type of an entry. A directory has no ID, so its path is hashed.
+pub(crate) fn identify_entry(path: &str, kind: EntryKind) -> (INodeNo, FileType) {
+    match kind {
+        EntryKind::File(key) => (INodeNo(key.id.0 + 1), FileType::RegularFile),
+        EntryKind::Directory => {
+            (INodeNo(FxBuildHasher.hash_one(path) | 1 << 63), FileType::Directory)
+        }
+    }
+}
+
+pub(crate) fn build_attributes(node: &Node, status: VersionStatus) -> FileAttr {
+    let (ino, kind) = identify_entry(&node.path, node.entry.kind);
+    let modified = node.entry.modified;
+    let time = convert_from_unix_ns(if modified.version == status.version {
+        modified.unix_ns
+    } else {
+        ModificationTime::from_unix_ms(status.commit_unix_ms).unix_ns
+    });
+    FileAttr {
+        ino,
+        size: status.size,
+        blocks: status.size.div_ceil(512),
+        atime: time,
+        mtime: time,
+        ctime: time,
+        crtime: time,
+        kind,
+        perm: node.entry.mode,
+        nlink: 1,
+        uid: getuid().as_raw(),
+        gid: getgid().as_raw(),
+        rdev: 0,
+        blksize: PREFERRED_IO_BYTES,
+        flags: 0,
+    }
+}
+
+fn convert_from_unix_ns(unix_ns: i64) -> SystemTime {
+    let distance = Duration::from_nanos(unix_ns.unsigned_abs());
+    if unix_ns < 0 { SystemTime::UNIX_EPOCH - distance } else { SystemTime::UNIX_EPOCH + distance }
+}
+
+fn convert_to_unix_ns(time: TimeOrNow) -> Result<i64> {
+    let time = match time {
+        TimeOrNow::SpecificTime(time) => time,
+        TimeOrNow::Now => SystemTime::now(),
+    };
+    let unix_ns = match time.duration_since(SystemTime::UNIX_EPOCH) {
+        Ok(distance) => distance.as_nanos() as i128,
+        Err(error) => -(error.duration().as_nanos() as i128),
+    };
+    unix_ns.try_into().map_err(|_| Errno::EINVAL)
+}

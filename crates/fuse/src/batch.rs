@@ -1,0 +1,83 @@
+//! Collects writes that become one version: the parts of one call, or the calls of a batch.
+
+use bytes::Bytes;
+use fuser::Errno;
+use piecelog_client::{File, Transaction, TransactionMode};
+use piecelog_proto::limits::MAX_RUNS_PER_VERSION;
+
+use crate::error::{Result, convert_error};
+
+/// A batch is committed early at this many requests, each of which adds at most two runs.
+const MAX_BATCH_PART_COUNT: usize = MAX_RUNS_PER_VERSION / 4;
+
+/// A transaction that takes parts at the offsets that the kernel chose.
+pub(crate) struct PendingVersion {
+    transaction: Transaction,
+    mode: TransactionMode,
+    /// The end of the written data. In `Append` mode it is relative to the end of the file.
+    end: u64,
+    part_count: usize,
+}
+
+impl PendingVersion {
+    pub(crate) fn new(file: &File, mode: TransactionMode) -> Self {
+        Self { transaction: file.begin_transaction(mode), mode, end: 0, part_count: 0 }
+    }
+
+    pub(crate) async fn add_part(&mut self, offset: u64, data: Bytes) -> Result<()> {
+        let offset = if self.mode == TransactionMode::Append { self.end } else { offset };
+        self.end = self.end.max(offset + data.len() as u64);
+        self.part_count += 1;
+        self.transaction.write(offset, data).await.map_err(convert_error)
+    }
+
+    pub(crate) async fn commit(self) -> Result<()> {
+        self.transaction.commit().await.map(drop).map_err(convert_error)
+    }
+}
+
+/// The writes of one descriptor that have returned but are not committed yet.
+#[derive(Default)]
+pub(crate) struct Batch {
+    version: Option<PendingVersion>,
+    /// Once writes that returned have been lost, every later write, fsync and close fails.
+    failure: Option<Errno>,
+}
+
+impl Batch {
+    /// Adds all parts of one call.
+    pub(crate) async fn add_call(
+        &mut self,
+        file: &File,
+        mode: TransactionMode,
+        parts: Vec<(u64, Bytes)>,
+    ) -> Result<()> {
+        let has_room = |version: &PendingVersion| {
+            version.mode == mode && version.part_count < MAX_BATCH_PART_COUNT
+        };
+        if !self.version.as_ref().is_some_and(has_room) {
+            self.commit().await?;
+        }
+        let version = self.version.get_or_insert_with(|| PendingVersion::new(file, mode));
+        for (offset, data) in parts {
+            version.add_part(offset, data).await?;
+        }
+        Ok(())
+    }
+
+    pub(crate) async fn commit(&mut self) -> Result<()> {
+        if let Some(version) = self.version.take() {
+            self.failure = version.commit().await.err();
+        }
+        self.failure.map_or(Ok(()), Err)
+    }
+
+    /// Returns the size that a file of `size` bytes has after the commit.
+    pub(crate) fn predict_size(&self, size: u64) -> u64 {
+        match &self.version {
+            Some(version) if version.mode == TransactionMode::Append => size + version.end,
+            Some(version) => size.max(version.end),
+            None => size,
+        }
+    }
+}

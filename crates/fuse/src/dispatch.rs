@@ -1,0 +1,337 @@
+//! Unpacks the kernel's requests, and passes them to the [`Mount`].
+
+use std::ffi::OsStr;
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use fuser::asynchronous::{
+    AsyncFilesystem, AttrResponse, DirEntList, DirEntListBuilder, EntryResponse, LockResponse,
+    OpenResponse, ReadResponse, RequestContext, StatfsResponse, WriteData,
+};
+use fuser::{
+    CopyFileRangeFlags, Errno, FileHandle, FopenFlags, Forget, INodeNo, InitFlags, KernelConfig,
+    LockOwner, LockType, Mode, OpenFlags, Owner, RenameFlags, SecurityContext, SetAttr, WriteFlags,
+};
+use piecelog_client::ByteRange;
+use piecelog_proto::log::locks::LockKind;
+use piecelog_proto::namespace::NamespaceChange;
+
+use crate::attributes::{VersionStatus, request_new_lookup};
+use crate::error::Result;
+use crate::locks::{LockRequest, WHOLE_FILE};
+use crate::mount::Mount;
+use crate::system_call::MAX_REQUEST_BYTES;
+use crate::writer::WritePart;
+
+const REQUIRED_CAPABILITIES: InitFlags = InitFlags::FUSE_POSIX_LOCKS
+    .union(InitFlags::FUSE_FLOCK_LOCKS)
+    .union(InitFlags::FUSE_ATOMIC_O_TRUNC)
+    .union(InitFlags::FUSE_AUTO_INVAL_DATA)
+    .union(InitFlags::FUSE_PARALLEL_DIROPS)
+    .union(InitFlags::FUSE_MAX_PAGES);
+/// The most readahead and release requests that the kernel has outstanding.
+const MAX_BACKGROUND_REQUEST_COUNT: u16 = 256;
+
+pub(crate) struct Dispatcher(pub(crate) Arc<Mount>);
+
+impl AsyncFilesystem for Dispatcher {
+    async fn init(&self, config: &mut KernelConfig) -> io::Result<()> {
+        // The parts of one call must arrive in order, and while its thread waits.
+        config.remove_capabilities(InitFlags::FUSE_ASYNC_DIO);
+        config.set_max_write(MAX_REQUEST_BYTES).expect("the size is within the limit of fuser");
+        config.set_max_background(MAX_BACKGROUND_REQUEST_COUNT).expect("the count is positive");
+        config
+            .add_capabilities(REQUIRED_CAPABILITIES)
+            .map_err(|missing| io::Error::other(format!("the kernel lacks {missing:?}")))
+    }
+
+    async fn lookup(
+        &self,
+        _: &RequestContext,
+        parent: INodeNo,
+        name: &OsStr,
+    ) -> Result<EntryResponse> {
+        self.0.look_up_path(self.0.build_path(parent, name)?.as_str()).await
+    }
+
+    async fn forget(&self, forgets: &[Forget]) {
+        let mut nodes = self.0.nodes.lock();
+        forgets.iter().for_each(|forget| nodes.forget_lookups(forget.ino(), forget.nlookup()));
+    }
+
+    async fn getattr(
+        &self,
+        _: &RequestContext,
+        number: INodeNo,
+        _: Option<FileHandle>,
+    ) -> Result<AttrResponse> {
+        self.0.get_attributes(number).await
+    }
+
+    async fn setattr(
+        &self,
+        _: &RequestContext,
+        number: INodeNo,
+        changes: SetAttr,
+        handle: Option<FileHandle>,
+        _kill_suid_gid: bool,
+    ) -> Result<AttrResponse> {
+        self.0.set_attributes(number, changes, handle).await
+    }
+
+    async fn statfs(&self, _: &RequestContext, _: INodeNo) -> Result<StatfsResponse> {
+        Ok(self.0.get_statistics().await)
+    }
+
+    async fn mkdir(
+        &self,
+        _: &RequestContext,
+        parent: INodeNo,
+        name: &OsStr,
+        mode: Mode,
+        _umask: Mode,
+        _: Owner,
+        _: &[SecurityContext<'_>],
+    ) -> Result<EntryResponse> {
+        let path = self.0.build_path(parent, name)?;
+        let change = NamespaceChange::CreateDirectory { path: path.clone(), exist_ok: false };
+        let node = self.0.create_entry(&path, change, mode).await?;
+        Ok(self.0.register_node(node, VersionStatus::default()))
+    }
+
+    async fn create(
+        &self,
+        _: &RequestContext,
+        parent: INodeNo,
+        name: &OsStr,
+        mode: Mode,
+        _umask: Mode,
+        flags: OpenFlags,
+        _kill_suid_gid: bool,
+        _: Owner,
+        _: &[SecurityContext<'_>],
+    ) -> Result<(EntryResponse, OpenResponse)> {
+        let (path, exist_ok) = (self.0.build_path(parent, name)?, flags.0 & libc::O_EXCL == 0);
+        let mut node = self.0.create_file(&path, mode, exist_ok).await?;
+        let response = self.0.open_node(&mut node, flags).await?;
+        Ok((self.0.register_node(node, VersionStatus::default()), response))
+    }
+
+    async fn unlink(&self, _: &RequestContext, parent: INodeNo, name: &OsStr) -> Result<()> {
+        self.0.remove_path(self.0.build_path(parent, name)?.as_str()).await
+    }
+
+    async fn rmdir(&self, context: &RequestContext, parent: INodeNo, name: &OsStr) -> Result<()> {
+        self.unlink(context, parent, name).await
+    }
+
+    async fn rename(
+        &self,
+        _: &RequestContext,
+        parent: INodeNo,
+        name: &OsStr,
+        new_parent: INodeNo,
+        new_name: &OsStr,
+        flags: RenameFlags,
+        _: Option<Owner>,
+    ) -> Result<()> {
+        let source = self.0.build_path(parent, name)?;
+        let target = self.0.build_path(new_parent, new_name)?;
+        self.0.rename_path(source.as_str(), target.as_str(), flags).await
+    }
+
+    async fn opendir(
+        &self,
+        _: &RequestContext,
+        number: INodeNo,
+        _: OpenFlags,
+    ) -> Result<OpenResponse> {
+        let listing = Arc::new(self.0.list_directory(number).await?);
+        Ok(OpenResponse::new(self.0.listings.insert_item(listing), FopenFlags::empty()))
+    }
+
+    async fn readdir(
+        &self,
+        _: &RequestContext,
+        _: INodeNo,
+        handle: FileHandle,
+        offset: u64,
+        mut builder: DirEntListBuilder,
+    ) -> Result<DirEntList> {
+        let listing = self.0.listings.get_item(handle)?;
+        for (index, (name, ino, file_type)) in listing.iter().enumerate().skip(offset as usize) {
+            if builder.add(index as u64 + 1, name, *ino, *file_type).is_err() {
+                break;
+            }
+        }
+        Ok(builder.build())
+    }
+
+    async fn releasedir(&self, _: INodeNo, handle: FileHandle, _: OpenFlags) -> Result<()> {
+        self.0.listings.remove_item(handle).map(drop)
+    }
+
+    async fn open(
+        &self,
+        _: &RequestContext,
+        number: INodeNo,
+        flags: OpenFlags,
+        _kill_suid_gid: bool,
+    ) -> Result<OpenResponse> {
+        let mut node = self.0.get_node(number)?;
+        let response = self.0.open_node(&mut node, flags).await.map_err(request_new_lookup)?;
+        self.0.nodes.lock().get_node(number)?.open_file = node.open_file;
+        Ok(response)
+    }
+
+    async fn read(
+        &self,
+        context: &RequestContext,
+        _: INodeNo,
+        handle: FileHandle,
+        offset: u64,
+        size: u32,
+        _: OpenFlags,
+        _: Option<LockOwner>,
+    ) -> Result<ReadResponse> {
+        let open_file = self.0.files.get_item(handle)?;
+        open_file.read_range(context.pid(), offset, size.into()).await.map(ReadResponse::new)
+    }
+
+    async fn write(
+        &self,
+        context: &RequestContext,
+        _: INodeNo,
+        handle: FileHandle,
+        offset: u64,
+        data: WriteData,
+        _: WriteFlags,
+        flags: OpenFlags,
+        owner: Option<LockOwner>,
+    ) -> Result<u32> {
+        let open_file = self.0.files.get_item(handle)?;
+        let file = self.0.locks.select_write_handle(&open_file, owner);
+        let (length, is_append) = (data.len() as u32, flags.0 & libc::O_APPEND != 0);
+        let part = WritePart {
+            thread_id: context.pid(),
+            offset,
+            data: Bytes::from_owner(data),
+            is_append,
+        };
+        open_file.get_writer().ok_or(Errno::EBADF)?.write_part(&file, part).await?;
+        Ok(length)
+    }
+
+    async fn copy_file_range(
+        &self,
+        _: &RequestContext,
+        _: INodeNo,
+        source: FileHandle,
+        source_offset: u64,
+        _: INodeNo,
+        target: FileHandle,
+        target_offset: u64,
+        length: u64,
+        _: CopyFileRangeFlags,
+    ) -> Result<u64> {
+        let (source, target) = (self.0.files.get_item(source)?, self.0.files.get_item(target)?);
+        let range = ByteRange::new(source_offset, source_offset.saturating_add(length));
+        self.0.copy_range(&source, range, &target, target_offset).await
+    }
+
+    async fn fsync(
+        &self,
+        context: &RequestContext,
+        _: INodeNo,
+        handle: FileHandle,
+        _is_data_only: bool,
+    ) -> Result<()> {
+        match self.0.files.get_item(handle)?.get_writer() {
+            Some(writer) => writer.flush_writes(context.pid()).await,
+            None => Ok(()),
+        }
+    }
+
+    async fn flush(
+        &self,
+        context: &RequestContext,
+        number: INodeNo,
+        handle: FileHandle,
+        owner: LockOwner,
+    ) -> Result<()> {
+        let result = self.fsync(context, number, handle, false).await;
+        let key = self.0.files.get_item(handle)?.file.key();
+        self.0.release_locks(key, |request| request.owner == owner).await;
+        result
+    }
+
+    async fn release(
+        &self,
+        _: INodeNo,
+        handle: FileHandle,
+        _: OpenFlags,
+        _: Option<LockOwner>,
+        _needs_flush: bool,
+    ) -> Result<()> {
+        let open_file = self.0.files.remove_item(handle)?;
+        let result = open_file.commit_batch().await;
+        self.0.release_locks(open_file.file.key(), |request| request.handle == handle).await;
+        result
+    }
+
+    async fn getlk(
+        &self,
+        _: &RequestContext,
+        _: INodeNo,
+        handle: FileHandle,
+        owner: LockOwner,
+        start: u64,
+        last: u64,
+        lock_type: LockType,
+    ) -> Result<Option<LockResponse>> {
+        let (kind, range) = (LockKind::Fcntl, ByteRange::new(start, last + 1));
+        self.0
+            .find_lock_conflict(LockRequest {
+                handle,
+                kind,
+                owner,
+                range,
+                lock_type,
+                process_id: 0,
+            })
+            .await
+    }
+
+    async fn setlk(
+        &self,
+        context: &RequestContext,
+        _: INodeNo,
+        handle: FileHandle,
+        owner: LockOwner,
+        start: u64,
+        last: u64,
+        lock_type: LockType,
+        process_id: u32,
+        non_blocking: bool,
+    ) -> Result<()> {
+        let (kind, range) = (LockKind::Fcntl, ByteRange::new(start, last + 1));
+        let request = LockRequest { handle, kind, owner, range, lock_type, process_id };
+        self.0.set_lock(context, request, !non_blocking).await
+    }
+
+    async fn flock(
+        &self,
+        context: &RequestContext,
+        _: INodeNo,
+        handle: FileHandle,
+        owner: LockOwner,
+        lock_type: LockType,
+        process_id: u32,
+        non_blocking: bool,
+    ) -> Result<()> {
+        let (kind, range) = (LockKind::Flock, WHOLE_FILE);
+        let request = LockRequest { handle, kind, owner, range, lock_type, process_id };
+        self.0.set_lock(context, request, !non_blocking).await
+    }
+}

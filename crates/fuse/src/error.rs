@@ -1,0 +1,28 @@
+//! Converts the client's errors to error numbers.
+
+use fuser::Errno;
+use piecelog_client::{Error, ErrorKind};
+
+pub(crate) type Result<T> = std::result::Result<T, Errno>;
+
+/// Logs the message of an error that its number does not explain.
+pub(crate) fn convert_error(error: Error) -> Errno {
+    let number = match error.kind {
+        ErrorKind::NotFound | ErrorKind::VersionNotFound => return Errno::ENOENT,
+        ErrorKind::AlreadyExists => return Errno::EEXIST,
+        ErrorKind::NotADirectory => return Errno::ENOTDIR,
+        ErrorKind::IsADirectory => return Errno::EISDIR,
+        ErrorKind::DirectoryNotEmpty => return Errno::ENOTEMPTY,
+        ErrorKind::InvalidArgument => Errno::EINVAL,
+        ErrorKind::PermissionDenied => Errno::EACCES,
+        ErrorKind::NoSpace => Errno::ENOSPC,
+        ErrorKind::VersionExpired | ErrorKind::Fenced => Errno::ESTALE,
+        ErrorKind::Conflict
+        | ErrorKind::Corruption
+        | ErrorKind::Unavailable
+        | ErrorKind::OutcomeUnknown
+        | ErrorKind::WaitTimeout => Errno::EIO,
+    };
+    tracing::warn!(kind = ?error.kind, "{error}");
+    number
+}

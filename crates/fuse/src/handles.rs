@@ -1,0 +1,188 @@
+//! Open files. A read-only one is a pinned version, and any other follows the latest version.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use bytes::Bytes;
+use fuser::asynchronous::OpenResponse;
+use fuser::{Errno, FileHandle, FopenFlags, OpenAccMode, OpenFlags};
+use futures::TryStreamExt;
+use futures::future::join_all;
+use parking_lot::Mutex;
+use piecelog_client::{ByteRange, File, FileKey, TransactionMode, VersionSelector};
+use piecelog_proto::LeaseId;
+use rustc_hash::FxHashMap;
+
+use crate::attributes::{VersionStatus, describe_snapshot};
+use crate::batch::PendingVersion;
+use crate::error::{Result, convert_error};
+use crate::holds::Hold;
+use crate::mount::Mount;
+use crate::nodes::Node;
+use crate::prefetch::Prefetcher;
+use crate::writer::Writer;
+
+pub(crate) struct HandleTable<T> {
+    items: Mutex<FxHashMap<FileHandle, Arc<T>>>,
+    next_handle: AtomicU64,
+}
+
+impl<T> HandleTable<T> {
+    pub(crate) fn new() -> Self {
+        Self { items: Mutex::default(), next_handle: AtomicU64::new(1) }
+    }
+
+    pub(crate) fn insert_item(&self, item: Arc<T>) -> FileHandle {
+        let handle = FileHandle(self.next_handle.fetch_add(1, Ordering::Relaxed));
+        self.items.lock().insert(handle, item);
+        handle
+    }
+
+    pub(crate) fn get_item(&self, handle: FileHandle) -> Result<Arc<T>> {
+        self.items.lock().get(&handle).cloned().ok_or(Errno::EBADF)
+    }
+
+    pub(crate) fn remove_item(&self, handle: FileHandle) -> Result<Arc<T>> {
+        self.items.lock().remove(&handle).ok_or(Errno::EBADF)
+    }
+}
+
+pub(crate) struct OpenFile {
+    pub(crate) file: File,
+    /// The last lease that was known, at the time of the open, to have ended with locks held.
+    pub(crate) last_lost_lease: Option<LeaseId>,
+    access: Access,
+    _hold: Hold,
+}
+
+enum Access {
+    Snapshot(Prefetcher, VersionStatus),
+    Latest(Box<Writer>),
+}
+
+impl OpenFile {
+    pub(crate) fn is_snapshot(&self) -> bool {
+        self.get_writer().is_none()
+    }
+
+    pub(crate) fn get_writer(&self) -> Option<&Writer> {
+        match &self.access {
+            Access::Snapshot(..) => None,
+            Access::Latest(writer) => Some(writer),
+        }
+    }
+
+    pub(crate) fn get_selector(&self) -> VersionSelector {
+        match &self.access {
+            Access::Snapshot(prefetcher, _) => {
+                VersionSelector::Number(prefetcher.snapshot.version())
+            }
+            Access::Latest(_) => VersionSelector::Latest,
+        }
+    }
+
+    pub(crate) async fn fetch_status(&self) -> Result<VersionStatus> {
+        match &self.access {
+            Access::Snapshot(_, status) => Ok(*status),
+            Access::Latest(writer) => writer.fetch_status(&self.file).await,
+        }
+    }
+
+    pub(crate) async fn read_range(
+        &self,
+        thread_id: u32,
+        offset: u64,
+        length: u64,
+    ) -> Result<Bytes> {
+        match &self.access {
+            Access::Snapshot(prefetcher, _) => prefetcher.read_range(offset, length).await,
+            Access::Latest(writer) => writer.read_part(&self.file, thread_id, offset, length).await,
+        }
+    }
+
+    pub(crate) async fn commit_batch(&self) -> Result<()> {
+        match &self.access {
+            Access::Snapshot(..) => Ok(()),
+            Access::Latest(writer) => writer.commit_batch().await,
+        }
+    }
+}
+
+impl Mount {
+    /// Opens `node`, and records in it the open file that determines its attributes.
+    pub(crate) async fn open_node(
+        &self,
+        node: &mut Node,
+        flags: OpenFlags,
+    ) -> Result<OpenResponse> {
+        let key = node.get_file_key()?;
+        let is_read_only =
+            flags.acc_mode() == OpenAccMode::O_RDONLY && flags.0 & libc::O_TRUNC == 0;
+        if !is_read_only && node.selector.is_some() {
+            return Err(Errno::EROFS);
+        }
+        let hold = self.held_files.hold_file(key).await?;
+        let first_open = node.open_file.upgrade();
+        let is_snapshot = is_read_only && node.selector != Some(VersionSelector::Latest);
+        let (file, access) = if is_snapshot {
+            let selector = first_open.as_ref().map(|file| file.get_selector());
+            let selector = selector.or(node.selector.clone()).unwrap_or_default();
+            let snapshot =
+                self.client.attach_file(key, 0).pin(selector).await.map_err(convert_error)?;
+            let status = describe_snapshot(&snapshot).await?;
+            (snapshot.file().clone(), Access::Snapshot(Prefetcher::new(snapshot), status))
+        } else {
+            let file = self.client.open_key(key).await.map_err(convert_error)?;
+            if flags.0 & libc::O_TRUNC != 0 && file.stat().await.map_err(convert_error)?.size > 0 {
+                file.truncate(0).await.map_err(convert_error)?;
+            }
+            (file, Access::Latest(Box::new(Writer::new(self.options))))
+        };
+        let last_lost_lease = self.locks.find_last_lost_lease(key);
+        let file = Arc::new(OpenFile { file, last_lost_lease, access, _hold: hold });
+        node.open_file = Arc::downgrade(first_open.as_ref().unwrap_or(&file));
+
+        // Direct I/O also makes the kernel refuse shared mappings. Writing back their whole pages
+        // would overwrite the bytes of other writers.
+        let is_cached = is_snapshot && first_open.is_none_or(|file| file.is_snapshot());
+        let direct_flags = FopenFlags::FOPEN_DIRECT_IO | FopenFlags::FOPEN_PARALLEL_DIRECT_WRITES;
+        let open_flags = if is_cached { FopenFlags::empty() } else { direct_flags };
+        Ok(OpenResponse::new(self.files.insert_item(file), open_flags))
+    }
+
+    /// Copies `range` of `source` to `offset` of `target` as one version, and returns its length.
+    pub(crate) async fn copy_range(
+        &self,
+        source: &OpenFile,
+        range: ByteRange,
+        target: &OpenFile,
+        offset: u64,
+    ) -> Result<u64> {
+        source.commit_batch().await?;
+        target.commit_batch().await?;
+        let snapshot = source.file.pin(source.get_selector()).await.map_err(convert_error)?;
+        let mut chunks = snapshot.scan(range.start, range.len());
+        let target = self.locks.select_write_handle(target, None);
+        let mut version = PendingVersion::new(&target, TransactionMode::Write);
+        let mut byte_count = 0;
+        while let Some(chunk) = chunks.try_next().await.map_err(convert_error)? {
+            let chunk_offset = offset + byte_count;
+            byte_count += chunk.len() as u64;
+            version.add_part(chunk_offset, chunk).await?;
+        }
+        if byte_count > 0 {
+            version.commit().await?;
+        }
+        Ok(byte_count)
+    }
+
+    /// Commits the batched writes to the file `key`, or to all files.
+    pub(crate) async fn commit_batches(&self, key: Option<FileKey>) -> Result<()> {
+        if !self.options.batch_writes {
+            return Ok(());
+        }
+        let mut files: Vec<_> = self.files.items.lock().values().cloned().collect();
+        files.retain(|open_file| key.is_none_or(|key| key == open_file.file.key()));
+        join_all(files.iter().map(|file| file.commit_batch())).await.into_iter().collect()
+    }
+}

@@ -1,0 +1,93 @@
+//! Tells the root group which files are open, so that they stay usable after they are removed.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use piecelog_client::{Client, FileKey, GroupId};
+use piecelog_proto::namespace::HoldFiles;
+use tokio::time::Instant;
+
+use crate::error::{Result, convert_error};
+
+/// A closed file stays held for up to this long, so that opening it again needs no request.
+const RELEASE_DELAY: Duration = Duration::from_millis(500);
+
+pub(crate) struct HeldFiles {
+    client: Client,
+    open_counts: Mutex<BTreeMap<FileKey, usize>>,
+    last_report: tokio::sync::Mutex<Report>,
+}
+
+struct Report {
+    request: HoldFiles,
+    /// `None` unless the request succeeded.
+    time: Option<Instant>,
+}
+
+/// Keeps a file held until it is dropped.
+pub(crate) struct Hold {
+    held_files: Arc<HeldFiles>,
+    key: FileKey,
+}
+
+impl HeldFiles {
+    pub(crate) fn new(client: Client) -> Self {
+        let holder = client.router().pool().environment().generate_random();
+        let request = HoldFiles { holder, revision: 0, files: Vec::new() };
+        Self {
+            client,
+            open_counts: Mutex::default(),
+            last_report: Report { request, time: None }.into(),
+        }
+    }
+
+    pub(crate) async fn hold_file(self: &Arc<Self>, key: FileKey) -> Result<Hold> {
+        *self.open_counts.lock().entry(key).or_default() += 1;
+        let hold = Hold { held_files: self.clone(), key };
+        let mut report = self.last_report.lock().await;
+        if report.time.is_none() || report.request.files.binary_search(&key).is_err() {
+            self.send_report(&mut report).await?;
+        }
+        Ok(hold)
+    }
+
+    /// Repeats the holds before they expire, and releases those of closed files. It never returns.
+    pub(crate) async fn renew_holds(&self) {
+        loop {
+            let renewal_interval = self.client.router().get_map().settings.lease_timeout / 4;
+            tokio::time::sleep(RELEASE_DELAY.min(renewal_interval)).await;
+            let mut report = self.last_report.lock().await;
+            let is_due = report.time.is_none_or(|time| time.elapsed() >= renewal_interval);
+            let files = &report.request.files;
+            if (is_due && !files.is_empty()) || !self.open_counts.lock().keys().eq(files) {
+                // A failure has been logged, and the next iteration repeats the request.
+                let _ = self.send_report(&mut report).await;
+            }
+        }
+    }
+
+    async fn send_report(&self, report: &mut Report) -> Result<()> {
+        let files: Vec<FileKey> = self.open_counts.lock().keys().copied().collect();
+        report.request.revision += u64::from(files != report.request.files);
+        report.request.files = files;
+        report.time = None;
+        let start_time = Instant::now();
+        let deadline = start_time + self.client.options().timeout;
+        let result =
+            self.client.router().call_group(GroupId::ROOT, &report.request, deadline).await;
+        result.map_err(|failure| convert_error(failure.into()))?;
+        report.time = Some(start_time);
+        Ok(())
+    }
+}
+
+impl Drop for Hold {
+    fn drop(&mut self) {
+        let mut open_counts = self.held_files.open_counts.lock();
+        if let Some(open_count @ 2..) = open_counts.remove(&self.key) {
+            open_counts.insert(self.key, open_count - 1);
+        }
+    }
+}

@@ -1,0 +1,26 @@
+//! The FUSE mount, through which unmodified programs use the store.
+//!
+//! - Each `write(2)` is one durable version, even if the kernel splits it (`writer`).
+//! - A read-only descriptor is one pinned version, with a page cache of its own (`nodes`).
+//! - Advisory locks hold across the cluster (`locks`).
+//!
+//! The kernel caches no file attributes and no written data.
+#![allow(clippy::disallowed_methods, reason = "this crate does not run in the simulator")]
+
+mod attributes;
+mod batch;
+mod dispatch;
+mod error;
+mod handles;
+mod holds;
+mod locks;
+mod mount;
+mod namespace;
+mod nodes;
+mod prefetch;
+mod session;
+mod system_call;
+mod writer;
+
+pub use mount::MountOptions;
+pub use session::serve_mount;

@@ -1,0 +1,54 @@
+//! The options and the state of a mount.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use parking_lot::Mutex;
+use piecelog_admin::SpaceStatus;
+use piecelog_client::Client;
+
+use crate::handles::{HandleTable, OpenFile};
+use crate::holds::HeldFiles;
+use crate::locks::LockTable;
+use crate::namespace::Listing;
+use crate::nodes::NodeTable;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct MountOptions {
+    /// Makes a descriptor's writes one version at fsync, close or unlock. Small writes become many
+    /// times faster (journal/mount.md). It is off because a tag would miss the writes of a program
+    /// that never calls fsync; turn it on for programs that close or sync after each step.
+    pub batch_writes: bool,
+    /// Accepts a large write whose length cannot be determined, as several versions. It is off
+    /// because other writes may then land in the middle of it (journal/mount.md); turn it on for
+    /// io_uring, or where the mount may not inspect its callers, if writers never overlap.
+    pub allow_split_writes: bool,
+    pub allow_other: bool,
+    pub read_only: bool,
+}
+
+pub(crate) struct Mount {
+    pub(crate) client: Client,
+    pub(crate) options: MountOptions,
+    pub(crate) nodes: Mutex<NodeTable>,
+    pub(crate) files: HandleTable<OpenFile>,
+    pub(crate) listings: HandleTable<Listing>,
+    pub(crate) locks: LockTable,
+    pub(crate) held_files: Arc<HeldFiles>,
+    pub(crate) space_cache: tokio::sync::Mutex<Option<(Instant, SpaceStatus)>>,
+}
+
+impl Mount {
+    pub(crate) fn new(client: Client, options: MountOptions) -> Self {
+        Self {
+            held_files: Arc::new(HeldFiles::new(client.clone())),
+            client,
+            options,
+            nodes: Mutex::new(NodeTable::new()),
+            files: HandleTable::new(),
+            listings: HandleTable::new(),
+            locks: LockTable::default(),
+            space_cache: tokio::sync::Mutex::default(),
+        }
+    }
+}

@@ -1,0 +1,101 @@
+//! Reads ahead of a sequential reader of a snapshot, further than the kernel does.
+//!
+//! The distance equals the bytes read sequentially so far, so at most half of the data is wasted.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::{Shared, try_join_all};
+use parking_lot::Mutex;
+use piecelog_client::{ByteRange, Environment, Snapshot};
+use piecelog_runtime::Task;
+
+use crate::error::{Result, convert_error};
+
+const CHUNK_BYTES: u64 = 1 << 20;
+const MAX_DISTANCE_BYTES: u64 = 32 << 20;
+/// The kernel's own readahead requests arrive out of order by up to this distance.
+const REORDER_BYTES: u64 = 2 << 20;
+
+type Chunk = Shared<Task<piecelog_client::Result<Bytes>>>;
+
+pub(crate) struct Prefetcher {
+    pub(crate) snapshot: Snapshot,
+    /// Nothing beyond this offset is prefetched.
+    end: u64,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    /// The range in which the current sequential reads lie.
+    span: ByteRange,
+    /// The number of bytes of `span` that were read.
+    read_bytes: u64,
+    chunks: BTreeMap<u64, Chunk>,
+}
+
+impl Prefetcher {
+    pub(crate) fn new(snapshot: Snapshot) -> Self {
+        Self { end: snapshot.size(), snapshot, state: Mutex::default() }
+    }
+
+    /// Returns a prefetcher for a reader that is known to read exactly `range`.
+    pub(crate) fn for_range(snapshot: Snapshot, range: ByteRange) -> Self {
+        let span = ByteRange::new(range.start, range.start);
+        let state = State { span, read_bytes: range.len(), ..State::default() };
+        Self { end: range.end.min(snapshot.size()), snapshot, state: Mutex::new(state) }
+    }
+
+    pub(crate) async fn read_range(&self, offset: u64, length: u64) -> Result<Bytes> {
+        let range = ByteRange::new(offset, self.end.min(offset + length));
+        if let Some(chunks) = self.select_chunks(range)
+            && let Ok(chunks) = try_join_all(chunks).await
+        {
+            return Ok(extract_range(chunks, range));
+        }
+        self.snapshot.read(offset, length).await.map_err(convert_error)
+    }
+
+    /// Returns the chunks that cover `range` if the reader is sequential, and starts later ones.
+    fn select_chunks(&self, range: ByteRange) -> Option<Vec<Chunk>> {
+        if range.is_empty() {
+            return None;
+        }
+        let mut state = self.state.lock();
+        if range.start.abs_diff(state.span.end) > REORDER_BYTES {
+            *state = State { span: range, ..State::default() };
+        }
+        state.span.end = state.span.end.max(range.end);
+        let distance = state.read_bytes.min(MAX_DISTANCE_BYTES);
+        state.read_bytes += range.len();
+        // A reader that skips more than half of the bytes is strided, not sequential.
+        if distance < CHUNK_BYTES || state.read_bytes < state.span.len() / 2 {
+            return None;
+        }
+
+        state.chunks =
+            state.chunks.split_off(&(range.start.saturating_sub(REORDER_BYTES) / CHUNK_BYTES));
+        let first_index = range.start / CHUNK_BYTES;
+        for index in first_index..self.end.min(range.end + distance).div_ceil(CHUNK_BYTES) {
+            state.chunks.entry(index).or_insert_with(|| self.start_chunk(index));
+        }
+        let chunks = state.chunks.range(first_index..range.end.div_ceil(CHUNK_BYTES));
+        Some(chunks.map(|(_, chunk)| chunk.clone()).collect())
+    }
+
+    fn start_chunk(&self, index: u64) -> Chunk {
+        let snapshot = self.snapshot.clone();
+        let read = async move { snapshot.read(index * CHUNK_BYTES, CHUNK_BYTES).await };
+        Environment::from_current_runtime().spawn(read).shared()
+    }
+}
+
+/// Returns `range` from the consecutive chunks that cover it.
+fn extract_range(mut chunks: Vec<Bytes>, range: ByteRange) -> Bytes {
+    let last_index = chunks.len() - 1;
+    chunks[last_index].truncate(((range.end - 1) % CHUNK_BYTES + 1) as usize);
+    chunks[0] = chunks[0].slice((range.start % CHUNK_BYTES) as usize..);
+    if last_index == 0 { chunks.swap_remove(0) } else { chunks.concat().into() }
+}

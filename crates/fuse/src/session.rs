@@ -1,0 +1,71 @@
+//! Mounts the file system, serves it, and unmounts it.
+
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::sync::Arc;
+use std::{fs, io};
+
+use fuser::asynchronous::AsyncAdapter;
+use fuser::{Config, MountOption, Session, SessionACL};
+use piecelog_client::Client;
+use tokio::runtime::Handle;
+use tokio::task::spawn_blocking;
+
+use crate::dispatch::Dispatcher;
+use crate::mount::{Mount, MountOptions};
+
+/// The number of threads that copy requests from the kernel.
+const SESSION_THREAD_COUNT: usize = 4;
+const READAHEAD_KIB: &str = "1024";
+
+/// Serves the store on `directory` until it is unmounted or `termination` resolves.
+pub async fn serve_mount(
+    client: Client,
+    directory: &Path,
+    options: MountOptions,
+    termination: impl Future<Output = ()>,
+) -> io::Result<()> {
+    if !fs::metadata(directory)?.is_dir() {
+        return Err(io::ErrorKind::NotADirectory.into());
+    }
+    let mount = Arc::new(Mount::new(client, options));
+    let adapter = AsyncAdapter::with_runtime(Dispatcher(mount.clone()), Handle::current());
+    let path = directory.to_owned();
+    let mut session =
+        spawn_blocking(move || Session::new(adapter, path, &build_config(options))).await??;
+    let mut unmounter = session.unmount_callable();
+    let requests = spawn_blocking(|| session.run());
+    tracing::info!(?directory, "mounted");
+
+    let path = directory.to_owned();
+    if let Err(error) = spawn_blocking(move || raise_readahead(&path)).await? {
+        tracing::info!(%error, "sequential reads use the default readahead of the kernel");
+    }
+    tokio::select! {
+        result = requests => result??,
+        () = termination => spawn_blocking(move || unmounter.unmount()).await??,
+        () = mount.held_files.renew_holds() => {}
+    }
+    mount.commit_batches(None).await.map_err(|number| io::Error::from_raw_os_error(number.code()))
+}
+
+fn build_config(options: MountOptions) -> Config {
+    let mut config = Config::default();
+    config.mount_options = vec![
+        MountOption::FSName("piecelog".to_owned()),
+        MountOption::Subtype("piecelog".to_owned()),
+        MountOption::DefaultPermissions,
+        MountOption::NoAtime,
+        if options.read_only { MountOption::RO } else { MountOption::RW },
+    ];
+    config.acl = if options.allow_other { SessionACL::All } else { SessionACL::Owner };
+    config.n_threads = Some(SESSION_THREAD_COUNT);
+    config
+}
+
+/// The FUSE handshake can only lower the readahead of a mount. Raising it needs root.
+fn raise_readahead(directory: &Path) -> io::Result<()> {
+    let device = fs::metadata(directory)?.dev();
+    let (major, minor) = (rustix::fs::major(device), rustix::fs::minor(device));
+    fs::write(format!("/sys/class/bdi/{major}:{minor}/read_ahead_kb"), READAHEAD_KIB)
+}

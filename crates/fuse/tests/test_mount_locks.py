@@ -1,0 +1,100 @@
+"""Advisory locks across two mounts."""
+
+import errno
+import fcntl
+import os
+import signal
+import struct
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+FLOCK_STRUCTURE = struct.Struct("hhqqi")
+
+
+def test_range_locks_conflict_across_mounts(paths):
+    with paths[1].open("r+b") as second:
+        with paths[0].open("r+b") as first:
+            fcntl.lockf(first, fcntl.LOCK_EX, 100, 0)
+            fcntl.lockf(first, fcntl.LOCK_UN, 10, 0)
+            fcntl.lockf(second, fcntl.LOCK_EX | fcntl.LOCK_NB, 10, 0)
+            with pytest.raises(BlockingIOError):
+                fcntl.lockf(second, fcntl.LOCK_SH | fcntl.LOCK_NB, 1, 99)
+            query = FLOCK_STRUCTURE.pack(fcntl.F_RDLCK, 0, 0, 0, 0)
+            conflict = FLOCK_STRUCTURE.unpack(fcntl.fcntl(second, fcntl.F_GETLK, query))
+            assert conflict == (fcntl.F_WRLCK, 0, 10, 90, os.getpid())
+        fcntl.lockf(second, fcntl.LOCK_EX | fcntl.LOCK_NB)
+
+
+def test_flock_protects_a_counter(paths, file):
+    def increment_counter(path):
+        with path.open("r+b", buffering=0) as stream:
+            fcntl.flock(stream, fcntl.LOCK_EX)
+            os.pwrite(stream.fileno(), b"%d" % (int(stream.read() or 0) + 1), 0)
+
+    with ThreadPoolExecutor(8) as executor:
+        list(executor.map(increment_counter, paths * 50))
+    assert file.read().data == b"100"
+
+
+def test_flock_is_available_as_soon_as_its_holder_has_closed(paths):
+    for path in paths * 20:
+        with path.open("r+b") as stream:
+            fcntl.flock(stream, fcntl.LOCK_EX | fcntl.LOCK_NB)
+
+
+def test_shared_lock_of_a_snapshot_never_conflicts(paths):
+    with paths[0].open("r+b") as writer, paths[1].open("rb") as reader:
+        for lock in (fcntl.flock, fcntl.lockf):
+            lock(writer, fcntl.LOCK_EX)
+            lock(reader, fcntl.LOCK_SH | fcntl.LOCK_NB)
+        with pytest.raises(BlockingIOError):
+            fcntl.flock(reader, fcntl.LOCK_EX | fcntl.LOCK_NB)
+
+
+def test_interrupted_wait_is_never_granted(paths):
+    previous_handler = signal.signal(signal.SIGALRM, signal.default_int_handler)
+    with paths[0].open("r+b") as holder, paths[1].open("r+b") as waiter:
+        fcntl.lockf(holder, fcntl.LOCK_EX)
+        with pytest.raises(KeyboardInterrupt):
+            signal.setitimer(signal.ITIMER_REAL, 0.3)
+            fcntl.lockf(waiter, fcntl.LOCK_EX)
+        fcntl.lockf(holder, fcntl.LOCK_UN)
+        fcntl.lockf(holder, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    signal.signal(signal.SIGALRM, previous_handler)
+
+
+def test_killed_process_releases_its_lock(paths):
+    script = f"import fcntl; fcntl.lockf(f := open('{paths[0]}', 'r+'), fcntl.LOCK_EX); input('.')"
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    with subprocess.Popen([sys.executable, "-c", script], **pipes) as process:
+        assert process.stdout.read(1) == b"."
+        process.kill()
+    with paths[1].open("r+b") as stream:
+        fcntl.lockf(stream, fcntl.LOCK_EX | fcntl.LOCK_NB)
+
+
+def test_holder_whose_lease_expired_cannot_write(private_cluster, start_mount):
+    paused_mount, other_mount = (start_mount(cluster=private_cluster) for _ in range(2))
+    with (
+        (paused_mount.path / "grid").open("w+b", buffering=0) as first,
+        (other_mount.path / "grid").open("r+b", buffering=0) as second,
+    ):
+        fcntl.lockf(first, fcntl.LOCK_EX)
+        paused_mount.process.send_signal(signal.SIGSTOP)
+        try:
+            fcntl.lockf(second, fcntl.LOCK_EX)
+            second.write(b"second")
+        finally:
+            paused_mount.process.send_signal(signal.SIGCONT)
+        with pytest.raises(OSError) as error:
+            first.write(b"stale")
+        assert error.value.errno == errno.ESTALE
+
+        for stream in (first, second):
+            fcntl.lockf(stream, fcntl.LOCK_UN)
+        fcntl.lockf(first, fcntl.LOCK_EX)
+        first.write(b"S")
+        assert os.pread(second.fileno(), 100, 0) == b"Second"

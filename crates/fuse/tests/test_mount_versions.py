@@ -1,0 +1,160 @@
+"""Each write call is one version, and each reader sees one version."""
+
+import errno
+import fcntl
+import mmap
+import os
+import random
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+
+MIB = 1 << 20
+WITHOUT_PTRACE = ["setpriv", "--bounding-set=-sys_ptrace"]
+
+
+@pytest.mark.parametrize("size", [1, 720, MIB - 4096, MIB - 1, MIB, MIB + 1, 40 * MIB + 3])
+def test_write_is_one_version(path, file, size):
+    data = random.Random(size).randbytes(size)
+    with path.open("r+b", buffering=0) as stream:
+        assert os.pwrite(stream.fileno(), data, 5) == size
+        assert file.read(5) == (1, data)
+        assert os.pread(stream.fileno(), size + 100, 0) == bytes(5) + data
+    assert path.read_bytes() == bytes(5) + data
+
+
+def test_vectored_write_is_one_version(path, file):
+    rows = [bytes([index % 256]) * 720 for index in range(1000)]
+    with path.open("r+b", buffering=0) as stream:
+        assert os.pwritev(stream.fileno(), rows, 0) == 720_000
+        file.append(b"other")
+        os.pwritev(stream.fileno(), [b"end"], 0, os.RWF_APPEND)
+    assert file.read() == (3, b"".join(rows) + b"otherend")
+
+
+def test_copy_within_the_mount_is_one_version(path, file, client):
+    data = random.Random(1).randbytes(9 * MIB)
+    file.write(0, data)
+    with path.open("rb") as source, path.with_suffix(".copy").open("wb") as target:
+        assert os.copy_file_range(source.fileno(), target.fileno(), 1 << 30) == len(data)
+    assert client.open(f"{file.path}.copy").read() == (1, data)
+
+
+def test_large_reads_and_writes_never_mix_versions(paths, file):
+    size = 3 * MIB + 1
+
+    def write_and_read(value):
+        with paths[value % 2].open("r+b", buffering=0) as stream:
+            for _ in range(8):
+                os.pwrite(stream.fileno(), bytes([value]) * size, 0)
+                for data in (os.pread(stream.fileno(), size, 0), paths[0].read_bytes()):
+                    assert data.count(data[:1]) == size
+
+    with ThreadPoolExecutor(4) as executor:
+        list(executor.map(write_and_read, range(4)))
+    assert file.stat().version == 32
+
+
+def test_readers_and_their_mappings_keep_their_own_versions(path, file):
+    file.write(0, b"1" * 5 * MIB)
+    with path.open("rb", buffering=0) as old, path.open("r+b", buffering=0) as latest:
+        old_mapping = np.memmap(path, mode="r")
+        assert old.read(1) == latest.read(1) == b"1"
+        with file.begin_transaction("replace") as transaction:
+            transaction.write(0, b"2" * MIB)
+        assert np.memmap(path, mode="r").tobytes() == b"2" * MIB
+        assert latest.read(1) == b"2"
+        assert (old.seek(0, os.SEEK_END), latest.seek(0, os.SEEK_END)) == (5 * MIB, MIB)
+        assert os.pread(old.fileno(), 6 * MIB, 0) == old_mapping.tobytes() == b"1" * 5 * MIB
+
+
+def test_shared_mapping_of_a_writable_descriptor_is_refused(path, file):
+    file.truncate(4096)
+    with path.open("r+b") as stream, pytest.raises(OSError) as error:
+        mmap.mmap(stream.fileno(), 4096)
+    assert error.value.errno == errno.ENODEV
+
+
+def test_path_names_a_version_or_tag(path, file):
+    file.write(0, b"one")
+    file.add_tag("step-1")
+    file.write(0, b"three")
+    for selector in ("1", "step-1", "step-*"):
+        assert path.with_name(f"grid@{selector}").stat().st_size == 3
+        assert path.with_name(f"grid@{selector}").read_text() == "one"
+    assert not path.with_name("grid@9").exists()
+    with pytest.raises(OSError) as error:
+        path.with_name("grid@1").write_text("x")
+    assert error.value.errno == errno.EROFS
+
+
+def test_path_with_an_empty_selector_follows_a_growing_file(path, file):
+    with path.with_name("grid@").open("rb", buffering=0) as stream:
+        for data in (b"first", b"second"):
+            assert stream.read(100) == b""
+            file.append(data)
+            assert stream.read(100) == data
+
+
+def test_truncation_and_holes(path, file):
+    file.write(0, b"abcdef")
+    os.truncate(path, 4)
+    with path.open("r+b", buffering=0) as stream:
+        stream.truncate(6)
+        assert stream.read() == b"abcd\0\0"
+    path.open("wb").close()
+    assert file.read() == (4, b"")
+
+
+def test_fenced_descriptor_cannot_complete_a_large_write(path, file):
+    descriptor = os.open(path, os.O_WRONLY)
+    file.restore(0, fence=True)
+    written_count = os.write(descriptor, bytes(3 * MIB))
+    assert written_count < 3 * MIB
+    for operation in (lambda: os.write(descriptor, b"rest"), lambda: os.close(descriptor)):
+        with pytest.raises(OSError) as error:
+            operation()
+        assert error.value.errno == errno.ESTALE
+    assert file.read() == (1, b"")
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root has a capability to drop")
+def test_large_write_of_unknown_length_is_refused_by_default(start_mount, file):
+    path = start_mount(launcher=WITHOUT_PTRACE).path / file.path[1:]
+    path.write_bytes(b"small")
+    with path.open("ab", buffering=0) as stream, pytest.raises(OSError) as error:
+        stream.write(bytes(3 * MIB))
+    assert error.value.errno == errno.EMSGSIZE
+    assert file.read() == (1, b"small")
+
+    path = start_mount("--allow-split-writes", launcher=WITHOUT_PTRACE).path / file.path[1:]
+    path.write_bytes(bytes(3 * MIB))
+    assert file.read().data == bytes(3 * MIB)
+
+
+def test_batched_writes_commit_at_fsync_unlock_and_close(start_mount, file):
+    with (start_mount("--batch-writes").path / file.path[1:]).open("r+b", buffering=0) as stream:
+        stream.writelines([b"a"] * 100 + [b"b" * 3 * MIB])
+        assert (file.stat().version, os.fstat(stream.fileno()).st_size) == (0, 3 * MIB + 100)
+        os.fsync(stream)
+        assert file.read() == (1, b"a" * 100 + b"b" * 3 * MIB)
+
+        fcntl.lockf(stream, fcntl.LOCK_EX)
+        stream.writelines([b"c", b"d"])
+        fcntl.lockf(stream, fcntl.LOCK_UN)
+        assert file.stat().version == 2
+        os.pwrite(stream.fileno(), b"e", 0)
+        assert os.pread(stream.fileno(), 2, 0) == b"ea"
+        stream.writelines([b"f", b"g"])
+    assert file.read(3 * MIB + 100) == (4, b"cdfg")
+
+
+def test_termination_commits_batches_and_unmounts_a_busy_mount(start_mount, file):
+    mount = start_mount("--batch-writes")
+    descriptor = os.open(mount.path / file.path[1:], os.O_WRONLY)
+    os.write(descriptor, b"pending")
+    mount.stop()
+    assert file.read() == (1, b"pending")
+    with pytest.raises(OSError):
+        os.close(descriptor)
