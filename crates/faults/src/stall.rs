@@ -16,7 +16,7 @@ use crate::fault::{Fault, Injection};
 use crate::load::Benchmark;
 
 /// The first three nodes have only the log role, and the others only the storage role.
-const NODE_COUNT: usize = 2 * REPLICA_COUNT;
+const CLUSTER_SIZE: usize = 2 * REPLICA_COUNT;
 const FAULT_DURATION: Duration = Duration::from_secs(3);
 const START_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -41,7 +41,7 @@ enum Target {
 
 pub fn measure_stalls(arguments: &StallArguments) -> anyhow::Result<()> {
     let options = ClusterOptions {
-        node_count: NODE_COUNT,
+        node_count: CLUSTER_SIZE,
         log_node_count: Some(REPLICA_COUNT),
         ..Default::default()
     };
@@ -80,7 +80,7 @@ fn measure_stall(
                 find_leader(cluster, &status, group).context("the file has no log leader")?
             }
         };
-        let targets = (0..NODE_COUNT).map(|offset| (index + offset) % NODE_COUNT).collect();
+        let targets = (0..CLUSTER_SIZE).map(|offset| (index + offset) % CLUSTER_SIZE).collect();
         let rng = SmallRng::seed_from_u64(1);
         Injection { cluster, targets, recorder: None, duration: FAULT_DURATION, rng }.run(fault)?;
     }
