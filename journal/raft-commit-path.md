@@ -14,8 +14,11 @@ round trip and one fdatasync. Failover must take under 1 s, and load must cause 
   In simulation, with operations on the leader's disk taking up to 600 s, no command takes 100 ms.
 - **One record type**, "replace everything after this position". It expresses appends, conflicts, votes,
   installed snapshots and the rewrite with which an idle group releases old segments.
-- **One snapshot trigger**, the size of the shared log. It bounds disk, memory and replay time together.
-  Its budget is twice the size of the snapshots, which bounds write amplification at 1.5.
+- **Snapshot triggers.** The first was only the size of the shared log, at twice the size of the snapshots.
+  But a log group replays at about 100 ns per byte and loads a snapshot at 4, so a 150 MB snapshot allowed
+  25 s of replay. Simply shrinking the budget is wrong too: each batch occupies 4 KiB, so light load would
+  rewrite large snapshots every few seconds. A second trigger therefore counts the commands of each group.
+  A third refreshes large snapshots slowly, so that an idle cluster returns the space of deleted files.
 
 ## Pipeline depth
 

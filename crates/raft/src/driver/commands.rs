@@ -187,6 +187,7 @@ impl<S: StateMachine> Driver<S> {
         let completions =
             requests.and_then(|requests| requests.take_completions(position)).unwrap_or_default();
         self.replica.unapplied_bytes.fetch_add(commands.len(), Ordering::Relaxed);
+        self.snapshots.applied_bytes += commands.len() as u64;
         self.send_job(ApplierJob::ApplyEntry { position, commands, completions });
         self.dispatched_position = position;
     }

@@ -13,11 +13,11 @@ use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use super::Driver;
-use crate::StateMachine;
 use crate::applier::ApplierJob;
 use crate::message::FetchSnapshotFrame;
 use crate::snapshot::{SnapshotFile, SnapshotMetadata};
 use crate::state_machine::StateFactory;
+use crate::{RaftOptions, StateMachine};
 
 const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_DELAY: Duration = Duration::from_millis(500);
@@ -25,6 +25,13 @@ const RETRY_DELAY: Duration = Duration::from_millis(500);
 const OFFER_DURATION: Duration = Duration::from_millis(500);
 /// A download delays the next snapshot for as long as it would take at this rate, in bytes/s.
 const MIN_DOWNLOAD_RATE: u64 = 10 << 20;
+/// Replaying a byte of commands takes about 25 times as long as loading a byte of a snapshot. This
+/// least ratio of their sizes bounds the restart time.
+const MIN_SNAPSHOT_TO_LOG_RATIO: u64 = 4;
+/// A large snapshot of a state that changes is refreshed at this average rate, in bytes/s. The disk
+/// space thus returns after the state has shrunk, even without further load.
+const REFRESH_RATE: u64 = 4 << 20;
+const MIN_REFRESH_INTERVAL: Duration = Duration::from_secs(10);
 
 pub(super) enum SnapshotOutcome<S> {
     Created(SnapshotFile),
@@ -36,13 +43,23 @@ pub(super) struct SnapshotActivity<S> {
     pub job: Option<Task<SnapshotOutcome<S>>>,
     create_state: StateFactory<S>,
     file_length: u64,
+    file_time: Instant,
+    /// The size of the commands that were applied after the last snapshot began.
+    pub applied_bytes: u64,
     /// The times of the first and the last in a series of offers of the current file.
     offer_times: Option<(Instant, Instant)>,
 }
 
 impl<S> SnapshotActivity<S> {
     pub fn new(create_state: StateFactory<S>) -> Self {
-        Self { job: None, create_state, file_length: 0, offer_times: None }
+        Self {
+            job: None,
+            create_state,
+            file_length: 0,
+            file_time: Instant::now(),
+            applied_bytes: 0,
+            offer_times: None,
+        }
     }
 
     pub fn record_offer(&mut self) {
@@ -55,6 +72,16 @@ impl<S> SnapshotActivity<S> {
         (last_time.elapsed() < OFFER_DURATION).then_some(first_time)
     }
 
+    fn is_file_outdated(&self, options: &RaftOptions) -> bool {
+        let max_applied_bytes =
+            (options.log_bytes / 2).max(self.file_length / MIN_SNAPSHOT_TO_LOG_RATIO);
+        let refresh_interval =
+            MIN_REFRESH_INTERVAL + Duration::from_secs(self.file_length / REFRESH_RATE);
+        let is_refresh_due = self.file_length > options.get_max_rewrite_bytes()
+            && self.file_time.elapsed() > refresh_interval;
+        self.applied_bytes > if is_refresh_due { 0 } else { max_applied_bytes }
+    }
+
     /// Returns whether a new snapshot would make a follower start its download again.
     fn is_file_in_use(&self) -> bool {
         let max_duration =
@@ -64,14 +91,15 @@ impl<S> SnapshotActivity<S> {
 }
 
 impl<S: StateMachine> Driver<S> {
-    /// Creates a snapshot or rewrites the log, if a follower or the write-ahead log needs that.
+    /// Creates a snapshot or rewrites the log when that is due.
     pub(super) fn release_log(&mut self) {
         if self.snapshots.job.is_some() || self.pending_writes.iter().any(|write| write.is_rewrite)
         {
             return;
         }
         let store = self.node.store();
-        if store.is_snapshot_requested.get() {
+        let is_outdated = self.snapshots.is_file_outdated(&self.host.options);
+        if store.is_snapshot_requested.get() || (is_outdated && !self.snapshots.is_file_in_use()) {
             return self.start_snapshot();
         }
         if !self.host.wal.is_release_due(self.replica.group) {
@@ -98,6 +126,7 @@ impl<S: StateMachine> Driver<S> {
         let Ok(permit) = self.host.snapshot_permit.clone().try_acquire_owned() else { return };
         // The record lets the log release older segments even if it can write nothing later.
         self.submit_write(self.node.store().log.get_last_position(), false);
+        self.snapshots.applied_bytes = 0;
         let (sender, chunks) = oneshot::channel();
         self.send_job(ApplierJob::CaptureSnapshot(sender));
         let metadata = SnapshotMetadata { position, membership: self.membership.clone() };
@@ -202,6 +231,7 @@ impl<S: StateMachine> Driver<S> {
         store.log.discard_prefix(index, self.host.options.retained_entry_bytes);
         self.host.wal.record_snapshot(self.replica.group, &file);
         (self.snapshots.file_length, self.snapshots.offer_times) = (file.length, None);
+        self.snapshots.file_time = Instant::now();
         let old_file = self.replica.driver.snapshot_file.lock().replace(file);
         // Closing the replaced file frees its blocks, which takes long.
         self.host.environment.run_blocking(|| drop(old_file)).detach();

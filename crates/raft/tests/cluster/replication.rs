@@ -1,9 +1,12 @@
 //! Commands, read barriers, snapshots and full disks.
 
+use std::time::Duration;
+
 use futures::future::{join, join_all};
 use piecelog_proto::{ErrorKind, NodeId, RpcError};
 use piecelog_raft::MAX_COMMAND_BYTES;
 use piecelog_sim_platform::DiskFaults;
+use tokio::time::sleep;
 
 use crate::fixture::{create_command, list_segments, run_cluster};
 use crate::node::FOUNDERS;
@@ -117,5 +120,21 @@ fn a_failed_disk_is_reported_and_acknowledges_nothing() {
                 assert!(error.to_string().starts_with("/raft/wal"));
             }
         }
+    });
+}
+
+#[test]
+fn a_large_snapshot_is_refreshed_once_after_the_load_ends() {
+    run_cluster(0, async |cluster| {
+        let leader = cluster.get_replica(cluster.wait_for_leader().await);
+        join_all((0..5000).map(|number| leader.execute(create_command(number)))).await;
+        sleep(Duration::from_secs(2)).await;
+        cluster.append_numbers(5000..5001).await;
+        sleep(Duration::from_secs(20)).await;
+        assert_eq!(leader.get_status().snapshot_index, leader.get_status().last_index);
+
+        let operation_count = cluster.get_disk(1).count_operations();
+        sleep(Duration::from_secs(60)).await;
+        assert_eq!(cluster.get_disk(1).count_operations(), operation_count);
     });
 }
