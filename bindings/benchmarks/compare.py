@@ -13,7 +13,7 @@ import piecelog
 
 DIRECTORY = Path(__file__).resolve().parent
 PATH = "/benchmarks/call-latency"
-ROUND_COUNT = 7
+ROUND_COUNT = 5
 # Operation, bytes per call, and calls per round.
 WORKLOADS = [
     ("write", 4096, 1000),

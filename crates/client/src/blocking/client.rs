@@ -2,6 +2,8 @@
 
 use std::sync::Arc;
 
+use piecelog_proto::format_error;
+
 use super::File;
 use super::executor::{Executor, InterruptCheck};
 use super::process_local::ProcessLocal;
@@ -32,14 +34,15 @@ impl Connection {
         options: &ClientOptions,
         is_interrupted: InterruptCheck,
     ) -> Result<Self> {
-        let executor = Executor::new(is_interrupted)?;
+        let executor = Executor::new(is_interrupted)
+            .map_err(|error| format_error!(Unavailable, "cannot start the client: {error}"))?;
         let environment = executor.create_environment();
         let mut options = options.clone();
         if options.name.is_empty() {
             options.name = describe_current_process();
         }
         let connect = crate::Client::connect(environment, access.clone(), options);
-        Ok(Self { client: executor.run_interruptible(connect)?, executor })
+        Ok(Self { client: executor.run_call(connect)?, executor })
     }
 }
 
@@ -119,12 +122,11 @@ impl Client {
         &self,
         operation: impl AsyncFnOnce(&crate::Client) -> Result<T>,
     ) -> Result<T> {
-        let connection = self.get_connection()?;
-        connection.executor.run_interruptible(operation(&connection.client))
+        self.get_executor()?.run_call(operation(self.get_handle()?))
     }
 
-    pub(super) fn run_future<T>(&self, future: impl Future<Output = Result<T>>) -> Result<T> {
-        self.get_connection()?.executor.run_interruptible(future)
+    pub(super) fn get_executor(&self) -> Result<&Executor> {
+        Ok(&self.get_connection()?.executor)
     }
 
     pub(super) fn get_handle(&self) -> Result<&crate::Client> {

@@ -104,6 +104,7 @@ impl File {
         let file = self.get_handle()?.clone();
         let environment = file.session.environment.clone();
         let task = environment.spawn(async move { file.write_ranges(mode, &ranges).await });
+        self.client.get_executor()?.end_standby();
         Ok(PendingWrite::new(self.client.clone(), task))
     }
 
@@ -112,7 +113,7 @@ impl File {
         &self,
         operation: impl AsyncFnOnce(&crate::File) -> Result<T>,
     ) -> Result<T> {
-        self.client.run_future(operation(self.get_handle()?))
+        self.client.get_executor()?.run_call(operation(self.get_handle()?))
     }
 
     fn open_snapshot_with(

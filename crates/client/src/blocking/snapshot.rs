@@ -50,7 +50,7 @@ impl Snapshot {
         &self,
         operation: impl AsyncFnOnce(&crate::Snapshot) -> Result<T>,
     ) -> Result<T> {
-        self.file.client.run_future(operation(self.get_handle()?))
+        self.file.client.get_executor()?.run_call(operation(self.get_handle()?))
     }
 
     fn get_handle(&self) -> Result<&crate::Snapshot> {

@@ -29,6 +29,8 @@ impl<T> Iterator for StreamIterator<T> {
 
     fn next(&mut self) -> Option<Result<T>> {
         let stream = self.stream.get_mut();
-        stream.and_then(|stream| self.client.run_future(stream.get_mut().try_next())).transpose()
+        stream
+            .and_then(|stream| self.client.get_executor()?.run_step(stream.get_mut().try_next()))
+            .transpose()
     }
 }

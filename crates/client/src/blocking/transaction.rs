@@ -37,11 +37,11 @@ impl Transaction {
     }
 
     pub fn write_ranges(&mut self, ranges: &[WriteRange<'_>]) -> Result<()> {
-        self.client.run_future(self.handle.get_mut()?.write_ranges(ranges))
+        self.client.get_executor()?.run_step(self.handle.get_mut()?.write_ranges(ranges))
     }
 
     pub fn commit(self) -> Result<CommitResult> {
-        self.client.run_future(self.handle.into_inner()?.commit())
+        self.client.get_executor()?.run_step(self.handle.into_inner()?.commit())
     }
 
     pub fn abort(self) {}
@@ -72,6 +72,6 @@ impl PendingWrite {
 
     /// Blocks until the write is durable or has failed.
     pub fn wait(self) -> Result<CommitResult> {
-        self.result.unwrap_or_else(|| self.client.run_future(self.task.into_inner()?))
+        self.result.unwrap_or_else(|| self.client.get_executor()?.run_step(self.task.into_inner()?))
     }
 }
