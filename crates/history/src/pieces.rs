@@ -80,12 +80,14 @@ impl Context {
         }
     }
 
-    /// Counts the piece reference of a copy of an entry that is in the index.
-    pub fn share_entry(&mut self, entry: &Entry) {
-        if let Some(address) = entry.get_piece() {
-            let mut piece = LivePiece::new(entry.count_bytes());
-            piece.add_reference(entry.count_bytes());
-            self.add_references(address.key, piece);
+    /// Counts the piece references of copies of entries that are in the index.
+    pub fn share_entries(&mut self, entries: &[Entry]) {
+        for same_piece in entries.chunk_by(|left, right| left.get_piece() == right.get_piece()) {
+            if let Some(address) = same_piece[0].get_piece() {
+                let mut piece = LivePiece::new(same_piece[0].count_bytes());
+                same_piece.iter().for_each(|entry| piece.add_reference(entry.count_bytes()));
+                self.add_references(address.key, piece);
+            }
         }
     }
 

@@ -25,9 +25,9 @@ impl BlockIndex {
     /// Gives `version` the content of `source`. Blocks without a later write stay as they are.
     pub fn restore_version(&mut self, source: Version, version: Version, context: &mut Context) {
         let changed = self.blocks.iter_from(0).filter(|(_, block)| block.last_version > source);
-        let contents =
-            changed.map(|(block_index, block)| (block_index, block.list_visible(source)));
-        for (block_index, entries) in contents.collect::<Vec<_>>() {
+        for block_index in changed.map(|(block_index, _)| block_index).collect::<Vec<_>>() {
+            let entries =
+                self.blocks.get(block_index).expect("a listed block exists").list_visible(source);
             self.clear_block(block_index, 0, version, context);
             self.append_copies(block_index, entries, version, context);
         }
@@ -43,8 +43,8 @@ impl BlockIndex {
         let block_end = get_block_range(block_index, context.options.block_bytes).end;
         self.data_end = self.data_end.max(block_end);
         self.update_block(block_index, context, |block, context| {
+            context.share_entries(&entries);
             for entry in entries.into_iter().skip_while(|entry| entry.get_piece().is_none()) {
-                context.share_entry(&entry);
                 block.append_entry(entry, version, context);
             }
         });
