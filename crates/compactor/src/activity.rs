@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
 use crate::BlockKey;
@@ -10,14 +10,14 @@ use crate::BlockKey;
 const HALF_LIFE: Duration = Duration::from_secs(15);
 /// Further blocks count as unread until others have cooled down.
 const MAX_BLOCK_COUNT: usize = 1 << 16;
-const MAX_PROVISIONAL_BLOCK_COUNT: usize = 4096;
+const MAX_BUSY_IMAGE_COUNT: usize = 4096;
 
 pub(crate) struct Activity {
     read_counts: FxHashMap<BlockKey, u32>,
     last_decay_time: Instant,
-    /// The blocks that were last compacted while their file was busy, so without a base image.
-    /// The second set is discarded when the first is full.
-    provisional_blocks: [FxHashSet<BlockKey>; 2],
+    /// When blocks were last compacted, if their file was busy, so that they have no base image.
+    /// The second map is discarded when the first is full.
+    busy_image_times: [FxHashMap<BlockKey, Instant>; 2],
 }
 
 impl Activity {
@@ -25,7 +25,7 @@ impl Activity {
         Self {
             read_counts: FxHashMap::default(),
             last_decay_time: Instant::now(),
-            provisional_blocks: Default::default(),
+            busy_image_times: Default::default(),
         }
     }
 
@@ -41,18 +41,21 @@ impl Activity {
         self.read_counts.get(&block).copied().unwrap_or(0)
     }
 
-    pub fn record_compaction(&mut self, block: BlockKey, is_provisional: bool) {
-        let [newer, older] = &mut self.provisional_blocks;
-        if !is_provisional {
+    pub fn record_image(&mut self, block: BlockKey, is_idle: bool) {
+        let [newer, older] = &mut self.busy_image_times;
+        if is_idle {
             newer.remove(&block);
             older.remove(&block);
-        } else if newer.insert(block) && newer.len() == MAX_PROVISIONAL_BLOCK_COUNT {
+        } else {
+            newer.insert(block, Instant::now());
+        }
+        if newer.len() == MAX_BUSY_IMAGE_COUNT {
             *older = std::mem::take(newer);
         }
     }
 
-    pub fn is_provisional(&self, block: BlockKey) -> bool {
-        self.provisional_blocks.iter().any(|blocks| blocks.contains(&block))
+    pub fn get_busy_image_age(&self, block: BlockKey) -> Option<Duration> {
+        self.busy_image_times.iter().find_map(|times| times.get(&block)).map(Instant::elapsed)
     }
 
     /// Halves the counts if a half-life has passed.

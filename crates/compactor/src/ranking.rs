@@ -1,5 +1,7 @@
 //! Rates a block by what its compaction saves per byte written.
 
+use std::time::Duration;
+
 use piecelog_history::BlockStatistics;
 
 use crate::{BlockKey, SchedulerOptions};
@@ -22,6 +24,8 @@ pub(crate) struct Candidate {
 
 /// What is known of a block besides its statistics.
 pub(crate) struct BlockContext {
+    /// `None` if the block has no recent image.
+    pub image_age: Option<Duration>,
     pub read_count: u32,
     pub is_idle: bool,
     /// An older retained version keeps the fragments beneath the block's image.
@@ -34,7 +38,7 @@ pub(crate) fn rate_block(
     context: BlockContext,
     options: &SchedulerOptions,
 ) -> Option<Candidate> {
-    let BlockContext { read_count, is_idle, lacks_base_image } = context;
+    let BlockContext { image_age, read_count, is_idle, lacks_base_image } = context;
     let cost_bytes = block.visible_bytes + REWRITE_FETCH_COUNT * options.fetch_cost_bytes;
     // For a fixed budget, the mean read cost is lowest if a block is rewritten at a frequency
     // proportional to the square root of its read rate.
@@ -43,7 +47,10 @@ pub(crate) fn rate_block(
     let hidden_bytes = block.stored_bytes.saturating_sub(block.visible_bytes);
     let benefit =
         (saved_bytes as f64 * read_weight).max(hidden_bytes as f64 / (BUSY_SPACE_RATIO - 1.0));
-    let score = benefit / cost_bytes as f64;
+    // A block that became fragmented again quickly will also lose its next image quickly.
+    let lifetime_share =
+        image_age.map_or(1.0, |age| age.div_duration_f64(options.image_lifetime).min(1.0));
+    let score = lifetime_share * benefit / cost_bytes as f64;
     let is_due =
         if is_idle { lacks_base_image || !is_fully_compacted(block) } else { score >= 1.0 };
     let block = (block.file, block.block_index);

@@ -36,6 +36,8 @@ pub struct SchedulerOptions {
     pub max_budget_bytes: u64,
     /// Fetching from one more piece costs a reader as much as transferring this many bytes.
     pub fetch_cost_bytes: u64,
+    /// The score of a block is reduced in proportion while its image is younger than this.
+    pub image_lifetime: Duration,
     /// A file without a commit for this long is compacted fully.
     pub idle_delay: Duration,
     /// The blocks of a failed or unreported task are assigned again after this time.
@@ -50,6 +52,7 @@ impl Default for SchedulerOptions {
             budget_bytes_per_commit: 5 << 10,
             max_budget_bytes: 512 << 20,
             fetch_cost_bytes: 8 << 10,
+            image_lifetime: Duration::from_secs(10),
             idle_delay: Duration::from_secs(10),
             task_timeout: Duration::from_secs(15),
         }
@@ -140,11 +143,13 @@ impl Scheduler {
         let file = self.is_idle(block.idle_ms).then(|| log.get_file_statistics(block.file));
         let idle_file = file.flatten().filter(|file| self.is_idle(file.idle_ms));
         let (key, activity) = ((block.file, block.block_index), self.activity.lock());
+        let image_age = activity.get_busy_image_age(key);
         let context = BlockContext {
+            image_age,
             read_count: activity.get_read_count(key),
             is_idle: idle_file.is_some(),
             lacks_base_image: idle_file.is_some_and(|file| {
-                activity.is_provisional(key) && find_base_version(&file, block).is_some()
+                image_age.is_some() && find_base_version(&file, block).is_some()
             }),
         };
         rate_block(block, context, &self.options)
@@ -172,7 +177,7 @@ impl Scheduler {
             {
                 let cost_bytes = if current.is_idle { 0 } else { current.cost_bytes };
                 state.budget_bytes = state.budget_bytes.saturating_sub(cost_bytes);
-                self.activity.lock().record_compaction(current.block, !current.is_idle);
+                self.activity.lock().record_image(current.block, current.is_idle);
                 blocks.push(current.block);
             }
         }

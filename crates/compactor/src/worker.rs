@@ -46,6 +46,8 @@ pub fn start_worker(node_id: NodeId, router: ClusterRouter, options: WorkerOptio
     let client_options = ClientOptions {
         timeout: options.timeout,
         piece_bytes: options.block_bytes as usize,
+        // The pin of the last task keeps superseded images until it is settled.
+        settlement_delay: options.min_poll_interval * 4,
         ..ClientOptions::default()
     };
     let client = Client::from_router(router, client_options).expect("the options are valid");

@@ -111,10 +111,11 @@ async fn blocks_are_ranked_by_fragments_and_reads() {
         fixture.fragment_block(block_index, write_count);
     }
     (0..100).for_each(|_| fixture.scheduler.record_read(FILE.id, &[get_block_range(3)]));
+    assert_eq!(fixture.take_blocks(1, 0).await, []);
+    assert_eq!(fixture.scheduler.get_backlog().block_count, 3);
     for (worker, expected) in [(1, vec![3]), (2, vec![1]), (3, vec![0]), (4, vec![])] {
         assert_eq!(fixture.take_blocks(worker, 1).await, expected);
     }
-    assert_eq!(fixture.scheduler.get_backlog().block_count, 3);
 }
 
 #[tokio::test(start_paused = true)]
@@ -165,4 +166,15 @@ async fn failed_and_abandoned_blocks_are_assigned_again_after_the_timeout() {
     assert_eq!(fixture.take_blocks(2, 10).await, []);
     tokio::time::sleep(SchedulerOptions::default().task_timeout).await;
     assert_eq!(fixture.take_blocks(2, 10).await, [0, 1]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_block_that_fragments_at_once_is_not_rewritten_at_once() {
+    let mut fixture = Fixture::create().await;
+    fixture.fragment_block(0, 500);
+    assert_eq!(fixture.take_blocks(1, 1).await, [0]);
+    fixture.fragment_block(0, 500);
+    assert_eq!(fixture.take_blocks(1, 1).await, []);
+    tokio::time::sleep(SchedulerOptions::default().image_lifetime).await;
+    assert_eq!(fixture.take_blocks(1, 1).await, [0]);
 }
