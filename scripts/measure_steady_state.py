@@ -6,6 +6,7 @@ Example: measure_steady_state.py --cluster='--retention 10s' -- forecast --durat
 """
 
 import argparse
+import contextlib
 import json
 import os
 import shlex
@@ -39,6 +40,12 @@ class Cluster:
         fields = [Path(f"/proc/{node['pid']}/statm").read_text().split() for node in nodes]
         return max(int(field[1]) for field in fields) * os.sysconf("SC_PAGE_SIZE")
 
+    def evict_segments(self) -> None:
+        """Drops the segment files from the page cache."""
+        for path in self.directory.rglob("*.segment"):
+            with contextlib.suppress(FileNotFoundError), path.open("rb") as file:
+                os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
     def collect_sample(self, second: float) -> Sample:
         """Storage counters are means per node, and log counters are totals."""
         command = self.build_client_command("status")
@@ -60,6 +67,8 @@ def run_benchmark(cluster: Cluster, arguments: argparse.Namespace) -> dict[str, 
     def add_sample() -> None:
         samples.append(cluster.collect_sample(time.monotonic() - start_time))
         print(format_sample(samples[-1]), file=sys.stderr)
+        if arguments.cold:
+            cluster.evict_segments()
         time.sleep(arguments.interval)
 
     command = cluster.build_client_command("bench", *arguments.workload, "--keep-files")
@@ -97,7 +106,7 @@ def print_summary(report: dict[str, Any], samples: list[Sample]) -> None:
     growth = {key: steady[-1][key] - steady[0][key] for key in steady[0]}
     for key in ["put_bytes", "written_bytes"]:
         print(f"{key} per node and user byte: {growth[key] / growth['ingested_bytes']:.2f}")
-    levels = ["used_bytes", "piece_bytes", "live_piece_bytes", "resident_bytes"]
+    levels = ["used_bytes", "live_piece_bytes", "piece_count", "live_piece_count", "resident_bytes"]
     print("peak:", format_sample({key: max(item[key] for item in steady) for key in levels}))
     print("final:", format_sample({key: samples[-1][key] for key in levels}))
 
@@ -108,6 +117,7 @@ def main() -> int:
     parser.add_argument("--cluster", default="", help="arguments of `piecelog cluster up`")
     parser.add_argument("--interval", type=float, default=2, help="seconds between samples")
     parser.add_argument("--idle-seconds", type=float, default=0, help="sampled after the load")
+    parser.add_argument("--cold", action="store_true", help="evict cached data at each sample")
     parser.add_argument("--output", type=Path, help="JSON file for the report and the samples")
     parser.add_argument("workload", nargs="+", help="arguments of `piecelog bench`")
     arguments = parser.parse_args()
