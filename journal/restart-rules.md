@@ -45,6 +45,8 @@ Smaller corrections:
 - A node raises its generation only if a peer knows the current one. An isolated node would otherwise
   move away from its witnesses and never be confirmed.
 - A founder that lost power between its first snapshot and its first log record looked damaged.
+- With corruption in all three logs, every replica fell back to its snapshot and the group resumed from
+  there without notice. A replica now remembers the committed index of the log that it lost.
 - Storage groups turned out to need no witnesses, because a new epoch is writable without the third member.
 
 ## The model
@@ -66,3 +68,7 @@ without further faults elects a leader. Witnesses are modelled as an oracle, and
 
 A first version with an explicit backup action needed 2.7 million states to find the missing position
 limit. Restoring to any earlier term and shorter log instead needed 53,000.
+
+The corrected rules pass exhaustively with two terms and three restarts (16.9 million states), and with
+three terms and one restart (824,000 states): `cargo test -p piecelog-raft --lib -- --ignored`. The
+ordinary test run uses smaller bounds.

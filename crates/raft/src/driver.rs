@@ -104,6 +104,8 @@ struct Driver<S: StateMachine> {
     /// Present from the start until the replica is known to be up to date.
     recovery: Option<Recovery>,
     vote_limits: Option<VoteLimits>,
+    /// Whether all voters have reported, and none has all entries that are known to be committed.
+    has_lost_commits: bool,
     start_time: Instant,
     witness: DiskWitness,
     lineage: Option<Lineage>,
@@ -196,8 +198,9 @@ impl<S: StateMachine> Driver<S> {
             incarnation: Incarnation(host.environment.generate_random()),
             peers: BTreeMap::new(),
             advertised_indexes: [None; 2],
-            recovery: Some(Recovery::new(host.node)),
+            recovery: Some(Recovery::new(host.node, initial.known_committed_index)),
             vote_limits: None,
+            has_lost_commits: false,
             start_time: Instant::now(),
             witness,
             lineage: initial.lineage,

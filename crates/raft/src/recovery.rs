@@ -44,6 +44,8 @@ pub(crate) struct VoteLimits {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Recovery {
     node: NodeId,
+    /// The replica knows that the entries up to here were committed, even if it has lost them.
+    known_committed_index: u64,
     highest_term: u64,
     incarnations: BTreeMap<NodeId, Incarnation>,
     round: u64,
@@ -58,9 +60,10 @@ pub(crate) struct Recovery {
 }
 
 impl Recovery {
-    pub fn new(node: NodeId) -> Self {
+    pub fn new(node: NodeId, known_committed_index: u64) -> Self {
         Self {
             node,
+            known_committed_index,
             highest_term: 0,
             incarnations: BTreeMap::new(),
             round: 0,
@@ -69,6 +72,10 @@ impl Recovery {
             membership_position: LogPosition::default(),
             was_nonvoter: false,
         }
+    }
+
+    pub fn known_committed_index(&self) -> u64 {
+        self.known_committed_index
     }
 
     pub fn round(&self) -> u64 {

@@ -35,6 +35,8 @@ pub(crate) struct InitialReplica<S> {
     pub store: LogStore,
     /// The lineage in which the replica was last up to date, unless it has lost data since.
     pub lineage: Option<Lineage>,
+    /// The stored committed index. After corruption, it may be beyond the end of the log.
+    pub known_committed_index: u64,
 }
 
 pub(crate) async fn create_replica<S: StateMachine>(
@@ -111,5 +113,6 @@ fn combine_snapshot_and_log<S>(
         snapshot_file,
         store: LogStore { log, hard_state, snapshot, is_snapshot_requested: Cell::new(false) },
         lineage: durable.lineage,
+        known_committed_index: durable.committed_index,
     }
 }

@@ -7,6 +7,7 @@ use tokio::time::Instant;
 use super::{Driver, Event};
 use crate::StateMachine;
 use crate::log::{EntryLog, LogEntry, LogPosition};
+use crate::recovery::Recovery;
 use crate::snapshot::SnapshotMetadata;
 use crate::wal::{DurableState, LogUpdate};
 
@@ -105,10 +106,12 @@ impl<S: StateMachine> Driver<S> {
 
     fn get_durable_state(&self) -> DurableState {
         let hard_state = &self.node.store().hard_state;
+        let known_committed_index =
+            self.recovery.as_ref().map_or(0, Recovery::known_committed_index);
         DurableState {
             term: hard_state.term,
             vote: hard_state.vote,
-            committed_index: hard_state.commit,
+            committed_index: hard_state.commit.max(known_committed_index),
             lineage: self.lineage,
         }
     }

@@ -30,8 +30,9 @@ impl<S: StateMachine> Driver<S> {
 
     /// Once the limits are known, gives up the vote in every term in which it may have been cast.
     fn enforce_term_limit(&mut self, recovery: &Recovery) -> Option<VoteLimits> {
+        let limits = recovery.compute_limits(|node| self.host.is_lost(self.replica.group, node));
         self.vote_limits =
-            recovery.compute_limits(|node| self.host.is_lost(self.replica.group, node));
+            limits.filter(|limits| !self.detect_lost_commits(recovery, limits.position));
         let term = self.vote_limits?.term;
         let raft = &mut self.node.raft;
         if raft.term < term {
@@ -41,6 +42,18 @@ impl<S: StateMachine> Driver<S> {
             raft.vote = raft.id;
         }
         self.vote_limits
+    }
+
+    /// Returns whether corruption has destroyed every copy of a committed entry. The group then stays
+    /// unavailable rather than answer from an older state.
+    fn detect_lost_commits(&mut self, recovery: &Recovery, reported_position: LogPosition) -> bool {
+        let last_index = reported_position.max(self.get_last_position()).index;
+        let (group, committed_index) = (self.replica.group, recovery.known_committed_index());
+        if last_index < committed_index && !self.has_lost_commits {
+            tracing::error!(%group, last_index, committed_index, "no voter has all committed entries");
+        }
+        self.has_lost_commits = last_index < committed_index;
+        self.has_lost_commits
     }
 
     /// Returns whether a voter is silent, and the others agree that the disk has lost nothing.

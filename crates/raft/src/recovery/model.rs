@@ -165,7 +165,7 @@ impl RestartModel {
                 state.has_term_with_two_leaders |= previous.is_some();
             }
             Action::Restart(index) => {
-                let mut recovery = Recovery::new(NodeId(index as u64));
+                let mut recovery = Recovery::new(NodeId(index as u64), 0);
                 for peer in NODES.into_iter().filter(|&peer| peer != index) {
                     self.show_incarnation(peer, &state.nodes[peer], &mut recovery);
                 }

@@ -7,7 +7,7 @@ use piecelog_proto::NodeId;
 use piecelog_sim_platform::{Disk, DiskImage};
 use tokio::time::sleep;
 
-use crate::fixture::{Cluster, list_segments, run_cluster};
+use crate::fixture::{Cluster, create_command, list_segments, run_cluster};
 use crate::node::FOUNDERS;
 
 /// Commits 20 numbers, the last 10 only on nodes 1 and 2. Then it lets `damage_disk` change node 2,
@@ -111,4 +111,24 @@ fn a_bare_majority_resumes_after_repeated_power_losses() {
             cluster.wait_for_numbers(&[2, 3], count + 1).await;
         });
     }
+}
+
+#[test]
+fn a_group_that_lost_every_copy_of_a_commit_waits_for_an_operator() {
+    run_cluster(0, async |cluster| {
+        cluster.append_numbers(0..20).await;
+        sleep(Duration::from_millis(200)).await;
+        FOUNDERS.into_iter().for_each(|id| cluster.kill_node(id));
+        for disk in FOUNDERS.map(|id| cluster.get_disk(id)) {
+            disk.flip_bit(&list_segments(disk)[0], 16 * 4096 + 41);
+        }
+        for _ in 0..2 {
+            cluster.start_nodes(&FOUNDERS).await;
+            sleep(Duration::from_secs(10)).await;
+            assert_eq!(cluster.find_leader(), None);
+        }
+        cluster.cut_power(&[2, 3]);
+        cluster.get_replica(1).force_sole_voter(create_command(0)).await.unwrap();
+        cluster.wait_for_numbers(&[1], 1).await;
+    });
 }
