@@ -111,13 +111,10 @@ impl Cleaner {
     /// Cleans the segments that are due, and returns how many of them became empty.
     async fn clean_segments(&self, appender: &mut Appender) -> usize {
         let disk = &self.disk;
-        let max_garbage_ratio = if disk.is_nearly_full() || self.is_idle.load(Relaxed) {
-            disk.options.idle_garbage_ratio
-        } else {
-            disk.options.busy_garbage_ratio
-        };
+        let segments = list_segments(&self.catalog, disk);
+        let live_bytes = segments.iter().map(|(_, segment)| segment.live_bytes).sum();
         let mut emptied_count = 0;
-        for (id, victim) in select_victims(list_segments(&self.catalog, disk), max_garbage_ratio) {
+        for (id, victim) in select_victims(segments, self.compute_garbage_limit(live_bytes)) {
             if let Err(error) = self.clean_segment(appender, id, victim.sequence).await {
                 tracing::warn!(%disk, victim.sequence, %error, "failed to clean a segment");
                 sleep(WRITE_RETRY_DELAY).await;
@@ -132,6 +129,17 @@ impl Cleaner {
             }
         }
         emptied_count
+    }
+
+    /// Returns the garbage to tolerate per live byte. As a busy disk fills, it falls gradually, so
+    /// that garbage and free space stay about equal.
+    fn compute_garbage_limit(&self, live_bytes: u64) -> f64 {
+        let options = &self.disk.options;
+        if self.is_idle.load(Relaxed) {
+            return options.idle_garbage_ratio;
+        }
+        let free_ratio = self.disk.get_free_bytes() as f64 / (live_bytes + 1) as f64;
+        free_ratio.max(options.idle_garbage_ratio).min(options.busy_garbage_ratio)
     }
 
     async fn clean_segment(

@@ -37,8 +37,6 @@ pub(crate) struct Disk {
     pub options: StoreOptions,
     pub directory: SegmentDirectory,
     pub counters: DiskCounters,
-    /// The size of the file system, which may change, or the configured limit.
-    capacity_bytes: AtomicU64,
     /// The space left for puts: the last measurement minus the puts admitted since.
     free_bytes: AtomicI64,
     file_cache: Mutex<FileCache>,
@@ -58,7 +56,6 @@ impl Disk {
             options,
             directory,
             counters: DiskCounters::default(),
-            capacity_bytes: AtomicU64::new(capacity_bytes),
             free_bytes: AtomicI64::new(0),
             file_cache: Mutex::default(),
         })
@@ -66,10 +63,6 @@ impl Disk {
 
     pub fn get_free_bytes(&self) -> u64 {
         self.free_bytes.load(Relaxed).max(0) as u64
-    }
-
-    pub fn is_nearly_full(&self) -> bool {
-        self.get_free_bytes() < self.capacity_bytes.load(Relaxed) / 20
     }
 
     pub fn consume_free_bytes(&self, byte_count: u64) {
@@ -81,7 +74,6 @@ impl Disk {
     pub async fn measure_free_space(&self, used_bytes: u64) -> io::Result<bool> {
         let space = self.environment.file_system().get_disk_space(self.directory.path()).await?;
         let capacity_bytes = compute_capacity(space, &self.options);
-        self.capacity_bytes.store(capacity_bytes, Relaxed);
         let reserved_bytes = self.options.reserved_bytes.min(space.total_bytes / 10);
         let unreserved_bytes = space.available_bytes as i64 - reserved_bytes as i64;
         let growth_bytes = unreserved_bytes.min(capacity_bytes as i64 - used_bytes as i64);

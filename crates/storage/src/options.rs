@@ -23,7 +23,7 @@ pub struct StoreOptions {
     pub overflow_bytes: u64,
     /// The cleaner of a busy disk runs while there is more garbage than this per live byte.
     pub busy_garbage_ratio: f64,
-    /// The same limit for a disk that is idle or nearly full.
+    /// The same limit for a disk that is idle or full.
     pub idle_garbage_ratio: f64,
     /// A disk is idle if it received less than half a segment within this time.
     pub idle_window: Duration,
