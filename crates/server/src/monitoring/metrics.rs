@@ -142,9 +142,8 @@ fn encode_method_durations(
 ) -> fmt::Result {
     let (name, help) = ("request_duration_seconds", "Time to answer, for a sample of the requests");
     let mut metric = encoder.encode_descriptor(name, help, None, MetricType::Histogram)?;
-    // The encoder writes `f64::MAX` as `+Inf`.
-    let bounds =
-        (0..).map(|index| get_bucket_bound(index).map_or(f64::MAX, |bound| bound.as_secs_f64()));
+    let bounds = (0..)
+        .map(|index| get_bucket_bound(index).map_or(f64::INFINITY, |bound| bound.as_secs_f64()));
     for MethodStatistics { name, sample, .. } in methods {
         let (sum, count) = (sample.total_duration.as_secs_f64(), sample.count_requests());
         if count > 0 {

@@ -39,6 +39,7 @@ fn metrics_count_uploads_and_cover_the_alert_rules() {
         let page = fetch_page(cluster, "/metrics").await;
         let expected = list_metric_names(include_str!("../../../../deploy/alerts.yml"));
         assert!(!expected.is_empty());
+        assert!(page.contains(r#"le="+Inf""#), "histogram_quantile needs an unbounded bucket");
         assert_eq!(&expected - &list_metric_names(&page), BTreeSet::new());
     });
 }
