@@ -50,6 +50,24 @@ The three parts of the second row were not measured separately. It also cut the 
 494 to 284 MiB, because only a piece that is not exactly one entry has a reference count. The gain of the third row is
 within the noise.
 
+Strided writes are bound by geometry instead. A write of 1,800 rows into a 2 GiB file took 258 µs (median of five, with
+pruning). Stopping the bit tree's updates at the first set word, and clearing it by words, brought that to 192 µs.
+The same build deferred the analysis of large commits, which only moves work.
+
+## Large files
+
+After 50 million random writes into a 200 GB file, and then an image of every block:
+
+| Writes | Index before | Index after | Resident after | Snapshot load after | Commit + pruning |
+|---|---|---|---|---|---|
+| 40 KB, which fill the file | 1.0 GiB | 100 MiB | 639 MiB | 0.3 s | 3.5 + 6.4 µs |
+| 4 KiB, which leave a third as holes | 3.5 GiB | 2.4 GiB | 3.8 GiB | 3.3 s | 3.2 + 2.0 µs |
+
+The index sizes are the state's own estimates. The second file stays large because images preserve holes, so each block
+keeps about 90 runs, and because the history size keeps the inputs of about a quarter of the images. Cloning it took 8 s
+and restoring it 14 s, against 0.4 to 0.6 s for a dense compacted file. Sharing blocks between files would remove that
+stall, and has not been built. In the first file, a profile of pruning showed mostly cache misses in the leases' bitmaps.
+
 ## Time
 
 A commit carries no timestamp, and an idle group logs no clock commands. Stamping a version with the replicated clock

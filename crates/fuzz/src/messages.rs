@@ -68,7 +68,7 @@ fn is_from_client(command: &Command) -> bool {
     !matches!(
         command,
         Command::CreateFile { .. }
-            | Command::DeleteFile { .. }
+            | Command::DeleteFiles { .. }
             | Command::CloneFile { .. }
             | Command::AdvanceClock { .. }
             | Command::RecoverFromMinority
@@ -94,7 +94,7 @@ pub fn apply_commands(recording: &Recording, mut input: &[u8]) -> Result<()> {
     state.create_snapshot().try_for_each(|chunk| restored.restore_chunk(&chunk))?;
     let ranges = [ByteRange { start: 0, end: MAX_FILE_BYTES }];
     restored.resolve_read(file, &VersionSelector::Latest, &ranges)?;
-    restored.apply(Command::DeleteFile { file })?;
+    restored.apply(Command::DeleteFiles { files: file..=file })?;
     restored.apply(Command::AdvanceClock { now_ms: u32::MAX.into(), unix_ms: 0 })?;
     Ok(())
 }

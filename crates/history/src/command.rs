@@ -1,5 +1,7 @@
 //! The entries of a log group's replicated log, and their results.
 
+use std::ops::RangeInclusive;
+
 use piecelog_proto::cluster::RetentionPolicy;
 use piecelog_proto::log::locks::SetLock;
 use piecelog_proto::log::{
@@ -18,8 +20,8 @@ pub enum Command {
         retention: RetentionPolicy,
     },
     /// Idempotent. Pinned versions stay readable until their pins are released.
-    DeleteFile {
-        file: FileId,
+    DeleteFiles {
+        files: RangeInclusive<FileId>,
     },
     /// Creates `target` with the content of `source` at `version` as its version 1. A failure
     /// leaves a tombstone, so a repetition has the same outcome until `target` is deleted.

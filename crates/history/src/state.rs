@@ -8,6 +8,8 @@ mod snapshot;
 mod space;
 mod statistics;
 
+use std::ops::RangeInclusive;
+
 use imbl::{OrdMap, OrdSet};
 use piecelog_proto::cluster::RetentionPolicy;
 use piecelog_proto::log::VersionSelector;
@@ -55,7 +57,7 @@ impl LogState {
         self.context.budget = Budget(self.context.options.maintenance_budget);
         match command {
             Command::CreateFile { file, retention } => self.create_file(file, retention),
-            Command::DeleteFile { file } => self.delete_file(file),
+            Command::DeleteFiles { files } => self.delete_files(files),
             Command::CloneFile { source, version, target, retention } => {
                 self.clone_file(source, version, target, retention)?;
             }
@@ -84,9 +86,13 @@ impl LogState {
         }
     }
 
-    fn delete_file(&mut self, id: FileId) {
-        Arc::make_mut(&mut self.tombstones).insert(id.0..=id.0);
-        if self.get_file(id).is_ok() {
+    fn delete_files(&mut self, ids: RangeInclusive<FileId>) {
+        if ids.is_empty() {
+            return;
+        }
+        Arc::make_mut(&mut self.tombstones).insert(ids.start().0..=ids.end().0);
+        let files = self.files.range(ids).filter(|(_, file)| !file.is_deleted);
+        for id in files.map(|(&id, _)| id).collect::<Vec<_>>() {
             self.update_stored_file(id, File::delete_content);
         }
     }
@@ -103,7 +109,7 @@ impl LogState {
         }
         let file = (self.get_readable_file(source, &VersionSelector::Number(version)).cloned())
             .and_then(|source| source.clone_version(version, retention, &mut self.context))
-            .inspect_err(|_| self.delete_file(target))?;
+            .inspect_err(|_| self.delete_files(target..=target))?;
         self.files.insert(target, Arc::new(file));
         self.update_file(target, |_, _| Ok(()))
     }

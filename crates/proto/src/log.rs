@@ -7,7 +7,7 @@
 pub mod locks;
 pub mod space;
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -28,7 +28,7 @@ define_methods! {
     307, Node: CommitImage => ();
     308, Reader: GetLogStatus => Vec<LogGroupStatus>;
     309, Node: CreateHistory => ();
-    310, Node: DeleteHistory => ();
+    310, Node: DeleteHistories => ();
     311, Node: CloneHistory => ();
 }
 
@@ -179,10 +179,12 @@ pub struct CreateHistory {
     pub file: FileKey,
 }
 
-/// Deletes the history of a file, except for its pinned versions. Idempotent.
+/// Deletes the histories of `files`, except for their pinned versions, and forbids creating any
+/// file with such an ID. Idempotent.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct DeleteHistory {
-    pub file: FileKey,
+pub struct DeleteHistories {
+    pub group: GroupId,
+    pub files: RangeInclusive<FileId>,
 }
 
 /// Creates `target`, in the group of `source`, with the content of `version` as its version 1.

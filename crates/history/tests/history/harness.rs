@@ -69,6 +69,10 @@ impl Harness {
         lease
     }
 
+    pub fn delete_file(&mut self, file: FileId) {
+        self.apply(Command::DeleteFiles { files: file..=file }).unwrap();
+    }
+
     pub fn end_lease(&mut self, lease: LeaseId) {
         self.apply(Command::EndLeases { leases: vec![lease] }).unwrap();
     }

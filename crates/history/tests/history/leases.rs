@@ -108,7 +108,7 @@ fn delayed_steps_cannot_resurrect_a_file() {
     assert_eq!(get_error_kind(harness.apply(create_clone(1, 2))), ErrorKind::NotFound);
     assert_eq!(harness.apply(create_clone(1, 3)), Ok(Output::Done));
     for file in [FILE.id, FileId(4)] {
-        harness.apply(Command::DeleteFile { file }).unwrap();
+        harness.delete_file(file);
         harness.expire_history();
         harness.apply(Command::CreateFile { file, retention: RETENTION }).unwrap();
         assert_eq!(get_error_kind(harness.state.get_file_status(file)), ErrorKind::NotFound);
@@ -133,4 +133,15 @@ fn recovery_from_a_minority_invalidates_leases_handles_and_cursors() {
     assert_eq!(get_error_kind(truncation), ErrorKind::Fenced);
     let request = ListDeadPieces { group: GROUP, cursors: vec![(STORAGE_GROUP, 1000)] };
     assert!(harness.state.list_dead_pieces(&request)[0].has_gap);
+}
+
+#[test]
+fn deleting_a_range_removes_and_forbids_exactly_its_files() {
+    let mut harness = Harness::default();
+    harness.apply(Command::CreateFile { file: FileId(3), retention: RETENTION }).unwrap();
+    harness.apply(Command::DeleteFiles { files: FileId(2)..=FileId(4) }).unwrap();
+    for file in (1..=5).map(FileId) {
+        harness.apply(Command::CreateFile { file, retention: RETENTION }).unwrap();
+        assert_eq!(harness.state.get_file_status(file).is_ok(), [1, 5].contains(&file.0));
+    }
 }

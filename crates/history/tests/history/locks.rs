@@ -124,6 +124,6 @@ fn deleting_the_file_ends_a_wait() {
     });
     assert_eq!(harness.apply(holder), Ok(Output::Done));
     assert_eq!(harness.apply(waiter.clone()), Ok(Output::Pending));
-    harness.apply(Command::DeleteFile { file: FILE.id }).unwrap();
+    harness.delete_file(FILE.id);
     assert_eq!(get_error_kind(harness.apply(waiter)), ErrorKind::NotFound);
 }

@@ -171,7 +171,7 @@ fn malformed_commands_leave_a_state_that_can_be_reclaimed() {
             }
         }
         for file in harness.state.list_file_statistics(None, usize::MAX) {
-            harness.apply(Command::DeleteFile { file: file.file }).unwrap();
+            harness.delete_file(file.file);
         }
         harness.apply(Command::EndLeases { leases: harness.state.list_active_leases() }).unwrap();
         harness.expire_history();

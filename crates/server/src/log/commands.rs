@@ -7,30 +7,36 @@ use std::sync::Arc;
 use piecelog_history::{Command, Output};
 use piecelog_proto::log::{
     AcquirePin, CloneHistory, CloseLease, Commit, CommitImage, CommitResult, CreateHistory,
-    DeleteHistory, OpenLease, PinnedVersion, RenewLease,
+    DeleteHistories, OpenLease, PinnedVersion, RenewLease,
 };
 use piecelog_proto::publication::{AddTag, RemoveTag, SetRetention};
-use piecelog_proto::{LeaseId, Request, Version};
+use piecelog_proto::{LeaseId, Request, RpcError, Version, format_error};
 use piecelog_rpc::Responder;
 
 use super::{GroupRoutes, LogGroup};
 
-/// A response type that is the content of one [`Output`] variant.
-trait FromOutput {
-    fn from_output(output: Output) -> Self;
+/// A response type that is the content of certain [`Output`] variants.
+pub(super) trait FromOutput: Sized {
+    /// Fails if `output` is the stored result of another type of request with the same sequence.
+    fn from_output(output: Output) -> Result<Self, RpcError>;
 }
 
 macro_rules! implement_from_output {
-    ($($response:ty: $variant:pat => $value:expr;)*) => {$(
+    ($($response:ty: $($variant:pat => $value:expr),+;)*) => {$(
         impl FromOutput for $response {
-            fn from_output(output: Output) -> Self {
+            fn from_output(output: Output) -> Result<Self, RpcError> {
                 match output {
-                    $variant => $value,
-                    _ => unreachable!("output {output:?} is no {}", stringify!($response)),
+                    $($variant => Ok($value),)+
+                    _ => Err(describe_reused_sequence(output)),
                 }
             }
         }
     )*};
+}
+
+fn describe_reused_sequence(output: Output) -> RpcError {
+    format_error!(InvalidArgument, "the sequence belongs to a request with the result {output:?}")
+        .into()
 }
 
 implement_from_output! {
@@ -39,6 +45,8 @@ implement_from_output! {
     CommitResult: Output::Committed(result) => result;
     PinnedVersion: Output::Pinned(pinned) => pinned;
     Version: Output::Tagged(version) => version;
+    Option<Version>: Output::Tagged(version) => Some(version), Output::Pending => None;
+    Option<()>: Output::Done => Some(()), Output::Pending => None;
 }
 
 /// Registers requests that have a `header` and a `file`, and a [`Command`] variant of their name.
@@ -59,7 +67,7 @@ impl GroupRoutes<'_> {
         self.add_handler(renew_lease, |request| request.group);
         self.add_handler(close_lease, |request| request.group);
         self.add_handler(create_history, |request| request.file.group);
-        self.add_handler(delete_history, |request| request.file.group);
+        self.add_handler(delete_histories, |request| request.group);
         self.add_handler(clone_history, |request| request.source.group);
     }
 }
@@ -72,14 +80,14 @@ impl LogGroup {
     ) {
         self.refresh_clock();
         self.replica.propose(command, |result| {
-            responder.respond(result.flatten().map(FromOutput::from_output));
+            responder.respond(result.flatten().and_then(FromOutput::from_output));
         });
     }
 }
 
 fn open_lease(group: Arc<LogGroup>, request: OpenLease, responder: Responder<OpenLease>) {
     group.replica.clone().propose(Command::OpenLease { client: request.client }, move |result| {
-        let lease = result.flatten().map(LeaseId::from_output);
+        let lease = result.flatten().and_then(LeaseId::from_output);
         responder.respond(lease.inspect(|&lease| group.track_lease(lease)));
     });
 }
@@ -114,12 +122,12 @@ fn create_history(
     group.propose_command(Command::CreateFile { file: request.file.id, retention }, responder);
 }
 
-fn delete_history(
+fn delete_histories(
     group: Arc<LogGroup>,
-    request: DeleteHistory,
-    responder: Responder<DeleteHistory>,
+    request: DeleteHistories,
+    responder: Responder<DeleteHistories>,
 ) {
-    group.propose_command(Command::DeleteFile { file: request.file.id }, responder);
+    group.propose_command(Command::DeleteFiles { files: request.files }, responder);
 }
 
 fn clone_history(group: Arc<LogGroup>, request: CloneHistory, responder: Responder<CloneHistory>) {

@@ -17,6 +17,7 @@ use piecelog_proto::{FileId, LeaseId, RpcError, Sequence, Version};
 use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, watch};
 
+use super::commands::FromOutput;
 use super::{GroupRoutes, LogGroup};
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -92,6 +93,30 @@ impl LogGroup {
         sender.subscribe()
     }
 
+    /// Executes a request whose result may be pending. Returns `None` if it still is after `timeout`.
+    async fn execute_and_poll<T>(
+        &self,
+        command: Command,
+        (lease, sequence): (LeaseId, Sequence),
+        topic: Topic,
+        timeout: Duration,
+    ) -> Result<Option<T>, RpcError>
+    where
+        Option<T>: FromOutput,
+    {
+        self.renew_lease(lease);
+        if let Some(result) = Option::<T>::from_output(self.replica.execute(command).await??)? {
+            return Ok(Some(result));
+        }
+        let find_result = |state: &LogState| {
+            state
+                .find_response(lease, sequence)
+                .transpose()?
+                .map_or(Ok(None), FromOutput::from_output)
+        };
+        self.poll_topic(topic, timeout, find_result).await
+    }
+
     /// Waits until `find_result` returns a result or an error. Returns `None` after `timeout`.
     async fn poll_topic<T>(
         &self,
@@ -136,29 +161,14 @@ async fn join_collective_tag(
     group: Arc<LogGroup>,
     request: JoinCollectiveTag,
 ) -> Result<Option<Version>, RpcError> {
-    let (lease, sequence) = (request.header.lease, request.header.sequence);
+    let key = (request.header.lease, request.header.sequence);
     let (topic, timeout) = (Topic::Tags(request.file.id), request.poll_timeout);
-    group.renew_lease(lease);
-    group.replica.execute(Command::JoinCollectiveTag(request)).await??;
-    let find_version = |state: &LogState| match state.find_response(lease, sequence).transpose()? {
-        Some(Output::Tagged(version)) => Ok(Some(version)),
-        _ => Ok(None),
-    };
-    group.poll_topic(topic, timeout, find_version).await
+    group.execute_and_poll(Command::JoinCollectiveTag(request), key, topic, timeout).await
 }
 
 async fn set_lock(group: Arc<LogGroup>, request: SetLock) -> Result<bool, RpcError> {
-    let (lease, sequence) = (request.header.lease, request.header.sequence);
-    let timeout = request.poll_timeout.unwrap_or_default();
-    group.renew_lease(lease);
-    if group.replica.execute(Command::SetLock(request)).await?? != Output::Pending {
-        return Ok(true);
-    }
-    let find_grant = |state: &LogState| {
-        Ok(state
-            .find_response(lease, sequence)
-            .transpose()?
-            .filter(|&output| output != Output::Pending))
-    };
-    Ok(group.poll_topic(Topic::Request(lease, sequence), timeout, find_grant).await?.is_some())
+    let key = (request.header.lease, request.header.sequence);
+    let (topic, timeout) = (Topic::Request(key.0, key.1), request.poll_timeout.unwrap_or_default());
+    let grant = group.execute_and_poll::<()>(Command::SetLock(request), key, topic, timeout);
+    Ok(grant.await?.is_some())
 }

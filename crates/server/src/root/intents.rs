@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use piecelog_proto::log::{CloneHistory, CreateHistory, DeleteHistory};
+use piecelog_proto::log::{CloneHistory, CreateHistory, DeleteHistories};
 use piecelog_proto::{FileKey, RpcError};
 use piecelog_raft::Replica;
 
@@ -74,7 +74,12 @@ async fn execute_intent(
             NamespaceCommand::FinishCreation { file, result, unix_ms }
         }
         Intent::Delete => {
-            context.call_group(file.group, &DeleteHistory { file }).await?;
+            context
+                .call_group(
+                    file.group,
+                    &DeleteHistories { group: file.group, files: file.id..=file.id },
+                )
+                .await?;
             NamespaceCommand::FinishDeletion { file }
         }
     };

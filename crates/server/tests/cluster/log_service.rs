@@ -5,8 +5,8 @@ use std::time::Duration;
 use piecelog_client::{Client, File};
 use piecelog_proto::log::locks::{Lock, LockKind, LockMode, SetLock};
 use piecelog_proto::log::space::GetSpaceReport;
-use piecelog_proto::log::{OpenLease, RenewLease, RequestHeader, VersionSelector};
-use piecelog_proto::publication::NewTag;
+use piecelog_proto::log::{AcquirePin, OpenLease, RenewLease, RequestHeader, VersionSelector};
+use piecelog_proto::publication::{NewTag, RemoveTag};
 use piecelog_proto::{ByteRange, ErrorKind, LeaseId, Request, RpcError, Sequence, Version};
 use tokio::time::{Instant, sleep};
 
@@ -167,5 +167,21 @@ fn tag_and_clone_stay_exact_through_compaction_reclamation_and_a_restart() {
         let files = report.unwrap().files;
         assert!(files.iter().all(|file| file.file != source.key().id));
         assert_eq!(files[0].held_versions[0].tags, ["old"]);
+    });
+}
+
+#[test]
+fn sequence_of_another_type_of_request_is_rejected() {
+    run_cluster(3, async |_, client| {
+        let file = client.create("/file", false).await.unwrap();
+        let lease = open_lease(client, &file).await;
+        let header = RequestHeader { lease, sequence: Sequence(0), settled: Default::default() };
+        let removal = RemoveTag { header: header.clone(), file: file.key(), name: "a".into() };
+        let pin = AcquirePin { header, file: file.key(), selector: VersionSelector::Latest };
+        call_log(client, &file, &pin).await.unwrap();
+        let error = call_log(client, &file, &removal).await.unwrap_err();
+        assert!(
+            matches!(error, RpcError::Failed(error) if error.kind == ErrorKind::InvalidArgument)
+        );
     });
 }

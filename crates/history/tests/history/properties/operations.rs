@@ -177,7 +177,7 @@ impl Scenario {
     }
 
     pub fn delete_file(&mut self, file: FileKey) {
-        self.harness.apply(Command::DeleteFile { file: file.id }).unwrap();
+        self.harness.delete_file(file.id);
         let model = self.get_model(file);
         model.is_deleted = true;
         model.tags.clear();
