@@ -47,6 +47,10 @@ Smaller corrections:
 - A founder that lost power between its first snapshot and its first log record looked damaged.
 - With corruption in all three logs, every replica fell back to its snapshot and the group resumed from
   there without notice. A replica now remembers the committed index of the log that it lost.
+- Witnesses stored what they learned at most once a second. In 1 of 1,000 simulations, power failed within
+  two seconds of a healed fault, and the bare majority waited. A witness that lags now writes at once.
+- A membership change counted as complete when it was committed. After a power loss nobody knew that it
+  was, and a replica waited for the voter that had since been removed. One more entry now follows it.
 - Storage groups turned out to need no witnesses, because a new epoch is writable without the third member.
 
 ## The model

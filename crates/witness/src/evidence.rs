@@ -25,7 +25,7 @@ pub(crate) struct RememberedGeneration {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum LineageState {
+enum LineageState {
     Undecided,
     Confirmed,
     Replaced,
@@ -35,7 +35,7 @@ pub(crate) struct Evidence {
     /// The record to store next.
     pub record: DiskRecord,
     pub durable_record: DiskRecord,
-    pub lineage_state: LineageState,
+    lineage_state: LineageState,
     start_generation: u64,
     replacement_lineage: Lineage,
     answers: BTreeMap<NodeId, RememberedGeneration>,
@@ -58,10 +58,33 @@ impl Evidence {
         self.lineage_state = LineageState::Replaced;
     }
 
+    /// Replaces an undecided lineage, so that the generation can rise again.
+    pub fn abandon_confirmation(&mut self) {
+        if self.lineage_state == LineageState::Undecided {
+            self.replace_lineage();
+        }
+    }
+
+    /// Returns the record to store. Unless a write `is_due`, only urgent changes count: those without
+    /// which this node or a peer could not be confirmed after a power loss.
+    pub fn get_pending_record(&self, is_due: bool) -> Option<DiskRecord> {
+        let (record, durable) = (&self.record, &self.durable_record);
+        let lags = |(&peer, &generation)| {
+            durable.get_peer_generation(peer) + MAX_GENERATION_LAG <= generation
+        };
+        let is_urgent =
+            record.lineage != durable.lineage || record.peer_generations.iter().any(lags);
+        (is_urgent || (is_due && record != durable)).then(|| record.clone())
+    }
+
+    pub fn has_answer(&self, peer: NodeId) -> bool {
+        self.answers.contains_key(&peer)
+    }
+
     pub fn is_intact(&self, lineage: Lineage, reachable_peers: &[NodeId]) -> bool {
         self.lineage_state == LineageState::Confirmed
             && lineage == self.record.lineage
-            && reachable_peers.iter().all(|peer| self.answers.contains_key(peer))
+            && reachable_peers.iter().all(|&peer| self.has_answer(peer))
     }
 
     /// Raises the generation unless no peer knows the current one, and returns whether it did.

@@ -1,27 +1,28 @@
 //! Stores the generation and exchanges it with the nodes that share a Raft group with this one.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use futures::FutureExt;
 use parking_lot::Mutex;
 use piecelog_proto::cluster::ClusterMap;
 use piecelog_proto::{NodeId, define_methods};
 use piecelog_rpc::{ClusterRouter, Router};
 use piecelog_runtime::{Environment, Task};
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, Interval, MissedTickBehavior, sleep};
 
 use crate::Lineage;
-use crate::evidence::{Evidence, LineageState, RememberedGeneration};
+use crate::evidence::{Evidence, RememberedGeneration};
 use crate::files::GenerationFiles;
 
 /// The number of times per generation interval that pending work is checked.
-const POLLS_PER_INTERVAL: u32 = 5;
-const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(3);
+const POLLS_PER_INTERVAL: u32 = 20;
+const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(2);
 
 define_methods! {
     750, Node: ExchangeGeneration => RememberedGeneration;
@@ -36,7 +37,7 @@ pub(crate) struct ExchangeGeneration {
 
 #[derive(Clone, Debug)]
 pub struct WitnessOptions {
-    /// The least time between two writes of the generation files.
+    /// The least time between two steps of the generation.
     pub generation_interval: Duration,
 }
 
@@ -121,51 +122,61 @@ impl DiskWitness {
 impl Shared {
     async fn run_writer(self: Arc<Self>, mut files: GenerationFiles) {
         let interval = self.options.generation_interval;
+        let mut next_write_time = Instant::now();
+        let mut polls = self.create_poll_interval();
         loop {
-            if self.has_activity.load(Ordering::Relaxed) {
-                self.decide_lineage().await;
-                if self.evidence.lock().raise_generation() {
-                    self.has_activity.store(false, Ordering::Relaxed);
-                }
+            let is_write_due = polls.tick().await >= next_write_time;
+            if is_write_due
+                && self.has_activity.load(Ordering::Relaxed)
+                && self.evidence.lock().raise_generation()
+            {
+                self.has_activity.store(false, Ordering::Relaxed);
             }
-            let record = self.evidence.lock().record.clone();
-            if record == self.evidence.lock().durable_record {
-                sleep(interval / POLLS_PER_INTERVAL).await;
+            let Some(record) = self.evidence.lock().get_pending_record(is_write_due) else {
                 continue;
-            }
+            };
+            next_write_time = Instant::now() + interval;
             match files.write_record(&record).await {
                 Ok(()) => self.evidence.lock().durable_record = record,
-                Err(error) => tracing::warn!(%error, "cannot store the disk generation"),
+                Err(error) => {
+                    tracing::warn!(%error, "cannot store the disk generation");
+                    sleep(interval).await;
+                }
             }
-            sleep(interval).await;
-        }
-    }
-
-    /// Replaces the lineage unless a peer confirms it soon, so that the generation can rise again.
-    async fn decide_lineage(&self) {
-        if self.evidence.lock().lineage_state == LineageState::Undecided {
-            sleep(self.options.generation_interval).await;
-        }
-        let mut evidence = self.evidence.lock();
-        if evidence.lineage_state == LineageState::Undecided {
-            evidence.replace_lineage();
         }
     }
 
     async fn run_exchanges(self: Arc<Self>) {
-        let (mut map_version, mut peers) = (0, BTreeSet::new());
+        let mut exchanges: BTreeMap<NodeId, Task> = BTreeMap::new();
+        let mut first_activity_time = None;
+        let mut polls = self.create_poll_interval();
         for poll_index in (0..POLLS_PER_INTERVAL).cycle() {
-            let map = self.cluster_router.get_map();
-            if map.version != map_version {
-                (map_version, peers) = (map.version, list_peers(&map, self.node));
-            }
-            for &peer in &peers {
-                if self.evidence.lock().is_exchange_due(peer, poll_index == 0) {
-                    self.environment.spawn(self.clone().exchange_generation(peer)).detach();
+            let now = polls.tick().await;
+            let peers = list_peers(&self.cluster_router.get_map(), self.node);
+            let mut evidence = self.evidence.lock();
+            if self.has_activity.load(Ordering::Relaxed) {
+                let deadline =
+                    *first_activity_time.get_or_insert(now) + self.options.generation_interval;
+                if now >= deadline || peers.iter().all(|&peer| evidence.has_answer(peer)) {
+                    evidence.abandon_confirmation();
                 }
             }
-            sleep(self.options.generation_interval / POLLS_PER_INTERVAL).await;
+            exchanges.retain(|_, exchange| exchange.now_or_never().is_none());
+            for peer in
+                peers.into_iter().filter(|&peer| evidence.is_exchange_due(peer, poll_index == 0))
+            {
+                let start_exchange =
+                    || self.environment.spawn(self.clone().exchange_generation(peer));
+                exchanges.entry(peer).or_insert_with(start_exchange);
+            }
         }
+    }
+
+    fn create_poll_interval(&self) -> Interval {
+        let mut polls =
+            tokio::time::interval(self.options.generation_interval / POLLS_PER_INTERVAL);
+        polls.set_missed_tick_behavior(MissedTickBehavior::Skip);
+        polls
     }
 
     async fn exchange_generation(self: Arc<Self>, peer: NodeId) {

@@ -19,6 +19,9 @@ pub(super) struct VoterChange {
     /// A learner has caught up when it reaches this index, which was committed at `target_time`.
     target_index: u64,
     target_time: Instant,
+    /// The index of an empty entry after the last step. Once it is committed, a quorum durably knows
+    /// that the change is complete, and so needs no removed voter after a restart.
+    final_index: Option<u64>,
 }
 
 impl<S: StateMachine> Driver<S> {
@@ -33,7 +36,13 @@ impl<S: StateMachine> Driver<S> {
             return completion.complete(Err(RpcError::NotLeader { leader: self.get_leader() }));
         };
         let target_index = self.node.raft.raft_log.committed;
-        let change = VoterChange { voters, completion, target_index, target_time: Instant::now() };
+        let change = VoterChange {
+            voters,
+            completion,
+            target_index,
+            target_time: Instant::now(),
+            final_index: None,
+        };
         if let Some(superseded) = requests.voter_change.replace(change) {
             let error =
                 RpcError::Interrupted("a later membership change superseded this one".into());
@@ -53,14 +62,23 @@ impl<S: StateMachine> Driver<S> {
         if self.membership.is_joint() {
             return self.leave_joint_consensus();
         }
+        let committed_index = raft.raft_log.committed;
         let is_complete = |change: &mut VoterChange| {
-            self.membership.learners.is_empty()
-                && self.membership.list_voters() == change.voters.iter().copied().collect()
+            change.final_index.is_some_and(|index| index <= committed_index)
         };
         if let Some(change) = requests.voter_change.take_if(is_complete) {
             change.completion.complete(Ok(()));
         }
-        let Some(change) = &mut requests.voter_change else { return };
+        let Some(change @ VoterChange { final_index: None, .. }) = &mut requests.voter_change
+        else {
+            return;
+        };
+        if self.membership.learners.is_empty()
+            && self.membership.list_voters() == change.voters.iter().copied().collect()
+        {
+            change.final_index = Some(raft.raft_log.last_index() + 1);
+            return self.node.propose(Vec::new(), Vec::new()).expect("a leader accepts proposals");
+        }
         let (voters, target_index) = (change.voters.clone(), change.target_index);
         if change.target_time.elapsed() > self.host.options.slow_leader_timeout {
             (change.target_index, change.target_time) = (raft.raft_log.committed, Instant::now());
