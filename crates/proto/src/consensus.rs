@@ -25,7 +25,8 @@ pub struct ReplicaStatus {
     pub committed_index: u64,
     pub applied_index: u64,
     pub snapshot_index: u64,
-    /// Whether the replica leads, or has applied what the leader had committed a moment ago.
+    /// Whether the replica leads, or has applied what the leader had committed a moment ago. Its
+    /// reachable peers must also know its disk generation, which a bare majority needs to resume.
     pub is_caught_up: bool,
     /// A restarted replica takes no part in its group until these nodes answer or are lost (I9).
     pub awaited_nodes: Vec<NodeId>,

@@ -315,7 +315,7 @@ impl<S: StateMachine> Driver<S> {
             committed_index: self.node.raft.raft_log.committed,
             applied_index: *self.replica.applied_index.borrow(),
             snapshot_index: self.node.store().snapshot.position.index,
-            is_caught_up: self.is_caught_up(),
+            is_caught_up: self.is_caught_up() && self.is_witnessed(),
             awaited_nodes: self.list_awaited_nodes(),
         };
         *self.replica.driver.status.lock() = status;

@@ -87,6 +87,14 @@ impl Evidence {
             && reachable_peers.iter().all(|&peer| self.has_answer(peer))
     }
 
+    /// Returns whether `peer` would confirm the lineage after a power loss.
+    pub fn is_witnessed_by(&self, peer: NodeId) -> bool {
+        let is_current = |answer: &RememberedGeneration| {
+            answer.durable + MAX_GENERATION_LAG >= self.durable_record.generation
+        };
+        self.get_announcement(peer).is_some() && self.answers.get(&peer).is_some_and(is_current)
+    }
+
     /// Raises the generation unless no peer knows the current one, and returns whether it did.
     /// An isolated node commits nothing, and so stays close to what its peers remember.
     pub fn raise_generation(&mut self) -> bool {
@@ -105,10 +113,12 @@ impl Evidence {
     }
 
     /// Returns whether `peer` has yet to answer, or to learn the generation. With
-    /// `requires_durability`, it must also have stored it.
+    /// `requires_durability`, or if its disk lags, it must also have stored it.
     pub fn is_exchange_due(&self, peer: NodeId, requires_durability: bool) -> bool {
         self.answers.get(&peer).is_none_or(|answer| {
-            let known_generation = if requires_durability { answer.durable } else { answer.latest };
+            let lags = answer.durable + MAX_GENERATION_LAG <= answer.latest;
+            let known_generation =
+                if requires_durability || lags { answer.durable } else { answer.latest };
             self.get_announcement(peer) > Some(known_generation)
         })
     }
@@ -169,6 +179,7 @@ mod tests {
         let mut evidence = restart_with_answer(10, 3);
         assert!(!evidence.raise_generation());
         assert_eq!(evidence.get_announcement(PEER), None);
+        assert!(!evidence.is_witnessed_by(PEER));
     }
 
     #[test]

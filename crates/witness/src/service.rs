@@ -112,6 +112,12 @@ impl DiskWitness {
         self.shared.evidence.lock().record.lineage
     }
 
+    /// Returns whether this node and `peer` could resume alone after a power loss, as far as this
+    /// node's disk is concerned.
+    pub fn is_witnessed_by(&self, peer: NodeId) -> bool {
+        self.shared.evidence.lock().is_witnessed_by(peer)
+    }
+
     /// Returns whether a member that stored `lineage` before the restart has lost nothing, in the
     /// judgement of at least `reachable_peers`. The result may become true as answers arrive.
     pub fn is_intact(&self, lineage: Lineage, reachable_peers: &[NodeId]) -> bool {

@@ -19,6 +19,7 @@ impl<S: StateMachine> Driver<S> {
                 self.recovery = Some(recovery);
                 return;
             }
+            self.witness.record_activity();
             let (group, node) = (self.replica.group, self.host.node);
             tracing::debug!(%group, %node, is_waived = !is_up_to_date, ?recovery, "recovered");
             if self.get_leader().is_none() && self.membership.voters.first() == Some(&node) {
@@ -63,6 +64,13 @@ impl<S: StateMachine> Driver<S> {
         !silent.is_empty()
             && recovery.membership().has_quorum(|voter| !silent.contains(&voter))
             && self.lineage.is_some_and(|lineage| self.witness.is_intact(lineage, &reachable))
+    }
+
+    /// Returns whether each reachable voter would confirm the disk after a power loss.
+    pub(super) fn is_witnessed(&self) -> bool {
+        self.membership.voters.iter().all(|&voter| {
+            voter == self.host.node || self.is_silent(voter) || self.witness.is_witnessed_by(voter)
+        })
     }
 
     fn is_silent(&self, peer: NodeId) -> bool {
