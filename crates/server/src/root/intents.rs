@@ -73,13 +73,9 @@ async fn execute_intent(
             let unix_ms = context.environment.get_unix_ms();
             NamespaceCommand::FinishCreation { file, result, unix_ms }
         }
-        Intent::Delete => {
-            context
-                .call_group(
-                    file.group,
-                    &DeleteHistories { group: file.group, files: file.id..=file.id },
-                )
-                .await?;
+        Intent::Delete { last_id } => {
+            let request = DeleteHistories { group: file.group, files: file.id..=last_id };
+            context.call_group(file.group, &request).await?;
             NamespaceCommand::FinishDeletion { file }
         }
     };

@@ -69,7 +69,10 @@ pub(crate) enum ChangeProgress {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Intent {
     Create(Creation),
-    Delete,
+    /// Deletes the intent's file, and those after it up to `last_id`.
+    Delete {
+        last_id: FileId,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -118,11 +121,14 @@ impl Namespace {
             .range(FileKey { group, id: FileId(0) }..=FileKey { group, id: FileId(u64::MAX) })
     }
 
-    /// Acts as if `count` changes had been applied whose results are no longer known.
+    /// Acts as if `count` changes had been applied whose results are no longer known, and deletes
+    /// any histories that they created.
     pub(crate) fn skip_changes(&mut self, count: u64, map: &ClusterMap) {
         self.results.skip_revisions(count);
         for group in map.list_log_groups() {
-            *self.allocated_file_counts.entry(group).or_default() += count;
+            let first_file = self.allocate_files(group, 1);
+            let last_id = self.allocate_files(group, count).id;
+            self.intents.insert(first_file, Intent::Delete { last_id });
         }
     }
 
@@ -246,7 +252,7 @@ impl Namespace {
             None => self.choose_group(map),
         };
         require!(map.list_log_groups().any(|id| id == group), "log group {group} does not exist");
-        let file = self.allocate_file(group);
+        let file = self.allocate_files(group, 1);
         self.pending_paths.insert(creation.path.clone(), file);
         self.intents.insert(file, Intent::Create(creation));
         Ok(ChangeProgress::Pending { file })
@@ -263,9 +269,10 @@ impl Namespace {
         self.last_chosen_group
     }
 
-    fn allocate_file(&mut self, group: GroupId) -> FileKey {
+    /// Returns the last of `file_count` new IDs.
+    fn allocate_files(&mut self, group: GroupId, file_count: u64) -> FileKey {
         let count = self.allocated_file_counts.entry(group).or_default();
-        *count += 1;
+        *count += file_count;
         assert!(*count < 1 << FILE_COUNTER_BITS, "log group {group} has used all of its file IDs");
         FileKey { group, id: FileId(u64::from(group.0) << FILE_COUNTER_BITS | *count) }
     }
@@ -297,6 +304,7 @@ impl Namespace {
     }
 
     fn delete_files(&mut self, files: impl IntoIterator<Item = FileKey>) {
-        self.intents.extend(files.into_iter().map(|file| (file, Intent::Delete)));
+        self.intents
+            .extend(files.into_iter().map(|file| (file, Intent::Delete { last_id: file.id })));
     }
 }

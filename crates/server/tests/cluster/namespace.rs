@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::fixture::{TestCluster, call_root, read_text, run_cluster, wait_until_resolved};
 
-async fn wait_for_history_count(cluster: &TestCluster, client: &Client, expected: u64) {
+pub async fn wait_for_history_count(cluster: &TestCluster, client: &Client, expected: u64) {
     let endpoint = cluster.get_map().get_endpoint(cluster.get_node_id(0)).unwrap();
     wait_until_resolved(async || {
         let deadline = Instant::now() + Duration::from_secs(5);

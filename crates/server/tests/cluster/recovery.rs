@@ -8,6 +8,7 @@ use piecelog_proto::{ErrorKind, GroupId, NodeId, RpcError};
 use tokio::time::{Instant, sleep};
 
 use crate::fixture::{TestCluster, change_node, read_text, run_cluster};
+use crate::namespace::wait_for_history_count;
 
 async fn recover_groups(
     cluster: &TestCluster,
@@ -47,6 +48,7 @@ fn an_outdated_survivor_loses_only_what_it_missed_and_reuses_no_id() {
         assert_eq!(client.lookup("/missed").await.unwrap_err().kind, ErrorKind::NotFound);
         let file = client.create("/new", false).await.unwrap();
         assert!(!missed_keys.contains(&file.key()));
+        wait_for_history_count(cluster, &client, 2).await;
         assert!(old_handle.append("stale".into()).await.is_err());
         cluster.cut_power(0);
     });

@@ -67,8 +67,11 @@ impl Fixture {
     }
 
     fn list_deletions(&self) -> Vec<FileKey> {
-        let deletions =
-            self.namespace.intents.iter().filter(|(_, intent)| **intent == Intent::Delete);
+        let deletions = self
+            .namespace
+            .intents
+            .iter()
+            .filter(|(_, intent)| matches!(intent, Intent::Delete { .. }));
         deletions.map(|(&file, _)| file).collect()
     }
 }
