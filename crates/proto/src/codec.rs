@@ -1,6 +1,6 @@
 //! The binary encoding of messages and stored records.
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 pub use postcard::Error as DecodeError;
 
@@ -21,4 +21,15 @@ pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, DecodeError>
         (value, []) => Ok(value),
         _ => Err(DecodeError::DeserializeBadEncoding),
     }
+}
+
+/// Reads a map as a sequence of pairs, which has the same encoding. The maps of `imbl` need this,
+/// because they allocate for whatever length the input declares.
+pub fn deserialize_map<'de, D, M, T>(deserializer: D) -> Result<M, D::Error>
+where
+    D: Deserializer<'de>,
+    M: FromIterator<T> + IntoIterator<Item = T>,
+    T: Deserialize<'de>,
+{
+    Vec::deserialize(deserializer).map(M::from_iter)
 }

@@ -88,8 +88,10 @@ pub(crate) struct Namespace {
     pub(crate) tree: DirectoryTree,
     pub(crate) results: RecentResults,
     pub(crate) holds: Holds,
+    #[serde(deserialize_with = "piecelog_proto::codec::deserialize_map")]
     intents: OrdMap<FileKey, Intent>,
     /// The paths of the creations in `intents`.
+    #[serde(deserialize_with = "piecelog_proto::codec::deserialize_map")]
     pending_paths: OrdMap<StorePath, FileKey>,
     allocated_file_counts: BTreeMap<GroupId, u64>,
     last_chosen_group: GroupId,
