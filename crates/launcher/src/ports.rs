@@ -6,9 +6,9 @@ use std::ops::Range;
 
 use anyhow::{Context, Result};
 
-/// Linux takes the source ports of outgoing connections from 32768 upward. A node's port is below
-/// that, so that no connection occupies it while the node is stopped.
-const PORTS: Range<u16> = 10_000..32_768;
+/// The source ports of outgoing connections begin at 32768 by default, and at 16000 on some hosts.
+/// A node's port is below that, so that no connection occupies it while the node is stopped.
+const PORTS: Range<u16> = 10_000..16_000;
 const MAX_ATTEMPTS: usize = 1000;
 
 /// Reserves each TCP port by binding the UDP port with the same number. Until it is dropped, no
