@@ -1,4 +1,4 @@
-//! Chooses the storage group of each upload, and remembers which nodes to avoid.
+//! Chooses the storage group of each upload, and tracks the load and health of nodes.
 //!
 //! A client keeps to a few *preferred* groups, which bounds its connections. Rendezvous hashing
 //! with a random seed selects them, so clients spread evenly and new groups get their share. Each
@@ -38,6 +38,8 @@ pub(crate) struct Placement {
     preferred_groups: Vec<StorageGroupId>,
     loads: FxHashMap<StorageGroupId, GroupLoad>,
     suspicion_times: FxHashMap<NodeId, Instant>,
+    /// The bytes that each node has been asked for and has not delivered.
+    pending_fetch_bytes: FxHashMap<NodeId, usize>,
 }
 
 impl Placement {
@@ -50,6 +52,7 @@ impl Placement {
             preferred_groups: Vec::new(),
             loads: FxHashMap::default(),
             suspicion_times: FxHashMap::default(),
+            pending_fetch_bytes: FxHashMap::default(),
         }
     }
 
@@ -90,12 +93,20 @@ impl Placement {
         self.loads.entry(group).or_default()
     }
 
+    pub(crate) fn get_pending_fetch_bytes(&mut self, node: NodeId) -> &mut usize {
+        self.pending_fetch_bytes.entry(node).or_default()
+    }
+
     pub(crate) fn generate_seed(&mut self) -> u64 {
         self.rng.next_u64()
     }
 
     pub(crate) fn suspect_node(&mut self, node: NodeId) {
         self.suspicion_times.insert(node, Instant::now());
+    }
+
+    pub(crate) fn clear_suspicion(&mut self, node: NodeId) {
+        self.suspicion_times.remove(&node);
     }
 
     pub(crate) fn is_suspected(&self, node: NodeId) -> bool {

@@ -3,6 +3,7 @@
 //! A fragment that one holder fails to deliver is requested from the next (I4). So are the
 //! fragments of a slow batch, whose own request stays open.
 
+use std::cmp::Reverse;
 use std::future::poll_fn;
 use std::iter;
 use std::task::Poll;
@@ -60,6 +61,10 @@ pub(crate) async fn fetch_fragments(
             Err(_) => fetch.hedge_request(slowest_index)?,
         }
     }
+    // An original request that is still open has lost against its hedge.
+    for request in fetch.requests.iter().filter(|request| !request.is_hedge) {
+        session.placement.lock().suspect_node(request.batch.node);
+    }
     Ok(fetch.states.into_iter().filter_map(|state| state.data).collect())
 }
 
@@ -71,7 +76,7 @@ struct Fetch<'a> {
     deadline: Instant,
     states: Vec<FragmentState>,
     missing_count: usize,
-    requests: Vec<OpenRequest>,
+    requests: Vec<OpenRequest<'a>>,
     last_error: Option<RpcError>,
 }
 
@@ -102,7 +107,8 @@ impl Batch {
     }
 }
 
-struct OpenRequest {
+struct OpenRequest<'a> {
+    session: &'a Session,
     batch: Batch,
     call: Call<FetchFragments>,
     start_time: Instant,
@@ -110,7 +116,14 @@ struct OpenRequest {
     is_hedge: bool,
 }
 
-impl Fetch<'_> {
+impl Drop for OpenRequest<'_> {
+    fn drop(&mut self) {
+        *self.session.placement.lock().get_pending_fetch_bytes(self.batch.node) -=
+            self.batch.byte_count;
+    }
+}
+
+impl<'a> Fetch<'a> {
     /// Asks one more holder for each of the fragments that is still missing.
     fn request_fragments(
         &mut self,
@@ -142,7 +155,8 @@ impl Fetch<'_> {
         Ok(())
     }
 
-    /// Prefers healthy nodes, then current members, then nodes that get a batch anyway.
+    /// Prefers healthy nodes, then current members, then nodes that get a batch anyway, then the
+    /// node with the fewest pending bytes.
     fn choose_holder(&self, fragment_index: usize, batches: &[Batch]) -> Option<NodeId> {
         let group = self.map.storage_groups.get(&self.fragments[fragment_index].storage_group)?;
         let mut placement = self.session.placement.lock();
@@ -155,7 +169,8 @@ impl Fetch<'_> {
                 let is_healthy = self.map.nodes.get(&node)?.is_up && !placement.is_suspected(node);
                 let is_current = group.current.members.contains(&node);
                 let has_batch = batches.iter().any(|batch| batch.is_open_for(node));
-                Some((is_healthy, is_current, has_batch, compute_rank(seed, node.0), node))
+                let load = Reverse(*placement.get_pending_fetch_bytes(node));
+                Some((is_healthy, is_current, has_batch, load, compute_rank(seed, node.0), node))
             });
         candidates.max().map(|(.., node)| node)
     }
@@ -169,10 +184,12 @@ impl Fetch<'_> {
         let start_time = Instant::now();
         let hedge_time =
             start_time + self.session.hedge_policy.lock().get_delay(batch.get_transfer());
-        self.requests.push(OpenRequest { batch, call, start_time, hedge_time, is_hedge });
+        let session = self.session;
+        *session.placement.lock().get_pending_fetch_bytes(batch.node) += batch.byte_count;
+        self.requests.push(OpenRequest { session, batch, call, start_time, hedge_time, is_hedge });
     }
 
-    async fn wait_for_response(&mut self) -> (OpenRequest, Response) {
+    async fn wait_for_response(&mut self) -> (OpenRequest<'a>, Response) {
         poll_fn(|context| {
             for index in 0..self.requests.len() {
                 if let Poll::Ready(response) = self.requests[index].call.poll_unpin(context) {
@@ -184,16 +201,21 @@ impl Fetch<'_> {
         .await
     }
 
-    fn handle_response(&mut self, request: OpenRequest, response: Response) -> Result<()> {
-        let OpenRequest { batch, start_time, is_hedge, .. } = request;
+    fn handle_response(&mut self, request: OpenRequest<'_>, response: Response) -> Result<()> {
+        let OpenRequest { ref batch, start_time, is_hedge, .. } = request;
         for &index in &batch.fragment_indexes {
             self.states[index].open_request_count -= 1;
         }
         match response {
             Ok((statuses, payload)) => {
-                self.accept_fragments(&batch, &statuses, payload);
+                self.accept_fragments(batch, &statuses, payload);
                 let (transfer, latency) = (batch.get_transfer(), start_time.elapsed());
-                self.session.hedge_policy.lock().record_success(transfer, latency, is_hedge);
+                let mut policy = self.session.hedge_policy.lock();
+                // One late response must not take a node's share of a scan away for seconds.
+                if latency < policy.get_delay(transfer) {
+                    self.session.placement.lock().clear_suspicion(batch.node);
+                }
+                policy.record_success(transfer, latency, is_hedge);
             }
             Err(RpcError::Failed(error)) if error.kind == ErrorKind::PermissionDenied => {
                 return Err(error);
@@ -203,7 +225,7 @@ impl Fetch<'_> {
                 self.last_error = Some(error);
             }
         }
-        self.request_fragments(batch.fragment_indexes, false)
+        self.request_fragments(batch.fragment_indexes.iter().copied(), false)
     }
 
     fn accept_fragments(&mut self, batch: &Batch, statuses: &[FragmentStatus], mut payload: Bytes) {
@@ -230,7 +252,6 @@ impl Fetch<'_> {
         let now = Instant::now();
         let request = &mut self.requests[request_index];
         request.hedge_time = now + request.start_time.elapsed();
-        self.session.placement.lock().suspect_node(request.batch.node);
 
         let mut indexes = request.batch.fragment_indexes.clone();
         indexes.retain(|&index| {
