@@ -18,8 +18,8 @@ use crate::error::{Result, convert_error};
 use crate::mount::Mount;
 use crate::nodes::Node;
 
-/// Programs size their buffers by `st_blksize`. The kernel never splits a write of this size.
-const PREFERRED_IO_BYTES: u32 = 512 << 10;
+/// `st_blksize`, by which programs such as `cp` size their buffers.
+const PREFERRED_IO_BYTES: u32 = 1 << 20;
 const STATFS_BLOCK_BYTES: u32 = 4096;
 /// Every MPI rank calls `statfs` when it opens a file, and an answer needs a request to every node.
 const SPACE_TTL: Duration = Duration::from_secs(30);

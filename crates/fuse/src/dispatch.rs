@@ -193,10 +193,12 @@ impl AsyncFilesystem for Dispatcher {
         offset: u64,
         size: u32,
         _: OpenFlags,
-        _: Option<LockOwner>,
+        owner: Option<LockOwner>,
     ) -> Result<ReadResponse> {
         let open_file = self.0.files.get_item(handle)?;
-        open_file.read_range(context.pid(), offset, size.into()).await.map(ReadResponse::new)
+        // The kernel names an owner only in direct I/O.
+        let thread_id = owner.map(|_| context.pid());
+        open_file.read_range(thread_id, offset, size.into()).await.map(ReadResponse::new)
     }
 
     async fn write(

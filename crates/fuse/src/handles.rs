@@ -88,15 +88,21 @@ impl OpenFile {
         }
     }
 
+    /// `thread_id` is `None` for a read into the page cache, which belongs to no system call.
     pub(crate) async fn read_range(
         &self,
-        thread_id: u32,
+        thread_id: Option<u32>,
         offset: u64,
         length: u64,
     ) -> Result<Bytes> {
-        match &self.access {
-            Access::Snapshot(prefetcher, _) => prefetcher.read_range(offset, length).await,
-            Access::Latest(writer) => writer.read_part(&self.file, thread_id, offset, length).await,
+        match (&self.access, thread_id) {
+            (Access::Snapshot(prefetcher, _), _) => prefetcher.read_range(offset, length).await,
+            (Access::Latest(writer), Some(thread_id)) => {
+                writer.read_part(&self.file, thread_id, offset, length).await
+            }
+            (Access::Latest(_), None) => {
+                Ok(self.file.read(offset, length).await.map_err(convert_error)?.data)
+            }
         }
     }
 

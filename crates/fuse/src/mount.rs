@@ -19,10 +19,10 @@ pub struct MountOptions {
     /// times faster (journal/mount.md). It is off because a tag would miss the writes of a program
     /// that never calls fsync; turn it on for programs that close or sync after each step.
     pub batch_writes: bool,
-    /// Accepts a large write whose length cannot be determined, as several versions. It is off
-    /// because other writes may then land in the middle of it (journal/mount.md); turn it on for
-    /// io_uring, or where the mount may not inspect its callers, if writers never overlap.
-    pub allow_split_writes: bool,
+    /// Accepts calls whose length cannot be determined. It is off because other writes may then
+    /// land in the middle of a large call (journal/mount.md); turn it on for io_uring, or where the
+    /// mount may not trace its callers, if no concurrent calls overlap or append.
+    pub allow_split_calls: bool,
     pub allow_other: bool,
     pub read_only: bool,
 }

@@ -34,11 +34,6 @@ impl SystemCall {
     }
 }
 
-/// Returns whether a request of `length` bytes may be only a part of one contiguous buffer.
-pub(crate) fn is_full_request(length: u64) -> bool {
-    length + rustix::param::page_size() as u64 > u64::from(MAX_REQUEST_BYTES)
-}
-
 /// Describes the call of `thread_id` whose first request has `length` bytes at `offset`.
 pub(crate) async fn inspect_call(
     thread_id: u32,

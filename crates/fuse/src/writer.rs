@@ -17,7 +17,7 @@ use crate::batch::{Batch, PendingVersion};
 use crate::error::{Result, convert_error};
 use crate::mount::MountOptions;
 use crate::prefetch::Prefetcher;
-use crate::system_call::{SystemCall, inspect_call, is_full_request};
+use crate::system_call::{SystemCall, inspect_call};
 
 /// One write request from the kernel.
 pub(crate) struct WritePart {
@@ -28,7 +28,7 @@ pub(crate) struct WritePart {
 }
 
 pub(crate) struct Writer {
-    allow_split_writes: bool,
+    allow_split_calls: bool,
     /// The unfinished call of each thread.
     writes: Mutex<FxHashMap<u32, WriteCall>>,
     reads: Mutex<FxHashMap<u32, ReadCall>>,
@@ -56,7 +56,7 @@ struct ReadCall {
 impl Writer {
     pub(crate) fn new(options: MountOptions) -> Self {
         Self {
-            allow_split_writes: options.allow_split_writes,
+            allow_split_calls: options.allow_split_calls,
             writes: Mutex::default(),
             reads: Mutex::default(),
             batch: options.batch_writes.then(Default::default),
@@ -92,8 +92,7 @@ impl Writer {
             Some(call) => call,
             None => {
                 self.commit_batch().await?;
-                let call = inspect_call(thread_id, offset, length).await;
-                let byte_count = call.map_or(length, |call| call.byte_count);
+                let byte_count = self.describe_call(thread_id, offset, length).await?.byte_count;
                 if byte_count == length {
                     return Ok(file.read(offset, length).await.map_err(convert_error)?.data);
                 }
@@ -137,22 +136,22 @@ impl Writer {
         self.failure.get().copied().map_or(Ok(()), Err)
     }
 
+    async fn describe_call(&self, thread_id: u32, offset: u64, length: u64) -> Result<SystemCall> {
+        inspect_call(thread_id, offset, length).await.or_else(|error| {
+            if self.allow_split_calls {
+                return Ok(SystemCall::new(length));
+            }
+            tracing::error!(
+                thread_id,
+                "refusing a call whose length is unknown ({error}); give the mount CAP_SYS_PTRACE, \
+                 or pass --allow-split-calls"
+            );
+            Err(Errno::EPERM)
+        })
+    }
+
     async fn begin_write(&self, part: &WritePart) -> Result<WriteCall> {
-        let (thread_id, length) = (part.thread_id, part.data.len() as u64);
-        let call = match inspect_call(thread_id, part.offset, length).await {
-            Ok(call) => call,
-            Err(_) if !is_full_request(length) || self.allow_split_writes => {
-                SystemCall::new(length)
-            }
-            Err(error) => {
-                tracing::error!(
-                    thread_id,
-                    "refusing a write of at least {length} bytes, because its full length is unknown \
-                     ({error}); give the mount CAP_SYS_PTRACE, or pass --allow-split-writes"
-                );
-                return Err(Errno::EMSGSIZE);
-            }
-        };
+        let call = self.describe_call(part.thread_id, part.offset, part.data.len() as u64).await?;
         let remainder =
             ByteRange::from_offset(part.offset, call.byte_count).map_err(|_| Errno::EFBIG)?;
         let is_append = part.is_append || call.is_append;

@@ -74,6 +74,8 @@ def test_shared_mapping_of_a_writable_descriptor_is_refused(path, file):
     with path.open("r+b") as stream, pytest.raises(OSError) as error:
         mmap.mmap(stream.fileno(), 4096)
     assert error.value.errno == errno.ENODEV
+    with path.open("r+b") as stream:
+        assert mmap.mmap(stream.fileno(), 4096, access=mmap.ACCESS_COPY).read() == bytes(4096)
 
 
 def test_path_names_a_version_or_tag(path, file):
@@ -120,15 +122,16 @@ def test_fenced_descriptor_cannot_complete_a_large_write(path, file):
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root has a capability to drop")
-def test_large_write_of_unknown_length_is_refused_by_default(start_mount, file):
+def test_call_of_unknown_length_is_refused_by_default(start_mount, file):
+    file.write(0, b"data")
     path = start_mount(launcher=WITHOUT_PTRACE).path / file.path[1:]
-    path.write_bytes(b"small")
-    with path.open("ab", buffering=0) as stream, pytest.raises(OSError) as error:
-        stream.write(bytes(3 * MIB))
-    assert error.value.errno == errno.EMSGSIZE
-    assert file.read() == (1, b"small")
+    with path.open("r+b", buffering=0) as stream:
+        for operation in (lambda: stream.write(b"x"), stream.read):
+            with pytest.raises(PermissionError):
+                operation()
+    assert path.read_bytes() == b"data"
 
-    path = start_mount("--allow-split-writes", launcher=WITHOUT_PTRACE).path / file.path[1:]
+    path = start_mount("--allow-split-calls", launcher=WITHOUT_PTRACE).path / file.path[1:]
     path.write_bytes(bytes(3 * MIB))
     assert file.read().data == bytes(3 * MIB)
 

@@ -18,10 +18,10 @@ pub struct MountCommand {
     /// durable nor visible
     #[arg(long)]
     batch_writes: bool,
-    /// Store a large write as several versions if its length cannot be determined, instead of
-    /// refusing it
+    /// Accept calls whose length cannot be determined, although a large write then becomes several
+    /// versions and a large read may span versions
     #[arg(long)]
-    allow_split_writes: bool,
+    allow_split_calls: bool,
     /// Let other users access the mount, subject to file modes
     #[arg(long)]
     allow_other: bool,
@@ -32,9 +32,9 @@ pub struct MountCommand {
 
 impl MountCommand {
     pub fn run(self, options: &GlobalOptions) -> Result<()> {
-        let Self { directory, batch_writes, allow_split_writes, allow_other, read_only } = self;
+        let Self { directory, batch_writes, allow_split_calls, allow_other, read_only } = self;
         let mount_options =
-            MountOptions { batch_writes, allow_split_writes, allow_other, read_only };
+            MountOptions { batch_writes, allow_split_calls, allow_other, read_only };
         let access = load_config(options.config.as_deref())?;
         run_service(async {
             let environment = Environment::from_current_runtime();
