@@ -1,0 +1,66 @@
+# The mount
+
+Figures are from `scripts/measure_mount.py` at 4fc54a0, on an otherwise idle 32-core AMD EPYC VM
+with a local three-node cluster, TLS, 1 s retention and cached data.
+
+## One version per reader
+
+The kernel has one page cache and one size per inode, but two readers of a file may hold different
+versions.
+
+| Option | Result |
+|---|---|
+| One inode per file, direct I/O | `mmap` still uses the shared page cache, and `fstat` names no descriptor |
+| One inode per version | A lookup does not know whether a reader or a writer will open it |
+| **A new inode for every lookup** | Chosen. Each open has its own cache, size and write lock, so appends and extending writes also run in parallel. It costs a second lookup per open, and readers share no pages |
+
+## Cached or direct reads
+
+| MB/s by size of call, median of 5 | 1 MiB | 16 MiB | 256 MiB |
+|---|---|---|---|
+| Read: native, mount | 611, 885 | 925, 793 | 1,865, 871 |
+| Write: native, mount | 228, 202 | 483, 514 | 705, 669 |
+
+Very large reads reach only 47% of the native client. The reading thread is saturated by page cache
+work: on a shared machine, `dd` got 1.0-1.2 GB/s, and 1.5-1.8 GB/s with `O_DIRECT`.
+
+Direct I/O for all readers needs `FUSE_DIRECT_IO_ALLOW_MMAP` to keep `mmap` working. That flag
+applies to the whole mount, so it also permits writable shared mappings, whose writeback overwrites
+other writers' bytes in the same page. Refusing the writeback would lose the data instead. The mount
+keeps the slower reads, and such a mapping fails at once.
+
+## Whole calls
+
+`/proc/TID/syscall` gives the length of a call. Where it cannot be read:
+
+| Option | Result |
+|---|---|
+| Commit each request | Large appends interleave, without an error |
+| Return a short write | Exact, but many programs ignore the count on a regular file |
+| Refuse only requests of the maximum size | Built first. Wrong: a `writev` splits after 256 buffers, which may be 256 bytes |
+| Detect a second part from the counters in `/proc/TID/io` | Not built. It too ends in a short write |
+| **Refuse every such call, unless `--allow-split-calls`** | Chosen |
+
+A commit that fails on the last part cannot be reported as an error: the kernel returns the earlier
+parts as a short write. The descriptor therefore fails from then on.
+
+## Locks
+
+The kernel sends the release of a `flock` after `close` has returned, so a program that reopens a
+file could conflict with itself. A non-blocking `flock` waits 250 ms for that reason.
+
+Writes under a lock first went through the lock holder's handle. That handle also carried its fence
+count, so a fenced descriptor could write while a newer one held a lock. They now share only the lease.
+
+## Batching
+
+Seconds to replay traces of 16 ranks through two mounts, one run each:
+
+| Trace | Default | `--batch-writes` |
+|---|---|---|
+| Fortran direct access, rows of about 720 B | 12.14 | 1.00 |
+| Independent HDF5 | 12.19 | 0.97 |
+| Independent ROMIO with sieving and locks | 2.58 | 2.62 |
+| Collective MPI-IO | 0.20 | 0.20 |
+
+Batching stays optional, because Fortran never calls `fsync` and a tag would miss its writes.
