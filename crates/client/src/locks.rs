@@ -18,6 +18,15 @@ impl File {
         Ok(file)
     }
 
+    /// Returns this handle, with its own fence count, bound to the lease of `other`.
+    #[must_use]
+    pub fn share_lease(&self, other: &Self) -> Self {
+        assert_eq!(self.key.group, other.key.group, "a lease belongs to one log group");
+        let mut file = self.clone();
+        file.bound_lease = other.bound_lease.clone();
+        file
+    }
+
     pub fn get_bound_lease_id(&self) -> Option<LeaseId> {
         self.bound_lease.as_ref().map(|lease| lease.id)
     }

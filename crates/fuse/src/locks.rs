@@ -175,7 +175,7 @@ impl LockTable {
                     || Some(holder.last_request.owner) == owner
             });
         let oldest = binding_holders.min_by_key(|holder| holder.file.get_bound_lease_id());
-        oldest.map_or(&open_file.file, |holder| &holder.file).clone()
+        open_file.file.share_lease(oldest.map_or(&open_file.file, |holder| &holder.file))
     }
 
     pub(crate) fn find_last_lost_lease(&self, key: FileKey) -> Option<LeaseId> {

@@ -76,6 +76,17 @@ def test_killed_process_releases_its_lock(paths):
         fcntl.lockf(stream, fcntl.LOCK_EX | fcntl.LOCK_NB)
 
 
+def test_lock_of_a_new_descriptor_does_not_lift_the_fence_of_an_old_one(path, file):
+    with path.open("r+b", buffering=0) as old:
+        file.restore(0, fence=True)
+        with path.open("r+b", buffering=0) as new:
+            fcntl.lockf(new, fcntl.LOCK_EX)
+            new.write(b"new")
+            with pytest.raises(OSError) as error:
+                old.write(b"old")
+    assert (error.value.errno, file.read().data) == (errno.ESTALE, b"new")
+
+
 def test_holder_whose_lease_expired_cannot_write(private_cluster, start_mount):
     paused_mount, other_mount = (start_mount(cluster=private_cluster) for _ in range(2))
     with (

@@ -132,9 +132,14 @@ fn an_append_whose_response_is_lost_applies_once() {
         assert_eq!(result.unwrap().version, Version(2));
 
         block_log_responses(cluster, true);
-        assert_eq!(file.append(" third".into()).await.unwrap_err().kind, ErrorKind::OutcomeUnknown);
+        let error = file.append(" third".into()).await.unwrap_err();
         block_log_responses(cluster, false);
-        assert_eq!(read_text(file).await.unwrap(), "first second third");
+        let text = read_text(file).await.unwrap();
+        assert_eq!(
+            (error.kind, &*text),
+            (ErrorKind::OutcomeUnknown, "first second third"),
+            "{error}"
+        );
     });
 }
 
