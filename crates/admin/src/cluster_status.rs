@@ -74,6 +74,8 @@ pub struct RaftGroupStatus {
     pub members: Vec<String>,
     /// The number of members that answered and may vote.
     pub available_member_count: usize,
+    /// The number of available members that have also caught up with the leader.
+    pub caught_up_member_count: usize,
     /// The counters of a log group, from its leader or else from any member.
     pub log: Option<LogGroupStatus>,
 }
@@ -148,7 +150,7 @@ impl ClusterStatus {
     /// Returns whether every group would remain available after the failure of any one node.
     pub fn is_fully_redundant(&self) -> bool {
         let mut storage_groups = self.storage_groups.iter();
-        self.raft_groups.iter().all(|group| group.available_member_count == group.members.len())
+        self.raft_groups.iter().all(|group| group.caught_up_member_count == group.members.len())
             && storage_groups.all(|group| {
                 group.available_member_count == group.members.len() && !group.is_changing
             })
@@ -196,7 +198,8 @@ impl RaftGroupStatus {
             leader: leader.map(|(node, _)| node.name.clone()),
             term,
             members: members.map(|node| node.name.clone()).collect(),
-            available_member_count: available.count(),
+            available_member_count: available.clone().count(),
+            caught_up_member_count: available.filter(|(_, replica)| replica.is_caught_up).count(),
             log: logs.max_by_key(|log| log.is_leader).cloned(),
         }
     }
