@@ -18,6 +18,11 @@ use crate::index::{SegmentId, StoredPiece};
 use crate::piece::Piece;
 use crate::record::{self, FooterEntry, MAX_ENTRY_BYTES};
 
+/// Batches with at most this much data are written over zeros. For larger ones, writing every block
+/// twice would cost more bandwidth than the latency is worth.
+const SMALL_BATCH_BYTES: u64 = 16 << 10;
+const ZERO_FILL_BYTES: u64 = 256 << 10;
+
 /// The segment that is being created for the next writer of a disk that needs one.
 pub(crate) type SpareSegment = Arc<Mutex<Option<Task<io::Result<OpenSegment>>>>>;
 
@@ -91,6 +96,7 @@ impl Appender {
         segment: &mut OpenSegment,
         pieces: &[Piece],
     ) -> io::Result<Vec<StoredPiece>> {
+        self.extend_with_zeros(segment, pieces).await?;
         let infos: Vec<_> = pieces.iter().map(Piece::compute_info).collect();
         let (body, records) = (vec![codec::encode(&infos).into()], record::encode_records(pieces));
         let writer = &mut segment.writer;
@@ -106,6 +112,25 @@ impl Appender {
         metadata.written_bytes += batch_bytes;
         metadata.file_length = metadata.file_length.max(writer.end_offset());
         Ok(entries.iter().map(|entry| entry.locate_in(segment.id)).collect())
+    }
+
+    /// Extends a new file well ahead of a small batch. An fdatasync that allocates blocks takes twice
+    /// as long, and this way only one of many does.
+    async fn extend_with_zeros(&self, segment: &OpenSegment, pieces: &[Piece]) -> io::Result<()> {
+        let data_bytes: u64 = pieces.iter().map(|piece| piece.data.len() as u64).sum();
+        let file_length = self.catalog.lock().get_segment_mut(segment.id).file_length;
+        let start_offset = file_length.max(segment.writer.end_offset());
+        let end_offset = segment.capacity_bytes.min(start_offset + ZERO_FILL_BYTES);
+        let has_space =
+            segment.writer.end_offset() + compute_batch_length(data_bytes) <= file_length;
+        if data_bytes > SMALL_BATCH_BYTES || has_space || end_offset <= start_offset {
+            return Ok(());
+        }
+        let zeros = vec![0; (end_offset - start_offset) as usize];
+        segment.writer.file().write_at(start_offset, vec![zeros.into()]).await?;
+        self.disk.counters.written_bytes.fetch_add(end_offset - start_offset, Relaxed);
+        self.catalog.lock().get_segment_mut(segment.id).file_length = end_offset;
+        Ok(())
     }
 
     async fn open_segment(&self) -> io::Result<OpenSegment> {
