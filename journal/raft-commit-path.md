@@ -55,6 +55,8 @@ overwrite expensive. On a shared machine, write plus fdatasync took 185 µs afte
   The request to take over now directly follows the last entry, and the target defers it until its fsync ends.
 - A fixed depth makes commands wait for a whole round trip on such a network. One more entry is therefore
   allowed every 20 ms.
+- Even so, the longest write took 1,396 ms, because whatever the slow leader decides reaches the others
+  400 ms late. The followers now discard its messages when their delay jumps, and elect as if it were silent.
 
 ## A full disk
 

@@ -5,6 +5,7 @@
 //! each add one concern to [`Driver`].
 
 mod commands;
+mod delay_filter;
 mod elections;
 mod peers;
 mod persistence;

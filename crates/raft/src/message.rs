@@ -31,6 +31,7 @@ pub(crate) struct Envelope {
     pub group: GroupId,
     pub sender: NodeId,
     pub sender_incarnation: Incarnation,
+    pub sender_uptime: Duration,
     /// Any other incarnation of the recipient discards the content.
     pub recipient_incarnation: Option<Incarnation>,
     pub content: Content,

@@ -11,6 +11,7 @@ use raft::eraftpb::{Message, MessageType};
 use tokio::time::Instant;
 
 use super::Driver;
+use super::delay_filter::DelayFilter;
 use crate::StateMachine;
 use crate::message::{Content, Envelope, Incarnation, RaftMessage};
 
@@ -24,6 +25,7 @@ pub(super) struct Peer {
     /// The round-trip time between the peer and its nearest voter.
     pub best_round_trip: Option<Duration>,
     pub is_caught_up: bool,
+    delay_filter: DelayFilter,
 }
 
 impl<S: StateMachine> Driver<S> {
@@ -37,7 +39,7 @@ impl<S: StateMachine> Driver<S> {
         let peer = self.peers.entry(sender).or_default();
         peer.contact_time = is_current.then(Instant::now);
         if peer.incarnation.replace(incarnation).is_some_and(|old| old != incarnation) {
-            peer.is_caught_up = false;
+            (peer.is_caught_up, peer.delay_filter) = (false, DelayFilter::default());
             self.reset_peer(sender);
         }
         if let Some(recovery) = &mut self.recovery
@@ -52,11 +54,22 @@ impl<S: StateMachine> Driver<S> {
             Content::Raft(message) => {
                 if let Some(message) = message.into_raft(sender, self.host.node)
                     && self.is_message_permitted(&message)
+                    && self.check_delay(&message, envelope.sender_uptime)
                 {
                     self.handle_message(message);
                 }
             }
         }
+    }
+
+    /// Returns false for a message of a leader that has suddenly become slow.
+    fn check_delay(&mut self, message: &Message, sender_uptime: Duration) -> bool {
+        if !matches!(message.msg_type, MessageType::MsgAppend | MessageType::MsgHeartbeat) {
+            return true;
+        }
+        let byte_count = message.entries.iter().map(|entry| entry.data.len()).sum();
+        let filter = &mut self.peers.entry(NodeId(message.from)).or_default().delay_filter;
+        filter.accept_message(sender_uptime, byte_count, self.host.options.election_timeout)
     }
 
     /// Discards everything that stems from another incarnation of `peer`.
@@ -117,6 +130,7 @@ impl<S: StateMachine> Driver<S> {
             group: self.replica.group,
             sender: self.host.node,
             sender_incarnation: self.incarnation,
+            sender_uptime: self.host.start_time.elapsed(),
             recipient_incarnation: self.peers.get(&recipient).and_then(|peer| peer.incarnation),
             content,
         };

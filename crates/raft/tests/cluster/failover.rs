@@ -51,6 +51,13 @@ fn a_leader_with_a_slow_network_is_replaced() {
 }
 
 #[test]
+fn a_leader_with_a_very_slow_network_is_replaced_like_a_silent_one() {
+    for latency in [250, 400].map(Duration::from_millis) {
+        check_failover(750, |cluster| cluster.simulation.network.set_added_latency("1", latency));
+    }
+}
+
+#[test]
 fn a_leader_with_a_slow_disk_delays_no_command_and_is_replaced() {
     run_cluster(0, async |cluster| {
         assert_eq!(cluster.wait_for_leader().await, 1);

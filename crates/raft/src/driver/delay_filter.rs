@@ -1,0 +1,41 @@
+//! Discards a leader's messages for a moment when their delay jumps.
+//!
+//! Late heartbeats would keep a suddenly slow leader in its role, and its own request for a transfer
+//! would be just as late. Without them, the followers replace it like a silent one. To Raft this is
+//! message loss, so safety does not depend on the clocks.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+/// A larger message may be late merely because of its size, and then would be every time.
+const MAX_DISCARDED_BYTES: usize = 16 << 10;
+
+#[derive(Default)]
+pub(super) struct DelayFilter {
+    /// The arrival time of the last accepted message, and the sender's uptime in it.
+    last_accepted: Option<(Instant, Duration)>,
+}
+
+impl DelayFilter {
+    /// Returns whether to handle a message. If no election succeeds, the new delay becomes normal.
+    pub fn accept_message(
+        &mut self,
+        sender_uptime: Duration,
+        byte_count: usize,
+        election_timeout: Duration,
+    ) -> bool {
+        if let Some((last_time, last_uptime)) = self.last_accepted {
+            let silence = last_time.elapsed();
+            let added_delay = silence.saturating_sub(sender_uptime.saturating_sub(last_uptime));
+            if added_delay > election_timeout / 2
+                && silence < election_timeout * 2
+                && byte_count <= MAX_DISCARDED_BYTES
+            {
+                return false;
+            }
+        }
+        self.last_accepted = Some((Instant::now(), sender_uptime));
+        true
+    }
+}
