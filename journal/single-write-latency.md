@@ -28,8 +28,9 @@ The wrong guess was that the hops to and from the blocking pool dominate. Removi
 0.1 ms. The largest single cost was that a lightly loaded store never has a file to recycle, so each
 fdatasync allocated blocks: 298 µs instead of 136 µs for 8 KiB, in a probe on a shared machine.
 
-Zeros double the bytes written into new files, so only batches of at most 16 KiB get them. Their effect on
-throughput was not measured.
+Zeros double the bytes written into new files, so they start only after eight consecutive batches of at
+most 16 KiB. A first version reacted to any small batch, and failed the test of write amplification. Their
+effect on throughput was not measured.
 
 Even without any thread handoff inside a node, the write takes more than 1.2 ms. Reaching the target needs
 fewer steps in sequence, not a faster runtime.

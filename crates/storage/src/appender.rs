@@ -21,6 +21,8 @@ use crate::record::{self, FooterEntry, MAX_ENTRY_BYTES};
 /// Batches with at most this much data are written over zeros. For larger ones, writing every block
 /// twice would cost more bandwidth than the latency is worth.
 const SMALL_BATCH_BYTES: u64 = 16 << 10;
+/// Zeros are written only after this many small batches in a row, so that large ones rarely follow.
+const MIN_SMALL_BATCH_COUNT: u32 = 8;
 const ZERO_FILL_BYTES: u64 = 256 << 10;
 
 /// The segment that is being created for the next writer of a disk that needs one.
@@ -31,6 +33,8 @@ pub(crate) struct OpenSegment {
     writer: SegmentWriter,
     capacity_bytes: u64,
     footer: Vec<FooterEntry>,
+    /// The number of small batches since the last large one.
+    small_batch_count: u32,
 }
 
 impl OpenSegment {
@@ -116,14 +120,23 @@ impl Appender {
 
     /// Extends a new file well ahead of a small batch. An fdatasync that allocates blocks takes twice
     /// as long, and this way only one of many does.
-    async fn extend_with_zeros(&self, segment: &OpenSegment, pieces: &[Piece]) -> io::Result<()> {
+    async fn extend_with_zeros(
+        &self,
+        segment: &mut OpenSegment,
+        pieces: &[Piece],
+    ) -> io::Result<()> {
         let data_bytes: u64 = pieces.iter().map(|piece| piece.data.len() as u64).sum();
+        segment.small_batch_count =
+            if data_bytes > SMALL_BATCH_BYTES { 0 } else { segment.small_batch_count + 1 };
+        if segment.small_batch_count < MIN_SMALL_BATCH_COUNT {
+            return Ok(());
+        }
         let file_length = self.catalog.lock().get_segment_mut(segment.id).file_length;
         let start_offset = file_length.max(segment.writer.end_offset());
         let end_offset = segment.capacity_bytes.min(start_offset + ZERO_FILL_BYTES);
         let has_space =
             segment.writer.end_offset() + compute_batch_length(data_bytes) <= file_length;
-        if data_bytes > SMALL_BATCH_BYTES || has_space || end_offset <= start_offset {
+        if has_space || end_offset <= start_offset {
             return Ok(());
         }
         let zeros = vec![0; (end_offset - start_offset) as usize];
@@ -167,7 +180,7 @@ async fn create_segment(
     let capacity_bytes =
         if disk.is_full_length(file_length) { file_length } else { disk.options.segment_bytes };
     let id = catalog.lock().add_segment(disk, writer.sequence(), file_length);
-    Ok(OpenSegment { id, writer, capacity_bytes, footer: Vec::new() })
+    Ok(OpenSegment { id, writer, capacity_bytes, footer: Vec::new(), small_batch_count: 0 })
 }
 
 async fn seal_segment(disk: Arc<Disk>, catalog: SharedCatalog, segment: OpenSegment) {
