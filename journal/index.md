@@ -75,6 +75,10 @@ would therefore expire it early, as soon as the clock caught up. Every timeout s
 its cause instead. Clock commands first carried elapsed time. That loses the time of each refused proposal, and lets two
 racing proposals apply out of order, so they now carry the clock's absolute value.
 
+I took the time between proposing and committing to be negligible. In one simulated run, a write and the clock command
+after it waited 1.3 s for a majority, and the previous version expired less than its 1 s window after the write took
+effect. A clock command now states how many commits the leader had applied, and starts only their windows.
+
 ## Superseded images
 
 A quiet file that gets one byte every 20 s is compacted each time, and kept every 1 MiB image for a day. An image above

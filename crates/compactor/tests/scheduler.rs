@@ -78,7 +78,9 @@ impl Fixture {
     fn become_idle(&mut self) {
         for _ in 0..20 {
             let now_ms = self.log.get_clock_ms() + 1000;
-            self.log.apply(Command::AdvanceClock { now_ms, unix_ms: 0 }).unwrap();
+            self.log
+                .apply(Command::AdvanceClock { now_ms, unix_ms: 0, applied_commit_count: u64::MAX })
+                .unwrap();
         }
     }
 

@@ -87,7 +87,11 @@ pub fn apply_commands(recording: &Recording, mut input: &[u8]) -> Result<()> {
     while let Ok((command, rest)) = postcard::take_from_bytes(input) {
         (input, now_ms) = (rest, now_ms + 1000);
         if is_from_client(&command) && state.apply(command).is_ok() {
-            state.apply(Command::AdvanceClock { now_ms, unix_ms: now_ms })?;
+            state.apply(Command::AdvanceClock {
+                now_ms,
+                unix_ms: now_ms,
+                applied_commit_count: u64::MAX,
+            })?;
         }
     }
     let mut restored = LogState::new(group, HistoryOptions::default());
@@ -95,6 +99,10 @@ pub fn apply_commands(recording: &Recording, mut input: &[u8]) -> Result<()> {
     let ranges = [ByteRange { start: 0, end: MAX_FILE_BYTES }];
     restored.resolve_read(file, &VersionSelector::Latest, &ranges)?;
     restored.apply(Command::DeleteFiles { files: file..=file })?;
-    restored.apply(Command::AdvanceClock { now_ms: u32::MAX.into(), unix_ms: 0 })?;
+    restored.apply(Command::AdvanceClock {
+        now_ms: u32::MAX.into(),
+        unix_ms: 0,
+        applied_commit_count: u64::MAX,
+    })?;
     Ok(())
 }

@@ -123,7 +123,11 @@ impl Benchmark {
     fn advance_clock(&mut self, elapsed_ms: u64) {
         let now_ms = self.state.get_clock_ms() + elapsed_ms;
         loop {
-            let duration = self.time_command(Command::AdvanceClock { now_ms, unix_ms: now_ms });
+            let duration = self.time_command(Command::AdvanceClock {
+                now_ms,
+                unix_ms: now_ms,
+                applied_commit_count: self.state.get_commit_count(),
+            });
             self.clock_durations.push(duration);
             if !self.state.has_maintenance_backlog() {
                 return;

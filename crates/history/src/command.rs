@@ -54,6 +54,9 @@ pub enum Command {
     AdvanceClock {
         now_ms: u64,
         unix_ms: u64,
+        /// `LogState::get_commit_count` at some time up to `now_ms`. Later commits may precede this
+        /// command in the log and still take effect long after `now_ms`.
+        applied_commit_count: u64,
     },
     /// Gives [`Output::Tagged`].
     AddTag(AddTag),

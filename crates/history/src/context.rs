@@ -22,6 +22,8 @@ pub(crate) struct Clock {
     pub now_ms: u64,
     /// The wall time, which only labels versions.
     pub unix_ms: u64,
+    /// The number of commits that are known to have taken effect by `now_ms`.
+    pub applied_commit_count: u64,
 }
 
 /// Returns the time by which `duration` has certainly elapsed since `start_ms`.

@@ -255,7 +255,7 @@ impl File {
         }
         self.backlog_start_ms = None;
         let next_timer_ms = self.timers.get_min().map(|&(deadline_ms, _)| deadline_ms.max(now_ms));
-        next_timer_ms.into_iter().chain(self.versions.get_next_expiry_ms()).min()
+        next_timer_ms.into_iter().chain(self.versions.get_next_expiry_ms(now_ms)).min()
     }
 }
 

@@ -20,7 +20,7 @@ use triomphe::Arc;
 use self::maintenance::Timer;
 use self::statistics::BusyFiles;
 pub use self::statistics::{BlockStatistics, FileStatistics};
-use crate::context::{Budget, Context};
+use crate::context::{Budget, Clock, Context};
 use crate::file::File;
 use crate::{Command, HistoryOptions, Output};
 
@@ -63,7 +63,9 @@ impl LogState {
             }
             Command::SettleLease { lease, settled } => self.settle_lease(lease, &settled)?,
             Command::EndLeases { leases } => leases.into_iter().for_each(|id| self.end_lease(id)),
-            Command::AdvanceClock { now_ms, unix_ms } => self.advance_clock(now_ms, unix_ms),
+            Command::AdvanceClock { now_ms, unix_ms, applied_commit_count } => {
+                self.advance_clock(Clock { now_ms, unix_ms, applied_commit_count })
+            }
             Command::RecoverFromMinority => self.recover_from_minority(),
             Command::OpenLease { client } => {
                 return Ok(Output::Lease(self.context.leases.open_lease(&client)));

@@ -52,14 +52,23 @@ pub(crate) struct VersionLog {
     pub infos: ChunkedQueue<VersionInfo>,
     /// Ascending, with versions above the floor.
     timestamps: ChunkedQueue<Timestamp>,
+    /// A version that gets a timestamp once the clock's `applied_commit_count` reaches the number.
+    pending_timestamp: Option<(Version, u64)>,
     holds: OrdMap<Version, Hold>,
 }
 
 impl VersionLog {
     pub fn new(policy: RetentionPolicy, context: &mut Context) -> Self {
         let (infos, timestamps, holds) = Default::default();
-        let mut log =
-            Self { policy, last_commit_ms: 0, ingested_bytes: 0, infos, timestamps, holds };
+        let mut log = Self {
+            policy,
+            last_commit_ms: 0,
+            ingested_bytes: 0,
+            pending_timestamp: None,
+            infos,
+            timestamps,
+            holds,
+        };
         log.push_version(ChangeKind::Create, 0, 0, context);
         log
     }
@@ -157,18 +166,31 @@ impl VersionLog {
         hold.count == 0 && self.holds.remove(&version).is_some() && version < self.get_floor()
     }
 
-    /// Returns the number of versions created since the last [`Self::expire_versions`].
+    /// Returns the number of versions that have no timestamp yet.
     pub fn count_new_versions(&self) -> u64 {
         self.get_latest().0 - self.timestamps.last().map_or(self.get_floor(), |last| last.version).0
     }
 
-    /// Timestamps the versions superseded since the last call, and raises the floor as far as the
-    /// policy allows. The clock must be current.
-    pub fn expire_versions(&mut self, context: &mut Context) {
-        let (latest, now_ms) = (self.get_latest(), context.clock.now_ms);
-        if self.count_new_versions() > 0 {
-            self.timestamps.push(Timestamp { version: latest, time_ms: now_ms });
+    /// Timestamps the versions that are known to have taken effect.
+    fn record_timestamps(&mut self, context: &Context) {
+        let clock = context.clock;
+        let latest = (self.get_latest(), context.totals.commit_count);
+        let mut candidates = [latest].into_iter().chain(self.pending_timestamp);
+        match candidates.find(|&(_, commit_count)| commit_count <= clock.applied_commit_count) {
+            Some((version, _)) => {
+                self.timestamps.push(Timestamp { version, time_ms: clock.now_ms });
+                self.pending_timestamp = (version < latest.0).then_some(latest);
+            }
+            None => _ = self.pending_timestamp.get_or_insert(latest),
         }
+    }
+
+    /// Raises the floor as far as the policy allows.
+    pub fn expire_versions(&mut self, context: &mut Context) {
+        if self.count_new_versions() > 0 {
+            self.record_timestamps(context);
+        }
+        let now_ms = context.clock.now_ms;
         let window_floor = self.find_floor_by_age(self.policy.window, now_ms);
         if window_floor > self.get_floor() {
             let age_floor = self.find_floor_by_age(MAX_HISTORY_AGE, now_ms);
@@ -183,8 +205,11 @@ impl VersionLog {
         self.timestamps.remove_before(index);
     }
 
-    /// Returns when the floor version expires if nothing more is written.
-    pub fn get_next_expiry_ms(&self) -> Option<u64> {
+    /// Returns when [`Self::expire_versions`] next has work, if nothing more is written.
+    pub fn get_next_expiry_ms(&self, now_ms: u64) -> Option<u64> {
+        if self.count_new_versions() > 0 {
+            return Some(now_ms + 1);
+        }
         let age = match self.exceeds_history_size(self.infos.first()?) {
             true => self.policy.window,
             false => self.policy.window.max(MAX_HISTORY_AGE),

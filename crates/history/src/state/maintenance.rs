@@ -43,9 +43,11 @@ impl LogState {
         self.has_maintenance_backlog
     }
 
-    pub(super) fn advance_clock(&mut self, now_ms: u64, unix_ms: u64) {
-        let now_ms = self.context.clock.now_ms.max(now_ms);
-        self.context.clock = Clock { now_ms, unix_ms };
+    pub(super) fn advance_clock(&mut self, clock: Clock) {
+        let previous = self.context.clock;
+        let now_ms = previous.now_ms.max(clock.now_ms);
+        let applied_commit_count = previous.applied_commit_count.max(clock.applied_commit_count);
+        self.context.clock = Clock { now_ms, applied_commit_count, ..clock };
         while let Some(timer) = self.context.pop_due_timer(&mut self.timers) {
             match timer {
                 Timer::RetainResults(lease) => {

@@ -177,7 +177,12 @@ impl Harness {
     /// Applies one `AdvanceClock`, which may leave a backlog.
     pub fn advance_clock_once(&mut self, elapsed_ms: u64) {
         let now_ms = self.state.get_clock_ms() + elapsed_ms;
-        self.apply(Command::AdvanceClock { now_ms, unix_ms: 0 }).unwrap();
+        self.apply(Command::AdvanceClock {
+            now_ms,
+            unix_ms: 0,
+            applied_commit_count: self.state.get_commit_count(),
+        })
+        .unwrap();
     }
 
     /// Advances the clock and completes all work that is then due.

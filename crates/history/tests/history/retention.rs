@@ -82,3 +82,17 @@ fn space_report_attributes_bytes_to_history_tags_and_pins() {
     let activity = FileActivity { file: FILE.id, version: Version(5), ingested_bytes: 150 };
     assert_eq!(harness.state.get_status().busy_files, [activity]);
 }
+
+#[test]
+fn time_that_a_commit_waits_in_the_log_does_not_count() {
+    let mut harness = Harness::default();
+    // Each round writes a version. The rows give the clock, the applied commits and the floor.
+    for (window_count, applied_commit_count, expected_floor) in
+        [(0, 0, 0), (5, 0, 0), (6, 2, 0), (7, 3, 1), (8, 5, 3), (9, 5, 5)]
+    {
+        harness.write_range(0, 10);
+        let now_ms = window_count * WINDOW_MS;
+        harness.apply(Command::AdvanceClock { now_ms, unix_ms: 0, applied_commit_count }).unwrap();
+        assert_eq!(harness.get_floor(FILE), Version(expected_floor), "at {now_ms} ms");
+    }
+}

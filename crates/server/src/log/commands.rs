@@ -116,7 +116,9 @@ fn create_history(
     // A new group has no wall time until its first leader has started its term.
     let unix_ms = group.context.environment.get_unix_ms();
     if group.leader_state.lock().is_none() {
-        group.replica.propose(Command::AdvanceClock { now_ms: 0, unix_ms }, drop);
+        group
+            .replica
+            .propose(Command::AdvanceClock { now_ms: 0, unix_ms, applied_commit_count: 0 }, drop);
     }
     let retention = group.get_settings().retention;
     group.propose_command(Command::CreateFile { file: request.file.id, retention }, responder);

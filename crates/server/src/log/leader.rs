@@ -71,9 +71,11 @@ impl LogGroup {
 
     async fn drive_clock(&self, term: u64) {
         loop {
+            let commit_count = self.replica.read_state().get_commit_count();
             let delay = self.replica.read_state().get_maintenance_delay();
-            let command =
-                self.update_leader_state(|leader| self.create_clock_command(leader, delay?));
+            let command = self.update_leader_state(|leader| {
+                self.create_clock_command(leader, delay?, commit_count)
+            });
             if let Some(command) = command.flatten()
                 && self.replica.execute_in_term(term, command).await.is_ok()
                 && self.replica.read_state().has_maintenance_backlog()
@@ -88,14 +90,20 @@ impl LogGroup {
     pub(super) fn refresh_clock(&self) {
         // The state stays locked, so that no other command overtakes this proposal.
         self.update_leader_state(|leader| {
-            if let Some(command) = self.create_clock_command(leader, MAX_CLOCK_AGE_FOR_COMMANDS) {
+            if let Some(command) = self.create_clock_command(leader, MAX_CLOCK_AGE_FOR_COMMANDS, 0)
+            {
                 self.replica.propose(command, drop);
             }
         });
     }
 
     /// Returns `None` if the term has ended or its last clock command is not yet `max_age` old.
-    fn create_clock_command(&self, leader: &mut LeaderState, max_age: Duration) -> Option<Command> {
+    fn create_clock_command(
+        &self,
+        leader: &mut LeaderState,
+        max_age: Duration,
+        applied_commit_count: u64,
+    ) -> Option<Command> {
         let (now, max_age) = (Instant::now(), max_age.min(MAX_CLOCK_AGE));
         let is_due = leader.clock_time.is_none_or(|clock_time| now - clock_time >= max_age);
         (is_due && leader.term == self.replica.get_leadership().term).then(|| {
@@ -103,6 +111,7 @@ impl LogGroup {
             Command::AdvanceClock {
                 now_ms: leader.start_clock_ms + (now - leader.start_time).as_millis() as u64,
                 unix_ms: self.context.environment.get_unix_ms(),
+                applied_commit_count,
             }
         })
     }
