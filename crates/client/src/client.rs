@@ -40,7 +40,11 @@ impl Client {
         access: ClusterAccess,
         options: ClientOptions,
     ) -> Result<Self> {
-        let pool = ConnectionPool::new(environment, &access, PoolOptions::default())?;
+        let pool_options = PoolOptions {
+            min_relay_node_count: options.min_relay_node_count,
+            ..Default::default()
+        };
+        let pool = ConnectionPool::new(environment, &access, pool_options)?;
         let client = Self::from_router(ClusterRouter::new(pool, &access.seeds), options)?;
         client.router().fetch_first_map(client.session.compute_deadline()).await?;
         Ok(client)

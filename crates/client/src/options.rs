@@ -5,6 +5,7 @@ use std::{env, process};
 
 use piecelog_proto::limits::{MAX_FETCH_BYTES, MAX_PIECE_BYTES};
 use piecelog_proto::{Result, format_error};
+use piecelog_rpc::PoolOptions;
 
 /// The longest timeout: one year.
 pub const MAX_TIMEOUT: Duration = Duration::from_secs(365 * 24 * 3600);
@@ -29,6 +30,8 @@ pub struct ClientOptions {
     pub min_hedge_delay: Duration,
     /// How long a settled sequence waits for a request to carry it before it is sent by itself.
     pub settlement_delay: Duration,
+    /// Commits go through relays in a cluster of at least this many nodes.
+    pub min_relay_node_count: usize,
 }
 
 impl Default for ClientOptions {
@@ -42,6 +45,7 @@ impl Default for ClientOptions {
             max_concurrent_windows: 8,
             max_gap_bytes: 4096,
             min_hedge_delay: Duration::from_millis(20),
+            min_relay_node_count: PoolOptions::default().min_relay_node_count,
             settlement_delay: Duration::from_secs(2),
         }
     }

@@ -15,8 +15,9 @@ use tokio::time::Instant;
 
 use crate::ConnectionPool;
 use crate::handshake::HandshakeError;
+use crate::relay::route::ChosenRelays;
 
-/// The delay after which the next seed is asked too, and after which a seed is asked again.
+/// The delay after which the second seed is asked too, and after which a seed is asked again.
 const SEED_DELAY: Duration = Duration::from_millis(50);
 const FETCH_TIMEOUT: Duration = Duration::from_secs(2);
 /// The least time between requests to a node that is known to have a newer map.
@@ -33,6 +34,7 @@ struct Shared {
     seeds: Vec<Arc<str>>,
     map: watch::Sender<Arc<ClusterMap>>,
     leaders: RwLock<FxHashMap<GroupId, NodeId>>,
+    relays: ChosenRelays,
     last_refresh_time: Mutex<Option<Instant>>,
 }
 
@@ -44,6 +46,7 @@ impl ClusterRouter {
             seeds: seeds.iter().map(|seed| seed.as_str().into()).collect(),
             map: watch::Sender::default(),
             leaders: RwLock::default(),
+            relays: ChosenRelays::default(),
             last_refresh_time: Mutex::default(),
         }))
     }
@@ -80,6 +83,10 @@ impl ClusterRouter {
         self.0.leaders.read().get(&group).copied()
     }
 
+    pub(crate) fn chosen_relays(&self) -> &ChosenRelays {
+        &self.0.relays
+    }
+
     pub(crate) fn set_presumed_leader(&self, group: GroupId, leader: NodeId) {
         if self.get_presumed_leader(group) != Some(leader) {
             self.0.leaders.write().insert(group, leader);
@@ -94,9 +101,11 @@ impl ClusterRouter {
             return Err(format_error!(InvalidArgument, "seeds must contain at least one address"));
         }
         seeds.rotate_left(self.choose_index(self.0.seeds.len()));
+        // The delays grow, so that clients that start together do not all connect to every seed.
         let mut attempts: FuturesUnordered<_> = (0..)
+            .map(|index: u32| SEED_DELAY * index * index.min(4))
             .zip(seeds)
-            .map(|(index, seed)| self.poll_seed(seed, SEED_DELAY * index, deadline))
+            .map(|(delay, seed)| self.poll_seed(seed, delay, deadline))
             .collect();
         let mut errors = Vec::new();
         while let Some(result) = attempts.next().await {
@@ -196,7 +205,7 @@ impl ClusterRouter {
     }
 
     /// Returns a random index below `count`, or 0 if `count` is 0.
-    fn choose_index(&self, count: usize) -> usize {
+    pub(crate) fn choose_index(&self, count: usize) -> usize {
         self.0.pool.environment().generate_random() as usize % count.max(1)
     }
 }

@@ -13,6 +13,7 @@ use piecelog_proto::{Error, GroupId, NodeId, Request, RpcError, format_error};
 use smallvec::SmallVec;
 use tokio::time::Instant;
 
+use crate::relay::route::RelayRoute;
 use crate::{Call, ClusterRouter, Payload};
 
 /// The least delay before another member is asked while an attempt is unanswered.
@@ -76,6 +77,7 @@ impl ClusterRouter {
     ) -> Result<R::Response, CallError> {
         let mut call = GroupCall {
             min_probe_delay,
+            relay: RelayRoute::select(self, group, R::METHOD, deadline),
             router: self,
             group,
             request,
@@ -86,11 +88,8 @@ impl ClusterRouter {
             was_interrupted: false,
         };
         call.run_attempts().await.map_err(|error| {
-            let sent = call.attempts.into_iter().map(|(_, attempt)| !attempt.withdraw());
-            CallError {
-                error,
-                may_have_applied: sent.fold(call.was_interrupted, |any, is_sent| any | is_sent),
-            }
+            call.abandon_attempts();
+            CallError { error, may_have_applied: call.was_interrupted }
         })
     }
 }
@@ -102,6 +101,7 @@ struct GroupCall<'a, R> {
     start_time: Instant,
     deadline: Instant,
     min_probe_delay: Duration,
+    relay: Option<RelayRoute>,
     /// The unanswered attempts, at most one per node.
     attempts: SmallVec<[(NodeId, Call<R>); 1]>,
     last_chosen_member: Option<NodeId>,
@@ -112,10 +112,7 @@ impl<R: Request> GroupCall<'_, R> {
     async fn run_attempts(&mut self) -> Result<R::Response, RpcError> {
         let mut last_error = None;
         let mut is_redirected = false;
-        let leader = self.router.get_presumed_leader(self.group);
-        if !leader.is_some_and(|leader| self.start_attempt(leader)) {
-            self.try_next_member();
-        }
+        self.try_presumed_leader();
         loop {
             let wake_time = self.deadline.min(Instant::now() + self.compute_delay());
             let Ok((node, result)) =
@@ -127,9 +124,14 @@ impl<R: Request> GroupCall<'_, R> {
                     }));
                 }
                 is_redirected = false;
-                self.try_next_member();
+                if self.change_failed_route() {
+                    self.try_presumed_leader();
+                } else {
+                    self.try_next_member();
+                }
                 continue;
             };
+            self.relay.iter_mut().for_each(RelayRoute::record_answer);
             let error = match result {
                 Ok(response) => {
                     self.router.set_presumed_leader(self.group, node);
@@ -155,9 +157,33 @@ impl<R: Request> GroupCall<'_, R> {
         }
     }
 
+    fn abandon_attempts(&mut self) {
+        for (_, attempt) in self.attempts.drain(..) {
+            self.was_interrupted |= !attempt.withdraw();
+        }
+    }
+
+    /// Returns whether the call has left its relay, for another one or for direct attempts.
+    fn change_failed_route(&mut self) -> bool {
+        let has_open_attempt = !self.attempts.is_empty();
+        let relay = self.relay.take_if(|relay| !relay.record_wait(self.router, has_open_attempt));
+        let Some(relay) = relay else { return false };
+        self.relay = relay.select_next(self.router);
+        self.abandon_attempts();
+        true
+    }
+
+    fn try_presumed_leader(&mut self) {
+        let leader = self.router.get_presumed_leader(self.group);
+        if !leader.is_some_and(|leader| self.start_attempt(leader)) {
+            self.try_next_member();
+        }
+    }
+
     fn compute_delay(&self) -> Duration {
-        let min_delay =
-            if self.attempts.is_empty() { MIN_RETRY_DELAY } else { self.min_probe_delay };
+        let probe_delay =
+            self.relay.as_ref().map_or(self.min_probe_delay, |relay| relay.probe_delay);
+        let min_delay = if self.attempts.is_empty() { MIN_RETRY_DELAY } else { probe_delay };
         (self.start_time.elapsed() / 8).clamp(min_delay, MAX_DELAY)
     }
 
@@ -181,10 +207,13 @@ impl<R: Request> GroupCall<'_, R> {
         if self.attempts.iter().any(|(recipient, _)| *recipient == node) {
             return false;
         }
-        let Some(endpoint) = self.router.get_endpoint(node) else {
+        let Some(mut endpoint) = self.router.get_endpoint(node) else {
             self.router.request_map_refresh(None);
             return false;
         };
+        if let Some(relay) = &self.relay {
+            endpoint.address = relay.address.clone();
+        }
         let pool = self.router.pool();
         self.attempts.push((
             node,

@@ -12,6 +12,7 @@ mod frame;
 mod group_call;
 mod handshake;
 mod pool;
+mod relay;
 mod responder;
 mod router;
 mod send_queue;
@@ -26,6 +27,7 @@ pub use credentials::{CertificateAuthority, ClusterAccess, NodeCertificate, Secr
 pub use frame::{Payload, inspect_frame};
 pub use group_call::CallError;
 pub use pool::{ConnectionPool, PoolOptions};
+pub use relay::register_relay;
 pub use responder::Responder;
 pub use router::Router;
 pub use server::{Server, ServerIdentity, ServerOptions};

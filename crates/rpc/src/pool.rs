@@ -36,11 +36,19 @@ pub struct PoolOptions {
     pub max_queued_bytes: usize,
     /// The identity and address of this process, if it is a node.
     pub sender: Option<Endpoint>,
+    /// A client sends its commits through relays in a cluster of at least this many nodes. A
+    /// smaller cluster has too few clients to be worth the additional hop.
+    pub min_relay_node_count: usize,
 }
 
 impl Default for PoolOptions {
     fn default() -> Self {
-        Self { max_connection_count: 512, max_queued_bytes: 64 << 20, sender: None }
+        Self {
+            max_connection_count: 512,
+            max_queued_bytes: 64 << 20,
+            sender: None,
+            min_relay_node_count: 64,
+        }
     }
 }
 
@@ -146,6 +154,14 @@ impl ConnectionPool {
         let entries =
             state.entries.iter().filter(|(_, entry)| entry.connection.get_failure().is_none());
         entries.map(|(address, _)| address.clone()).collect()
+    }
+
+    pub(crate) fn options(&self) -> &PoolOptions {
+        &self.0.options
+    }
+
+    pub(crate) fn has_connection(&self, address: &str) -> bool {
+        self.0.state.lock().entries.contains_key(address)
     }
 
     pub(crate) fn get_failure(&self, address: &str) -> Option<Failure> {

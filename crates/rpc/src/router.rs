@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use piecelog_proto::{Request, Role, RpcError, codec, format_error};
+use piecelog_proto::{NodeId, Request, Role, RpcError, codec, format_error};
 use piecelog_runtime::Environment;
 use rustc_hash::FxHashMap;
 
@@ -17,15 +17,54 @@ struct Route {
     handler: Box<dyn Fn(InboundFrame, ResponseChannel) + Send + Sync>,
 }
 
+impl Route {
+    fn new<R: Request>(
+        handler: impl Fn(R, InboundFrame, ResponseChannel) + Send + Sync + 'static,
+    ) -> Self {
+        let handler = Box::new(move |frame: InboundFrame, channel: ResponseChannel| {
+            match codec::decode(&frame.body) {
+                Ok(request) => handler(request, frame, channel),
+                Err(error) => channel.reject_request(format_error!(
+                    InvalidArgument,
+                    "malformed {} request: {error}",
+                    R::NAME
+                )),
+            }
+        });
+        Self { name: R::NAME, role: R::ROLE, handler }
+    }
+
+    fn handle_request(&self, frame: InboundFrame, channel: ResponseChannel) {
+        let Self { name, role: required_role, handler } = self;
+        match channel.peer.grant.get_role() {
+            Some(role) if role >= *required_role => handler(frame, channel),
+            Some(role) => channel.reject_request(format_error!(
+                PermissionDenied,
+                "{name} requires the role {required_role}, but the token has the role {role}"
+            )),
+            None => channel.reject_request(format_error!(
+                PermissionDenied,
+                "the token has expired or was revoked"
+            )),
+        }
+    }
+}
+
 pub struct Router {
     environment: Environment,
     routes: FxHashMap<u16, Route>,
+    relay_routes: FxHashMap<u16, Route>,
     statistics: Arc<RequestStatistics>,
 }
 
 impl Router {
     pub fn new(environment: Environment) -> Self {
-        Self { environment, routes: FxHashMap::default(), statistics: Arc::default() }
+        Self {
+            environment,
+            routes: FxHashMap::default(),
+            relay_routes: FxHashMap::default(),
+            statistics: Arc::default(),
+        }
     }
 
     pub fn statistics(&self) -> &Arc<RequestStatistics> {
@@ -41,21 +80,11 @@ impl Router {
     ) {
         let service = service.clone();
         let counters = self.statistics.add_method::<R>();
-        let handler = Box::new(move |frame: InboundFrame, channel: ResponseChannel| {
+        let route = Route::new(move |request, frame, channel| {
             let timer = counters.count_request(frame.payload.len());
-            match codec::decode(&frame.body) {
-                Ok(request) => {
-                    handler(&service, request, frame.payload, Responder::new(channel, timer))
-                }
-                Err(error) => channel.reject_request(format_error!(
-                    InvalidArgument,
-                    "malformed {} request: {error}",
-                    R::NAME
-                )),
-            }
+            handler(&service, request, frame.payload, Responder::new(channel, timer));
         });
-        let previous =
-            self.routes.insert(R::METHOD, Route { name: R::NAME, role: R::ROLE, handler });
+        let previous = self.routes.insert(R::METHOD, route);
         assert!(previous.is_none(), "method {} ({}) is registered twice", R::METHOD, R::NAME);
     }
 
@@ -80,21 +109,33 @@ impl Router {
 
     pub(crate) fn dispatch_request(&self, frame: InboundFrame, channel: ResponseChannel) {
         let method = frame.header.method;
-        let Some(Route { name, role: required_role, handler }) = self.routes.get(&method) else {
-            return channel.reject_request(RpcError::Refused(format!(
+        match self.routes.get(&method) {
+            Some(route) => route.handle_request(frame, channel),
+            None => channel.reject_request(RpcError::Refused(format!(
                 "the node does not serve method {method}"
-            )));
-        };
-        match channel.peer.grant.get_role() {
-            Some(role) if role >= *required_role => handler(frame, channel),
-            Some(role) => channel.reject_request(format_error!(
-                PermissionDenied,
-                "{name} requires the role {required_role}, but the token has the role {role}"
-            )),
-            None => channel.reject_request(format_error!(
-                PermissionDenied,
-                "the token has expired or was revoked"
-            )),
+            ))),
         }
+    }
+
+    /// Registers `handler(service, recipient, request, responder)` for requests to other nodes.
+    pub(crate) fn add_relay_handler<R: Request, S: Send + Sync + 'static>(
+        &mut self,
+        service: &Arc<S>,
+        handler: fn(&S, NodeId, R, Responder<R>),
+    ) {
+        let service = service.clone();
+        let route = Route::new(move |request, frame, channel| {
+            let recipient = frame.header.recipient.expect("a relayed frame names its recipient");
+            handler(&service, recipient, request, Responder::new(channel, None));
+        });
+        self.relay_routes.insert(R::METHOD, route);
+    }
+
+    pub(crate) fn is_relayed(&self, method: u16) -> bool {
+        self.relay_routes.contains_key(&method)
+    }
+
+    pub(crate) fn relay_request(&self, frame: InboundFrame, channel: ResponseChannel) {
+        self.relay_routes[&frame.header.method].handle_request(frame, channel);
     }
 }

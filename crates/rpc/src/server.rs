@@ -237,12 +237,17 @@ impl Shared {
             };
             if header.method == KEEPALIVE_METHOD {
                 queue.push_frame(OutboundFrame::encode_keepalive());
-            } else if let Some(recipient) = header.recipient.filter(|&node| node != self.node_id) {
-                let message =
-                    format!("the address belongs to node {}, not {recipient}", self.node_id);
-                channel.reject_request(RpcError::Refused(message));
             } else if Arc::weak_count(queue) > self.options.max_pending_request_count {
                 channel.reject_request(RpcError::Overloaded);
+            } else if let Some(recipient) = header.recipient.filter(|&node| node != self.node_id) {
+                // A relay has node credentials, so no request is relayed twice.
+                if peer.endpoint.is_none() && self.router.is_relayed(header.method) {
+                    self.router.relay_request(frame, channel);
+                } else {
+                    let message =
+                        format!("the address belongs to node {}, not {recipient}", self.node_id);
+                    channel.reject_request(RpcError::Refused(message));
+                }
             } else {
                 self.router.dispatch_request(frame, channel);
             }

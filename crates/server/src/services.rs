@@ -91,6 +91,7 @@ impl Services {
                 responder.respond(Ok(statistics.list_methods()));
             },
         );
+        piecelog_rpc::register_relay(&mut router, &self.context.cluster_router);
         self.formation.register(&mut router);
         self.maps.register(&mut router);
         if let Some(replicas) = &self.replicas {

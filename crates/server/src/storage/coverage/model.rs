@@ -10,7 +10,7 @@ use stateright::{Checker, Model, Property};
 use super::*;
 use crate::storage::commands::begin_epoch;
 
-const NODE_COUNT: usize = 4;
+const CLUSTER_SIZE: usize = 4;
 const SAFETY: &str = "a committed piece has two copies, or one after an unrepaired fault";
 const LIVENESS: &str = "a change whose members are not lost can always make progress";
 
@@ -36,7 +36,7 @@ struct Node {
     highest_upload_epoch: Epoch,
     has_piece: bool,
     is_lost: bool,
-    listings: [Listing; NODE_COUNT],
+    listings: [Listing; CLUSTER_SIZE],
     /// The last epoch for which the node has told its peers that it is synchronized.
     synchronized_epoch: Epoch,
 }
@@ -44,9 +44,9 @@ struct Node {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 struct State {
     map_versions: Vec<MapVersion>,
-    nodes: [Node; NODE_COUNT],
+    nodes: [Node; CLUSTER_SIZE],
     client_map_version: usize,
-    acknowledgements: [bool; NODE_COUNT],
+    acknowledgements: [bool; CLUSTER_SIZE],
     is_committed: bool,
     change_count: usize,
     /// The node that lost its data, and the first epoch that can repair the loss.
@@ -279,7 +279,7 @@ impl Model for EpochModel {
             let holders = group.list_holders().into_iter();
             actions.extend(holders.map(|holder| Action::ListAndCopy { member, holder }));
         }
-        for node in (0..NODE_COUNT as u64).map(NodeId).filter(|&id| !state.node(id).is_lost) {
+        for node in (0..CLUSTER_SIZE as u64).map(NodeId).filter(|&id| !state.node(id).is_lost) {
             actions.extend([Action::Upload(node), Action::Wipe(node)]);
             if state.node(node).has_piece {
                 let map_versions = state.node(node).map_version..state.map_versions.len();

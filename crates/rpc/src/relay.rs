@@ -1,0 +1,115 @@
+//! Forwards the small requests of clients to members of Raft groups, in batches.
+//!
+//! A request is relayed when its frame names another node as the recipient. In a large cluster, a
+//! leader thus serves a few dozen connections instead of thousands, with several requests per
+//! packet, and a new leader needs no handshake with any client.
+//!
+//! A relay checks the client's role, sends each attempt at most once, and returns its outcome
+//! unchanged. `Refused` therefore still proves that the attempt had no effect (I2).
+
+pub(crate) mod route;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use parking_lot::Mutex;
+use piecelog_proto::log::{AcquirePin, CloseLease, Commit, GetFileStatus, OpenLease, RenewLease};
+use piecelog_proto::namespace::LookupPath;
+use piecelog_proto::{NodeId, Request, RpcError};
+use piecelog_runtime::Task;
+use tokio::sync::mpsc;
+use tokio::time::Instant;
+
+use crate::{ClusterRouter, Responder, Router};
+
+/// Requests accumulate while this many batches to their recipient are unanswered.
+const MAX_OPEN_BATCH_COUNT: usize = 2;
+/// An unanswered batch delays later requests for at most this long.
+const MAX_BATCH_DELAY: Duration = Duration::from_millis(20);
+const MAX_QUEUED_REQUEST_COUNT: usize = 4096;
+/// Exceeds the time for which a client waits for a relayed attempt.
+const FORWARD_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Every client sends these requests, and their handlers do not depend on the sender.
+macro_rules! define_relayed_requests {
+    ($($request:ty),*) => {
+        const RELAYED_METHODS: &[u16] = &[$(<$request>::METHOD),*];
+
+        /// Makes the node of `router` a relay, which uses the connections of `cluster_router`.
+        pub fn register_relay(router: &mut Router, cluster_router: &ClusterRouter) {
+            let relay = Arc::new(Relay { router: cluster_router.clone(), queues: Mutex::default() });
+            $(router.add_relay_handler(&relay, Relay::forward_request::<$request>);)*
+        }
+    };
+}
+
+define_relayed_requests!(
+    LookupPath,
+    GetFileStatus,
+    OpenLease,
+    RenewLease,
+    CloseLease,
+    Commit,
+    AcquirePin
+);
+
+/// Sends one request when it is first polled, and then passes the response on.
+type Forwarding = BoxFuture<'static, ()>;
+
+struct Relay {
+    router: ClusterRouter,
+    queues: Mutex<BTreeMap<NodeId, (mpsc::Sender<Forwarding>, Task)>>,
+}
+
+impl Relay {
+    fn forward_request<R: Request>(&self, recipient: NodeId, request: R, responder: Responder<R>) {
+        let map = self.router.get_map();
+        let Some(endpoint) = map.get_endpoint(recipient) else {
+            let message = format!("the relay does not know node {recipient}");
+            return responder.respond(Err(RpcError::Refused(message)));
+        };
+        let pool = self.router.pool().clone();
+        let mut queues = self.queues.lock();
+        if !queues.contains_key(&recipient) {
+            queues.retain(|node, _| map.nodes.contains_key(node));
+            let (sender, receiver) = mpsc::channel(MAX_QUEUED_REQUEST_COUNT);
+            queues.insert(recipient, (sender, pool.environment().spawn(forward_batches(receiver))));
+        }
+        let Ok(permit) = queues[&recipient].0.try_reserve() else {
+            return responder.respond(Err(RpcError::Overloaded));
+        };
+        permit.send(Box::pin(async move {
+            let call = pool.call(&endpoint, &request, Instant::now() + FORWARD_TIMEOUT);
+            drop(request);
+            responder.respond(call.await);
+        }));
+    }
+}
+
+/// The requests of a batch are queued within one poll, so the connection writes them together.
+async fn forward_batches(mut receiver: mpsc::Receiver<Forwarding>) {
+    let mut calls = FuturesUnordered::new();
+    let mut batch = Vec::new();
+    // The send times of the batches since the last one that got a response.
+    let mut open_batches = VecDeque::<Instant>::new();
+    loop {
+        let is_blocked = open_batches.len() >= MAX_OPEN_BATCH_COUNT;
+        let oldest_time = open_batches.front().copied().unwrap_or_else(Instant::now);
+        tokio::select! {
+            biased;
+            Some(send_time) = calls.next() => open_batches.retain(|&time| time > send_time),
+            _ = receiver.recv_many(&mut batch, MAX_QUEUED_REQUEST_COUNT), if !is_blocked => {
+                let send_time = Instant::now();
+                open_batches.push_back(send_time);
+                calls.extend(batch.drain(..).map(|call| call.map(move |()| send_time)));
+            }
+            () = tokio::time::sleep_until(oldest_time + MAX_BATCH_DELAY), if is_blocked => {
+                open_batches.pop_front();
+            }
+        }
+    }
+}

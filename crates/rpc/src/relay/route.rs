@@ -1,0 +1,112 @@
+//! Decides through which relay, if any, a client sends the attempts of a call to a Raft group.
+//!
+//! All clients derive the same relays of a group from the cluster map, and each keeps to one of
+//! them. A relay is only an optimization: a client leaves one that fails or stays silent, and a
+//! call that takes long continues directly.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::RwLock;
+use piecelog_proto::GroupId;
+use piecelog_proto::cluster::NodeState;
+use rand::rngs::SmallRng;
+use rand::{RngCore, SeedableRng};
+use rustc_hash::FxHashMap;
+use tokio::time::Instant;
+
+use super::RELAYED_METHODS;
+use crate::{ClusterRouter, PoolOptions};
+
+const RELAYS_PER_GROUP: usize = 32;
+/// The delay after which another member is asked through the same relay.
+const PROBE_DELAY: Duration = Duration::from_millis(50);
+/// The same delay for a relay that needs a handshake first, perhaps with thousands of clients.
+const CONNECTING_PROBE_DELAY: Duration = Duration::from_millis(500);
+/// A relay has failed if it passes on no answer from two members.
+const MAX_SILENT_PROBE_COUNT: u32 = 2;
+const MAX_RELAYED_DURATION: Duration = Duration::from_secs(3);
+
+/// The address of the relay that a client uses for each group.
+pub(crate) type ChosenRelays = RwLock<FxHashMap<GroupId, Arc<str>>>;
+
+pub(crate) struct RelayRoute {
+    pub(crate) address: Arc<str>,
+    pub(crate) probe_delay: Duration,
+    group: GroupId,
+    /// The time at which the call continues directly.
+    end_time: Instant,
+    silent_probe_count: u32,
+}
+
+impl RelayRoute {
+    /// Returns `None` if the call goes directly to the members, as it always does from a node.
+    pub(crate) fn select(
+        router: &ClusterRouter,
+        group: GroupId,
+        method: u16,
+        deadline: Instant,
+    ) -> Option<Self> {
+        let PoolOptions { sender, min_relay_node_count, .. } = router.pool().options();
+        if sender.is_some()
+            || !RELAYED_METHODS.contains(&method)
+            || router.get_map().nodes.len() < *min_relay_node_count
+        {
+            return None;
+        }
+        let address = get_or_choose_relay(router, group, None)?;
+        let is_connected = router.pool().has_connection(&address);
+        let probe_delay = if is_connected { PROBE_DELAY } else { CONNECTING_PROBE_DELAY };
+        let now = Instant::now();
+        let end_time = now + MAX_RELAYED_DURATION.min((deadline - now) / 2);
+        Some(Self { address, probe_delay, group, end_time, silent_probe_count: 0 })
+    }
+
+    /// Once the relay has answered, only the leader is in doubt, so probes can be less frequent.
+    pub(crate) fn record_answer(&mut self) {
+        (self.silent_probe_count, self.probe_delay) = (0, 2 * PROBE_DELAY);
+    }
+
+    /// Counts one wait that ended without an answer, and returns whether to keep the route.
+    pub(crate) fn record_wait(&mut self, router: &ClusterRouter, has_open_attempt: bool) -> bool {
+        self.silent_probe_count += u32::from(has_open_attempt);
+        self.silent_probe_count < MAX_SILENT_PROBE_COUNT
+            && router.pool().get_failure(&self.address).is_none()
+            && Instant::now() < self.end_time
+    }
+
+    /// Later calls use the next relay even if this one continues directly.
+    pub(crate) fn select_next(self, router: &ClusterRouter) -> Option<Self> {
+        let address = get_or_choose_relay(router, self.group, Some(&self.address))?;
+        let route =
+            Self { address, probe_delay: CONNECTING_PROBE_DELAY, silent_probe_count: 0, ..self };
+        (Instant::now() < route.end_time).then_some(route)
+    }
+}
+
+/// Concurrent calls that leave `rejected_address` all move to the same relay.
+fn get_or_choose_relay(
+    router: &ClusterRouter,
+    group: GroupId,
+    rejected_address: Option<&Arc<str>>,
+) -> Option<Arc<str>> {
+    let is_acceptable = |address: &&Arc<str>| Some(*address) != rejected_address;
+    if let Some(address) = router.chosen_relays().read().get(&group).filter(is_acceptable) {
+        return Some(address.clone());
+    }
+    let map = router.get_map();
+    let mut nodes: Vec<_> = map
+        .nodes
+        .iter()
+        .filter(|(_, info)| info.is_up && info.state == NodeState::Active)
+        .collect();
+    nodes.sort_by_cached_key(|(node, info)| {
+        let seed = node.0 ^ u64::from(group.0).reverse_bits();
+        (info.roles.log, SmallRng::seed_from_u64(seed).next_u64())
+    });
+    let addresses = nodes.iter().take(RELAYS_PER_GROUP).map(|(_, info)| &info.address);
+    let addresses: Vec<_> = addresses.filter(is_acceptable).collect();
+    let address = Arc::clone(addresses.get(router.choose_index(addresses.len()))?);
+    router.chosen_relays().write().insert(group, address.clone());
+    Some(address)
+}

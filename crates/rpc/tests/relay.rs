@@ -1,0 +1,144 @@
+//! Calls to a mock leader through relays on loopback sockets.
+#![cfg(test)]
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use piecelog_proto::cluster::{ClusterMap, Endpoint, NodeInfo, NodeRoles, NodeState};
+use piecelog_proto::log::{Change, Commit, OpenLease, RenewLease, RequestHeader};
+use piecelog_proto::*;
+use piecelog_rpc::*;
+use piecelog_runtime::Environment;
+use tokio::time::Instant;
+
+const GROUP: GroupId = GroupId(1);
+const LEADER: NodeId = NodeId(1);
+
+struct RoleAuthenticator;
+
+impl Authenticator for RoleAuthenticator {
+    fn authenticate(&self, token: &Secret) -> Result<Arc<Grant>, RpcError> {
+        Ok(Grant::new(if token.as_str() == "node" { Role::Node } else { Role::Reader }))
+    }
+}
+
+/// One leader, and 63 nodes that share the address of one relay.
+struct Fixture {
+    leader: Server,
+    relay: Server,
+    client: ClusterRouter,
+    /// The role of the sender of each request that the leader has received.
+    sender_roles: Arc<Mutex<Vec<Option<Role>>>>,
+}
+
+fn create_cluster_router(token: &str, sender: Option<Endpoint>) -> ClusterRouter {
+    let (cluster_id, token) = (ClusterId(1), token.into());
+    let access = ClusterAccess { cluster_id, seeds: Vec::new(), token, ca_certificate: None };
+    let options = PoolOptions { sender, ..PoolOptions::default() };
+    let pool = ConnectionPool::new(Environment::from_current_runtime(), &access, options);
+    ClusterRouter::new(pool.unwrap(), &[])
+}
+
+async fn start_server(node_id: NodeId, router: Router) -> (Server, NodeInfo) {
+    let listener =
+        Environment::from_current_runtime().network().listen("127.0.0.1:0").await.unwrap();
+    let info = NodeInfo {
+        name: String::new(),
+        address: listener.get_address().unwrap().into(),
+        roles: NodeRoles { storage: node_id != LEADER, log: node_id == LEADER },
+        failure_domain: String::new(),
+        is_up: true,
+        state: NodeState::Active,
+    };
+    let identity = ServerIdentity { cluster_id: ClusterId(1), node_id, certificate: None };
+    let authenticator = Arc::new(RoleAuthenticator);
+    (Server::start(listener, identity, authenticator, router, Default::default()).unwrap(), info)
+}
+
+async fn start_fixture() -> Fixture {
+    let sender_roles = Arc::new(Mutex::new(Vec::new()));
+    let mut router = Router::new(Environment::from_current_runtime());
+    router.add_handler(&sender_roles, |roles, request: OpenLease, _, responder| {
+        roles.lock().push(responder.peer().grant.get_role());
+        responder.respond(Ok(LeaseId(request.group.0.into())));
+    });
+    router.add_handler(&sender_roles, |roles, _: RenewLease, _, responder| {
+        roles.lock().push(responder.peer().grant.get_role());
+    });
+    let (leader, leader_info) = start_server(LEADER, router).await;
+    let peers = create_cluster_router("node", Some(Endpoint { node: None, address: "".into() }));
+    let mut router = Router::new(Environment::from_current_runtime());
+    register_relay(&mut router, &peers);
+    let (relay, relay_info) = start_server(NodeId(2), router).await;
+
+    let mut map = ClusterMap { version: 1, ..ClusterMap::default() };
+    map.raft_groups.insert(GROUP, vec![LEADER]);
+    map.nodes.insert(LEADER, leader_info);
+    map.nodes.extend((2..=64).map(|number| (NodeId(number), relay_info.clone())));
+    let client = create_cluster_router("reader", None);
+    peers.install_map(Arc::new(map.clone()));
+    client.install_map(Arc::new(map));
+    Fixture { leader, relay, client, sender_roles }
+}
+
+fn get_deadline() -> Instant {
+    Instant::now() + Duration::from_secs(60)
+}
+
+async fn call_through_relay<R: Request>(
+    client: &ClusterRouter,
+    request: R,
+) -> Result<R::Response, RpcError> {
+    let endpoint = Endpoint { node: Some(LEADER), ..client.get_endpoint(NodeId(2)).unwrap() };
+    client.pool().call(&endpoint, &request, get_deadline()).await
+}
+
+#[tokio::test]
+async fn concurrent_requests_arrive_once_and_receive_their_own_responses() {
+    let fixture = start_fixture().await;
+    let requests =
+        (0..500).map(|number| OpenLease { group: GroupId(number), client: Default::default() });
+    let calls = requests.map(|request| call_through_relay(&fixture.client, request));
+    let leases = futures::future::try_join_all(calls).await.unwrap();
+    assert_eq!(leases, Vec::from_iter((0..500).map(LeaseId)));
+    assert_eq!(fixture.sender_roles.lock().len(), 500);
+}
+
+#[tokio::test]
+async fn a_relay_checks_the_role_of_the_client() {
+    let fixture = start_fixture().await;
+    let header =
+        RequestHeader { lease: LeaseId(1), sequence: Sequence(0), settled: Default::default() };
+    let file = FileKey { group: GROUP, id: FileId(1) };
+    let commit = Commit { header, file, fence_count: 0, change: Change::Truncate { size: 0 } };
+    let error = call_through_relay(&fixture.client, commit).await.unwrap_err();
+    assert_eq!(
+        error.to_string(),
+        "Commit requires the role writer, but the token has the role reader"
+    );
+}
+
+#[tokio::test]
+async fn only_an_attempt_that_the_leader_never_received_is_refused() {
+    let Fixture { leader, relay: _relay, client, sender_roles } = start_fixture().await;
+    let request = RenewLease { group: GROUP, lease: LeaseId(1), settled: Default::default() };
+    let call_leader = || call_through_relay(&client, request.clone());
+    assert!(matches!(call_leader().await, Err(RpcError::Interrupted(_))));
+    drop(leader);
+    // This attempt may be sent before the relay notices that the connection has closed.
+    call_leader().await.unwrap_err();
+    assert!(matches!(call_leader().await, Err(RpcError::Refused(_))));
+    assert_eq!(sender_roles.lock().len(), 1);
+}
+
+#[tokio::test]
+async fn a_group_call_continues_directly_when_no_relay_works() {
+    let Fixture { leader: _leader, relay, client, sender_roles } = start_fixture().await;
+    let request = OpenLease { group: GROUP, client: Default::default() };
+    client.call_group(GROUP, &request, get_deadline()).await.unwrap();
+    drop(relay);
+    client.call_group(GROUP, &request, get_deadline()).await.unwrap();
+    sender_roles.lock().dedup();
+    assert_eq!(*sender_roles.lock(), [Some(Role::Node), Some(Role::Reader)]);
+}
