@@ -89,7 +89,7 @@ pub struct CertificateAuthority {
 
 impl CertificateAuthority {
     pub fn generate() -> Result<Self> {
-        let key = KeyPair::generate().map_err(convert_error)?;
+        let key = generate_key()?;
         let certificate = build_ca_parameters().self_signed(&key).map_err(convert_error)?;
         Ok(Self { certificate: certificate.pem(), private_key: key.serialize_pem().into() })
     }
@@ -97,7 +97,7 @@ impl CertificateAuthority {
     pub fn issue_node_certificate(&self) -> Result<NodeCertificate> {
         let ca_key = KeyPair::from_pem(self.private_key.as_str()).map_err(convert_error)?;
         let issuer = Issuer::new(build_ca_parameters(), ca_key);
-        let key = KeyPair::generate().map_err(convert_error)?;
+        let key = generate_key()?;
         let certificate = CertificateParams::new([NODE_SERVER_NAME.to_owned()])
             .and_then(|parameters| parameters.signed_by(&key, &issuer))
             .map_err(convert_error)?;
@@ -114,6 +114,11 @@ fn build_ca_parameters() -> CertificateParams {
     parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign];
     parameters
+}
+
+/// The library's default curve is P-384, which would take most of the CPU time of a handshake.
+fn generate_key() -> Result<KeyPair> {
+    KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256).map_err(convert_error)
 }
 
 fn convert_error(error: rcgen::Error) -> Error {
