@@ -18,6 +18,9 @@ use tokio::time::Instant;
 use crate::hedge::AverageLatency;
 
 const PREFERRED_GROUP_COUNT: usize = 4;
+/// The groups that stand in for preferred ones. Without this bound, an overload would make every
+/// client connect to ever more nodes, and the handshakes would sustain the overload.
+const RESERVE_GROUP_COUNT: usize = 3;
 /// How long a node is avoided after a request to it failed or was slow.
 const SUSPICION_DURATION: Duration = Duration::from_secs(5);
 /// How often a writing client looks for new storage groups.
@@ -36,6 +39,7 @@ pub(crate) struct Placement {
     map_version: u64,
     map_refresh_time: Instant,
     preferred_groups: Vec<StorageGroupId>,
+    reserve_groups: Vec<StorageGroupId>,
     loads: FxHashMap<StorageGroupId, GroupLoad>,
     suspicion_times: FxHashMap<NodeId, Instant>,
     /// The bytes that each node has been asked for and has not delivered.
@@ -50,17 +54,20 @@ impl Placement {
             map_version: 0,
             map_refresh_time: Instant::now(),
             preferred_groups: Vec::new(),
+            reserve_groups: Vec::new(),
             loads: FxHashMap::default(),
             suspicion_times: FxHashMap::default(),
             pending_fetch_bytes: FxHashMap::default(),
         }
     }
 
-    /// Returns a group of `map` that has a quorum without `excluded_nodes`.
+    /// Returns a group of `map` that has a quorum without `excluded_nodes`. It is a preferred or
+    /// reserve group unless `allow_any_group` is set.
     pub(crate) fn choose_group(
         &mut self,
         map: &ClusterMap,
         excluded_nodes: &[NodeId],
+        allow_any_group: bool,
     ) -> Option<StorageGroupId> {
         if map.version != self.map_version {
             self.select_preferred_groups(map);
@@ -76,6 +83,11 @@ impl Placement {
             });
             return eligible_groups
                 .map(|(&id, _)| id)
+                .filter(|id| {
+                    allow_any_group
+                        || self.preferred_groups.contains(id)
+                        || self.reserve_groups.contains(id)
+                })
                 .max_by_key(|id| (count_usable_members(id), compute_rank(self.seed, id.0.into())));
         }
         let mut candidates: SmallVec<[_; PREFERRED_GROUP_COUNT]> = self.preferred_groups[..].into();
@@ -136,6 +148,12 @@ impl Placement {
         let healthiest = groups.chunk_by(|left, right| left.0 == right.0).next_back();
         let preferred = healthiest.unwrap_or_default().iter().take(PREFERRED_GROUP_COUNT);
         self.preferred_groups = preferred.map(|&(_, _, id)| id).collect();
+        let other_groups = groups
+            .iter()
+            .rev()
+            .map(|&(_, _, id)| id)
+            .filter(|id| !self.preferred_groups.contains(id));
+        self.reserve_groups = other_groups.take(RESERVE_GROUP_COUNT).collect();
         self.map_version = map.version;
     }
 }
@@ -147,4 +165,38 @@ pub(crate) fn compute_rank(seed: u64, key: u64) -> u64 {
 
 fn count_members(group: &StorageGroup, predicate: impl Fn(NodeId) -> bool) -> usize {
     group.current.members.into_iter().filter(|&node| predicate(node)).count()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use piecelog_proto::Epoch;
+    use piecelog_proto::cluster::StorageMembership;
+
+    use super::*;
+
+    #[test]
+    fn a_client_that_suspects_every_node_keeps_to_a_bounded_set_of_groups() {
+        let mut map = ClusterMap { version: 1, ..ClusterMap::default() };
+        for index in 0..100 {
+            let members = [0, 1, 2].map(|offset| NodeId(3 * u64::from(index) + offset));
+            let current = StorageMembership { epoch: Epoch(1), members };
+            map.storage_groups
+                .insert(StorageGroupId(index), StorageGroup { current, previous: Vec::new() });
+        }
+        let bounded_count = PREFERRED_GROUP_COUNT + RESERVE_GROUP_COUNT;
+        for (allow_any_group, expected) in [(false, bounded_count), (true, 50)] {
+            let mut placement = Placement::new(SmallRng::seed_from_u64(1));
+            let mut groups = BTreeSet::new();
+            for _ in 0..50 {
+                let group = placement.choose_group(&map, &[], allow_any_group).unwrap();
+                for node in map.storage_groups[&group].current.members {
+                    placement.suspect_node(node);
+                }
+                groups.insert(group);
+            }
+            assert_eq!(groups.len(), expected);
+        }
+    }
 }

@@ -59,7 +59,10 @@ pub(crate) async fn upload_piece(
     };
     loop {
         let map = session.router.get_map();
-        let group = session.placement.lock().choose_group(&map, &upload.full_nodes);
+        let allow_any_group =
+            !upload.full_nodes.is_empty() || start_time.elapsed() >= (deadline - start_time) / 4;
+        let group =
+            session.placement.lock().choose_group(&map, &upload.full_nodes, allow_any_group);
         if let Some(group) = group {
             upload.start_attempt(&map, group, false);
             if let Some(attempt_index) = upload.wait_for_quorum().await? {
@@ -227,7 +230,7 @@ impl Upload<'_> {
         let mut excluded_nodes = self.full_nodes.clone();
         excluded_nodes.extend(unanswered.map(|(node, _)| *node));
         let map = self.session.router.get_map();
-        let group = self.session.placement.lock().choose_group(&map, &excluded_nodes);
+        let group = self.session.placement.lock().choose_group(&map, &excluded_nodes, false);
         // After a member has failed, another attempt is a retry, which needs no budget.
         if let Some(group) = group
             && (self.last_error.is_some() || self.session.hedge_policy.lock().try_charge_hedge())
