@@ -38,6 +38,12 @@ pub struct LinkFaults {
     pub delay: Duration,
 }
 
+impl LinkFaults {
+    fn is_active(&self) -> bool {
+        !self.blocked.is_empty() || !self.delayed.is_empty()
+    }
+}
+
 pub struct Proxy {
     faults: watch::Sender<LinkFaults>,
     /// Every process that the runner has started.
@@ -60,8 +66,17 @@ impl Proxy {
         self.peers.borrow().iter().map(|&(_, peer)| peer).chain([Peer::Other]).collect()
     }
 
+    /// Identifies the existing connections first. That takes up to several hundred milliseconds, for
+    /// which the links without a fault would otherwise stall too.
     pub fn set_faults(&self, faults: LinkFaults) {
+        if faults.is_active() {
+            self.owners.refresh_scan(&self.list_pids());
+        }
         self.faults.send_replace(faults);
+    }
+
+    fn list_pids(&self) -> Vec<i32> {
+        self.peers.borrow().iter().map(|&(pid, _)| pid).collect()
     }
 
     /// Closes every connection, and discards the bytes in transit.
@@ -135,7 +150,7 @@ struct Connection<'a> {
 impl Connection<'_> {
     async fn identify_caller(&self) -> Peer {
         let peers = self.proxy.peers.borrow().clone();
-        let pids = peers.iter().map(|&(pid, _)| pid).collect();
+        let pids = self.proxy.list_pids();
         let owner = self.proxy.owners.find_owner(self.caller_socket, self.accept_time, pids).await;
         peers.iter().rfind(|&&(pid, _)| Some(pid) == owner).map_or(Peer::Other, |&(_, peer)| peer)
     }
@@ -143,9 +158,7 @@ impl Connection<'_> {
     /// Waits until bytes that arrived at `arrival_time` may be delivered.
     async fn wait_for_link(&self, arrival_time: Instant, get_link: impl Fn(Peer) -> (Peer, Peer)) {
         let mut faults = self.proxy.faults.subscribe();
-        let has_faults =
-            |faults: &LinkFaults| !faults.blocked.is_empty() || !faults.delayed.is_empty();
-        if !has_faults(&faults.borrow()) {
+        if !faults.borrow().is_active() {
             return;
         }
         let link = get_link(*self.caller.get_or_init(|| self.identify_caller()).await);

@@ -23,6 +23,12 @@ impl SocketOwners {
         Self(Mutex::new(Scan { start_time: Instant::now(), pids: BTreeMap::new() }))
     }
 
+    /// Blocks the thread, and lets the lookups of all existing sockets complete at once.
+    pub fn refresh_scan(&self, pids: &[i32]) {
+        let scan = Scan { start_time: Instant::now(), pids: scan_sockets(pids) };
+        *self.0.blocking_lock() = scan;
+    }
+
     /// Returns which of `pids` owns a socket that has existed since `accept_time`.
     pub async fn find_owner(
         &self,
