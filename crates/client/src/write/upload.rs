@@ -168,7 +168,13 @@ impl Upload<'_> {
                 Ok((attempt_index, _, Ok(()))) => {
                     self.attempts[attempt_index].acknowledgement_count += 1;
                 }
-                Ok((_, node, Err(error))) => self.record_failure(node, error)?,
+                Ok((attempt_index, node, Err(error))) => {
+                    // The other members are about to seal the epoch too.
+                    if error == RpcError::StaleMap {
+                        self.attempts[attempt_index].unanswered.clear();
+                    }
+                    self.record_failure(node, error)?;
+                }
                 Err(_) => {
                     // The first step against a slow member is to stop waiting for a third copy.
                     if std::mem::replace(&mut self.copy_count, QUORUM_COUNT) == QUORUM_COUNT {
