@@ -223,8 +223,9 @@ impl Operation {
 
 impl fmt::Display for Operation {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { client, start_us, end_us, path, call, .. } = self;
-        write!(formatter, "[client {client}, {start_us}..{end_us} us, {} {path:?}", call.name())?;
+        let Self { client, clock, start_us, end_us, path, call, .. } = self;
+        write!(formatter, "[client {client}, {start_us}..{end_us} us on clock {clock}, ")?;
+        write!(formatter, "{} {path:?}", call.name())?;
         if let Some(selector) = call.selector() {
             write!(formatter, " at {selector:?}")?;
         }

@@ -46,7 +46,7 @@ impl LinkFaults {
 
 pub struct Proxy {
     faults: watch::Sender<LinkFaults>,
-    /// Every process that the runner has started.
+    /// The latest process of each node and recorder.
     peers: watch::Sender<Vec<(i32, Peer)>>,
     owners: SocketOwners,
     resets: Notify,
@@ -58,8 +58,12 @@ impl Proxy {
         Arc::new(Self { faults, peers, owners: SocketOwners::new(), resets: Notify::new() })
     }
 
+    /// Forgets the previous process of `peer`, because its PID may be reused.
     pub fn register_process(&self, pid: i32, peer: Peer) {
-        self.peers.send_modify(|peers| peers.push((pid, peer)));
+        self.peers.send_modify(|peers| {
+            peers.retain(|&(_, other)| other != peer);
+            peers.push((pid, peer));
+        });
     }
 
     pub fn list_peers(&self) -> BTreeSet<Peer> {
