@@ -41,3 +41,45 @@ Network namespaces drop real packets, but need privileges that a test container 
 runner uses a proxy in front of each node, and finds the calling process through `/proc`. It can also
 block one direction while the other keeps flowing, which packet loss cannot do to TCP. Its cost is an
 extra hop in every latency that `piecelog-faults stall` reports.
+
+Two defects of the proxy first looked like defects of the cluster:
+
+- It scanned `/proc` after a fault began, and all links waited about 300 ms for that. It now scans first.
+- It remembered the PIDs of killed nodes. After the PIDs wrapped around, it took the runner for a
+  cut-off node, which then reached only that node. It now keeps one PID per node.
+
+## What the faults found
+
+| Finding | Found by | Result |
+|---|---|---|
+| A leader with 400 ms of added delay kept its leadership, and writes took up to 1.66 s | Separate machines, at be15c8f | It hands leadership over |
+| A kill of all nodes 1.4 s after a wiped node rejoined left a bare majority waiting, although the status was healthy. The new node had not stored its peer's disk generation yet | `piecelog-faults run`, fault 25 of seed 13, at 4fc54a0 | Generations are stored at once, and count toward readiness |
+| A restarted local node found its port taken, on machines whose ephemeral ports start at 16384 | `piecelog-faults run` | Local clusters use lower ports |
+
+## Thirty minutes on separate machines
+
+At b0d424b, a cluster of three nodes and one of five shared five virtual machines, and three more
+machines ran the clients. Retention was 3 s, the history size 1 MiB, the lease timeout 8 s and the
+replacement timeout 15 s. In 31 minutes they went through 106 random faults: 18 power losses of one
+machine, 12 of three at once, 9 machines replaced by empty ones, 35 partitions (two-way, one-way and
+partial), 11 pauses, 9 clock steps of two days, 6 slow disks, 5 slow or lossy links, and 1 kill.
+
+| | Three nodes | Five nodes |
+|---|---|---|
+| Recorded operations | 902,101 | 1,342,646 |
+| Acknowledged writes; unknown outcomes | 343,077; 994 | 511,405; 1,182 |
+| Reads verified; not verified | 349,992; 65 | 524,925; 164 |
+| Benchmark writes at 500/s; errors; mismatches | 975,020; 0; 0 | 975,020; 0; 0 |
+| Longest benchmark write | 43.9 s | 27.3 s |
+| Violations with the raw times and a skew of 100 ms | 38 | 714 |
+| Violations with corrected times and a skew of 5 ms | 0 | 0 |
+
+The assumed skew was a wrong guess: each listed violation was an inversion by little more than
+100 ms. The order of acknowledged commits bounds the offset between two clocks from both sides. Those
+bounds put one client machine 66 ms ahead at the start, gaining 25 µs per second, and another a steady
+17 ms ahead. The two clusters gave the same lines independently, to within 1.5 ms. The second check
+subtracted one straight line per clock, and so is 20 times as strict between clocks. Times of the same
+clock compare exactly in both.
+
+The longest writes came when one machine lost power for 22 s within a second of another's
+replacement, and was then paused for 10 s. The groups with both had to wait.
