@@ -122,24 +122,30 @@ fn an_interrupted_transaction_cannot_commit_and_its_pieces_are_reclaimed() {
 #[test]
 fn an_append_whose_response_is_lost_applies_once() {
     run_split_cluster(3, async |cluster, _, file| {
-        block_log_responses(cluster, true);
-        let reconnect = async {
-            sleep(Duration::from_secs(1)).await;
-            cluster.simulation.network.reset_connections("client");
-            block_log_responses(cluster, false);
-        };
-        let (result, ()) = tokio::join!(file.append(" second".into()), reconnect);
-        assert_eq!(result.unwrap().version, Version(2));
+        // A reset drops a response in transit only with some probability.
+        for expected_version in (2..22).map(Version) {
+            block_log_responses(cluster, true);
+            let reconnect = async {
+                sleep(Duration::from_secs(1)).await;
+                cluster.simulation.network.reset_connections("client");
+                block_log_responses(cluster, false);
+            };
+            let (result, ()) = tokio::join!(file.append("x".into()), reconnect);
+            assert_eq!(result.unwrap().version, expected_version);
+            assert_eq!(file.stat().await.unwrap().version, expected_version);
+        }
+        assert_eq!(read_text(file).await.unwrap(), format!("first{}", "x".repeat(20)));
+    });
+}
 
+#[test]
+fn an_append_whose_responses_are_all_lost_has_an_unknown_outcome() {
+    run_split_cluster(3, async |cluster, _, file| {
         block_log_responses(cluster, true);
-        let error = file.append(" third".into()).await.unwrap_err();
+        let error = file.append(" second".into()).await.unwrap_err();
         block_log_responses(cluster, false);
         let text = read_text(file).await.unwrap();
-        assert_eq!(
-            (error.kind, &*text),
-            (ErrorKind::OutcomeUnknown, "first second third"),
-            "{error}"
-        );
+        assert_eq!((error.kind, &*text), (ErrorKind::OutcomeUnknown, "first second"), "{error}");
     });
 }
 
