@@ -85,6 +85,15 @@ impl Block {
         self.entries.len() + self.archive.entry_count + self.pruned_writes.len()
     }
 
+    /// Checks the counters of a block from a snapshot against its entries.
+    pub fn has_valid_counts(&self) -> bool {
+        let Usage { run_count, image_run_count, image_piece_count, .. } = self.usage;
+        let write_run_count = run_count.checked_sub(image_run_count);
+        write_run_count.and_then(|count| count.checked_add(image_piece_count)).is_some()
+            && self.analyzed_count <= self.entries.len()
+            && self.archive.entry_count == self.archive.iter().count()
+    }
+
     pub fn is_fragmented(&self) -> bool {
         self.usage.count_pieces() > 2 || self.usage.has_overlaps()
     }

@@ -54,6 +54,7 @@ pub(crate) struct VersionLog {
     timestamps: ChunkedQueue<Timestamp>,
     /// A version that gets a timestamp once the clock's `applied_commit_count` reaches the number.
     pending_timestamp: Option<(Version, u64)>,
+    #[serde(deserialize_with = "piecelog_proto::codec::deserialize_map")]
     holds: OrdMap<Version, Hold>,
 }
 
