@@ -17,8 +17,9 @@ use crate::services::Services;
 use crate::storage::StorageOptions;
 use crate::{Limits, NodeConfig, NodeContext, NodeError, RootOptions};
 
-/// The limit for each step of a graceful shutdown.
-const SHUTDOWN_STEP_TIMEOUT: Duration = Duration::from_millis(500);
+/// The limits for the two steps of a graceful shutdown.
+const HANDOVER_TIMEOUT: Duration = Duration::from_secs(1);
+const LAST_HEARTBEAT_TIMEOUT: Duration = Duration::from_millis(200);
 
 /// Sizes and intervals, which tests make small. [`NodeConfig::limits`] overrides some of them.
 #[derive(Clone, Debug, Default)]
@@ -121,10 +122,10 @@ impl Node {
     /// Passes the leadership of all groups to other nodes, reports the node as down, and stops.
     pub async fn shut_down(self) {
         if let Some(replicas) = &self.services.replicas {
-            let _ = timeout(SHUTDOWN_STEP_TIMEOUT, replicas.hand_over_leadership()).await;
+            let _ = timeout(HANDOVER_TIMEOUT, replicas.hand_over_leadership()).await;
         }
         drop(self.main_task);
-        let _ = timeout(SHUTDOWN_STEP_TIMEOUT, self.services.maps.send_heartbeat(false)).await;
+        let _ = timeout(LAST_HEARTBEAT_TIMEOUT, self.services.maps.send_heartbeat(false)).await;
         tracing::info!("the node has stopped");
     }
 }

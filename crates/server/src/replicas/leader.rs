@@ -18,6 +18,8 @@ use crate::NodeContext;
 use crate::protocol::{FinishVoterChange, GetGroupAssignment, VoterChange, WaitForReplicas};
 
 const RETRY_DELAY: Duration = Duration::from_millis(200);
+/// A leader ignores a transfer to a node that is behind at that moment.
+const TRANSFER_RETRY_DELAY: Duration = Duration::from_millis(50);
 const CHANGE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Runs `lead(term)` during each term in which `replica` leads, and cancels it when that ends.
@@ -155,7 +157,7 @@ impl<S: StateMachine> LeaderDuties<S> {
             let other_leader = leadership.wait_for(|state| {
                 state.leader.is_some_and(|leader| leader != self.context.node_id)
             });
-            if timeout(RETRY_DELAY, other_leader).await.is_ok() {
+            if timeout(TRANSFER_RETRY_DELAY, other_leader).await.is_ok() {
                 return;
             }
         }

@@ -3,12 +3,13 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use piecelog_client::Client;
+use futures::future::join_all;
+use piecelog_client::{Client, File};
 use piecelog_proto::cluster::NodeRoles;
 use piecelog_proto::membership::NodeChange;
 use piecelog_proto::{ErrorKind, GroupId, NodeId};
 use piecelog_server::NodeError;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use crate::fixture::{
     TestCluster, change_node, create_spec, read_text, run_cluster, run_unstarted,
@@ -178,28 +179,30 @@ fn a_node_keeps_its_identity_at_a_new_address() {
 #[test]
 fn a_rolling_restart_delays_no_write_by_an_election_timeout() {
     run_cluster(3, async |cluster, client| {
-        let file = client.create("/file", false).await.unwrap();
-        let write_continuously = async {
+        let mut files = Vec::new();
+        for _ in 0..16 {
+            files.push(cluster.connect_client().await.create("/file", true).await.unwrap());
+        }
+        let write_continuously = async |file: &File| {
             loop {
                 let start_time = Instant::now();
                 file.write(0, "data".into()).await.unwrap();
-                assert!(
-                    start_time.elapsed() < Duration::from_millis(200),
-                    "{:?}",
-                    start_time.elapsed()
-                );
+                let latency = start_time.elapsed();
+                assert!(latency < Duration::from_millis(200), "{latency:?}");
+                sleep(Duration::from_millis(20)).await;
             }
         };
         let restart_nodes = async {
             for index in 0..3 {
                 cluster.shut_down_node(index).await;
+                sleep(Duration::from_millis(500) * index as u32).await;
                 cluster.start_nodes([index]).await;
                 cluster.wait_until_ready().await;
             }
             wait_for_preferred_leaders(cluster, client, 0).await;
         };
         tokio::select! {
-            () = write_continuously => {}
+            _ = join_all(files.iter().map(write_continuously)) => {}
             () = restart_nodes => {}
         }
     });
