@@ -1,0 +1,26 @@
+# Fuzzing
+
+## Getting past the checksums
+
+Every format is checksummed, so a mutated input would never reach its parser. The usual
+`cfg(fuzzing)` switch would put a way to turn off checksums into the product. Instead, the fuzz
+driver is a workspace of its own that replaces the CRC crate with a constant.
+
+## Findings
+
+| Target | Finding | Fix |
+|---|---|---|
+| `frames` | A request that reused the sequence of a request of another type crashed the leader | It gets `InvalidArgument` |
+| `segments` | Piece lengths beyond the batch's attachment caused a panic | The batch counts as corrupt |
+| `logs` | An entry with undecodable commands caused a panic | The node stops with an error |
+| `snapshots` | A declared map length made `imbl` allocate up to 173 TB. Postcard bounds the length hint of sequences, but not of maps | Maps are read as sequences of pairs |
+| `snapshots` | Inconsistent block counters overflowed | The block is rejected |
+
+Only the first could occur without a checksum collision or a bug in the writer, and any client could
+cause it. It appeared after 16,000 inputs of the slowest target, at 40 inputs a second. The
+`commands` target missed it in 1.4 million, because the fault was in the service and not in the state
+machine.
+
+At first, `snapshots` also replayed the log. That failed an invariant assertion within 200 inputs,
+on a snapshot that was well-formed but contradicted itself. Validating every invariant while loading
+would duplicate the state machine, so the target now stops after parsing.
