@@ -15,6 +15,7 @@ const MAX_DISCARDED_BYTES: usize = 16 << 10;
 pub(super) struct DelayFilter {
     /// The arrival time of the last accepted message, and the sender's uptime in it.
     last_accepted: Option<(Instant, Duration)>,
+    is_discarding: bool,
 }
 
 impl DelayFilter {
@@ -28,10 +29,12 @@ impl DelayFilter {
         if let Some((last_time, last_uptime)) = self.last_accepted {
             let silence = last_time.elapsed();
             let added_delay = silence.saturating_sub(sender_uptime.saturating_sub(last_uptime));
-            if added_delay > election_timeout / 2
+            // Without hysteresis, a delay near the limit would cause retransmissions but no election.
+            let max_delay = election_timeout * if self.is_discarding { 2 } else { 3 } / 8;
+            self.is_discarding = added_delay > max_delay
                 && silence < election_timeout * 2
-                && byte_count <= MAX_DISCARDED_BYTES
-            {
+                && byte_count <= MAX_DISCARDED_BYTES;
+            if self.is_discarding {
                 return false;
             }
         }

@@ -52,7 +52,7 @@ fn a_leader_with_a_slow_network_is_replaced() {
 
 #[test]
 fn a_leader_with_a_very_slow_network_is_replaced_like_a_silent_one() {
-    for latency in [250, 400].map(Duration::from_millis) {
+    for latency in [200, 250, 400].map(Duration::from_millis) {
         check_failover(750, |cluster| cluster.simulation.network.set_added_latency("1", latency));
     }
 }
