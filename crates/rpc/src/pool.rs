@@ -19,6 +19,9 @@ use crate::{Call, ClusterAccess, Payload};
 
 /// After a connection fails, calls to its address are refused at once for this long.
 const RECONNECT_DELAY: Duration = Duration::from_millis(100);
+/// A client's delay grows to about this while an address keeps failing, which spreads the
+/// handshakes of all clients when the node returns.
+const MAX_RECONNECT_DELAY: Duration = Duration::from_millis(600);
 /// The limit for the TCP handshake. It is short so that a healed partition is noticed soon.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// The limit for TLS and authentication, during which a node may be serving thousands of others.
@@ -73,6 +76,8 @@ struct State {
 struct Entry {
     connection: Arc<Connection>,
     last_call_id: u64,
+    open_time: Instant,
+    reconnect_delay: Duration,
     _task: Task,
 }
 
@@ -168,6 +173,16 @@ impl ConnectionPool {
         self.0.state.lock().entries.get(address)?.connection.get_failure()
     }
 
+    fn compute_reconnect_delay(&self, failed_entry: Option<Entry>) -> Duration {
+        let is_client = self.0.options.sender.is_none();
+        match failed_entry {
+            Some(entry) if is_client && entry.open_time.elapsed() < 2 * MAX_RECONNECT_DELAY => {
+                self.environment().add_jitter(MAX_RECONNECT_DELAY.min(2 * entry.reconnect_delay))
+            }
+            _ => RECONNECT_DELAY,
+        }
+    }
+
     /// Returns the connection to `address` and a new call ID.
     fn acquire_connection(&self, address: &Arc<str>) -> (Arc<Connection>, u64) {
         let mut state = self.0.state.lock();
@@ -177,12 +192,12 @@ impl ConnectionPool {
             && entry
                 .connection
                 .get_failure()
-                .is_none_or(|failure| failure.time.elapsed() < RECONNECT_DELAY)
+                .is_none_or(|failure| failure.time.elapsed() < entry.reconnect_delay)
         {
             entry.last_call_id = call_id;
             return (entry.connection.clone(), call_id);
         }
-        state.entries.remove(address);
+        let reconnect_delay = self.compute_reconnect_delay(state.entries.remove(address));
         state
             .close_idle_connections(self.0.options.max_connection_count.saturating_sub(1), call_id);
         let connection =
@@ -190,7 +205,13 @@ impl ConnectionPool {
         let connector = self.0.connector.clone();
         let task =
             self.environment().spawn(connector.run_connection(address.clone(), connection.clone()));
-        let entry = Entry { connection: connection.clone(), last_call_id: call_id, _task: task };
+        let entry = Entry {
+            connection: connection.clone(),
+            last_call_id: call_id,
+            open_time: Instant::now(),
+            reconnect_delay,
+            _task: task,
+        };
         state.entries.insert(address.clone(), entry);
         if state.entries.len() > RETAINED_CONNECTION_COUNT && state.shrink_task.is_none() {
             state.shrink_task =

@@ -9,6 +9,9 @@ use tokio::sync::oneshot;
 
 use super::node::{StorageNode, TRANSFER_TIMEOUT};
 
+/// What the random read and the index updates of one piece count toward the repair rate.
+const PIECE_COST_BYTES: usize = 8 << 10;
+
 /// Durably stores those of `pieces` of which `source` has a valid copy. Returns the number of
 /// pieces whose copy on `source` is corrupt.
 pub async fn copy_pieces(
@@ -37,7 +40,7 @@ pub async fn copy_pieces(
                 PieceCopy::Corrupt => corrupt_count += 1,
             }
         }
-        node.repair_throttle.consume_bytes(byte_count).await;
+        node.repair_throttle.consume_bytes(byte_count + results.len() * PIECE_COST_BYTES).await;
         for result in results {
             result
                 .await
