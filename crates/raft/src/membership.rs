@@ -38,6 +38,14 @@ impl Membership {
         !self.outgoing_voters.is_empty()
     }
 
+    /// Returns whether the Raft library accepts this membership. It panics on any other.
+    pub fn is_well_formed(&self) -> bool {
+        let (voters, members) = (self.list_voters(), self.list_members());
+        !members.contains(&NodeId(raft::INVALID_ID))
+            && self.voters.is_empty() == members.is_empty()
+            && !self.learners.iter().any(|learner| voters.contains(learner))
+    }
+
     /// Returns the current and the outgoing voters.
     pub fn list_voters(&self) -> BTreeSet<NodeId> {
         self.voters.iter().chain(&self.outgoing_voters).copied().collect()

@@ -182,6 +182,10 @@ impl SnapshotDirectory {
         let mut offset = 0;
         let header = read_chunk(&*file, &mut offset).await?.unwrap_or_default();
         let metadata = SnapshotMetadata::decode_header(&header)?;
+        if !metadata.membership.is_well_formed() {
+            let message = format!("{:?} is malformed", metadata.membership);
+            return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+        }
         while let Some(chunk) = read_chunk(&*file, &mut offset).await? {
             let restore = move || state.restore_chunk(&chunk).map(|()| state);
             // The checksum matches, so a copy from a peer would be rejected too.
