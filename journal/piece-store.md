@@ -1,0 +1,70 @@
+# Piece store and cleaner
+
+## Format and recovery
+
+Deletes write nothing. Tombstones would need space on a full disk and must outlive the pieces that
+they cancel. Death is permanent and can be asked for again, so a restarted node simply finds its
+deleted pieces dead a second time. Segment headers exist twice, so sealing can rewrite one.
+
+The first tests on the simulated disk found two bugs that tests on real files had not:
+
+- Power was lost between the fsync of a footer and that of the header that points to it. The scan
+  decoded the footer as a batch, and the node did not start. Batch headers now flag the footer.
+- An fsync failed and the process was killed. The new process read the batch from the page cache,
+  acknowledged a repeated put as already stored, and a power loss then took the piece. An fsync at
+  recovery does not help, because Linux has marked the pages clean. The first attempt truncated the
+  file after the failure, which leaves the window before the truncation. Recovery now writes the
+  unconfirmed tail again.
+
+The cluster simulator found that the capacity was frozen at startup, so a grown file system gave no
+space. Fuzzing found a panic on piece lengths that exceed their batch.
+
+## Index
+
+One B-tree per lease and storage group gives ordered listings and has no rehash pauses.
+`cargo run --release -p piecelog-storage --example measure_store COUNT 64`:
+
+| Pieces | Process memory per piece | Deleting 1,000 | Recovery |
+|---|---|---|---|
+| 1 million (three runs) | 99 to 113 B | 1.7 to 2.2 ms | 1.1 to 2.0 s |
+| 20 million (two runs) | 54 B | 4.0 and 9.0 ms | 49 and 60 s |
+
+The machine was heavily shared. The growth is probably cache misses: a lookup searches one tree for
+each storage group of the lease. Recovery inserts on one thread.
+
+Two overflow writers per disk take puts once 512 KiB are queued, because one writer cannot copy and
+fsync at the same time. Their gain has not been measured by itself.
+
+## Cleaning policy
+
+The targets are at most 2 bytes written per user byte and at most 2.5 times the retained bytes on
+disk. They conflict, because a piece stays whole while one byte of it is visible.
+
+Real runs: three nodes on one 8-core VM, headline sizes at 2,000 writes/s, four prefilled 256 MiB
+files, skewed offsets, 10 s retention, so 1.87 GB retained. One run each.
+
+| Garbage per live byte | Bytes written | Disk / retained |
+|---|---|---|
+| 0.7 (75 s, not yet steady) | 1.50 | 3.0 (at 2,500 writes/s) |
+| 0.35 | 2.29 | 2.66 |
+| 0.35, and compaction ranks young images lower | 2.13 | 2.68 |
+| 0.05, without compaction | 5.62 | 2.48 |
+
+The last row was an accident: the cleaner switched to its strictest limit below 5% of the file
+system, which there meant 12 GB free. The limit now falls gradually, keeping garbage equal to free
+space.
+
+A throwaway model of the same workload (no compaction, no metadata, limit 0.35) compared policies:
+
+| Bytes written per user byte | Skewed | Uniform |
+|---|---|---|
+| Survivors mixed with new pieces | 1.95 | 1.78 |
+| Survivors in their own segments (chosen) | 1.86 | 1.67 |
+| Two generations of survivors | 1.85 | 1.67 |
+| Victim by garbage alone, not garbage times age | 1.97 | 1.65 |
+| Victim by measured death rate | 1.89 | 1.66 |
+| Limit 0.5 | 1.60 | 1.38 |
+| Limit 0.7 | 1.42 | 1.21 |
+
+Separation was expected to matter most and gives only 5%. The hottest pieces die before their
+segment is cleaned under any policy. The garbage limit is the only strong parameter.
