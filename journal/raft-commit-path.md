@@ -57,8 +57,7 @@ overwrite expensive. On a shared machine, write plus fdatasync took 185 µs afte
   allowed every 20 ms.
 - Even so, the longest write took 1,396 ms, because whatever the slow leader decides reaches the others
   400 ms late. The followers now discard its messages when their delay jumps, and elect as if it were silent.
-  A first limit of 200 ms made a 200 ms fault worse (1.7 to 2.2 s on a shared machine), probably because only
-  some messages were discarded. The limit is now 150 ms, with hysteresis.
+  The limit is 150 ms, with hysteresis, so that a delay near it does not discard only some messages.
 
 ## A full disk
 
