@@ -14,7 +14,7 @@ driver is a workspace of its own that replaces the CRC crate with a constant.
 | `segments` | Piece lengths beyond the batch's attachment caused a panic | The batch counts as corrupt |
 | `logs` | An entry with undecodable commands caused a panic | The node stops with an error |
 | `snapshots` | A declared map length made `imbl` allocate up to 173 TB. Postcard bounds the length hint of sequences, but not of maps | Maps are read as sequences of pairs |
-| `snapshots` | Inconsistent block counters overflowed | The block is rejected |
+| `snapshots` | Inconsistent block counters, or a repeated block, caused a panic | The block is rejected |
 | `snapshots` | A malformed membership made the Raft library panic | The snapshot counts as corrupt |
 
 Only the first could occur without a checksum collision or a bug in the writer, and any client could

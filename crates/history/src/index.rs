@@ -10,6 +10,7 @@ mod resolution;
 
 use imbl::OrdSet;
 use piecelog_proto::Version;
+use piecelog_proto::codec::DecodeError;
 use serde::{Deserialize, Serialize};
 use triomphe::Arc;
 
@@ -61,9 +62,17 @@ pub(crate) struct BlockIndex {
 }
 
 impl BlockIndex {
-    pub fn restore_block(&mut self, block_index: u64, block: Arc<Block>) {
+    pub fn restore_block(
+        &mut self,
+        block_index: u64,
+        block: Arc<Block>,
+    ) -> Result<(), DecodeError> {
+        if !block.has_valid_counts() || self.blocks.get(block_index).is_some() {
+            return Err(DecodeError::DeserializeBadEncoding);
+        }
         self.update_sets(block_index, &BlockSummary::default(), &block.as_ref().into());
         self.blocks.insert(block_index, block);
+        Ok(())
     }
 
     /// Applies `update` to a block, which is created if it is absent and removed if it ends empty.

@@ -107,11 +107,8 @@ impl LogState {
             Item::Versions(id, chunk) => {
                 self.get_restored_file(id)?.versions.infos.restore_chunk(chunk)
             }
-            Item::Block(_, _, block) if !block.has_valid_counts() => {
-                return Err(DecodeError::DeserializeBadEncoding);
-            }
             Item::Block(id, index, block) => {
-                self.get_restored_file(id)?.index.restore_block(index, block)
+                self.get_restored_file(id)?.index.restore_block(index, block)?
             }
         }
         Ok(())
