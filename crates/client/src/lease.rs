@@ -131,16 +131,17 @@ impl Lease {
         deadline: Instant,
         build_request: impl FnOnce(SettledSequences) -> R,
     ) -> Result<R::Response, CallError> {
-        let start_time = Instant::now();
-        let sequences = mem::take(&mut self.state.lock().unreported);
-        let mut settlement = Settlement { lease: self, sequences };
-        let request = build_request(compress_sequences(&mut settlement.sequences));
+        let mut settlement = self.start_settlement();
+        let request = build_request(settlement.list_ranges());
         let response =
             self.check_result(self.router.call_group(self.group, &request, deadline).await)?;
-        settlement.sequences.clear();
-        let mut state = self.state.lock();
-        state.renewal_time = state.renewal_time.max(start_time);
+        settlement.confirm_success();
         Ok(response)
+    }
+
+    pub(crate) fn start_settlement(&self) -> Settlement<'_> {
+        let sequences = mem::take(&mut self.state.lock().unreported);
+        Settlement { lease: self, sequences, start_time: Instant::now() }
     }
 
     /// Returns `result`, and marks the lease as ended if the result says so.
@@ -185,9 +186,22 @@ impl Drop for SequenceGuard {
 }
 
 /// The sequences that a running request carries. They return to the lease unless it succeeds.
-struct Settlement<'a> {
+pub(crate) struct Settlement<'a> {
+    start_time: Instant,
     lease: &'a Lease,
     sequences: SmallVec<[Sequence; 4]>,
+}
+
+impl Settlement<'_> {
+    pub(crate) fn list_ranges(&mut self) -> SettledSequences {
+        compress_sequences(&mut self.sequences)
+    }
+
+    pub(crate) fn confirm_success(mut self) {
+        self.sequences.clear();
+        let mut state = self.lease.state.lock();
+        state.renewal_time = state.renewal_time.max(self.start_time);
+    }
 }
 
 impl Drop for Settlement<'_> {

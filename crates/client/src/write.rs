@@ -1,6 +1,7 @@
 //! Writes: each packs its data into pieces, uploads them, and commits one record.
 
 mod builder;
+mod forwarding;
 mod packer;
 mod range;
 mod transaction;

@@ -5,6 +5,7 @@
 //! long polls have a task of their own.
 
 mod commands;
+mod forwarding;
 mod group;
 mod leader;
 mod long_polls;
@@ -44,6 +45,7 @@ impl LogService {
         });
         let mut routes = GroupRoutes { service: self, router };
         routes.add_commands();
+        routes.add_forwarding();
         routes.add_queries();
         routes.add_long_polls();
     }
