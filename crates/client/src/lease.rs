@@ -131,17 +131,16 @@ impl Lease {
         deadline: Instant,
         build_request: impl FnOnce(SettledSequences) -> R,
     ) -> Result<R::Response, CallError> {
-        let mut settlement = self.start_settlement();
-        let request = build_request(settlement.list_ranges());
+        let start_time = Instant::now();
+        let sequences = mem::take(&mut self.state.lock().unreported);
+        let mut settlement = Settlement { lease: self, sequences };
+        let request = build_request(compress_sequences(&mut settlement.sequences));
         let response =
             self.check_result(self.router.call_group(self.group, &request, deadline).await)?;
-        settlement.confirm_success();
+        settlement.sequences.clear();
+        let mut state = self.state.lock();
+        state.renewal_time = state.renewal_time.max(start_time);
         Ok(response)
-    }
-
-    pub(crate) fn start_settlement(&self) -> Settlement<'_> {
-        let sequences = mem::take(&mut self.state.lock().unreported);
-        Settlement { lease: self, sequences, start_time: Instant::now() }
     }
 
     /// Returns `result`, and marks the lease as ended if the result says so.
@@ -186,22 +185,9 @@ impl Drop for SequenceGuard {
 }
 
 /// The sequences that a running request carries. They return to the lease unless it succeeds.
-pub(crate) struct Settlement<'a> {
-    start_time: Instant,
+struct Settlement<'a> {
     lease: &'a Lease,
     sequences: SmallVec<[Sequence; 4]>,
-}
-
-impl Settlement<'_> {
-    pub(crate) fn list_ranges(&mut self) -> SettledSequences {
-        compress_sequences(&mut self.sequences)
-    }
-
-    pub(crate) fn confirm_success(mut self) {
-        self.sequences.clear();
-        let mut state = self.lease.state.lock();
-        state.renewal_time = state.renewal_time.max(self.start_time);
-    }
 }
 
 impl Drop for Settlement<'_> {

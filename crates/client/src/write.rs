@@ -1,7 +1,6 @@
 //! Writes: each packs its data into pieces, uploads them, and commits one record.
 
 mod builder;
-mod forwarding;
 mod packer;
 mod range;
 mod transaction;

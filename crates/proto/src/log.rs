@@ -14,10 +14,8 @@ use smallvec::SmallVec;
 
 use crate::compaction::CompactionBacklog;
 use crate::plan::ReadPlan;
-use crate::record::{Record, UploadedPiece};
-use crate::{
-    ByteRange, Epoch, FileId, FileKey, GroupId, LeaseId, NodeId, Sequence, Version, define_methods,
-};
+use crate::record::Record;
+use crate::{ByteRange, FileId, FileKey, GroupId, LeaseId, Sequence, Version, define_methods};
 
 define_methods! {
     300, Reader: OpenLease => LeaseId;
@@ -32,8 +30,6 @@ define_methods! {
     309, Node: CreateHistory => ();
     310, Node: DeleteHistories => ();
     311, Node: CloneHistory => ();
-    312, Writer: CommitWhenStored => CommitResult;
-    313, Node: PieceStored => ();
 }
 
 /// Newly settled sequences. The client repeats them until a request that carries them succeeds.
@@ -229,19 +225,4 @@ pub struct FileActivity {
     pub version: Version,
     /// The bytes that all versions so far wrote.
     pub ingested_bytes: u64,
-}
-
-/// A write of one piece that is sent along with its upload. The leader proposes it once two members
-/// have sent [`PieceStored`] for the same epoch.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct CommitWhenStored(pub Commit);
-
-/// Tells the leader of `group` that a piece is durable on `node` under `epoch`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct PieceStored {
-    pub group: GroupId,
-    pub lease: LeaseId,
-    pub piece: UploadedPiece,
-    pub epoch: Epoch,
-    pub node: NodeId,
 }

@@ -21,8 +21,6 @@ pub struct UploadPiece {
     pub storage_group: StorageGroupId,
     pub epoch: Epoch,
     pub checksums: ChunkChecksums,
-    /// The log leader that also gets the acknowledgement.
-    pub forward_to: Option<crate::NodeId>,
 }
 
 /// One span of one piece.

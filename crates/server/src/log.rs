@@ -5,7 +5,6 @@
 //! long polls have a task of their own.
 
 mod commands;
-mod forwarding;
 mod group;
 mod leader;
 mod long_polls;
@@ -45,7 +44,6 @@ impl LogService {
         });
         let mut routes = GroupRoutes { service: self, router };
         routes.add_commands();
-        routes.add_forwarding();
         routes.add_queries();
         routes.add_long_polls();
     }

@@ -68,7 +68,7 @@ impl RecordBuilder {
         if let Some(data) = self.packer.take_piece() {
             let session = &self.file.session;
             last_piece =
-                Some(upload_piece(session, &lease, data, self.copy_count, deadline, None).await?);
+                Some(upload_piece(session, &lease, data, self.copy_count, deadline).await?);
         }
         for upload in self.uploads {
             self.pieces.push(upload.await?);
@@ -77,14 +77,6 @@ impl RecordBuilder {
         let pieces = self.pieces.iter().map(|piece| piece.description).collect();
         let record = Record { pieces, runs: self.packer.into_runs() };
         Ok((record, RecordPieces { lease, _pieces: self.pieces }))
-    }
-
-    /// Takes the data and runs of a record that has exactly one piece.
-    pub(crate) fn take_single_piece(&mut self) -> Option<(Bytes, Record)> {
-        let data = self.lease.is_none().then(|| self.packer.take_piece())??;
-        let packer = PiecePacker::new(self.file.session.options.piece_bytes);
-        let runs = std::mem::replace(&mut self.packer, packer).into_runs();
-        Some((data, Record { pieces: SmallVec::new(), runs }))
     }
 
     async fn start_upload(&mut self, data: Bytes) -> Result<()> {
@@ -97,7 +89,7 @@ impl RecordBuilder {
         let deadline = session.compute_deadline();
         let lease = self.acquire_lease(deadline).await?;
         let upload =
-            async move { upload_piece(&session, &lease, data, copy_count, deadline, None).await };
+            async move { upload_piece(&session, &lease, data, copy_count, deadline).await };
         self.uploads.push_back(self.file.session.environment.spawn(upload));
         Ok(())
     }

@@ -90,15 +90,10 @@ impl Transaction {
     /// Discards the data. The cluster reclaims the pieces that were uploaded.
     pub fn abort(self) {}
 
-    pub(super) async fn try_commit(mut self) -> Result<CommitResult, LeaseError> {
+    pub(super) async fn try_commit(self) -> Result<CommitResult, LeaseError> {
         self.check_open()?;
         let file = self.builder.file.clone();
         let deadline = file.session.compute_deadline();
-        if self.mode == TransactionMode::Write
-            && let Some((data, record)) = self.builder.take_single_piece()
-        {
-            return file.write_with_forwarding(data, record, deadline).await;
-        }
         let (record, pieces) = self.builder.finish_record(deadline).await?;
         let change = match self.mode {
             TransactionMode::Write => Change::Write { record, if_unchanged_since: None },

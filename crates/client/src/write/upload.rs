@@ -31,12 +31,8 @@ const MAX_FULL_NODE_COUNT: usize = 32;
 /// A durable piece, which may be committed until this is dropped.
 pub(crate) struct StoredPiece {
     pub(crate) description: UploadedPiece,
-    /// Includes the sequences of the attempts that lost, because an early commit may name one.
-    _guards: SmallVec<[(StorageGroupId, SequenceGuard); 1]>,
+    _guard: SequenceGuard,
 }
-
-/// Runs before the first attempt, and returns the log leader that awaits its acknowledgements.
-pub(crate) type EarlyCommit<'a> = &'a mut (dyn FnMut(UploadedPiece) -> Option<NodeId> + Send);
 
 /// Returns at `copy_count` durable copies, or at a quorum if the other member fails or is slow.
 pub(crate) async fn upload_piece(
@@ -45,7 +41,6 @@ pub(crate) async fn upload_piece(
     data: Bytes,
     copy_count: usize,
     deadline: Instant,
-    mut early_commit: Option<EarlyCommit<'_>>,
 ) -> Result<StoredPiece> {
     let start_time = Instant::now();
     if session.placement.lock().claim_map_refresh(start_time) {
@@ -69,7 +64,7 @@ pub(crate) async fn upload_piece(
         let group =
             session.placement.lock().choose_group(&map, &upload.full_nodes, allow_any_group);
         if let Some(group) = group {
-            upload.start_attempt(&map, group, false, early_commit.take());
+            upload.start_attempt(&map, group, false);
             if let Some(attempt_index) = upload.wait_for_quorum().await? {
                 return Ok(upload.accept_attempt(attempt_index));
             }
@@ -124,20 +119,11 @@ impl Drop for Attempt<'_> {
 }
 
 impl Upload<'_> {
-    fn start_attempt(
-        &mut self,
-        map: &ClusterMap,
-        group: StorageGroupId,
-        is_hedge: bool,
-        early_commit: Option<EarlyCommit>,
-    ) {
+    fn start_attempt(&mut self, map: &ClusterMap, group: StorageGroupId, is_hedge: bool) {
         let sequence_index = self.find_or_allocate_sequence(group);
         let sequence = self.sequences[sequence_index].1.sequence;
         let membership = &map.storage_groups[&group].current;
-        let piece =
-            UploadedPiece { sequence, storage_group: group, length: self.data.len() as u32 };
         let request = UploadPiece {
-            forward_to: early_commit.and_then(|send_commit| send_commit(piece)),
             piece: PieceId { group: self.lease.group, lease: self.lease.id, sequence },
             storage_group: group,
             epoch: membership.epoch,
@@ -255,7 +241,7 @@ impl Upload<'_> {
         if let Some(group) = group
             && (self.last_error.is_some() || self.session.hedge_policy.lock().try_charge_hedge())
         {
-            self.start_attempt(&map, group, true, None);
+            self.start_attempt(&map, group, true);
         }
     }
 
@@ -271,10 +257,10 @@ impl Upload<'_> {
             }
         }
         let sequence_index = self.find_or_allocate_sequence(group);
-        let (storage_group, ref guard) = self.sequences[sequence_index];
+        let (storage_group, guard) = self.sequences.remove(sequence_index);
         let length = self.data.len() as u32;
         let description = UploadedPiece { sequence: guard.sequence, storage_group, length };
-        StoredPiece { description, _guards: self.sequences }
+        StoredPiece { description, _guard: guard }
     }
 
     fn get_transfer(&self) -> Transfer {

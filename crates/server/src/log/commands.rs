@@ -73,7 +73,7 @@ impl GroupRoutes<'_> {
 }
 
 impl LogGroup {
-    pub(super) fn propose_command<R: Request<Response: FromOutput>>(
+    fn propose_command<R: Request<Response: FromOutput>>(
         &self,
         command: Command,
         responder: Responder<R>,

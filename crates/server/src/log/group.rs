@@ -9,7 +9,6 @@ use piecelog_proto::log::LogGroupStatus;
 use piecelog_raft::Replica;
 
 use super::LogMachine;
-use super::forwarding::ForwardingTable;
 use super::leader::LeaderState;
 use super::long_polls::Subscriptions;
 use crate::NodeContext;
@@ -21,7 +20,6 @@ pub(super) struct LogGroup {
     pub leader_state: Mutex<Option<LeaderState>>,
     pub subscriptions: Subscriptions,
     pub scheduler: Scheduler,
-    pub forwarding: Mutex<ForwardingTable>,
     /// Lets one space report run at a time.
     pub space_scan: tokio::sync::Mutex<()>,
 }
@@ -37,18 +35,13 @@ impl LogGroup {
             replica,
             leader_state: Mutex::default(),
             subscriptions: Subscriptions::default(),
-            forwarding: Mutex::default(),
             scheduler: Scheduler::new(scheduler),
             space_scan: tokio::sync::Mutex::default(),
         }
     }
 
     pub async fn run_background_work(self: Arc<Self>) {
-        futures::join!(
-            self.run_leader_terms(),
-            self.notify_subscribers(),
-            self.expire_forwarded_commits()
-        );
+        futures::join!(self.run_leader_terms(), self.notify_subscribers());
     }
 
     pub fn get_settings(&self) -> ClusterSettings {

@@ -7,8 +7,6 @@ use bytes::Bytes;
 use futures::future::join_all;
 use piecelog_proto::cluster::Endpoint;
 use piecelog_proto::limits::{MAX_FETCH_BYTES, MAX_FETCH_FRAGMENTS};
-use piecelog_proto::log::PieceStored;
-use piecelog_proto::record::UploadedPiece;
 use piecelog_proto::repair::{
     CopyStatus, FetchPieces, ListPieces, ListRecentPieces, MAX_PIECES_PER_READ, PieceCopy,
     PiecePage, RecentPieces, VerifyPieces,
@@ -68,23 +66,14 @@ fn upload_piece(
     data: Bytes,
     responder: Responder<UploadPiece>,
 ) {
-    let UploadPiece { piece: id, storage_group, epoch, checksums, forward_to } = request;
+    let UploadPiece { piece: id, storage_group, epoch, checksums } = request;
     let epoch_gate = node.epoch_gate.clone();
     if let Err(error) = epoch_gate.check_epoch(storage_group, epoch) {
         return responder.respond(Err(error));
     }
     epoch_gate.enter_epoch(storage_group, epoch);
-    let piece = UploadedPiece { sequence: id.sequence, storage_group, length: data.len() as u32 };
-    let stored = PieceStored { group: id.group, lease: id.lease, piece, epoch, node: node.id };
-    let router = &node.cluster_router;
-    let leader =
-        forward_to.and_then(|leader| Some((router.get_endpoint(leader)?, router.pool().clone())));
     node.store_piece(Piece { id, storage_group, checksums, data }, move |result| {
-        let result = result.and_then(|()| epoch_gate.check_epoch(storage_group, epoch));
-        if let (Ok(()), Some((endpoint, pool))) = (&result, leader) {
-            let _ = pool.notify(&endpoint, &stored, Bytes::new());
-        }
-        responder.respond(result);
+        responder.respond(result.and_then(|()| epoch_gate.check_epoch(storage_group, epoch)));
     });
 }
 

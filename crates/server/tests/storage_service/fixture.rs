@@ -188,8 +188,7 @@ impl Fixture {
     ) -> Result<(), RpcError> {
         let (piece, data) = (create_piece_id(sequence), create_piece_data(sequence));
         let checksums = compute_chunk_checksums(&data);
-        let request =
-            UploadPiece { piece, storage_group: STORAGE_GROUP, epoch, checksums, forward_to: None };
+        let request = UploadPiece { piece, storage_group: STORAGE_GROUP, epoch, checksums };
         self.call_node(number, request, data).await.map(drop)
     }
 
