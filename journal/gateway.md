@@ -14,7 +14,9 @@ netCDF-C and fsspec read a file with one `HEAD` and many range requests, and sen
 | Let the client's most recent `HEAD` win | Correct for one handle. A second handle in the same process silently moves the first to a newer version. |
 | Remember the `HEAD` per connection | Correct if a handle owns its connection. fsspec's handles share a pool. |
 
-The gateway redirects, and remembers the `HEAD` per connection. For aiohttp, the pooling client under fsspec, it remembers it per IP address and answers 409 when that is ambiguous. The cost: reopening a changed file with fsspec within the pin duration fails unless the URL has a version. An error that names the fix is the only outcome there that is neither stale nor mixed.
+The first design remembered the `HEAD` per connection (per IP address for fsspec) for the pin duration. It still mixed versions after a reconnection, after a longer pause, and when two handles shared a connection.
+
+The gateway now redirects, and remembers without expiry which version of a URL each IP address has received. A range gets that version or 409. The cost: once an address has received two versions, its ranges need the immutable URL. An error that names that URL is the only outcome there that is neither stale nor mixed. The first range from an unknown address is still served, so that `curl --range` works.
 
 netCDF-C cannot send a header. Basic authentication would have let it use URLs without a version, which would then mix after a reconnection. It was left out, so netCDF-C can use only signed URLs, which are always immutable.
 

@@ -35,7 +35,7 @@ pub(crate) async fn serve_file(
 ) -> HttpResult<Response> {
     if !matches!(file.selector, VersionSelector::Number(_)) {
         let key = select_version(&state, &connection, &file, &request).await?;
-        let url = format_url(&format!("/files{}", file.path), &key.to_query());
+        let url = format_immutable_url(&file, key);
         return Ok(([(VERSION_HEADER, key.version.0)], Redirect::temporary(&url)).into_response());
     }
     let (key, snapshot) = state.pins.pin_version(&state.client, &file, state.pin_duration).await?;
@@ -60,24 +60,39 @@ async fn select_version(
     request: &Parts,
 ) -> HttpResult<VersionKey> {
     let headers = &request.headers;
-    let user_agent = headers.typed_get::<UserAgent>();
-    let url =
-        OpenedUrl::new(connection, user_agent.as_ref().map_or("", UserAgent::as_str), &request.uri);
+    let url = OpenedUrl { address: connection.peer.ip(), url: request.uri.to_string() };
     let is_head = request.method == Method::HEAD;
-    let has_validator =
-        headers.contains_key(header::IF_MATCH) || headers.contains_key(header::IF_RANGE);
-    if !is_head
-        && !has_validator
-        && headers.contains_key(header::RANGE)
-        && let Some(key) = state.opened_versions.find_version(&url)?
+    let has_validator = headers.typed_get::<IfMatch>().is_some_and(|header| !header.is_any())
+        || headers.typed_get::<IfRange>().is_some();
+    let could_mix = !is_head && !has_validator && headers.contains_key(header::RANGE);
+    if could_mix
+        && let Some((key, head_connection)) = state.opened_versions.find_head(&url)
+        && (head_connection == connection.number || is_fsspec(headers))
     {
         return Ok(key);
     }
     let (key, _) = state.pins.pin_version(&state.client, file, state.pin_duration).await?;
-    if is_head {
-        state.opened_versions.record_version(url, key)?;
+    if !could_mix {
+        state.opened_versions.record_version(url, key, is_head.then_some(connection.number));
+    } else if is_fsspec(headers) || !state.opened_versions.admit_range(url, key) {
+        let message = format!(
+            "this range could mix versions, because the client's address may have received \
+             another version of the URL; read version {} from the immutable URL {}",
+            key.version,
+            format_immutable_url(file, key)
+        );
+        return Err(HttpError::new(StatusCode::CONFLICT, message));
     }
     Ok(key)
+}
+
+/// fsspec opens each file with `HEAD`, and then spreads its ranges over a connection pool.
+fn is_fsspec(headers: &HeaderMap) -> bool {
+    headers.typed_get::<UserAgent>().is_some_and(|agent| agent.as_str().contains("aiohttp/"))
+}
+
+fn format_immutable_url(file: &FileRequest, key: VersionKey) -> String {
+    format_url(&format!("/files{}", file.path), &key.to_query())
 }
 
 async fn build_content_response(

@@ -1,115 +1,75 @@
-//! Keeps a range reader on the version that it opened, although it does not keep the redirect.
+//! Keeps a range reader on the version that it began with, although it does not keep the redirect.
 //!
-//! Such a reader sends `HEAD`, and then requests ranges from the original URL. The gateway
-//! remembers the version that the `HEAD` resolved:
-//!
-//! - In general a reader is one connection, and a later `HEAD` replaces its version.
-//! - fsspec (aiohttp) spreads all of its open files over a pool of connections, so its reader is a
-//!   whole IP address. If that address has opened no version of the URL, or several, a range
-//!   cannot be attributed and is refused.
+//! A reader may pause, reconnect or share a connection pool, so only its IP address identifies it.
+//! The gateway remembers which version of a URL each address has received, and never gives a range
+//! of another one. Entries never expire, because a reader may pause for any time.
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
-use std::time::Duration;
 
-use axum::http::Uri;
 use parking_lot::Mutex;
-use piecelog_client::Result;
-use piecelog_proto::format_error;
-use tokio::time::Instant;
 
 use crate::file_request::VersionKey;
-use crate::server::Connection;
 
 const MAX_ENTRY_COUNT: usize = 1 << 18;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum Reader {
-    Connection(u64),
-    ConnectionPool(IpAddr),
-}
-
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct OpenedUrl {
-    reader: Reader,
-    url: String,
+    pub(crate) address: IpAddr,
+    pub(crate) url: String,
 }
 
-impl OpenedUrl {
-    pub(crate) fn new(connection: &Connection, user_agent: &str, uri: &Uri) -> Self {
-        let reader = if user_agent.contains("aiohttp/") {
-            Reader::ConnectionPool(connection.peer.ip())
-        } else {
-            Reader::Connection(connection.number)
-        };
-        Self { reader, url: uri.to_string() }
-    }
-
-    fn is_pooled(&self) -> bool {
-        matches!(self.reader, Reader::ConnectionPool(_))
-    }
+enum OpenedVersion {
+    /// `head_connection` is the number of the connection that sent the latest `HEAD`.
+    Unique { key: VersionKey, head_connection: Option<u64> },
+    /// The address has received several versions, so a range could belong to any of them.
+    Ambiguous,
 }
 
-struct OpenedVersion {
-    /// The version of the latest `HEAD`.
-    key: VersionKey,
-    expiry_time: Instant,
-    /// Until this time, the reader may also have another version open.
-    ambiguous_until: Instant,
-}
-
+#[derive(Default)]
 pub(crate) struct OpenedVersions {
-    /// A version counts as open for this long after its last request.
-    idle_timeout: Duration,
     entries: Mutex<BTreeMap<OpenedUrl, OpenedVersion>>,
 }
 
 impl OpenedVersions {
-    pub(crate) fn new(idle_timeout: Duration) -> Self {
-        Self { idle_timeout, entries: Mutex::default() }
-    }
-
-    pub(crate) fn record_version(&self, url: OpenedUrl, key: VersionKey) -> Result<()> {
-        let now = Instant::now();
+    /// Records the version of a `HEAD` or of a request for the whole file.
+    pub(crate) fn record_version(
+        &self,
+        url: OpenedUrl,
+        key: VersionKey,
+        head_connection: Option<u64>,
+    ) {
         let mut entries = self.entries.lock();
-        let ambiguous_until = match entries.get(&url) {
-            Some(previous) if url.is_pooled() && previous.key != key => previous.expiry_time,
-            Some(previous) => previous.ambiguous_until,
-            None if entries.len() < MAX_ENTRY_COUNT => now,
-            None => {
-                return Err(format_error!(
-                    Unavailable,
-                    "the gateway has reached its limit of {MAX_ENTRY_COUNT} opened URLs"
-                ));
+        let is_full = entries.len() >= MAX_ENTRY_COUNT;
+        match entries.get_mut(&url) {
+            Some(OpenedVersion::Unique { key: opened_key, head_connection: previous })
+                if *opened_key == key =>
+            {
+                *previous = head_connection.or(*previous);
             }
-        };
-        let expiry_time = now + self.idle_timeout;
-        entries.insert(url, OpenedVersion { key, expiry_time, ambiguous_until });
-        Ok(())
-    }
-
-    /// Returns the version for a range request, or `None` if the request is independent.
-    pub(crate) fn find_version(&self, url: &OpenedUrl) -> Result<Option<VersionKey>> {
-        let mut entries = self.entries.lock();
-        let now = Instant::now();
-        match entries.get_mut(url) {
-            Some(entry) if entry.ambiguous_until <= now => {
-                entry.expiry_time = now + self.idle_timeout;
-                Ok(Some(entry.key))
-            }
-            None if !url.is_pooled() => Ok(None),
-            entry => Err(format_error!(
-                Conflict,
-                "this range could mix versions, because the client's address has opened {} of the \
-                 file with HEAD; add ?version=NUMBER to the URL",
-                if entry.is_some() { "several versions" } else { "no version" }
-            )),
+            Some(entry) => *entry = OpenedVersion::Ambiguous,
+            None if is_full => {}
+            None => _ = entries.insert(url, OpenedVersion::Unique { key, head_connection }),
         }
     }
 
-    pub(crate) fn remove_expired(&self) {
-        let now = Instant::now();
-        self.entries.lock().retain(|_, entry| entry.expiry_time > now);
+    /// Returns whether `key` is the only version of `url`, which it becomes if `url` is new.
+    pub(crate) fn admit_range(&self, url: OpenedUrl, key: VersionKey) -> bool {
+        let mut entries = self.entries.lock();
+        if entries.len() >= MAX_ENTRY_COUNT && !entries.contains_key(&url) {
+            return false;
+        }
+        let entry =
+            entries.entry(url).or_insert(OpenedVersion::Unique { key, head_connection: None });
+        matches!(entry, OpenedVersion::Unique { key: opened_key, .. } if *opened_key == key)
+    }
+
+    /// Returns the only version of `url` and the connection that opened it with `HEAD`.
+    pub(crate) fn find_head(&self, url: &OpenedUrl) -> Option<(VersionKey, u64)> {
+        match *self.entries.lock().get(url)? {
+            OpenedVersion::Unique { key, head_connection } => Some((key, head_connection?)),
+            OpenedVersion::Ambiguous => None,
+        }
     }
 }
 
@@ -121,42 +81,33 @@ mod tests {
 
     use super::*;
 
-    const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
-
     fn build_key(version: u64) -> VersionKey {
         VersionKey { file: FileKey { group: GroupId(1), id: FileId(1) }, version: Version(version) }
     }
 
-    fn build_url(reader: Reader) -> OpenedUrl {
-        OpenedUrl { reader, url: "/files/grid".to_owned() }
+    fn build_url(index: usize) -> OpenedUrl {
+        OpenedUrl { address: Ipv4Addr::LOCALHOST.into(), url: format!("/files/{index}") }
     }
 
     #[test]
-    fn connection_reads_the_version_of_its_last_head() {
-        let opened = OpenedVersions::new(IDLE_TIMEOUT);
-        let url = build_url(Reader::Connection(0));
-        for key in [build_key(1), build_key(2)] {
-            opened.record_version(url.clone(), key).unwrap();
-            assert_eq!(opened.find_version(&url), Ok(Some(key)));
-        }
-        assert_eq!(opened.find_version(&build_url(Reader::Connection(1))), Ok(None));
+    fn ranges_get_only_the_first_version() {
+        let opened = OpenedVersions::default();
+        let admit_version = |version| opened.admit_range(build_url(0), build_key(version));
+        assert_eq!([1, 2, 1].map(admit_version), [true, false, true]);
+        opened.record_version(build_url(0), build_key(1), Some(7));
+        assert_eq!(opened.find_head(&build_url(0)), Some((build_key(1), 7)));
+        opened.record_version(build_url(0), build_key(2), Some(7));
+        assert_eq!(opened.find_head(&build_url(0)), None);
+        assert_eq!([1, 2].map(admit_version), [false; 2]);
     }
 
-    #[tokio::test(start_paused = true)]
-    async fn connection_pool_needs_exactly_one_open_version() {
-        let opened = OpenedVersions::new(IDLE_TIMEOUT);
-        let url = build_url(Reader::ConnectionPool(Ipv4Addr::LOCALHOST.into()));
-        let open_and_read = |version| {
-            opened.record_version(url.clone(), build_key(version)).unwrap();
-            opened.find_version(&url).ok().flatten()
-        };
-        assert!(opened.find_version(&url).is_err());
-        assert_eq!([1, 1].map(open_and_read), [Some(build_key(1)); 2]);
-        tokio::time::advance(IDLE_TIMEOUT / 2).await;
-        assert_eq!([2, 2].map(open_and_read), [None; 2]);
-        tokio::time::advance(IDLE_TIMEOUT).await;
-        opened.remove_expired();
-        assert!(opened.find_version(&url).is_err());
-        assert_eq!(open_and_read(2), Some(build_key(2)));
+    #[test]
+    fn full_table_refuses_ranges_of_new_urls() {
+        let opened = OpenedVersions::default();
+        for index in 0..=MAX_ENTRY_COUNT {
+            opened.record_version(build_url(index), build_key(1), None);
+        }
+        assert!(opened.admit_range(build_url(0), build_key(1)));
+        assert!(!opened.admit_range(build_url(MAX_ENTRY_COUNT), build_key(2)));
     }
 }

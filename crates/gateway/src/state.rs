@@ -41,7 +41,7 @@ impl GatewayState {
             client,
             pin_duration,
             pins: PinTable::default(),
-            opened_versions: OpenedVersions::new(pin_duration),
+            opened_versions: OpenedVersions::default(),
             sampler: Sampler::default(),
             hot_files: Cached::new(SAMPLE_INTERVAL),
             data_usage: Cached::new(DATA_USAGE_MAX_AGE),
@@ -57,7 +57,6 @@ impl GatewayState {
         loop {
             tokio::time::sleep(EXPIRY_INTERVAL).await;
             self.pins.remove_expired();
-            self.opened_versions.remove_expired();
         }
     }
 }

@@ -78,9 +78,30 @@ def test_connection_keeps_the_version_of_its_head(gateway, file, path):
         session.head(url, allow_redirects=True)
         file.write(0, b"new")
         assert session.get(url, headers=first_bytes).text == "old"
-        assert gateway.send_request(f"/files{path}", first_bytes).text == "new"
-        session.head(url, allow_redirects=True)
-        assert session.get(url, headers=first_bytes).text == "new"
+        immutable_url = session.head(url, allow_redirects=True).url
+        assert session.get(url, headers=first_bytes).status_code == 409
+        assert session.get(immutable_url, headers=first_bytes).text == "new"
+
+
+@pytest.mark.parametrize(
+    ("method", "headers"), [("HEAD", {}), ("GET", {}), ("GET", {"Range": "bytes=0-0"})]
+)
+def test_range_after_pause_and_reconnection_is_refused(
+    cluster, start_gateway, file, path, method, headers
+):
+    gateway = start_gateway(cluster, "--pin-duration", "100ms")
+    url, last_bytes = f"/files{path}", {"Range": "bytes=1-"}
+    file.set_retention(0, 0)
+    file.write(0, b"old")
+    assert gateway.send_request(url, headers, method).ok
+    file.write(0, b"new")
+    wait_until(lambda: is_expired(file, 1))
+    response = gateway.send_request(url, last_bytes)
+    assert response.status_code == 409
+    immutable_url = response.json()["error"].split()[-1]
+    assert gateway.send_request(immutable_url, last_bytes).text == "ew"
+    assert gateway.send_request(url, method="HEAD").ok
+    assert gateway.send_request(url, last_bytes).status_code == 409
 
 
 def test_requested_version_outlives_the_retention(gateway, file, path):
