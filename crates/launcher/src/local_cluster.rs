@@ -108,6 +108,7 @@ impl LocalCluster {
             }
         }
         self.wait_until_ready(&started_indexes)?;
+        started_indexes.retain(|&index| !self.nodes()[index].is_removed());
         Ok(started_indexes)
     }
 
@@ -122,7 +123,7 @@ impl LocalCluster {
     }
 
     /// Waits until the nodes at `indexes` have joined and writes are possible. It fails as soon as
-    /// one of those nodes exits.
+    /// one of those nodes exits, unless that node was removed from the cluster.
     pub fn wait_until_ready(&self, indexes: &[usize]) -> Result<()> {
         let nodes: Vec<&LocalNode> = indexes.iter().map(|&index| &self.nodes()[index]).collect();
         let access = load_config(Some(&self.get_client_config_path()))?;
@@ -194,7 +195,7 @@ async fn monitor_processes(nodes: &[&LocalNode]) -> Result<()> {
     loop {
         for node in nodes {
             ensure!(
-                node.find_process()?.is_some(),
+                node.find_process()?.is_some() || node.is_removed(),
                 "{} exited; {:?} ends with:\n{}",
                 node.name,
                 node.log_file,

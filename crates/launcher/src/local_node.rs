@@ -6,7 +6,7 @@ use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result};
 use piecelog_proto::cluster::NodeRoles;
-use piecelog_server::NodeConfig;
+use piecelog_server::{NodeConfig, NodeError};
 use serde::{Deserialize, Serialize};
 
 use crate::config_files::get_node_config_path;
@@ -48,6 +48,12 @@ impl LocalNode {
 
     pub(crate) fn find_process(&self) -> Result<Option<Process>> {
         self.start_time.as_ref().map_or(Ok(None), |start_time| Process::find(self.pid, start_time))
+    }
+
+    /// Returns whether the process has exited because the node was removed from the cluster.
+    pub(crate) fn is_removed(&self) -> bool {
+        matches!(self.find_process(), Ok(None))
+            && self.read_log_tail(1).contains(&NodeError::Removed.to_string())
     }
 
     /// Runs `binary node run`. A detached process is outside the caller's process group, so that

@@ -42,9 +42,9 @@ pub(crate) async fn wait_until_ready(
 
 fn check_writable(status: &ClusterStatus, nodes: &[&LocalNode]) -> Result<()> {
     let problems = status.problems.join(" ");
-    for LocalNode { name, .. } in nodes {
+    for node @ LocalNode { name, .. } in nodes {
         let has_joined = status.nodes.iter().any(|member| member.name == *name && member.is_up);
-        ensure!(has_joined, "{name} has not joined. {problems}");
+        ensure!(has_joined || node.is_removed(), "{name} has not joined. {problems}");
     }
     ensure!(status.health != Health::Unavailable, problems);
     Ok(())

@@ -5,7 +5,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use piecelog_client::VersionSelector;
-use piecelog_launcher::LocalCluster;
+use piecelog_launcher::{ClusterOptions, LocalCluster};
 use predicates::str::contains;
 use serde_json::Value;
 use tempfile::TempDir;
@@ -92,6 +92,17 @@ fn up_restarts_exactly_the_stopped_nodes() {
     assert_eq!(settings["lease_timeout_seconds"], 20.0);
     assert_eq!(cli.run_with_input("append /file", "!"), "2");
     assert_eq!(cli.run("read /file"), "saved!");
+}
+
+#[test]
+fn removed_node_does_not_prevent_a_restart() {
+    let options = ClusterOptions { node_count: 4, ..ClusterOptions::default() };
+    let mut cluster = TestCluster::start_with(&options);
+    cluster.cli.run_with_input("put - /file", "saved");
+    cluster.cli.run("node remove node-3");
+    cluster.stop().unwrap();
+    assert_eq!(cluster.start().unwrap(), [0, 1, 2]);
+    assert_eq!(cluster.cli.run("read /file"), "saved");
 }
 
 #[test]

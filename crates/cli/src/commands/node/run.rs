@@ -44,7 +44,7 @@ impl RunCommand {
         match run_service(self.run_node(path))? {
             None => Ok(()),
             Some(failure @ NodeError::Removed) => {
-                tracing::info!("{failure}");
+                tracing::warn!("{failure}");
                 Ok(())
             }
             Some(failure @ NodeError::IdentityLost) => {
