@@ -8,7 +8,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
-use piecelog_client::{Bytes, Client, File, TransactionMode, Version};
+use piecelog_client::{Bytes, Client, ErrorKind, File, TransactionMode, Version, WriteRange};
+use piecelog_proto::format_error;
 use piecelog_proto::limits::MAX_PIECE_BYTES;
 use serde::Serialize;
 use serde_json::json;
@@ -122,19 +123,41 @@ struct UploadReport {
 
 impl Upload {
     async fn run(self, client: &Client, options: &GlobalOptions) -> Result<()> {
-        let TargetFile { path, create } = &self.target;
-        let file =
-            if *create { client.create(path, true).await? } else { client.open(path).await? };
-        let report = self.commit_input(&file).await?;
+        let path = self.target.path.clone();
+        let report = match client.open(&path).await {
+            Err(error) if self.target.create && error.kind == ErrorKind::NotFound => {
+                self.create_and_commit(client, &path).await?
+            }
+            file => self.commit_input(&file?, None).await?,
+        };
         options.print_change(&report, report.version);
         Ok(())
     }
 
-    async fn commit_input(mut self, file: &File) -> Result<UploadReport> {
+    /// Checks the first chunk before it creates the file. After a later failure the file stays,
+    /// because another client may have written to it, so the error must not mean "not applied".
+    async fn create_and_commit(mut self, client: &Client, path: &str) -> Result<UploadReport> {
+        let first_chunk = self.input.read_chunk().await?.unwrap_or_default();
+        WriteRange::new(self.offset, first_chunk.clone())?;
+        let file = client.create(path, true).await?;
+        self.commit_input(&file, Some(first_chunk)).await.map_err(|error| {
+            format_error!(OutcomeUnknown, "{path:?} was created and may be empty: {error:#}").into()
+        })
+    }
+
+    async fn commit_input(
+        mut self,
+        file: &File,
+        first_chunk: Option<Bytes>,
+    ) -> Result<UploadReport> {
         let is_append = matches!(self.mode, TransactionMode::Append);
         let progress_bar = create_progress_bar(self.input.size);
         let mut transaction = file.begin_transaction(self.mode);
         let mut length = 0;
+        if let Some(chunk) = first_chunk {
+            length = chunk.len() as u64;
+            transaction.write(self.offset, chunk).await?;
+        }
         while let Some(chunk) = self.input.read_chunk().await? {
             let chunk_length = chunk.len() as u64;
             transaction.write(self.offset + length, chunk).await?;

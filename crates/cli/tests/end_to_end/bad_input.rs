@@ -35,6 +35,7 @@ fn overflowing_offsets_and_bad_paths_are_refused() {
     assert_no_effect(&TestCluster::start(), |cli| {
         for offset in ["18446744073709551615", "99999999999999999999999", "1PiB"] {
             cli.assert_failure(&format!("write /file --offset {offset}"), 1, "offset");
+            cli.assert_failure(&format!("write /new --create --offset {offset}"), 1, "offset");
         }
         cli.assert_failure("truncate /file --size 2PiB", 1, "exceeds the maximum file size");
         cli.assert_failure("create relative", 1, "must start with \"/\"");
@@ -44,6 +45,12 @@ fn overflowing_offsets_and_bad_paths_are_refused() {
         cli.assert_failure("write /missing --offset 0", 1, "/missing");
         cli.assert_failure("read /", 1, "is a directory");
     });
+}
+
+#[test]
+fn failure_after_creating_the_file_exits_with_3() {
+    let command_line = "write /new --create --offset 0 --if-unchanged-since 7";
+    TestCluster::start().cli.assert_failure(command_line, 3, "was created and may be empty");
 }
 
 #[test]
