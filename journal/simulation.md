@@ -29,6 +29,7 @@ operations, not by the clock.
 | No leader on full disks | The Raft log had no reserved space | 1 of 600 |
 | A conditional write ignored a conflict, or reported a false one | For a version that only a tag retained, an image looked like a write, and a write undone by a restore left no trace | about 1 of 150 |
 | A wiped node never joined | Its other seeds had been removed from the cluster | 1 seed |
+| A version expired early | The time for which a commit waited for a majority counted toward the retention window | 1 of 20,000 |
 | A bare majority did not resume | See `restart-rules.md` | 8 of 8,000 |
 
 One failure was the simulator's own: its TCP sent no reset after a reboot, so a healthy node seemed cut
@@ -43,3 +44,10 @@ checks that each still applies.
 The first version counted any seed that failed with the bug and passed without it. That was too weak: a
 planted bug shifts the random sequence, and "no ReadIndex" was "detected" through an unrelated full-disk
 bug. Each bug now names its expected symptom.
+
+Thirteen of fourteen planted bugs are detected within 600 seeds; an acknowledgement at one copy needs
+the most, 508. The fourteenth, a storage membership change that completes without copying, was not
+detected in 600 random seeds or in 1,000 of node replacement, probably because continuous repair copies
+the same pieces within seconds. The model check in `crates/server/src/storage/coverage` tests that
+rule, and the bug is no longer on the list. An episode that removes a piece's only two holders one after
+the other should expose it.

@@ -13,12 +13,12 @@ import piecelog
 
 DIRECTORY = Path(__file__).resolve().parent
 PATH = "/benchmarks/call-latency"
-ROUND_COUNT = 5
+ROUND_COUNT = 7
 # Operation, bytes per call, and calls per round.
 WORKLOADS = [
-    ("write", 4096, 1000),
+    ("write", 4096, 400),
     ("read", 4096, 3000),
-    ("write", 64 << 20, 3),
+    ("write", 64 << 20, 9),
     ("read", 64 << 20, 15),
 ]
 

@@ -107,6 +107,27 @@ fn certificates_rotate_under_load() {
 }
 
 #[test]
+fn replacing_a_leaked_node_token_invalidates_client_tokens_and_keeps_the_data() {
+    let mut cluster = TestCluster::start();
+    cluster.cli.run_with_input("put - /file", "saved");
+    cluster.stop().unwrap();
+    for index in 0..3 {
+        edit_config(&cluster, index, |config| config.cluster.token = "new node token".into());
+        cluster.start_node(index).unwrap();
+    }
+    (0..3).for_each(|index| wait_until_node_is_ready(&cluster, index));
+    cluster.cli.assert_failure("ls /", 1, "token");
+
+    let config_path = cluster.get_client_config_path();
+    let old_token = cluster.load_access().token;
+    let config = fs::read_to_string(&config_path).unwrap();
+    fs::write(&config_path, config.replace(old_token.as_str(), "new node token")).unwrap();
+    let new_token = cluster.cli.run("token create operator --role admin");
+    fs::write(&config_path, config.replace(old_token.as_str(), &new_token)).unwrap();
+    assert_eq!(cluster.cli.read_bytes("read /file"), b"saved");
+}
+
+#[test]
 fn a_tagged_version_is_backed_up_and_restored_into_another_cluster() {
     let (source, data) = (TestCluster::start(), generate_data(1, 3 << 20));
     let backup = source.get_local_path("grid.nc.step-24");
