@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-/// A larger message may be late merely because of its size, and then would be every time.
-const MAX_DISCARDED_BYTES: usize = 16 << 10;
+/// A larger message does not start the discarding, because it may be late merely due to its size.
+const MAX_TRIGGER_BYTES: usize = 16 << 10;
 
 #[derive(Default)]
 pub(super) struct DelayFilter {
@@ -33,12 +33,36 @@ impl DelayFilter {
             let max_delay = election_timeout * if self.is_discarding { 2 } else { 3 } / 8;
             self.is_discarding = added_delay > max_delay
                 && silence < election_timeout * 2
-                && byte_count <= MAX_DISCARDED_BYTES;
+                && (self.is_discarding || byte_count <= MAX_TRIGGER_BYTES);
             if self.is_discarding {
                 return false;
             }
         }
         self.last_accepted = Some((Instant::now(), sender_uptime));
         true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LARGE_BYTES: usize = MAX_TRIGGER_BYTES + 1;
+
+    /// Returns which of the messages are accepted when all of them arrive 200 ms late.
+    async fn filter_late_messages(byte_counts: [usize; 2]) -> [bool; 2] {
+        let mut filter = DelayFilter::default();
+        let mut accept_message = |byte_count| {
+            filter.accept_message(Duration::ZERO, byte_count, Duration::from_millis(400))
+        };
+        assert!(accept_message(0));
+        tokio::time::sleep(Duration::from_millis(200)).await;
+        byte_counts.map(accept_message)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_large_message_neither_starts_nor_ends_the_discarding() {
+        assert_eq!(filter_late_messages([LARGE_BYTES, 0]).await, [true, true]);
+        assert_eq!(filter_late_messages([0, LARGE_BYTES]).await, [false, false]);
     }
 }
