@@ -136,12 +136,6 @@ impl File for LocalFile {
 
     async fn write_and_sync_at(&self, offset: u64, buffers: Vec<Bytes>) -> io::Result<()> {
         self.run_on_file(move |file| {
-            static MODE: std::sync::LazyLock<String> =
-                std::sync::LazyLock::new(|| std::env::var("PIECELOG_IO").unwrap_or_default());
-            let length: usize = buffers.iter().map(Bytes::len).sum();
-            if *MODE == "direct" && offset.is_multiple_of(4096) && length.is_multiple_of(4096) {
-                return write_direct(file, offset, &buffers, length);
-            }
             write_buffers(file, offset, &buffers)?;
             file.sync_data()
         })
@@ -181,22 +175,6 @@ fn read_range(file: &fs::File, (offset, length): (u64, usize)) -> io::Result<Byt
     }
     buffer.truncate(length);
     Ok(buffer.into())
-}
-
-/// Writes past the page cache, through an aligned copy.
-fn write_direct(file: &fs::File, offset: u64, buffers: &[Bytes], length: usize) -> io::Result<()> {
-    use std::os::fd::AsRawFd;
-    use std::os::unix::fs::FileExt;
-    let flags = rustix::fs::OFlags::DIRECT | rustix::fs::OFlags::DSYNC;
-    let direct = fs::OpenOptions::new()
-        .write(true)
-        .custom_flags(flags.bits() as i32)
-        .open(format!("/proc/self/fd/{}", file.as_raw_fd()))?;
-    let mut copy: Vec<u8> = Vec::with_capacity(length + 4096);
-    let padding = copy.as_ptr().align_offset(4096);
-    copy.resize(padding, 0);
-    buffers.iter().for_each(|buffer| copy.extend_from_slice(buffer));
-    direct.write_all_at(&copy[padding..], offset)
 }
 
 fn write_buffers(file: &fs::File, mut offset: u64, buffers: &[Bytes]) -> io::Result<()> {
