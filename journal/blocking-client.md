@@ -17,7 +17,7 @@ Median microseconds per call in three alternating rounds, from the example `call
 |---|---|---|---|---|
 | Asynchronous, 2 workers | 93-118 | 1,657-2,008 | 162,000-239,000 | 104,000-109,000 |
 | Caller blocks on a runtime with 2 workers | 192-216 | 1,699-2,019 | 148,000-315,000 | 99,000-111,000 |
-| **Caller runs the tasks; 2 helpers stand by** (4fc54a0) | 97-100 | 1,610-1,780 | 204,000-467,000 | 93,000-102,000 |
+| **Caller runs the tasks; 2 threads stand by** (4fc54a0) | 97-100 | 1,610-1,780 | 204,000-467,000 | 93,000-102,000 |
 
 The last design halves a small read. Tokio cannot lend a caller's thread to a multi-threaded
 runtime, so the tasks run in `async-executor`, and Tokio provides only sockets and timers. Spinning
