@@ -76,6 +76,7 @@ pub fn check_history(history: &[Entry], options: &CheckOptions) -> CheckReport {
     let mut report = count_outcomes(&operations);
     let files = split_files(&operations);
     for file in &files {
+        let options = CheckOptions { retention: retention::find_policy(file, &options), ..options };
         order::check_unique_versions(file, &mut report);
         order::check_real_time_order(file, &options, &mut report);
         order::check_selectors(file, &mut report);

@@ -74,6 +74,19 @@ pub enum Call {
     Stat {
         selector: Selector,
     },
+    /// One event of a watch of the latest version.
+    Watch {
+        min_version: u64,
+    },
+    /// One entry of the list of retained versions.
+    Log {
+        selector: Selector,
+    },
+    /// Changes the file's retention policy.
+    SetRetention {
+        retention_us: u64,
+        history_bytes: u64,
+    },
     /// The reply's version is `new_version`.
     Diff {
         old_version: u64,
@@ -83,6 +96,7 @@ pub enum Call {
     AddTag {
         name: String,
         selector: Selector,
+        ttl_us: Option<u64>,
     },
     RemoveTag {
         name: String,
@@ -170,6 +184,7 @@ impl Call {
         match self {
             Self::Read { selector, .. }
             | Self::Stat { selector }
+            | Self::Log { selector }
             | Self::AddTag { selector, .. } => Some(selector),
             _ => None,
         }
@@ -185,6 +200,9 @@ impl Call {
             Self::Restore { .. } => "restore",
             Self::Read { .. } => "read",
             Self::Stat { .. } => "stat",
+            Self::Watch { .. } => "watch",
+            Self::Log { .. } => "log",
+            Self::SetRetention { .. } => "set_retention",
             Self::Diff { .. } => "diff",
             Self::AddTag { .. } => "add_tag",
             Self::RemoveTag { .. } => "remove_tag",

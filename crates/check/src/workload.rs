@@ -5,6 +5,7 @@
 mod names;
 mod publication;
 mod reads;
+mod versions;
 mod writes;
 
 use std::time::Duration;
@@ -188,6 +189,8 @@ enum Action {
     ChangeTag,
     ReadTag,
     Wait,
+    Watch,
+    Log,
     Diff,
     Restore,
     Clone,
@@ -214,6 +217,8 @@ const ACTION_WEIGHTS: &[(Action, u32)] = &[
     (Action::ChangeTag, 2),
     (Action::ReadTag, 3),
     (Action::Wait, 1),
+    (Action::Watch, 1),
+    (Action::Log, 1),
     (Action::Diff, 1),
     (Action::Restore, 1),
     (Action::Clone, 1),
@@ -281,6 +286,8 @@ impl<'a> Actor<'a> {
             Action::ChangeTag => self.change_tag(handle).await,
             Action::ReadTag => self.read_tag(handle).await,
             Action::Wait => self.wait_for_version(handle).await,
+            Action::Watch => self.watch_versions(handle).await,
+            Action::Log => self.list_version(handle).await,
             Action::Diff => self.diff_versions(handle).await,
             Action::Restore => self.restore_version(handle).await,
             Action::Clone => self.clone_file(handle).await,

@@ -333,8 +333,10 @@ fn paths_change_in_real_time_order() {
 #[test]
 fn tag_keeps_its_version_until_it_is_removed() {
     let (name, selector) = ("step".to_owned(), Selector::Tag("step".to_owned()));
-    let history = create_history()
-        .with_success(Call::AddTag { name: name.clone(), selector: Selector::Version(1) }, 1);
+    let history = create_history().with_success(
+        Call::AddTag { name: name.clone(), selector: Selector::Version(1), ttl_us: None },
+        1,
+    );
     history.clone().with_read(selector.clone(), 1, "aaaa").assert_violations(&[]);
     history.clone().with_read(selector.clone(), 2, "aabbb").assert_violations(&[Promise::Naming]);
     let add_miss = |history: History| {
@@ -355,7 +357,7 @@ fn edited_file_parses_and_a_bad_line_is_named() {
 
 #[test]
 fn collective_tag_has_one_outcome_for_all_ranks() {
-    let call = Call::AddTag { name: "step".to_owned(), selector: Selector::Latest };
+    let call = Call::AddTag { name: "step".to_owned(), selector: Selector::Latest, ttl_us: None };
     let history = create_history()
         .with_success(call.clone(), 2)
         .edit_last(|operation| operation.end_us = 4500);
@@ -381,4 +383,49 @@ fn expired_version_cannot_be_restored() {
     history
         .with_success(Call::Restore { version: 1, fence: false }, 3)
         .assert_violations(&[Promise::Retention]);
+}
+
+#[test]
+fn tag_lasts_for_its_ttl() {
+    let lose_tag = |ttl_us| {
+        let (name, selector) = ("step".to_owned(), Selector::Latest);
+        let read = create_read(Selector::Tag(name.clone()));
+        let history = create_history().with_success(Call::AddTag { name, selector, ttl_us }, 2);
+        history.with_error(read, ErrorKind::VersionNotFound)
+    };
+    lose_tag(Some(1500)).assert_violations(&[]);
+    lose_tag(Some(1501)).assert_violations(&[Promise::Naming]);
+}
+
+#[test]
+fn watch_advances_through_existing_versions() {
+    let return_version =
+        |version| create_history().with_success(Call::Watch { min_version: 2 }, version);
+    return_version(1).assert_violations(&[Promise::P2]);
+    return_version(2).assert_violations(&[]);
+    return_version(3).assert_violations(&[Promise::P4]);
+}
+
+#[test]
+fn log_lists_retained_versions_with_their_sizes() {
+    let call = Call::Log { selector: Selector::Version(1) };
+    let list_size =
+        |size| create_history().push(call.clone(), Outcome::Ok(Reply::with_size(Version(1), size)));
+    list_size(4).assert_violations(&[]);
+    list_size(5).assert_violations(&[Promise::P2]);
+    let settings = Entry::Settings { retention_us: 9000, history_bytes: 0, lease_timeout_us: 0 };
+    let omitted = create_history().with_error(call, ErrorKind::VersionExpired);
+    omitted.with_entry(settings).assert_violations(&[Promise::Retention]);
+}
+
+#[test]
+fn retention_of_a_file_replaces_that_of_the_cluster() {
+    let expire_version = |retention_us| {
+        History::default()
+            .with_success(Call::SetRetention { retention_us, history_bytes: 0 }, 0)
+            .with_success(create_write(0, "a"), 1)
+            .with_error(create_read(Selector::Version(0)), ErrorKind::VersionExpired)
+    };
+    expire_version(1500).assert_violations(&[]);
+    expire_version(1501).assert_violations(&[Promise::Retention]);
 }

@@ -34,7 +34,7 @@ fn needs_majority(call: &Call) -> bool {
         Call::Read { selector, .. } | Call::Stat { selector } => {
             matches!(selector, Selector::Latest | Selector::Tag(_))
         }
-        Call::Diff { .. } => false,
+        Call::Diff { .. } | Call::Watch { .. } | Call::Log { .. } => false,
         _ => true,
     }
 }

@@ -40,7 +40,9 @@ pub struct FileHistory<'a> {
 impl<'a> FileHistory<'a> {
     pub fn new(path: &'a str, operations: Vec<&'a Operation>) -> Self {
         let returns_version = |call: &Call| {
-            call.is_commit() || call.selector().is_some() || matches!(call, Call::Diff { .. })
+            call.is_commit()
+                || call.selector().is_some()
+                || matches!(call, Call::Diff { .. } | Call::Watch { .. })
         };
         let mut observations: Vec<_> = operations
             .iter()

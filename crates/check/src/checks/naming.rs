@@ -101,12 +101,23 @@ impl Lifecycle<'_> {
         Ok(())
     }
 
+    fn may_have_expired(&self, time_us: u64) -> bool {
+        self.additions.iter().any(|addition| match addition.call {
+            Call::AddTag { ttl_us: Some(ttl_us), .. } => {
+                addition.start_us.saturating_add(ttl_us) <= time_us
+            }
+            _ => false,
+        })
+    }
+
     fn check_misses(&self, options: &CheckOptions) -> Result<(), String> {
         for miss in &self.misses {
             let Some(earlier_hit) = self.hits.iter().find(|hit| options.precedes(hit, miss)) else {
                 continue;
             };
-            if self.removals.iter().all(|removal| options.precedes(miss, removal)) {
+            if self.removals.iter().all(|removal| options.precedes(miss, removal))
+                && !self.may_have_expired(options.add_skew(miss.end_us))
+            {
                 return Err(format!(
                     "{miss}, but nothing had removed the name since {earlier_hit}"
                 ));

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use super::CheckOptions;
 use super::file_history::{FileHistory, Observation};
-use crate::{CheckReport, Operation, Promise, Selector};
+use crate::{Call, CheckReport, Operation, Promise, Selector};
 
 /// Two acknowledgements of one version mean that the first write was lost.
 pub fn check_unique_versions(file: &FileHistory, report: &mut CheckReport) {
@@ -66,14 +66,18 @@ fn classify_inversion(later_operation: &Operation) -> Promise {
     }
 }
 
-/// A request for a version number must return that version, and no commit creates version 0.
+/// A request for a version number must return that version, a watch must advance, and no commit
+/// creates version 0.
 pub fn check_selectors(file: &FileHistory, report: &mut CheckReport) {
     for &Observation { operation, reply } in &file.observations {
         let is_correct = match operation.call.selector() {
             Some(&(Selector::Version(version) | Selector::Pinned { version, .. })) => {
                 reply.version == version
             }
-            _ => reply.version > 0 || !operation.call.is_commit(),
+            _ => match operation.call {
+                Call::Watch { min_version } => reply.version >= min_version,
+                _ => reply.version > 0 || !operation.call.is_commit(),
+            },
         };
         if !is_correct {
             report.add_violation(Promise::P2, format!("{operation} returned the wrong version"));

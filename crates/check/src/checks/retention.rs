@@ -1,8 +1,10 @@
 //! Checks that a version was reported as expired or as not found only when that was allowed.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use piecelog_proto::ErrorKind;
+use piecelog_proto::cluster::RetentionPolicy;
 
 use super::CheckOptions;
 use super::file_history::FileHistory;
@@ -10,6 +12,27 @@ use crate::{Call, CheckReport, Operation, Promise, Selector};
 
 /// A commit counts as at least this many bytes toward the history size.
 const MIN_COMMIT_BYTES: u64 = 4096;
+
+/// Returns the least that any policy promises which may have applied to a superseded version.
+pub fn find_policy(file: &FileHistory, options: &CheckOptions) -> RetentionPolicy {
+    let mut policies = Vec::new();
+    let mut initial_policy = Some(options.retention);
+    for change in file.operations.iter().filter(|operation| operation.may_have_effect()) {
+        let Call::SetRetention { retention_us, history_bytes } = change.call else { continue };
+        policies
+            .push(RetentionPolicy { window: Duration::from_micros(retention_us), history_bytes });
+        let mut commits = file.operations.iter().filter(|operation| operation.call.is_commit());
+        if change.reply().is_some() && commits.all(|commit| options.precedes(change, commit)) {
+            initial_policy = None;
+        }
+    }
+    let weakest_policy =
+        policies.into_iter().chain(initial_policy).reduce(|left, right| RetentionPolicy {
+            window: left.window.min(right.window),
+            history_bytes: left.history_bytes.min(right.history_bytes),
+        });
+    weakest_policy.unwrap_or(options.retention)
+}
 
 pub fn check_missing_versions(
     file: &FileHistory,

@@ -26,7 +26,10 @@ impl Actor<'_> {
             self.add_collective_tag(handle, &tag).await?;
         } else {
             let (selector, version_selector) = self.choose_selector(handle);
-            let call = Call::AddTag { name: name.clone(), selector };
+            let tag =
+                NewTag { ttl: self.rng.random_bool(0.4).then(|| self.generate_lifetime()), ..tag };
+            let ttl_us = tag.ttl.map(|ttl| ttl.as_micros() as u64);
+            let call = Call::AddTag { name: name.clone(), selector, ttl_us };
             self.session
                 .record_version(handle, call, handle.file.add_tag(tag, version_selector))
                 .await?;
@@ -39,7 +42,8 @@ impl Actor<'_> {
     async fn add_collective_tag(&self, handle: &Handle, tag: &NewTag) -> Result<()> {
         let report_rank = |rank| async move {
             tokio::time::sleep(self.session.options.mean_pause * rank).await;
-            let call = Call::AddTag { name: tag.name.clone(), selector: Selector::Latest };
+            let call =
+                Call::AddTag { name: tag.name.clone(), selector: Selector::Latest, ttl_us: None };
             let future = handle.file.add_collective_tag(tag.clone(), rank, RANK_COUNT, None);
             self.session.record_version(handle, call, future).await
         };
@@ -109,8 +113,13 @@ impl Actor<'_> {
             .record_call(&path.clone().into(), call, future, |_| Version(1).into())
             .await?;
         let target = Target { path: path.clone(), opened_us: self.session.recorder.read_clock() };
-        self.files.push((path, Some(Handle { file, target })));
+        let clone = Handle { file, target };
+        self.files.push((path, Some(clone.clone())));
+        self.remove_previous_clone().await?;
+        self.change_retention(&clone).await
+    }
 
+    async fn remove_previous_clone(&mut self) -> Result<()> {
         let clone_index = self.session.options.file_count;
         if self.files.len() == clone_index + 1 {
             return Ok(());
