@@ -74,7 +74,7 @@ pub struct RaftGroupStatus {
     pub members: Vec<String>,
     /// The number of members that answered and may vote.
     pub available_member_count: usize,
-    /// The number of available members that have also caught up with the leader.
+    /// The number of available members that have caught up, and whose disks all others know.
     pub caught_up_member_count: usize,
     /// The counters of a log group, from its leader or else from any member.
     pub log: Option<LogGroupStatus>,
@@ -199,7 +199,9 @@ impl RaftGroupStatus {
             term,
             members: members.map(|node| node.name.clone()).collect(),
             available_member_count: available.clone().count(),
-            caught_up_member_count: available.filter(|(_, replica)| replica.is_caught_up).count(),
+            caught_up_member_count: available
+                .filter(|(_, replica)| replica.is_caught_up && replica.is_witnessed_by_all)
+                .count(),
             log: logs.max_by_key(|log| log.is_leader).cloned(),
         }
     }

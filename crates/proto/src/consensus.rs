@@ -28,6 +28,8 @@ pub struct ReplicaStatus {
     /// Whether the replica leads, or has applied what the leader had committed a moment ago. Its
     /// reachable peers must also know its disk generation, which a bare majority needs to resume.
     pub is_caught_up: bool,
+    /// Whether every other voter knows its disk generation, including those that it cannot reach.
+    pub is_witnessed_by_all: bool,
     /// A restarted replica takes no part in its group until these nodes answer or are lost (I9).
     pub awaited_nodes: Vec<NodeId>,
 }

@@ -317,6 +317,8 @@ impl<S: StateMachine> Driver<S> {
             applied_index: *self.replica.applied_index.borrow(),
             snapshot_index: self.node.store().snapshot.position.index,
             is_caught_up: self.is_caught_up() && self.is_witnessed(),
+            is_witnessed_by_all: (self.membership.list_voters().into_iter())
+                .all(|voter| voter == self.host.node || self.witness.is_witnessed_by(voter)),
             awaited_nodes: self.list_awaited_nodes(),
         };
         *self.replica.driver.status.lock() = status;
