@@ -54,6 +54,7 @@ Two defects of the proxy first looked like defects of the cluster:
 |---|---|---|
 | A leader with 400 ms of added delay kept its leadership, and writes took up to 1.66 s | Separate machines, at be15c8f | It hands leadership over |
 | A kill of all nodes 1.4 s after a wiped node rejoined left a bare majority waiting, although the status was healthy. The new node had not stored its peer's disk generation yet | `piecelog-faults run`, fault 25 of seed 13, at 4fc54a0 | Generations are stored at once, and count toward readiness |
+| The status was healthy 24 ms after a link between two nodes had been cut for 8.5 s. After a kill of all nodes, those two rightly waited for the third | `piecelog-faults run --disk-size 2GiB`, fault 36 of seed 12, at 3857bbd | Open: readiness ignores a voter that is silent to the node but runs |
 | A restarted local node found its port taken, on machines whose ephemeral ports start at 16384 | `piecelog-faults run` | Local clusters use lower ports |
 
 ## Thirty minutes on separate machines
@@ -83,3 +84,17 @@ clock compare exactly in both.
 
 The longest writes came when one machine lost power for 22 s within a second of another's
 replacement, and was then paused for 10 s. The groups with both had to wait.
+
+A second run, at 174ad25 with the same settings, measured the clock offsets directly, by a UDP exchange
+every 10 s. That gave 151 ms and 25.6 µs per second for the first machine, which continues the first
+run's line, and every sample was within 1.1 ms of the fitted line. In 30 minutes there were 90 faults:
+36 power losses, 5 replaced machines, 33 partitions, 7 pauses, 3 slow disks and 6 slow, lossy links.
+
+| | Three nodes | Five nodes |
+|---|---|---|
+| Recorded operations | 721,014 | 1,159,570 |
+| Acknowledged writes; unknown outcomes | 272,551; 930 | 441,871; 1,168 |
+| Reads verified; not verified | 280,124; 26 | 451,962; 22 |
+| Benchmark writes at 500/s; errors; mismatches | 920,020; 0; 0 | 920,020; 0; 0 |
+| Longest benchmark write | 22.5 s | 22.8 s |
+| Violations with corrected times and a skew of 5 ms | 0 | 0 |
