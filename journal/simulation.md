@@ -51,3 +51,8 @@ detected in 600 random seeds or in 1,000 of node replacement, probably because c
 the same pieces within seconds. The model check in `crates/server/src/storage/coverage` tests that
 rule, and the bug is no longer on the list. An episode that removes a piece's only two holders one after
 the other should expose it.
+
+## Result
+
+Seeds 0 to 19,999 pass at 036f7df: 1.1 million simulated seconds, 26.8 million operations and 8.9 million
+verified reads, in about 3 core-hours.
