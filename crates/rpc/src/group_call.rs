@@ -5,16 +5,14 @@
 //! leader that is merely slow never receives a duplicate.
 
 use std::future::poll_fn;
-use std::task::Poll;
 use std::time::Duration;
 
-use futures::FutureExt;
 use piecelog_proto::{Error, GroupId, NodeId, Request, RpcError, format_error};
 use smallvec::SmallVec;
 use tokio::time::Instant;
 
 use crate::relay::route::RelayRoute;
-use crate::{Call, ClusterRouter, Payload};
+use crate::{Call, ClusterRouter, Payload, poll_first_ready};
 
 /// The least delay before another member is asked while an attempt is unanswered.
 const MIN_PROBE_DELAY: Duration = Duration::from_millis(120);
@@ -223,15 +221,10 @@ impl<R: Request> GroupCall<'_, R> {
     }
 
     async fn wait_for_answer(&mut self) -> (NodeId, Result<R::Response, RpcError>) {
-        poll_fn(|context| {
-            for index in 0..self.attempts.len() {
-                if let Poll::Ready(result) = self.attempts[index].1.poll_unpin(context) {
-                    let (node, _) = self.attempts.remove(index);
-                    return Poll::Ready((node, result.map(|(response, _)| response)));
-                }
-            }
-            Poll::Pending
+        let (index, result) = poll_fn(|context| {
+            poll_first_ready(self.attempts.iter_mut().map(|(_, call)| call).enumerate(), context)
         })
-        .await
+        .await;
+        (self.attempts.remove(index).0, result.map(|(response, _)| response))
     }
 }

@@ -6,16 +6,14 @@
 use std::cmp::Reverse;
 use std::future::poll_fn;
 use std::iter;
-use std::task::Poll;
 
 use bytes::Bytes;
-use futures::FutureExt;
 use piecelog_proto::checksum::compute_checksum;
 use piecelog_proto::cluster::ClusterMap;
 use piecelog_proto::limits::MAX_FETCH_FRAGMENTS;
 use piecelog_proto::storage::{FetchFragments, FragmentStatus};
 use piecelog_proto::{Error, ErrorKind, NodeId, Result, RpcError, format_error};
-use piecelog_rpc::Call;
+use piecelog_rpc::{Call, poll_first_ready};
 use smallvec::SmallVec;
 use tokio::time::Instant;
 
@@ -190,15 +188,12 @@ impl<'a> Fetch<'a> {
     }
 
     async fn wait_for_response(&mut self) -> (OpenRequest<'a>, Response) {
-        poll_fn(|context| {
-            for index in 0..self.requests.len() {
-                if let Poll::Ready(response) = self.requests[index].call.poll_unpin(context) {
-                    return Poll::Ready((self.requests.swap_remove(index), response));
-                }
-            }
-            Poll::Pending
+        let (index, response) = poll_fn(|context| {
+            let calls = self.requests.iter_mut().map(|request| &mut request.call);
+            poll_first_ready(calls.enumerate(), context)
         })
-        .await
+        .await;
+        (self.requests.swap_remove(index), response)
     }
 
     fn handle_response(&mut self, request: OpenRequest<'_>, response: Response) -> Result<()> {

@@ -6,10 +6,8 @@
 
 use std::future::poll_fn;
 use std::sync::Arc;
-use std::task::Poll;
 
 use bytes::Bytes;
-use futures::FutureExt;
 use piecelog_proto::checksum::compute_chunk_checksums;
 use piecelog_proto::cluster::{ClusterMap, QUORUM_COUNT, REPLICA_COUNT};
 use piecelog_proto::record::UploadedPiece;
@@ -17,7 +15,7 @@ use piecelog_proto::storage::UploadPiece;
 use piecelog_proto::{
     Error, ErrorKind, NodeId, PieceId, Result, RpcError, StorageGroupId, format_error,
 };
-use piecelog_rpc::Call;
+use piecelog_rpc::{Call, poll_first_ready};
 use smallvec::SmallVec;
 use tokio::time::Instant;
 
@@ -188,20 +186,17 @@ impl Upload<'_> {
     }
 
     async fn wait_for_response(&mut self) -> (usize, NodeId, Result<(), RpcError>) {
-        poll_fn(|context| {
-            for (attempt_index, attempt) in self.attempts.iter_mut().enumerate() {
-                for call_index in 0..attempt.unanswered.len() {
-                    if let Poll::Ready(result) =
-                        attempt.unanswered[call_index].1.poll_unpin(context)
-                    {
-                        let (node, _) = attempt.unanswered.remove(call_index);
-                        return Poll::Ready((attempt_index, node, result.map(drop)));
-                    }
-                }
-            }
-            Poll::Pending
+        let ((attempt_index, call_index), result) = poll_fn(|context| {
+            let calls =
+                self.attempts.iter_mut().enumerate().flat_map(|(attempt_index, attempt)| {
+                    let calls = attempt.unanswered.iter_mut().enumerate();
+                    calls.map(move |(call_index, (_, call))| ((attempt_index, call_index), call))
+                });
+            poll_first_ready(calls, context)
         })
-        .await
+        .await;
+        let (node, _) = self.attempts[attempt_index].unanswered.remove(call_index);
+        (attempt_index, node, result.map(drop))
     }
 
     /// Returns an error if no retry can succeed.
