@@ -2,7 +2,7 @@
 //!
 //! All clients derive the same relays of a group from the cluster map, and each keeps to one of
 //! them. A relay is only an optimization: a client leaves one that fails or stays silent, and a
-//! call that takes long continues directly.
+//! call that has left several continues directly.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -23,9 +23,14 @@ const RELAYS_PER_GROUP: usize = 32;
 const PROBE_DELAY: Duration = Duration::from_millis(50);
 /// The same delay for a relay that needs a handshake first, perhaps with thousands of clients.
 const CONNECTING_PROBE_DELAY: Duration = Duration::from_millis(500);
-/// A relay has failed if it passes on no answer from two members.
+/// The first relay of a call has failed if it passes on no answer from two members.
 const MAX_SILENT_PROBE_COUNT: u32 = 2;
-const MAX_RELAYED_DURATION: Duration = Duration::from_secs(3);
+/// The same limit for a later relay, which needs a handshake. Its probes stay frequent, because the
+/// leader may have changed.
+const MAX_SUBSTITUTE_SILENT_PROBE_COUNT: u32 = 10;
+/// A relay that answers may still be unable to reach the leader.
+const MAX_DURATION_PER_RELAY: Duration = Duration::from_secs(3);
+const MAX_RELAYS_PER_CALL: u32 = 4;
 
 /// The address of the relay that a client uses for each group.
 pub(crate) type ChosenRelays = RwLock<FxHashMap<GroupId, Arc<str>>>;
@@ -36,6 +41,8 @@ pub(crate) struct RelayRoute {
     group: GroupId,
     /// The time at which the call continues directly.
     end_time: Instant,
+    selection_time: Instant,
+    tried_relay_count: u32,
     silent_probe_count: u32,
 }
 
@@ -58,8 +65,15 @@ impl RelayRoute {
         let is_connected = router.pool().has_connection(&address);
         let probe_delay = if is_connected { PROBE_DELAY } else { CONNECTING_PROBE_DELAY };
         let now = Instant::now();
-        let end_time = now + MAX_RELAYED_DURATION.min((deadline - now) / 2);
-        Some(Self { address, probe_delay, group, end_time, silent_probe_count: 0 })
+        Some(Self {
+            address,
+            probe_delay,
+            group,
+            end_time: now + (deadline - now) / 2,
+            selection_time: now,
+            tried_relay_count: 1,
+            silent_probe_count: 0,
+        })
     }
 
     /// Once the relay has answered, only the leader is in doubt, so probes can be less frequent.
@@ -70,17 +84,27 @@ impl RelayRoute {
     /// Counts one wait that ended without an answer, and returns whether to keep the route.
     pub(crate) fn record_wait(&mut self, router: &ClusterRouter, has_open_attempt: bool) -> bool {
         self.silent_probe_count += u32::from(has_open_attempt);
-        self.silent_probe_count < MAX_SILENT_PROBE_COUNT
+        let max_silent_probe_count = match self.tried_relay_count {
+            1 => MAX_SILENT_PROBE_COUNT,
+            _ => MAX_SUBSTITUTE_SILENT_PROBE_COUNT,
+        };
+        self.silent_probe_count < max_silent_probe_count
             && router.pool().get_failure(&self.address).is_none()
-            && Instant::now() < self.end_time
+            && Instant::now() < self.end_time.min(self.selection_time + MAX_DURATION_PER_RELAY)
     }
 
     /// Later calls use the next relay even if this one continues directly.
     pub(crate) fn select_next(self, router: &ClusterRouter) -> Option<Self> {
         let address = get_or_choose_relay(router, self.group, Some(&self.address))?;
-        let route =
-            Self { address, probe_delay: CONNECTING_PROBE_DELAY, silent_probe_count: 0, ..self };
-        (Instant::now() < route.end_time).then_some(route)
+        let now = Instant::now();
+        (now < self.end_time && self.tried_relay_count < MAX_RELAYS_PER_CALL).then(|| Self {
+            address,
+            probe_delay: 2 * PROBE_DELAY,
+            selection_time: now,
+            tried_relay_count: self.tried_relay_count + 1,
+            silent_probe_count: 0,
+            ..self
+        })
     }
 }
 
