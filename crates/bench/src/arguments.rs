@@ -56,11 +56,10 @@ impl CommonArguments {
         Ok(())
     }
 
-    /// Returns the number of processes per machine that `client_count` clients are spread over.
+    /// Returns the number of processes that `client_count` clients on one machine are spread over.
     pub fn count_processes(&self, client_count: u32) -> u32 {
         let core_count = std::thread::available_parallelism().map_or(1, NonZeroUsize::get) as u32;
-        let client_count_per_machine = client_count / self.machine_count;
-        self.processes.unwrap_or(core_count / 4).min(client_count_per_machine).max(1)
+        self.processes.unwrap_or(core_count / 4).min(client_count).max(1)
     }
 }
 

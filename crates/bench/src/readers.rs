@@ -30,6 +30,7 @@ pub async fn run_scans(file: &RecordedFile, deadline: Timestamp, bytes_per_secon
                     tokio::time::sleep(due.min(deadline) - file.now()).await;
                 }
             }
+            scan.record_completion(start);
         }
         tokio::time::sleep(deadline.min(start + MIN_SCAN_INTERVAL) - file.now()).await;
     }

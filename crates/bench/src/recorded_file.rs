@@ -185,6 +185,13 @@ impl RecordedScan<'_> {
         None
     }
 
+    /// Records the time since `start` if the whole range has been read.
+    pub fn record_completion(self, start: Timestamp) {
+        if self.remaining.is_empty() {
+            self.owner.file.recorder.record_phase("whole_scan", start);
+        }
+    }
+
     pub async fn read_to_end(self) {
         self.read_until(Timestamp::MAX).await;
     }

@@ -96,17 +96,13 @@ impl Worker {
         self.assignment.process_index.checked_sub(self.assignment.layout.main_process_count)
     }
 
-    /// Returns this machine's part of `0..total`.
-    pub fn split_by_machine(&self, total: u64) -> Range<u64> {
-        let common = self.assignment.common();
-        Share { index: common.machine_index, count: common.machine_count }.split_range(0..total)
-    }
-
     /// Returns this main process's part of `0..total`.
     pub fn split_by_process(&self, total: u64) -> Range<u64> {
         let Assignment { process_index, layout, .. } = self.assignment;
+        let machine_index = self.assignment.common().machine_index;
+        let machine = Share { index: machine_index, count: layout.main_machine_count };
         Share { index: process_index, count: layout.main_process_count }
-            .split_range(self.split_by_machine(total))
+            .split_range(machine.split_range(0..total))
     }
 
     /// Returns a generator that depends only on `--seed` and the indexes of machine and process.
@@ -158,7 +154,10 @@ impl Worker {
         self.assignment.workload.as_workload().run(&self).await?;
         self.recorder.stop_measurement();
         self.wait_at_barrier().await?;
-        if self.get_reader_index().is_none() {
+        let common = self.assignment.common();
+        let is_first_process = (common.machine_index, self.assignment.process_index) == (0, 0);
+        let has_part = self.get_reader_index().is_none() && !common.read_back_duration.is_zero();
+        if is_first_process || has_part {
             self.read_back_files().await?;
         }
         let clients = std::mem::take(&mut *self.clients.lock());

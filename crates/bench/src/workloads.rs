@@ -54,6 +54,8 @@ impl WorkloadArguments {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Layout {
     pub file_count: u32,
+    /// The number of machines, from index 0 on, that have main processes.
+    pub main_machine_count: u32,
     pub main_process_count: u32,
     /// Readers that accompany the main load get their own processes, so that they do not delay it.
     pub reader_process_count: u32,
@@ -62,8 +64,9 @@ pub struct Layout {
 impl Layout {
     /// Returns the layout of `client_count` clients of one file, without accompanying readers.
     fn for_clients(common: &CommonArguments, client_count: u32) -> Self {
-        let main_process_count = common.count_processes(client_count);
-        Self { file_count: 1, main_process_count, reader_process_count: 0 }
+        let main_machine_count = common.machine_count;
+        let main_process_count = common.count_processes(client_count / main_machine_count);
+        Self { file_count: 1, main_machine_count, main_process_count, reader_process_count: 0 }
     }
 }
 

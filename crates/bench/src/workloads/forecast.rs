@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use anyhow::ensure;
 use async_trait::async_trait;
 use clap::Args;
 use futures::future::{OptionFuture, join_all, try_join_all};
@@ -66,6 +67,9 @@ pub struct Forecast {
     /// The size of a dashboard's read
     #[arg(long, default_value = "1MiB", value_parser = parse_size)]
     read_size: u64,
+    /// Run the readers and dashboards on the last N machines, and the writers on the others
+    #[arg(long, default_value_t = 0, value_name = "N")]
+    reader_machines: u32,
     #[command(flatten)]
     common: CommonArguments,
 }
@@ -75,17 +79,31 @@ impl Forecast {
         RangeDistribution::new(self.offsets, self.write_size, self.file_size)
     }
 
-    fn count_scan_processes(&self) -> u32 {
-        self.common.count_processes(self.readers.into())
+    /// Returns this machine's share of the writers, if it has one.
+    fn get_writer_share(&self) -> Option<Share> {
+        let (index, count) =
+            (self.common.machine_index, self.common.machine_count - self.reader_machines);
+        (index < count).then_some(Share { index, count })
+    }
+
+    /// Returns this machine's share of the readers and dashboards, if it has one.
+    fn get_reader_share(&self) -> Option<Share> {
+        let CommonArguments { machine_index, machine_count, .. } = self.common;
+        let count = if self.reader_machines == 0 { machine_count } else { self.reader_machines };
+        Some(Share { index: machine_index.checked_sub(machine_count - count)?, count })
+    }
+
+    fn count_scan_processes(&self, machine: Share) -> u32 {
+        self.common.count_processes(u32::from(self.readers) / machine.count)
     }
 
     async fn run_writers(&self, worker: &Worker) -> anyhow::Result<()> {
         if self.prefill {
             prefill_files(worker, self.files, self.file_size).await?;
         } else {
-            let client = worker.connect_client().await?;
             for file_index in worker.split_by_process(self.files.into()) {
-                worker.open_file(&client, file_index as u32).await?.truncate(self.file_size).await;
+                let file = worker.open_with_new_client(file_index as u32).await?;
+                file.truncate(self.file_size).await;
             }
         }
         let load = WriteLoad {
@@ -95,7 +113,9 @@ impl Forecast {
             orphan_rate: self.orphan_rate,
             ranges: self.create_write_ranges()?,
         };
+        let start_time = worker.wait_at_barrier().await?;
         let mut writers = Writers::connect(worker, load).await?;
+        worker.recorder.record_phase("writer_start", start_time);
         let interval = worker.start_load(self.durations).await?;
         match self.rate {
             0 => writers.run_closed_loop(interval.end, u64::MAX, self.depth).await,
@@ -109,13 +129,14 @@ impl Forecast {
         worker: &Worker,
         indexes: Range<u64>,
     ) -> anyhow::Result<Vec<RecordedFile>> {
+        worker.wait_at_barrier().await?;
         set_up_clients(indexes, |index| worker.open_with_new_client(index as u32 % self.files))
             .await
     }
 
-    async fn run_dashboards(&self, worker: &Worker) -> anyhow::Result<()> {
+    async fn run_dashboards(&self, worker: &Worker, machine: Share) -> anyhow::Result<()> {
         let dashboard_count = self.dashboards.map_or(4 * u64::from(self.readers), u64::from);
-        let files = self.connect_readers(worker, worker.split_by_machine(dashboard_count)).await?;
+        let files = self.connect_readers(worker, machine.split_range(0..dashboard_count)).await?;
         let load = DashboardLoad {
             write_ranges: self.create_write_ranges()?,
             read_size: self.read_size,
@@ -131,8 +152,7 @@ impl Forecast {
         tokio::join!(dashboards, OptionFuture::from(sampler)).0.map(drop)
     }
 
-    async fn run_readers(&self, worker: &Worker, share: Share) -> anyhow::Result<()> {
-        let indexes = share.split_range(worker.split_by_machine(self.readers.into()));
+    async fn run_readers(&self, worker: &Worker, indexes: Range<u64>) -> anyhow::Result<()> {
         let files = self.connect_readers(worker, indexes).await?;
         let deadline = worker.start_load(self.durations).await?.end;
         join_all(files.iter().map(|file| run_scans(file, deadline, self.scan_rate))).await;
@@ -148,20 +168,30 @@ impl Workload for Forecast {
 
     fn plan_layout(&self) -> anyhow::Result<Layout> {
         self.create_write_ranges()?;
+        let (reader_machines, machine_count) = (self.reader_machines, self.common.machine_count);
+        ensure!(
+            reader_machines < machine_count,
+            "--reader-machines {reader_machines} must be below --machine-count {machine_count}"
+        );
+        let count_writer_processes =
+            |machine: Share| self.common.count_processes(self.clients / machine.count);
+        let count_reader_processes = |machine| 1 + self.count_scan_processes(machine);
         Ok(Layout {
             file_count: self.files,
-            main_process_count: self.common.count_processes(self.clients),
-            reader_process_count: 1 + self.count_scan_processes(),
+            main_machine_count: machine_count - reader_machines,
+            main_process_count: self.get_writer_share().map_or(0, count_writer_processes),
+            reader_process_count: self.get_reader_share().map_or(0, count_reader_processes),
         })
     }
 
     async fn run(&self, worker: &Worker) -> anyhow::Result<()> {
-        match worker.get_reader_index() {
+        match worker.get_reader_index().zip(self.get_reader_share()) {
             None => self.run_writers(worker).await,
-            Some(0) => self.run_dashboards(worker).await,
-            Some(index) => {
-                let share = Share { index: index - 1, count: self.count_scan_processes() };
-                self.run_readers(worker, share).await
+            Some((0, machine)) => self.run_dashboards(worker, machine).await,
+            Some((index, machine)) => {
+                let process = Share { index: index - 1, count: self.count_scan_processes(machine) };
+                let indexes = process.split_range(machine.split_range(0..self.readers.into()));
+                self.run_readers(worker, indexes).await
             }
         }
     }
