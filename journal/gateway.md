@@ -16,12 +16,24 @@ netCDF-C and fsspec read a file with one `HEAD` and many range requests, and sen
 
 The first design remembered the `HEAD` per connection (per IP address for fsspec) for the pin duration. It still mixed versions after a reconnection, after a longer pause, and when two handles shared a connection.
 
-The gateway now redirects, and remembers without expiry which version of a URL each IP address has received. A range gets that version or 409. The cost: once an address has received two versions, its ranges need the immutable URL. An error that names that URL is the only outcome there that is neither stale nor mixed. The first range from an unknown address is still served, so that `curl --range` works.
+The second design remembered, in the gateway and without expiry, which version of a URL each IP address had received. A reader still looked new, and could mix versions, after a restart of the gateway, at another gateway, from another address, and with a cache-busting query parameter. `?version=1` mixed two files that had the same path in turn. Every attribute that identified a reader was one that the reader could change.
+
+The root group now records the version per URL, for all clients together. A range gets that version or 409. The cost: once anyone has received two versions of a URL, all its ranges need a validator or the immutable URL. An error that names that URL is the only outcome there that is neither stale nor mixed. The first range of a URL is still served, so that `curl --range` works.
+
+| Variant | Why not |
+|---|---|
+| Keep the record with the file, in its log group | It is lost when the file is removed or replaced, which is when it is needed. |
+| Add the token or the user agent to the key | Fewer errors, but a reader can rotate its token, and `wget -c` can resume a download of curl. |
+| Expire old entries | A paused reader looks new again. |
+| Refuse new URLs once the table is full | In a durable table that would last forever. A Bloom filter of all URLs makes eviction safe instead. |
+
+A URL costs at most two log entries in its lifetime, and each request to it one quorum check. Immutable URLs do not involve the root group.
 
 netCDF-C cannot send a header. Basic authentication would have let it use URLs without a version, which would then mix after a reconnection. It was left out, so netCDF-C can use only signed URLs, which are always immutable.
 
 ## Other decisions
 
+- Pins belonged to the gateway's lease, so a restart ended them before their stated time. They are now timers in the file's state. Tags with a TTL would have needed the role `writer`, and would have matched users' tag patterns.
 - `?version=7` alone is not immutable: a file that is removed and created again has another version 7. The redirect and signed URLs therefore add the file's key, and only those responses may be cached.
 - The gateway does not hold the key that signs tokens. It verifies a token by connecting to a node with it, at most once a second per valid token.
 - The dashboard keeps its token in session storage. A cookie would also be sent to other ports of the same host.

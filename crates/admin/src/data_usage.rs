@@ -54,11 +54,11 @@ impl From<HeldVersion> for VersionHolders {
             "" => format!("pin of lease {lease}"),
             client => format!("pin of {client}"),
         });
-        Self {
-            version: held.version,
-            held_bytes: held.held_bytes,
-            holders: tags.chain(pins).collect(),
+        let mut holders: Vec<_> = tags.chain(pins).collect();
+        if holders.is_empty() {
+            holders.push("timed pin of a gateway URL".to_owned());
         }
+        Self { version: held.version, held_bytes: held.held_bytes, holders }
     }
 }
 

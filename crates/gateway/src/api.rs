@@ -21,7 +21,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::authentication::wait_for_revocation;
 use crate::error::{HttpError, HttpResult};
-use crate::file_request::{FileRequest, Parameters};
+use crate::file_request::{FileRequest, Parameters, build_version_query};
+use crate::pins::MAX_URL_TTL;
 use crate::sampler::{HotFile, Sample};
 use crate::server::Connection;
 use crate::state::SharedState;
@@ -30,7 +31,6 @@ const DEFAULT_VERSION_COUNT: usize = 100;
 const MAX_SAMPLED_BLOCK_COUNT: u64 = 512;
 const MAX_CONCURRENT_SAMPLES: usize = 32;
 const DEFAULT_URL_TTL: Duration = Duration::from_secs(3600);
-const MAX_URL_TTL: Duration = Duration::from_secs(7 * 24 * 3600);
 
 pub(crate) async fn get_cluster_status(
     State(state): State<SharedState>,
@@ -174,8 +174,7 @@ pub(crate) async fn sign_urls(
     }
     let host = headers.typed_get::<Host>();
     let host = host.ok_or_else(|| HttpError::from_bad_request("the Host header is missing"))?;
-    let (key, _) =
-        state.pins.pin_version(&state.client, &request, ttl + state.pin_duration).await?;
+    let (key, _) = state.pins.pin_version(&state.client, &request, ttl).await?;
     let expiry_unix_seconds = (state.get_unix_ms() + ttl.as_millis() as u64).div_ceil(1000);
     let sign = |prefix: &str, query| {
         let url =
@@ -187,7 +186,7 @@ pub(crate) async fn sign_urls(
         _ => Vec::new(),
     };
     Ok(Json(SignedUrls {
-        url: sign("/files", key.to_query()),
+        url: sign("/files", build_version_query(key)),
         events_url: sign("/api/events", events_query),
         version: key.version,
         expires_unix_ms: expiry_unix_seconds * 1000,

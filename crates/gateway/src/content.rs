@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Extension;
 use axum::body::Body;
@@ -13,16 +14,16 @@ use axum::response::{IntoResponse, Redirect, Response};
 use futures::{StreamExt, TryStreamExt, stream};
 use headers::{
     AcceptRanges, ContentLength, ContentRange, ContentType, ETag, HeaderMapExt, IfMatch,
-    IfNoneMatch, IfRange, UserAgent,
+    IfNoneMatch, IfRange,
 };
 use http_range::HttpRange;
 use piecelog_client::{Snapshot, VersionSelector};
 
 use crate::error::{HttpError, HttpResult};
-use crate::file_request::{FileRequest, VersionKey, format_url};
-use crate::opened_versions::OpenedUrl;
+use crate::file_request::FileRequest;
 use crate::server::Connection;
 use crate::state::{GatewayState, SharedState};
+use crate::version_selection::select_version;
 
 const VERSION_HEADER: HeaderName = HeaderName::from_static("x-piecelog-version");
 const IMMUTABLE: HeaderValue = HeaderValue::from_static("private, max-age=86400, immutable");
@@ -33,12 +34,14 @@ pub(crate) async fn serve_file(
     file: FileRequest,
     request: Parts,
 ) -> HttpResult<Response> {
-    if !matches!(file.selector, VersionSelector::Number(_)) {
-        let key = select_version(&state, &connection, &file, &request).await?;
-        let url = format_immutable_url(&file, key);
-        return Ok(([(VERSION_HEADER, key.version.0)], Redirect::temporary(&url)).into_response());
+    let (key, snapshot) = state.pins.pin_version(&state.client, &file, Duration::ZERO).await?;
+    if file.get_version_key().is_none() {
+        let selected = select_version(&state, &connection, &file, &request, key).await?;
+        if selected != key || !matches!(file.selector, VersionSelector::Number(_)) {
+            let redirect = Redirect::temporary(&file.format_immutable_url(selected));
+            return Ok(([(VERSION_HEADER, selected.version.0)], redirect).into_response());
+        }
     }
-    let (key, snapshot) = state.pins.pin_version(&state.client, &file, state.pin_duration).await?;
     let etag = format!("\"{}-{}\"", key.file.id, key.version).parse().expect("the ETag is valid");
     let mut response = build_content_response(&state, &snapshot, &etag, &request).await?;
     // Without a file key, the URL names other content once another file has the path.
@@ -50,49 +53,6 @@ pub(crate) async fn serve_file(
     headers.typed_insert(etag);
     headers.typed_insert(AcceptRanges::bytes());
     Ok(response)
-}
-
-/// Resolves the latest version or a tag, unless the reader of a range has already opened a version.
-async fn select_version(
-    state: &GatewayState,
-    connection: &Connection,
-    file: &FileRequest,
-    request: &Parts,
-) -> HttpResult<VersionKey> {
-    let headers = &request.headers;
-    let url = OpenedUrl { address: connection.peer.ip(), url: request.uri.to_string() };
-    let is_head = request.method == Method::HEAD;
-    let has_validator = headers.typed_get::<IfMatch>().is_some_and(|header| !header.is_any())
-        || headers.typed_get::<IfRange>().is_some();
-    let could_mix = !is_head && !has_validator && headers.contains_key(header::RANGE);
-    if could_mix
-        && let Some((key, head_connection)) = state.opened_versions.find_head(&url)
-        && (head_connection == connection.number || is_fsspec(headers))
-    {
-        return Ok(key);
-    }
-    let (key, _) = state.pins.pin_version(&state.client, file, state.pin_duration).await?;
-    if !could_mix {
-        state.opened_versions.record_version(url, key, is_head.then_some(connection.number));
-    } else if is_fsspec(headers) || !state.opened_versions.admit_range(url, key) {
-        let message = format!(
-            "this range could mix versions, because the client's address may have received \
-             another version of the URL; read version {} from the immutable URL {}",
-            key.version,
-            format_immutable_url(file, key)
-        );
-        return Err(HttpError::new(StatusCode::CONFLICT, message));
-    }
-    Ok(key)
-}
-
-/// fsspec opens each file with `HEAD`, and then spreads its ranges over a connection pool.
-fn is_fsspec(headers: &HeaderMap) -> bool {
-    headers.typed_get::<UserAgent>().is_some_and(|agent| agent.as_str().contains("aiohttp/"))
-}
-
-fn format_immutable_url(file: &FileRequest, key: VersionKey) -> String {
-    format_url(&format!("/files{}", file.path), &key.to_query())
 }
 
 async fn build_content_response(

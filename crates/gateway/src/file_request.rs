@@ -4,9 +4,10 @@ use axum::extract::{FromRequestParts, Path, Query};
 use axum::http::request::Parts;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use piecelog_client::{
-    Client, File, FileId, FileKey, GroupId, Result, Version, VersionSelector, parse_selector,
+    Client, File, FileId, FileKey, GroupId, Result, VersionSelector, parse_selector,
 };
 use piecelog_proto::format_error;
+use piecelog_proto::gateway::VersionKey;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
@@ -23,19 +24,11 @@ pub(crate) fn format_url(path: &str, query: &QueryPairs) -> String {
     format!("{}?{query}", utf8_percent_encode(path, ESCAPED_IN_PATHS))
 }
 
-/// Identifies immutable content, even if another file takes over the path.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct VersionKey {
-    pub(crate) file: FileKey,
-    pub(crate) version: Version,
-}
-
-impl VersionKey {
-    pub(crate) fn to_query(self) -> QueryPairs {
-        let FileKey { group, id } = self.file;
-        let pairs = [("version", self.version.to_string()), ("file", format!("{group}-{id}"))];
-        pairs.map(|(key, value)| (key.to_owned(), value)).into()
-    }
+/// Returns the query that makes a URL immutable.
+pub(crate) fn build_version_query(key: VersionKey) -> QueryPairs {
+    let FileKey { group, id } = key.file;
+    let pairs = [("version", key.version.to_string()), ("file", format!("{group}-{id}"))];
+    pairs.map(|(key, value)| (key.to_owned(), value)).into()
 }
 
 fn parse_file_key(text: &str) -> HttpResult<FileKey> {
@@ -88,6 +81,16 @@ impl<S: Send + Sync> FromRequestParts<S> for FileRequest {
 }
 
 impl FileRequest {
+    /// Returns the version that an immutable URL names.
+    pub(crate) fn get_version_key(&self) -> Option<VersionKey> {
+        let VersionSelector::Number(version) = self.selector else { return None };
+        Some(VersionKey { file: self.key?, version })
+    }
+
+    pub(crate) fn format_immutable_url(&self, key: VersionKey) -> String {
+        format_url(&format!("/files{}", self.path), &build_version_query(key))
+    }
+
     pub(crate) async fn open_file(&self, client: &Client) -> Result<File> {
         let Some(key) = self.key else { return client.open(&self.path).await };
         if !client.router().get_map().list_log_groups().any(|group| group == key.group) {

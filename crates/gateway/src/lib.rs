@@ -2,7 +2,7 @@
 //!
 //! Range readers do not send `If-Match`, so the gateway keeps them on one version. A URL without a
 //! version number never returns content. It redirects to an immutable URL, whose version the
-//! gateway keeps pinned.
+//! cluster keeps pinned.
 #![allow(clippy::disallowed_methods, reason = "this crate does not run in the simulator")]
 
 mod api;
@@ -13,7 +13,6 @@ mod dashboard;
 mod error;
 mod file_request;
 mod metrics;
-mod opened_versions;
 mod pins;
 mod routes;
 mod sampler;
@@ -22,6 +21,7 @@ mod signature;
 mod state;
 mod tls;
 mod token_cache;
+mod version_selection;
 
 pub use server::{Gateway, GatewayOptions};
 pub use tls::CertificateFiles;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use axum::Router;
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -17,6 +17,7 @@ use tokio::task::AbortHandle;
 use tokio_rustls::TlsAcceptor;
 use tower_http::add_extension::AddExtension;
 
+use crate::pins::MAX_URL_TTL;
 use crate::routes::build_router;
 use crate::state::{GatewayState, SharedState};
 use crate::tls::{CertificateFiles, TlsIdentity};
@@ -61,12 +62,17 @@ impl Gateway {
         access: ClusterAccess,
         options: GatewayOptions,
     ) -> Result<Self> {
+        let pin_duration = options.pin_duration;
+        ensure!(
+            pin_duration <= MAX_URL_TTL,
+            "pin duration {pin_duration:?} exceeds {MAX_URL_TTL:?}"
+        );
         let address = &options.listen_address;
         let listener = TcpListener::bind(address)
             .await
             .with_context(|| format!("cannot listen on {address}"))?;
         let tls = TlsIdentity::select(listener.local_addr()?.ip(), options.certificate_files)?;
-        let state = Arc::new(GatewayState::new(client, access, options.pin_duration));
+        let state = Arc::new(GatewayState::new(client, access, pin_duration));
         Ok(Self { listener, tls, state })
     }
 
@@ -118,7 +124,7 @@ impl Gateway {
 
     fn spawn_connection(&self, stream: TcpStream, service: ConnectionService) -> AbortHandle {
         let acceptor = self.tls.as_ref().map(TlsIdentity::get_acceptor);
-        let idle_timeout = self.state.pin_duration.max(MIN_IDLE_TIMEOUT);
+        let idle_timeout = self.state.pins.pin_duration.max(MIN_IDLE_TIMEOUT);
         let task = tokio::spawn(async move {
             if let Err(error) = serve_connection(stream, acceptor, service, idle_timeout).await {
                 tracing::debug!("a connection ended: {error:#}");

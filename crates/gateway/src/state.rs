@@ -8,11 +8,11 @@ use piecelog_client::{Client, ClusterAccess};
 
 use crate::cached::Cached;
 use crate::metrics::RequestMetrics;
-use crate::opened_versions::OpenedVersions;
 use crate::pins::PinTable;
 use crate::sampler::{HotFile, SAMPLE_INTERVAL, Sampler};
 use crate::signature::UrlSigner;
 use crate::token_cache::TokenCache;
+use crate::version_selection::OpenedUrls;
 
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
 const DATA_USAGE_MAX_AGE: Duration = Duration::from_secs(10);
@@ -21,10 +21,8 @@ pub(crate) type SharedState = Arc<GatewayState>;
 
 pub(crate) struct GatewayState {
     pub(crate) client: Client,
-    /// How long a version stays pinned after a request for it.
-    pub(crate) pin_duration: Duration,
     pub(crate) pins: PinTable,
-    pub(crate) opened_versions: OpenedVersions,
+    pub(crate) opened_urls: OpenedUrls,
     pub(crate) signer: UrlSigner,
     pub(crate) tokens: TokenCache,
     pub(crate) sampler: Sampler,
@@ -39,9 +37,8 @@ impl GatewayState {
             signer: UrlSigner::new(&access.token),
             tokens: TokenCache::new(client.router().clone(), access),
             client,
-            pin_duration,
-            pins: PinTable::default(),
-            opened_versions: OpenedVersions::default(),
+            pins: PinTable::new(pin_duration),
+            opened_urls: OpenedUrls::default(),
             sampler: Sampler::default(),
             hot_files: Cached::new(SAMPLE_INTERVAL),
             data_usage: Cached::new(DATA_USAGE_MAX_AGE),

@@ -8,10 +8,10 @@ import requests
 
 
 class Gateway:
-    def __init__(self, cluster, *options):
+    def __init__(self, cluster, *options, address="127.0.0.1:0"):
         self.token = tomllib.loads(cluster.config.read_text())["token"]
         self.headers = {"Authorization": f"Bearer {self.token}"}
-        command = ["piecelog", "gateway", "--config", cluster.config, "--listen", "127.0.0.1:0"]
+        command = ["piecelog", "gateway", "--config", cluster.config, "--listen", address]
         self.process = subprocess.Popen([*command, *options], stdout=subprocess.PIPE, text=True)
         self.url = self.process.stdout.readline().strip()
 
@@ -27,16 +27,16 @@ class Gateway:
 
     def stop(self):
         self.process.terminate()
-        self.process.communicate()
-        assert self.process.returncode == 0
+        self.process.stdout.close()
+        assert self.process.wait() == 0
 
 
 @pytest.fixture
 def start_gateway():
     gateways = []
 
-    def start(cluster, *options):
-        gateways.append(Gateway(cluster, *options))
+    def start(cluster, *options, **keywords):
+        gateways.append(Gateway(cluster, *options, **keywords))
         return gateways[-1]
 
     yield start

@@ -3,6 +3,7 @@
 use std::ops::RangeInclusive;
 
 use piecelog_proto::cluster::RetentionPolicy;
+use piecelog_proto::gateway::AddTimedPin;
 use piecelog_proto::log::locks::SetLock;
 use piecelog_proto::log::{
     AcquirePin, Commit, CommitImage, CommitResult, PinnedVersion, SettledSequences,
@@ -70,6 +71,8 @@ pub enum Command {
     RecoverFromMinority,
     /// Gives [`Output::Pending`] while the request waits.
     SetLock(SetLock),
+    /// Gives [`Output::Pinned`].
+    AddTimedPin(AddTimedPin),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

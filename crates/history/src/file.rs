@@ -3,8 +3,10 @@
 mod collective;
 mod locks;
 mod tags;
+mod timed_pins;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use imbl::{OrdMap, OrdSet};
 use piecelog_proto::cluster::RetentionPolicy;
@@ -35,6 +37,7 @@ const MAX_BACKLOG_MS: u64 = 1000;
 enum Timer {
     Tag(Arc<str>),
     CollectiveTag(Arc<str>),
+    Pin { version: Version, pending_duration: Option<Duration> },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -225,6 +228,7 @@ impl File {
     pub fn delete_content(&mut self, context: &mut Context) {
         self.is_deleted = true;
         self.remove_all_tags();
+        self.remove_all_timed_pins();
         let error = format_error!(NotFound, "the file was deleted");
         self.fail_collective_tags(&error, context);
         self.locks.fail_waits(&error.into(), &mut context.leases);
@@ -245,6 +249,9 @@ impl File {
             match timer {
                 Timer::Tag(name) => self.handle_tag_timer(name, context),
                 Timer::CollectiveTag(name) => self.handle_collective_timer(name, context),
+                Timer::Pin { version, pending_duration } => {
+                    self.handle_pin_timer(version, pending_duration, now_ms)
+                }
             }
         }
         self.index.prune_blocks(&self.versions, context);

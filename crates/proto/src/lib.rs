@@ -10,6 +10,7 @@ pub mod codec;
 pub mod compaction;
 pub mod consensus;
 mod error;
+pub mod gateway;
 mod id;
 pub mod limits;
 pub mod log;

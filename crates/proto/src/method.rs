@@ -1,7 +1,7 @@
 //! Binds each request type to its method number, required role and response type.
 //!
 //! Method numbers by service: 100 membership, 200 namespace, 300 log, 400 storage,
-//! 500 reclamation, 600 compaction, 700 Raft, 800 repair, 900 publication.
+//! 500 reclamation, 600 compaction, 700 Raft, 800 repair, 900 publication, 1000 gateway.
 
 use std::fmt;
 

@@ -11,6 +11,7 @@ mod membership;
 mod namespace;
 mod path_requests;
 mod placement;
+mod served_urls;
 mod tokens;
 
 use std::sync::Arc;

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use piecelog_proto::gateway::AddTimedPin;
 use piecelog_proto::log::{AcquirePin, PinnedVersion, VersionSelector};
 use piecelog_proto::{Error, ErrorKind, Result, Version};
 
@@ -18,6 +19,16 @@ impl File {
         let snapshot = Snapshot::new(self.clone(), version, size);
         snapshot.start_pin_task(Some(pin));
         Ok(snapshot)
+    }
+
+    /// Returns a snapshot whose version stays readable for at least `duration`, even after this
+    /// client has ended, unless the file is removed.
+    pub async fn pin_for(&self, selector: VersionSelector, duration: Duration) -> Result<Snapshot> {
+        let request = AddTimedPin { file: self.key, selector, duration };
+        let deadline = self.session.compute_deadline();
+        let pinned = self.session.router.call_group(self.key.group, &request, deadline).await?;
+        self.session.observe_version(self.key, pinned.version);
+        Ok(Snapshot::new(self.clone(), pinned.version, pinned.size))
     }
 
     /// Returns a snapshot without waiting for a pin, so its version may expire. For a version

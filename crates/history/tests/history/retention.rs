@@ -3,9 +3,11 @@
 use std::time::Duration;
 
 use piecelog_history::Command;
-use piecelog_proto::log::FileActivity;
+use piecelog_proto::gateway::{AddTimedPin, MAX_PIN_DURATION};
 use piecelog_proto::log::space::SpaceUsage;
+use piecelog_proto::log::{FileActivity, VersionSelector};
 use piecelog_proto::publication::SetRetention;
+use piecelog_proto::reclamation::PieceState;
 use piecelog_proto::{ErrorKind, Version};
 
 use crate::harness::*;
@@ -62,6 +64,40 @@ fn window_may_exceed_a_day_and_can_be_shortened() {
     set_retention(&mut harness, Some(Duration::ZERO), None);
     harness.advance_clock(0);
     assert_eq!(harness.get_floor(FILE), Version(1));
+}
+
+fn create_timed_pin(version: u64, duration: Duration) -> Command {
+    let selector = VersionSelector::Number(Version(version));
+    Command::AddTimedPin(AddTimedPin { file: FILE, selector, duration })
+}
+
+#[test]
+fn longest_timed_pin_retains_its_version() {
+    let mut harness = Harness::default();
+    let piece = harness.write_range(0, 10);
+    harness.write_range(0, 10);
+    for duration in [2 * DAY_MS, 2 * DAY_MS, DAY_MS].map(Duration::from_millis) {
+        harness.apply(create_timed_pin(1, duration)).unwrap();
+    }
+    let excessive_pin = create_timed_pin(1, 2 * MAX_PIN_DURATION);
+    assert_eq!(get_error_kind(harness.apply(excessive_pin)), ErrorKind::InvalidArgument);
+    harness.end_lease(harness.lease);
+    harness.advance_clock(DAY_MS);
+    harness.advance_clock(2 * DAY_MS - 1);
+    assert_eq!(harness.get_piece_state(piece), PieceState::Live);
+    harness.advance_clock(1);
+    assert_eq!(harness.get_piece_state(piece), PieceState::Dead);
+}
+
+#[test]
+fn removing_a_file_ends_its_timed_pins() {
+    let mut harness = Harness::default();
+    let piece = harness.write_range(0, 10);
+    harness.apply(create_timed_pin(1, MAX_PIN_DURATION)).unwrap();
+    harness.end_lease(harness.lease);
+    harness.delete_file(FILE.id);
+    harness.expire_history();
+    assert_eq!(harness.get_piece_state(piece), PieceState::Dead);
 }
 
 #[test]

@@ -5,6 +5,7 @@
 use std::sync::Arc;
 
 use piecelog_history::{Command, Output};
+use piecelog_proto::gateway::AddTimedPin;
 use piecelog_proto::log::{
     AcquirePin, CloneHistory, CloseLease, Commit, CommitImage, CommitResult, CreateHistory,
     DeleteHistories, OpenLease, PinnedVersion, RenewLease,
@@ -66,6 +67,7 @@ impl GroupRoutes<'_> {
         self.add_handler(open_lease, |request| request.group);
         self.add_handler(renew_lease, |request| request.group);
         self.add_handler(close_lease, |request| request.group);
+        self.add_handler(add_timed_pin, |request| request.file.group);
         self.add_handler(create_history, |request| request.file.group);
         self.add_handler(delete_histories, |request| request.group);
         self.add_handler(clone_history, |request| request.source.group);
@@ -106,6 +108,10 @@ fn close_lease(group: Arc<LogGroup>, request: CloseLease, responder: Responder<C
     group.replica.clone().propose(command, move |result| {
         responder.respond(result.flatten().map(|_| group.untrack_lease(request.lease)));
     });
+}
+
+fn add_timed_pin(group: Arc<LogGroup>, request: AddTimedPin, responder: Responder<AddTimedPin>) {
+    group.propose_command(Command::AddTimedPin(request), responder);
 }
 
 fn create_history(

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use piecelog_proto::codec::{self, DecodeError};
+use piecelog_proto::gateway::{RecordServedVersion, VersionKey};
 use piecelog_proto::membership::TokenInfo;
 use piecelog_proto::repair::StorageCommand;
 use piecelog_proto::{Epoch, RpcError};
@@ -12,12 +13,13 @@ use serde::{Deserialize, Serialize};
 use super::RootOptions;
 use super::membership::{Membership, MembershipCommand};
 use super::namespace::{ChangeProgress, EntryKey, Inode, Namespace, NamespaceCommand};
+use super::served_urls::ServedUrls;
 use super::tokens::TokenRegistry;
 use crate::protocol::FoundingRecord;
 use crate::storage::apply_storage_commands;
 use crate::token::TokenClaims;
 
-const INODES_PER_CHUNK: usize = 16_384;
+const ENTRIES_PER_CHUNK: usize = 16_384;
 /// An upper bound for the number of committed commands that the last surviving replica lacks.
 const MAX_LOST_COMMAND_COUNT: u64 = 1 << 30;
 
@@ -32,6 +34,7 @@ pub(crate) enum RootCommand {
     },
     /// Skips the numbers that commands lost with the majority may have used.
     RecoverFromMinority,
+    RecordServedVersion(RecordServedVersion),
 }
 
 #[derive(Debug)]
@@ -40,6 +43,7 @@ pub(crate) enum RootOutput {
     Progress(ChangeProgress),
     Epoch(Epoch),
     Claims(TokenClaims),
+    OnlyServedVersion(Option<VersionKey>),
 }
 
 /// Its large parts are shared or persistent, so a clone is cheap.
@@ -48,13 +52,29 @@ pub(crate) struct RootMachine {
     pub(crate) namespace: Namespace,
     pub(crate) membership: Membership,
     pub(crate) tokens: TokenRegistry,
+    #[serde(skip)]
+    pub(crate) served_urls: ServedUrls,
 }
 
-/// A snapshot is one `State`, which lacks the inodes, followed by `Inodes`.
+/// A snapshot is one `State`, followed by the entries of the large maps that it lacks.
 #[derive(Serialize, Deserialize)]
 enum SnapshotChunk {
     State(Box<RootMachine>),
     Inodes(Vec<(EntryKey, Inode)>),
+    UrlFilterWords(Vec<(u32, u64)>),
+    UrlVersions(Vec<(u128, VersionKey)>),
+}
+
+fn split_map<M: Clone + IntoIterator>(
+    map: &M,
+    create_chunk: fn(Vec<M::Item>) -> SnapshotChunk,
+) -> impl Iterator<Item = SnapshotChunk> + use<M> {
+    // `into_iter` takes linear time, so `flatten` defers it to the thread that encodes.
+    let mut entries = std::iter::once(map.clone()).flatten();
+    std::iter::from_fn(move || {
+        let chunk: Vec<_> = entries.by_ref().take(ENTRIES_PER_CHUNK).collect();
+        (!chunk.is_empty()).then(|| create_chunk(chunk))
+    })
 }
 
 impl RootMachine {
@@ -63,6 +83,7 @@ impl RootMachine {
             namespace: Namespace::new(options.max_result_count, founding.unix_ms),
             membership: Membership::new(founding.map.clone()),
             tokens: TokenRegistry::new(founding.unix_ms),
+            served_urls: ServedUrls::default(),
         }
     }
 
@@ -109,6 +130,9 @@ impl StateMachine for RootMachine {
                 self.skip_lost_commands();
                 RootOutput::Done
             }
+            RootCommand::RecordServedVersion(request) => {
+                RootOutput::OnlyServedVersion(self.served_urls.record_version(&request))
+            }
             RootCommand::RevokeTokens { name } => {
                 self.tokens.revoke_tokens(&name)?;
                 self.publish_revocations();
@@ -119,18 +143,19 @@ impl StateMachine for RootMachine {
 
     fn create_snapshot(&mut self) -> SnapshotChunks {
         let state = SnapshotChunk::State(Box::new(self.clone()));
-        let mut inodes = self.namespace.tree.inodes.clone().into_iter();
-        let inode_chunks = std::iter::from_fn(move || {
-            let chunk: Vec<_> = inodes.by_ref().take(INODES_PER_CHUNK).collect();
-            (!chunk.is_empty()).then_some(SnapshotChunk::Inodes(chunk))
-        });
-        Box::new(std::iter::once(state).chain(inode_chunks).map(|chunk| codec::encode(&chunk)))
+        let chunks = std::iter::once(state)
+            .chain(split_map(&self.namespace.tree.inodes, SnapshotChunk::Inodes))
+            .chain(split_map(&self.served_urls.filter_words, SnapshotChunk::UrlFilterWords))
+            .chain(split_map(&self.served_urls.only_versions, SnapshotChunk::UrlVersions));
+        Box::new(chunks.map(|chunk| codec::encode(&chunk)))
     }
 
     fn restore_chunk(&mut self, chunk: &[u8]) -> Result<(), DecodeError> {
         match codec::decode(chunk)? {
             SnapshotChunk::State(state) => *self = *state,
             SnapshotChunk::Inodes(inodes) => self.namespace.tree.inodes.extend(inodes),
+            SnapshotChunk::UrlFilterWords(words) => self.served_urls.filter_words.extend(words),
+            SnapshotChunk::UrlVersions(urls) => self.served_urls.only_versions.extend(urls),
         }
         Ok(())
     }
@@ -143,13 +168,14 @@ mod tests {
 
     use super::*;
     use crate::root::placement::tests::create_map;
+    use crate::root::served_urls::tests::create_request;
 
     #[test]
     fn a_snapshot_restores_the_same_state() {
         let founding = FoundingRecord { map: create_map(3, 3).into(), unix_ms: 1 };
         let mut restored = RootMachine::new(&founding, &RootOptions::default());
         let mut machine = restored.clone();
-        for index in 0..2 * INODES_PER_CHUNK {
+        for index in 0..2 * ENTRIES_PER_CHUNK {
             let path = StorePath::parse(&format!("/run/{index}")).unwrap();
             let change = match index % 10 {
                 0 => NamespaceChange::CreateFile { path, exist_ok: false },
@@ -159,11 +185,12 @@ mod tests {
             let command = NamespaceCommand::Change { request, unix_ms: 2 };
             machine.apply(RootCommand::Namespace(command)).unwrap();
         }
+        machine.apply(RootCommand::RecordServedVersion(create_request(1, 1))).unwrap();
         let (expected, chunks) = (machine.clone(), machine.create_snapshot());
         machine.apply(RootCommand::RevokeTokens { name: "admin".into() }).unwrap();
         let chunks: Vec<_> = chunks.collect();
         chunks.iter().for_each(|chunk| restored.restore_chunk(chunk).unwrap());
-        assert_eq!(chunks.len(), 3);
+        assert_eq!(chunks.len(), 5);
         assert!(restored == expected && restored != machine);
     }
 }

@@ -1,0 +1,117 @@
+//! Keeps a range reader on the version that it began with, although it does not keep the redirect.
+//!
+//! Nothing in a request identifies its reader, which may pause and then continue on another
+//! connection, from another address or at another gateway. The root group therefore records what
+//! each mutable URL has served to anyone. A range without a validator gets the only version that
+//! its URL has ever served, or an error.
+
+use std::collections::BTreeSet;
+use std::net::IpAddr;
+
+use axum::http::request::Parts;
+use axum::http::{HeaderMap, Method, StatusCode, header};
+use headers::{HeaderMapExt, IfMatch, IfRange, UserAgent};
+use parking_lot::Mutex;
+use piecelog_client::{Client, GroupId, Result};
+use piecelog_proto::codec;
+use piecelog_proto::gateway::{RecordServedVersion, VersionKey};
+use ring::digest::{SHA256, digest};
+use tokio::time::Instant;
+
+use crate::error::{HttpError, HttpResult};
+use crate::file_request::FileRequest;
+use crate::server::Connection;
+use crate::state::GatewayState;
+
+const MAX_OPENED_URL_COUNT: usize = 1 << 18;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Sender {
+    Connection(u64),
+    /// fsspec spreads the requests of one handle over a connection pool.
+    Fsspec(IpAddr),
+}
+
+impl Sender {
+    fn new(connection: &Connection, headers: &HeaderMap) -> Self {
+        match headers.typed_get::<UserAgent>() {
+            Some(agent) if agent.as_str().contains("aiohttp/") => {
+                Self::Fsspec(connection.peer.ip())
+            }
+            _ => Self::Connection(connection.number),
+        }
+    }
+}
+
+/// The URL digests and senders of `HEAD` requests. A superseded version is correct for a reader that
+/// has opened its URL, and stale for any other. A missing entry can only cause an error.
+#[derive(Default)]
+pub(crate) struct OpenedUrls(Mutex<BTreeSet<(u128, Sender)>>);
+
+impl OpenedUrls {
+    fn insert(&self, entry: (u128, Sender)) {
+        let mut entries = self.0.lock();
+        if entries.len() >= MAX_OPENED_URL_COUNT {
+            // Digests are uniform, so this evicts a random URL.
+            let successor = entries.range(entry..).chain(&*entries).next();
+            let evicted = *successor.expect("a full set has an entry");
+            entries.remove(&evicted);
+        }
+        entries.insert(entry);
+    }
+
+    fn contains(&self, entry: (u128, Sender)) -> bool {
+        self.0.lock().contains(&entry)
+    }
+}
+
+/// Returns the version for a request to the mutable URL of `file`, which now names `current`.
+pub(crate) async fn select_version(
+    state: &GatewayState,
+    connection: &Connection,
+    file: &FileRequest,
+    request: &Parts,
+    current: VersionKey,
+) -> HttpResult<VersionKey> {
+    let (url_digest, could_mix) = (compute_url_digest(file), could_mix_versions(request));
+    let record = RecordServedVersion { url_digest, version: current, only_if_first: could_mix };
+    let only_version = record_served_version(&state.client, &record).await?;
+    let opened_url = (url_digest, Sender::new(connection, &request.headers));
+    if request.method == Method::HEAD && only_version.is_some() {
+        state.opened_urls.insert(opened_url);
+    }
+    match only_version {
+        _ if !could_mix => Ok(current),
+        Some(key) if key == current || state.opened_urls.contains(opened_url) => Ok(key),
+        _ => Err(HttpError::new(
+            StatusCode::CONFLICT,
+            format!(
+                "this range could mix versions, because the URL has served another version; send \
+                 If-Match, or read version {} from the immutable URL {}",
+                current.version,
+                file.format_immutable_url(current)
+            ),
+        )),
+    }
+}
+
+/// Other query parameters do not count, because a reader may vary them to bypass caches.
+fn compute_url_digest(file: &FileRequest) -> u128 {
+    let hash = digest(&SHA256, &codec::encode(&(&file.path, &file.selector, file.key)));
+    u128::from_le_bytes(*hash.as_ref().first_chunk().expect("SHA-256 has 32 bytes"))
+}
+
+fn could_mix_versions(request: &Parts) -> bool {
+    let headers = &request.headers;
+    let has_validator = headers.typed_get::<IfMatch>().is_some_and(|header| !header.is_any())
+        || headers.typed_get::<IfRange>().is_some();
+    request.method == Method::GET && headers.contains_key(header::RANGE) && !has_validator
+}
+
+async fn record_served_version(
+    client: &Client,
+    request: &RecordServedVersion,
+) -> Result<Option<VersionKey>> {
+    let deadline = Instant::now() + client.options().timeout;
+    Ok(client.router().call_group(GroupId::ROOT, request, deadline).await?)
+}
