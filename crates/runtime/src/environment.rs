@@ -26,11 +26,17 @@ pub trait Platform: Send + Sync + 'static {
 #[derive(Clone)]
 pub struct Environment {
     platform: Arc<dyn Platform>,
+    network_override: Option<Arc<dyn Network>>,
 }
 
 impl Environment {
     pub fn new(platform: Arc<dyn Platform>) -> Self {
-        Self { platform }
+        Self { platform, network_override: None }
+    }
+
+    /// Uses `network` instead of the network of the platform.
+    pub fn with_network(self, network: Arc<dyn Network>) -> Self {
+        Self { network_override: Some(network), ..self }
     }
 
     /// Uses the operating system and the current Tokio runtime.
@@ -84,7 +90,7 @@ impl Environment {
     }
 
     pub fn network(&self) -> &dyn Network {
-        self.platform.network()
+        self.network_override.as_deref().unwrap_or(self.platform.network())
     }
 
     pub fn file_system(&self) -> &dyn FileSystem {

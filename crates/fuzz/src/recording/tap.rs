@@ -1,15 +1,12 @@
-//! A platform that copies the frames that its process sends.
+//! A network that copies the frames that its process sends.
 
 use std::io;
 use std::sync::Arc;
-use std::time::SystemTime;
 
 use async_trait::async_trait;
-use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use piecelog_rpc::inspect_frame;
-use piecelog_runtime::{Environment, FileSystem, Listener, Network, Platform, Stream};
-use tokio::task::AbortHandle;
+use piecelog_runtime::{Environment, Listener, Network, Stream};
 use tokio_util::io::InspectWriter;
 
 pub struct Tap {
@@ -19,8 +16,8 @@ pub struct Tap {
 
 impl Tap {
     pub fn new(inner: Environment) -> (Arc<Self>, Environment) {
-        let tap = Arc::new(Self { inner, frames: Arc::default() });
-        (tap.clone(), Environment::new(tap))
+        let tap = Arc::new(Self { inner: inner.clone(), frames: Arc::default() });
+        (tap.clone(), inner.with_network(tap))
     }
 
     /// Returns the frames of all connections, with the handshake of only the first.
@@ -48,31 +45,5 @@ impl Network for Tap {
 
     async fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>> {
         self.inner.network().listen(address).await
-    }
-}
-
-impl Platform for Tap {
-    fn spawn(&self, future: BoxFuture<'static, ()>) -> AbortHandle {
-        tokio::runtime::Handle::current().spawn(future).abort_handle()
-    }
-
-    fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>) -> AbortHandle {
-        self.spawn(Box::pin(async { job() }))
-    }
-
-    fn get_system_time(&self) -> SystemTime {
-        self.inner.get_system_time()
-    }
-
-    fn generate_random(&self) -> u64 {
-        self.inner.generate_random()
-    }
-
-    fn network(&self) -> &dyn Network {
-        self
-    }
-
-    fn file_system(&self) -> &dyn FileSystem {
-        self.inner.file_system()
     }
 }

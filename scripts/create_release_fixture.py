@@ -1,0 +1,222 @@
+#!/usr/bin/env python3
+"""Writes a small cluster with a given binary, and archives it for the test `release_fixtures`.
+
+The archive holds the configurations and data directories of three killed nodes, and `expected.toml`
+with the SHA-256 of every version that must be readable. The same workload runs before and after
+the Raft snapshots, so both they and the write-ahead logs hold each kind of state.
+"""
+
+import argparse
+import hashlib
+import json
+import os
+import random
+import signal
+import subprocess
+import tarfile
+import tempfile
+import time
+import tomllib
+import urllib.request
+from collections.abc import Callable
+from contextlib import ExitStack
+from pathlib import Path
+from typing import IO, Any
+
+MIB = 1 << 20
+TIMEOUT_SECONDS = 300
+
+
+def wait_until(description: str, condition: Callable[[], bool]) -> None:
+    deadline = time.monotonic() + TIMEOUT_SECONDS
+    while not condition():
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"timed out waiting until {description}")
+        time.sleep(0.5)
+
+
+def generate_data(length: int) -> bytes:
+    """Repeats a random pattern of prime length, so that the archive stays small."""
+    return (random.randbytes(251) * (length // 251 + 1))[:length]
+
+
+class Cluster:
+    def __init__(self, binary: Path, directory: Path, cleanup: ExitStack) -> None:
+        self.command = [str(binary), "--config", str(directory / "client.toml")]
+        self.directory, self.cleanup = directory, cleanup
+        # Certificates would expire. Without retention, only pins and tags keep old versions.
+        self.start_nodes("--no-tls --retention 0s --history-size 0 --lease-timeout 1h")
+        cleanup.callback(self.run_command, f"cluster down --dir {directory}")
+        self.gateway_url = self.spawn_command("gateway --listen 127.0.0.1:0").readline().decode()
+
+    def start_nodes(self, options: str = "") -> None:
+        self.run_command(f"cluster up --dir {self.directory} {options}")
+        self.wait_until_healthy()
+
+    def wait_until_healthy(self) -> None:
+        wait_until("the cluster is healthy", lambda: self.is_successful("status --check"))
+
+    def kill_node(self, index: int) -> Path:
+        """Returns the data directory."""
+        node = json.loads((self.directory / "cluster.json").read_text())["nodes"][index]
+        os.kill(node["pid"], signal.SIGKILL)
+        return Path(node["data_directory"])
+
+    def run_command(self, arguments: str, data: bytes = b"") -> str:
+        return subprocess.check_output([*self.command, *arguments.split()], input=data).decode()
+
+    def is_successful(self, arguments: str) -> bool:
+        command = [*self.command, *arguments.split()]
+        return subprocess.run(command, capture_output=True, check=False).returncode == 0
+
+    def spawn_command(self, arguments: str) -> IO[bytes]:
+        process = subprocess.Popen([*self.command, *arguments.split()], stdout=subprocess.PIPE)
+        self.cleanup.enter_context(process)
+        self.cleanup.callback(process.kill)
+        assert process.stdout is not None
+        return process.stdout
+
+    def fetch_report(self, url: str) -> Any:
+        token = tomllib.loads((self.directory / "client.toml").read_text())["token"]
+        headers = {"Authorization": f"Bearer {token}"}
+        request = urllib.request.Request(self.gateway_url.strip() + url, headers=headers)
+        with urllib.request.urlopen(request) as response:
+            return json.load(response)
+
+
+class File:
+    """Applies each change to the cluster and to a model of the content."""
+
+    def __init__(self, cluster: Cluster, path: str, content: bytes = b"") -> None:
+        self.cluster, self.path, self.content = cluster, path, content
+        cluster.run_command(f"create {path} --exist-ok")
+        self.version: int = json.loads(cluster.run_command(f"stat {path} --json"))["version"]
+
+    def commit_change(self, arguments: str, content: bytes, data: bytes = b"") -> None:
+        self.version, self.content = int(self.cluster.run_command(arguments, data)), content
+
+    def write_range(self, offset: int, length: int) -> None:
+        data = generate_data(length)
+        content = self.content[:offset].ljust(offset, b"\0") + data
+        content += self.content[offset + length :]
+        self.commit_change(f"write {self.path} --offset {offset}", content, data)
+
+    def append_data(self, length: int) -> None:
+        data = generate_data(length)
+        self.commit_change(f"append {self.path}", self.content + data, data)
+
+    def set_size(self, size: int) -> None:
+        content = self.content[:size].ljust(size, b"\0")
+        self.commit_change(f"truncate {self.path} --size {size}", content)
+
+    def add_tag(self, name: str, options: str = "") -> None:
+        self.cluster.run_command(f"tag add {self.path} {name} {options}")
+        self.expect_content(f"@{name}")
+
+    def expect_content(self, suffix: str = "") -> None:
+        """Records that the path with `suffix` must name the current version."""
+        with (self.cluster.directory / "expected.toml").open("a") as output:
+            output.write(
+                f'[[versions]]\npath = "{self.path}{suffix}"\nversion = {self.version}\n'
+                f'sha256 = "{hashlib.sha256(self.content).hexdigest()}"\n\n'
+            )
+
+
+def write_held_versions(cluster: Cluster, directory: str) -> None:
+    file = File(cluster, f"{directory}/grid")
+    file.write_range(0, 1000)
+    file.write_range(17, 5 * MIB)
+    file.add_tag("step-1")
+    tagged_content = file.content
+    file.write_range(MIB - 100, 300_000)
+    file.add_tag("step-2", "--ttl 72h --rank 0 --rank-count 1")
+    file.write_range(4000, 40_000)
+    cluster.fetch_report(f"/api/sign{file.path}?ttl=7d")
+    file.expect_content(f"@{file.version}")
+    file.write_range(30_000, 20_000)
+    file.write_range(40 * MIB, 1)
+    # This reader blocks on its pipe, and so keeps its pin.
+    cluster.spawn_command(f"read {file.path}").read(1)
+    file.expect_content(f"@{file.version}")
+    file.set_size(100)
+    file.commit_change(f"restore {file.path}@step-1 --fence", tagged_content)
+    file.set_size(3 * MIB + 5)
+    file.append_data(5000)
+    file.expect_content()
+
+    cluster.run_command(f"clone {file.path}@step-1 {directory}/temporary")
+    cluster.run_command(f"mv {directory}/temporary {directory}/münchen/clone")
+    clone = File(cluster, f"{directory}/münchen/clone", tagged_content)
+    clone.write_range(2 * MIB, 777)
+    clone.expect_content()
+    wait_until("version 1 has expired", lambda: not cluster.is_successful(f"read {file.path}@1"))
+
+
+def write_retained_history(cluster: Cluster, directory: str) -> None:
+    file = File(cluster, f"{directory}/history")
+    cluster.run_command(f"retention {file.path} --retention 72h")
+    for _ in range(8):
+        file.write_range(random.randrange(10_000), random.randrange(1, 5000))
+        file.expect_content(f"@{file.version}")
+    file.expect_content()
+    File(cluster, f"{directory}/empty").expect_content()
+    File(cluster, f"{directory}/removed").write_range(0, 10_000)
+    cluster.run_command(f"rm {directory}/removed")
+
+
+def write_compacted_file(cluster: Cluster, directory: str) -> None:
+    def is_compacted() -> bool:
+        return bool(cluster.fetch_report(f"/api/fragments{file.path}")["fragment_counts"] == [1])
+
+    file = File(cluster, f"{directory}/compacted")
+    file.write_range(0, 200_000)
+    for index in range(100):
+        file.write_range(random.randrange(199_000), random.randrange(1, 500))
+        if index == 50:
+            file.add_tag("fragmented")
+    wait_until("the file is compacted", is_compacted)
+    file.write_range(1234, 10)
+    file.expect_content()
+
+
+def write_cluster(cluster: Cluster) -> None:
+    def run_workload(name: str) -> None:
+        for write_files in [write_held_versions, write_retained_history, write_compacted_file]:
+            write_files(cluster, f"/{name}")
+        cluster.run_command(f"token create {name} --role reader")
+        cluster.run_command(f"token revoke {name}")
+
+    run_workload("snapshot")
+    # A replacement node receives a snapshot of every Raft group.
+    for index in range(3):
+        cluster.kill_node(index).rename(cluster.directory / f"replaced-{index}")
+        wait_until("the node is down", lambda: not cluster.is_successful("status --check"))
+        cluster.start_nodes()
+    run_workload("log")
+    cluster.wait_until_healthy()
+    for index in range(3):
+        cluster.kill_node(index)
+
+
+def archive_cluster(directory: Path, output_path: Path) -> None:
+    for config in directory.glob("nodes/*.toml"):
+        config.write_text(config.read_text().replace(f"{directory}/", ""))
+    with tarfile.open(output_path, "w:xz", preset=9) as archive:
+        for name in ["expected.toml", "client.toml", "nodes", "data"]:
+            archive.add(directory / name, name)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("binary", type=Path, help="the piecelog executable of the release")
+    parser.add_argument("output", type=Path, help="crates/server/tests/releases/VERSION.tar.xz")
+    arguments = parser.parse_args()
+    random.seed(1)
+    with tempfile.TemporaryDirectory() as directory:
+        with ExitStack() as cleanup:
+            write_cluster(Cluster(arguments.binary, Path(directory), cleanup))
+        archive_cluster(Path(directory), arguments.output)
+
+
+if __name__ == "__main__":
+    main()
