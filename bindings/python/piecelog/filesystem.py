@@ -7,13 +7,18 @@ becomes one version when it is closed. `PATH@SELECTOR` names a version or tag.
 from __future__ import annotations
 
 import io
+import os
+import uuid
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from datetime import UTC, datetime
 from functools import cache, cached_property
 from glob import has_magic
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, Self
 
+from fsspec.callbacks import DEFAULT_CALLBACK
+from fsspec.compression import compr
+from fsspec.core import get_compression
 from fsspec.spec import AbstractBufferedFile, AbstractFileSystem
 
 import piecelog
@@ -43,7 +48,7 @@ class PiecelogFileSystem(AbstractFileSystem):
     def _strip_protocol(cls, path: Any) -> Any:
         if isinstance(path, list):
             return [cls._strip_protocol(item) for item in path]
-        return "/" + super()._strip_protocol(path).lstrip("/")
+        return "/" + "/".join(filter(None, super()._strip_protocol(path).split("/")))
 
     def info(self, path: str, **options: Any) -> dict[str, Any]:
         path = self._strip_protocol(path)
@@ -61,9 +66,27 @@ class PiecelogFileSystem(AbstractFileSystem):
         with self.client.pin(path) as snapshot:
             return _describe_file(snapshot.file, snapshot.version, snapshot.size)
 
+    # The base versions of the next four methods report a failure, such as an unreachable cluster
+    # or a revoked token, as absence.
+
     def exists(self, path: str, **options: Any) -> bool:
-        """Unlike the base method, report an unreachable cluster as an error."""
-        return self._find_info(path) is not None
+        return self._find_type(path) is not None
+
+    def isfile(self, path: str) -> bool:
+        return self._find_type(path) == "file"
+
+    def isdir(self, path: str) -> bool:
+        return self._find_type(path) == "directory"
+
+    def walk(
+        self,
+        path: str,
+        maxdepth: int | None = None,
+        topdown: bool = True,
+        on_error: Any = None,
+        **options: Any,
+    ) -> Any:
+        return super().walk(path, maxdepth, topdown, on_error or _raise_unless_absent, **options)
 
     def ls(self, path: str, detail: bool = True, **options: Any) -> list[Any]:
         path = self._strip_protocol(path)
@@ -102,6 +125,9 @@ class PiecelogFileSystem(AbstractFileSystem):
         if self.isdir(source):
             self.makedirs(target, exist_ok=True)
             return
+        if source == target:
+            # The base `mv` removes each source after copying it.
+            raise piecelog.InvalidArgumentError(f"source and target are the same file {source!r}")
         with self.client.pin(source) as snapshot:
             try:
                 snapshot.file.clone(target, snapshot.version)
@@ -157,6 +183,42 @@ class PiecelogFileSystem(AbstractFileSystem):
         with self.open(path, "xb" if mode == "create" else "wb", **options) as writer:
             writer.write(value)
 
+    def put_file(
+        self,
+        lpath: Any,
+        rpath: str,
+        callback: Any = DEFAULT_CALLBACK,
+        mode: str = "overwrite",
+        **options: Any,
+    ) -> None:
+        """Unlike the base method, check and create the path atomically in mode "create"."""
+        if mode == "create" and os.path.isfile(lpath) and not self._intrans:
+            self.client.create(self._strip_protocol(rpath))
+            mode = "overwrite"
+        super().put_file(lpath, rpath, callback, mode, **options)
+
+    def open(
+        self,
+        path: str,
+        mode: str = "rb",
+        block_size: int | None = None,
+        cache_options: Any = None,
+        compression: str | None = None,
+        **options: Any,
+    ) -> Any:
+        if "r" in mode or ("b" in mode and compression is None):
+            return super().open(path, mode, block_size, cache_options, compression, **options)
+        compress = compr[get_compression(self._strip_protocol(path), compression)]
+        text_options = {key: options.pop(key, None) for key in ("encoding", "errors", "newline")}
+        binary_mode = mode if "b" in mode else mode.replace("t", "") + "b"
+        with ExitStack() as layers:
+            writer = super().open(path, binary_mode, block_size, cache_options, **options)
+            stream = compress(layers.enter_context(writer), mode=mode[0])
+            if "b" not in mode:
+                stream = io.TextIOWrapper(stream, **text_options)
+            layers.pop_all()
+        return EncodingWriter(stream, writer)
+
     def _open(self, path: str, mode: str = "rb", **options: Any) -> AbstractBufferedFile:
         if mode == "rb":
             return SnapshotReader(self, self.client.pin(path), **options)
@@ -168,6 +230,9 @@ class PiecelogFileSystem(AbstractFileSystem):
         ):
             return self.info(path)
         return None
+
+    def _find_type(self, path: str) -> str | None:
+        return (self._find_info(path) or {}).get("type")
 
 
 class SnapshotReader(AbstractBufferedFile):
@@ -223,7 +288,11 @@ class TransactionWriter(AbstractBufferedFile):
     def __init__(self, fs: PiecelogFileSystem, path: str, mode: str, **options: Any) -> None:
         if mode not in ("wb", "xb", "ab"):
             raise NotImplementedError(f"mode {mode!r} must be 'rb', 'wb', 'xb' or 'ab'")
-        file = fs.client.create(path, exist_ok=mode != "xb")
+        # In `fs.transaction`, a new path must not exist before the commit.
+        self._temporary_path = None
+        if not options.get("autocommit", True) and not fs.exists(path):
+            self._temporary_path = f"{fs._parent(path)}/.{uuid.uuid4()}.partial"
+        file = fs.client.create(self._temporary_path or path, exist_ok=mode != "xb")
         self.transaction = file.begin_transaction("append" if mode == "ab" else "replace")
         self.size = 0
         super().__init__(fs, path, mode, **options)
@@ -256,9 +325,15 @@ class TransactionWriter(AbstractBufferedFile):
 
     def commit(self) -> None:
         self.transaction.commit()
+        if self._temporary_path:
+            self.fs.client.rename(self._temporary_path, self.path, replace=self.mode == "wb")
+            self._temporary_path = None
 
     def discard(self) -> None:
         self.transaction.abort()
+        if self._temporary_path:
+            self.fs.rm_file(self._temporary_path)
+            self._temporary_path = None
 
     def _upload_chunk(self, final: bool = False) -> None:
         if final and self.autocommit:
@@ -272,6 +347,47 @@ class TransactionWriter(AbstractBufferedFile):
 
     def __hash__(self) -> int:
         return id(self)
+
+
+class EncodingWriter:
+    """A text or compressing `stream` that commits or discards its `writer` when it ends.
+
+    By itself, a text stream would commit after an exception, and a compressor would leave the
+    commit to the garbage collector, which hides its errors.
+    """
+
+    def __init__(self, stream: Any, writer: TransactionWriter) -> None:
+        self._stream = stream
+        self._writer = writer
+
+    def close(self) -> None:
+        with self._writer:
+            self._stream.close()
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._stream, name)
+
+    @property  # type: ignore[misc]
+    def __class__(self) -> type:
+        """Libraries such as pandas tell text from binary streams with `isinstance`."""
+        return type(self._stream)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, exception_type: type[BaseException] | None, *details: object) -> None:
+        if exception_type is None:
+            self.close()
+            return
+        self._writer.autocommit = False
+        with suppress(piecelog.Error):
+            self._stream.close()
+        self._writer.__exit__(exception_type)
+
+
+def _raise_unless_absent(error: OSError) -> None:
+    if not isinstance(error, FileNotFoundError):
+        raise error
 
 
 def _describe_file(file: piecelog.File, version: int, size: int) -> dict[str, Any]:

@@ -1,6 +1,8 @@
 """The fsspec file system, including the abstract test suite of fsspec."""
 
+import io
 import pickle
+import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
@@ -9,7 +11,12 @@ import fsspec
 import numpy as np
 import pytest
 import xarray as xr
+from cluster_fixtures import wait_until
 from fsspec.tests import abstract
+
+import piecelog
+
+WRAPPED_MODES = [("w", None, "text"), ("wb", "gzip", b"bytes"), ("w", "zip", "text")]
 
 
 @pytest.fixture
@@ -71,6 +78,78 @@ def test_written_file_is_one_version(fs, file):
         writer.write(b"discarded")
         raise KeyError
     assert file.read() == (3, b"header".ljust(7 << 20, b"\0") + b"end")
+
+
+@pytest.mark.parametrize(("mode", "compression", "data"), WRAPPED_MODES)
+def test_wrapped_writer_commits_on_close_unless_its_block_raises(fs, file, mode, compression, data):
+    with fs.open(file.path, mode, compression=compression) as writer:
+        writer.write(data)
+        assert isinstance(writer, io.TextIOBase) == isinstance(data, str)
+    assert file.stat().version == 1
+    with pytest.raises(KeyError), fs.open(file.path, mode, compression=compression) as writer:
+        writer.write(data[:1])
+        raise KeyError
+    del writer
+    with fs.open(file.path, mode.replace("w", "r"), compression=compression) as reader:
+        assert reader.read() == data
+
+
+@pytest.mark.parametrize(("mode", "compression", "data"), WRAPPED_MODES)
+def test_wrapped_writer_reports_a_failed_commit(fs, file, mode, compression, data):
+    writer = fs.open(file.path, mode, compression=compression)
+    writer.write(data)
+    file.restore(0, fence=True)
+    with pytest.raises(piecelog.FencedError):
+        writer.close()
+
+
+def test_transaction_creates_its_paths_only_when_it_commits(fs, directory):
+    with pytest.raises(KeyError), fs.transaction:
+        fs.pipe_file(f"{directory}/discarded", b"data")
+        raise KeyError
+    with fs.transaction:
+        fs.pipe_file(f"{directory}/grid", b"data")
+        assert not fs.exists(f"{directory}/grid")
+    assert fs.cat(fs.find(directory)) == {f"{directory}/grid": b"data"}
+
+
+def test_only_one_of_two_exclusive_writers_succeeds(fs, directory, tmp_path):
+    class CompetingWriter(fsspec.Callback):
+        def set_size(self, size):
+            with pytest.raises(FileExistsError):
+                fs.pipe_file(f"{directory}/grid", b"second", mode="create")
+
+    (tmp_path / "grid").write_bytes(b"first")
+    fs.put_file(tmp_path / "grid", f"{directory}/grid", CompetingWriter(), mode="create")
+    assert fs.cat_file(f"{directory}/grid") == b"first"
+
+
+def test_move_onto_itself_keeps_the_file(fs, file, directory):
+    file.write(0, b"data")
+    for source in (f"{directory}/*", [file.path], [f"{directory}//grid"]):
+        with pytest.raises(piecelog.InvalidArgumentError, match="same file"):
+            fs.mv(source, f"{directory}/")
+    assert fs.cat_file(file.path) == b"data"
+
+
+def test_error_is_not_reported_as_absence(cluster, file, directory, tmp_path):
+    def run_token_command(*arguments):
+        subprocess.run(["piecelog", "token", *arguments], env=cluster.get_environment(), check=True)
+
+    def is_denied(query, path):
+        try:
+            query(path)
+        except piecelog.PermissionDeniedError:
+            return True
+        return False
+
+    run_token_command("create", "fsspec", "--role", "reader", "--output", tmp_path / "client.toml")
+    fs = fsspec.filesystem("piecelog", config=str(tmp_path / "client.toml"))
+    assert fs.find(directory) == [file.path]
+    run_token_command("revoke", "fsspec")
+    wait_until(lambda: is_denied(fs.info, directory))
+    queries = [fs.exists, fs.isfile, fs.isdir, fs.find, fs.du]
+    assert [query.__name__ for query in queries if not is_denied(query, directory)] == []
 
 
 def test_move_keeps_tags(fs, file, directory):
