@@ -41,8 +41,22 @@ keeps the slower reads, and such a mapping fails at once.
 | Detect a second part from the counters in `/proc/TID/io` | Not built. It too ends in a short write |
 | **Refuse every such call, unless `--allow-split-calls`** | Chosen |
 
-A commit that fails on the last part cannot be reported as an error: the kernel returns the earlier
-parts as a short write. The descriptor therefore fails from then on.
+At first, each part was uploaded as it arrived, and the last one committed. But the kernel reports a
+failure of a later part as a short write of the earlier ones (`fuse_direct_io`), so `write` claimed
+2 MiB of which nothing was stored. The first part now stores the whole call from the caller's memory
+(`process_vm_readv`), and the later parts are only acknowledged.
+
+## Sizes that the kernel does not refresh
+
+`sendfile`, `splice`, `copy_file_range` and page faults use the kernel's last known size without asking
+again. `open` fetches that size before the mount pins a version, so a reader that never called `fstat`
+got one version's bytes cut to an earlier version's size. If the sizes differ, the mount now pins the
+version that it reported, which was also current during the `open`.
+
+Since Linux 6.5, splicing goes through the page cache even with `FOPEN_DIRECT_IO`, so it returned
+overwritten bytes from a read-write descriptor. Invalidating each page after serving it would race
+with the splice. The mount refuses such page reads with `EINVAL`, the error for which callers fall
+back to `read`. A splice beyond the last known size sends no request, so the mount cannot correct it.
 
 ## Locks
 

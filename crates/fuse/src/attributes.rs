@@ -29,7 +29,7 @@ const SNAPSHOT_ATTRIBUTE_TTL: Duration = Duration::from_secs(3600);
 /// The attributes of one version of a file.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct VersionStatus {
-    version: Version,
+    pub(crate) version: Version,
     pub(crate) size: u64,
     commit_unix_ms: u64,
 }
@@ -61,6 +61,7 @@ impl Mount {
         if node.entry.kind == EntryKind::Directory {
             node.entry = self.confirm_path(&node).await?;
         }
+        self.nodes.lock().get_node(number)?.reported_status = Some(status);
         Ok(AttrResponse::new(ttl, build_attributes(&node, status)))
     }
 

@@ -115,7 +115,11 @@ impl AsyncFilesystem for Dispatcher {
         let (path, exist_ok) = (self.0.build_path(parent, name)?, flags.0 & libc::O_EXCL == 0);
         let mut node = self.0.create_file(&path, mode, exist_ok).await?;
         let response = self.0.open_node(&mut node, flags).await?;
-        Ok((self.0.register_node(node, VersionStatus::default()), response))
+        let status = match node.open_file.upgrade().filter(|file| file.is_snapshot()) {
+            Some(file) => file.fetch_status().await?,
+            None => VersionStatus::default(),
+        };
+        Ok((self.0.register_node(node, status), response))
     }
 
     async fn unlink(&self, _: &RequestContext, parent: INodeNo, name: &OsStr) -> Result<()> {
@@ -197,8 +201,9 @@ impl AsyncFilesystem for Dispatcher {
     ) -> Result<ReadResponse> {
         let open_file = self.0.files.get_item(handle)?;
         // The kernel names an owner only in direct I/O.
-        let thread_id = owner.map(|_| context.pid());
-        open_file.read_range(thread_id, offset, size.into()).await.map(ReadResponse::new)
+        let data =
+            open_file.read_range(context.pid(), owner.is_some(), offset, size.into()).await?;
+        Ok(ReadResponse::new(data))
     }
 
     async fn write(

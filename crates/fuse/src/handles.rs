@@ -9,7 +9,7 @@ use fuser::{Errno, FileHandle, FopenFlags, OpenAccMode, OpenFlags};
 use futures::TryStreamExt;
 use futures::future::join_all;
 use parking_lot::Mutex;
-use piecelog_client::{ByteRange, File, FileKey, TransactionMode, VersionSelector};
+use piecelog_client::{ByteRange, File, FileKey, Snapshot, TransactionMode, VersionSelector};
 use piecelog_proto::LeaseId;
 use rustc_hash::FxHashMap;
 
@@ -20,6 +20,7 @@ use crate::holds::Hold;
 use crate::mount::Mount;
 use crate::nodes::Node;
 use crate::prefetch::Prefetcher;
+use crate::system_call::is_splicing;
 use crate::writer::Writer;
 
 pub(crate) struct HandleTable<T> {
@@ -88,19 +89,23 @@ impl OpenFile {
         }
     }
 
-    /// `thread_id` is `None` for a read into the page cache, which belongs to no system call.
+    /// Unless the read `is_direct`, it fills the page cache.
     pub(crate) async fn read_range(
         &self,
-        thread_id: Option<u32>,
+        thread_id: u32,
+        is_direct: bool,
         offset: u64,
         length: u64,
     ) -> Result<Bytes> {
-        match (&self.access, thread_id) {
-            (Access::Snapshot(prefetcher, _), _) => prefetcher.read_range(offset, length).await,
-            (Access::Latest(writer), Some(thread_id)) => {
+        match &self.access {
+            Access::Snapshot(prefetcher, _) => prefetcher.read_range(offset, length).await,
+            Access::Latest(writer) if is_direct => {
                 writer.read_part(&self.file, thread_id, offset, length).await
             }
-            (Access::Latest(_), None) => {
+            // Since Linux 6.5, splicing ignores `FOPEN_DIRECT_IO`, and would return these pages
+            // again after they are overwritten. `EINVAL` makes callers fall back to `read`.
+            Access::Latest(_) if is_splicing(thread_id).await => Err(Errno::EINVAL),
+            Access::Latest(_) => {
                 Ok(self.file.read(offset, length).await.map_err(convert_error)?.data)
             }
         }
@@ -133,8 +138,8 @@ impl Mount {
         let (file, access) = if is_snapshot {
             let selector = first_open.as_ref().map(|file| file.get_selector());
             let selector = selector.or(node.selector.clone()).unwrap_or_default();
-            let snapshot =
-                self.client.attach_file(key, 0).pin(selector).await.map_err(convert_error)?;
+            let file = self.client.attach_file(key, 0);
+            let snapshot = pin_with_reported_size(&file, selector, node.reported_status).await?;
             let status = describe_snapshot(&snapshot).await?;
             (snapshot.file().clone(), Access::Snapshot(Prefetcher::new(snapshot), status))
         } else {
@@ -190,5 +195,21 @@ impl Mount {
         let mut files: Vec<_> = self.files.items.lock().values().cloned().collect();
         files.retain(|open_file| key.is_none_or(|key| key == open_file.file.key()));
         join_all(files.iter().map(|file| file.commit_batch())).await.into_iter().collect()
+    }
+}
+
+/// Pins `selector`, or the `reported` version if the size has changed since. `sendfile`, `splice`,
+/// `copy_file_range` and `mmap` use the size that the kernel fetched earlier in the same `open`.
+async fn pin_with_reported_size(
+    file: &File,
+    selector: VersionSelector,
+    reported: Option<VersionStatus>,
+) -> Result<Snapshot> {
+    let snapshot = file.pin(selector).await.map_err(convert_error)?;
+    match reported.filter(|status| status.size != snapshot.size()) {
+        Some(status) => {
+            file.pin(VersionSelector::Number(status.version)).await.map_err(convert_error)
+        }
+        None => Ok(snapshot),
     }
 }

@@ -9,6 +9,7 @@
 
 mod attributes;
 mod batch;
+mod caller_memory;
 mod dispatch;
 mod error;
 mod handles;

@@ -50,7 +50,8 @@ impl Mount {
         }
     }
 
-    pub(crate) fn register_node(&self, node: Node, status: VersionStatus) -> EntryResponse {
+    pub(crate) fn register_node(&self, mut node: Node, status: VersionStatus) -> EntryResponse {
+        node.reported_status = Some(status);
         let attributes = build_attributes(&node, status);
         let is_directory = attributes.kind == FileType::Directory;
         let entry_ttl = if is_directory { DIRECTORY_ENTRY_TTL } else { Duration::ZERO };

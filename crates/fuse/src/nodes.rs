@@ -12,6 +12,7 @@ use piecelog_client::{EntryKind, FileKey, VersionSelector};
 use piecelog_proto::namespace::Entry;
 use rustc_hash::FxHashMap;
 
+use crate::attributes::VersionStatus;
 use crate::error::Result;
 use crate::handles::OpenFile;
 
@@ -24,11 +25,13 @@ pub(crate) struct Node {
     pub(crate) selector: Option<VersionSelector>,
     /// The first open of the node. There are more only through `/proc/PID/fd`.
     pub(crate) open_file: Weak<OpenFile>,
+    /// The last attributes that the kernel received.
+    pub(crate) reported_status: Option<VersionStatus>,
 }
 
 impl Node {
     pub(crate) fn new(path: String, entry: Entry) -> Self {
-        Self { path, entry, selector: None, open_file: Weak::new() }
+        Self { path, entry, selector: None, open_file: Weak::new(), reported_status: None }
     }
 
     pub(crate) fn get_file_key(&self) -> Result<FileKey> {

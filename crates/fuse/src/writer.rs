@@ -1,23 +1,26 @@
 //! A writable descriptor. It keeps each system call whole, although the kernel splits large ones.
 //!
-//! The parts of a call arrive one after another from its thread. Those of a write are uploaded as
-//! they arrive, and the last one commits them all. Those of a read come from one pinned version.
+//! The parts of a call arrive one after another from its thread. Those of a read come from one
+//! pinned version. The first part of a write stores the whole call, from the caller's memory,
+//! because the kernel reports a failure of any later part as a short write of the earlier ones.
 
-use std::sync::OnceLock;
+use std::pin::pin;
 
 use bytes::Bytes;
 use fuser::Errno;
 use futures::future::OptionFuture;
+use futures::{Stream, TryStreamExt, stream};
 use parking_lot::Mutex;
 use piecelog_client::{ByteRange, File, TransactionMode, VersionSelector, WriteRange};
 use rustc_hash::FxHashMap;
 
 use crate::attributes::VersionStatus;
 use crate::batch::{Batch, PendingVersion};
+use crate::caller_memory::CallerBuffers;
 use crate::error::{Result, convert_error};
 use crate::mount::MountOptions;
 use crate::prefetch::Prefetcher;
-use crate::system_call::{SystemCall, inspect_call};
+use crate::system_call::{MAX_REQUEST_BYTES, SystemCall, inspect_call};
 
 /// One write request from the kernel.
 pub(crate) struct WritePart {
@@ -29,23 +32,10 @@ pub(crate) struct WritePart {
 
 pub(crate) struct Writer {
     allow_split_calls: bool,
-    /// The unfinished call of each thread.
-    writes: Mutex<FxHashMap<u32, WriteCall>>,
+    /// For each thread, the offsets of a stored call whose parts are still to come.
+    stored_writes: Mutex<FxHashMap<u32, ByteRange>>,
     reads: Mutex<FxHashMap<u32, ReadCall>>,
     batch: Option<tokio::sync::Mutex<Batch>>,
-    /// If a later part of a call fails, the kernel reports the earlier parts as a short write,
-    /// although they were discarded. Every further write, fsync and close then returns this error.
-    failure: OnceLock<Errno>,
-}
-
-struct WriteCall {
-    /// The offsets of the parts that are still to come.
-    remainder: ByteRange,
-    mode: TransactionMode,
-    /// The parts so far, unless the mount batches writes.
-    version: Option<PendingVersion>,
-    /// The parts so far, which join the batch only when they are complete.
-    batch_parts: Vec<(u64, Bytes)>,
 }
 
 struct ReadCall {
@@ -57,27 +47,24 @@ impl Writer {
     pub(crate) fn new(options: MountOptions) -> Self {
         Self {
             allow_split_calls: options.allow_split_calls,
-            writes: Mutex::default(),
+            stored_writes: Mutex::default(),
             reads: Mutex::default(),
             batch: options.batch_writes.then(Default::default),
-            failure: OnceLock::new(),
         }
     }
 
     pub(crate) async fn write_part(&self, file: &File, part: WritePart) -> Result<()> {
-        self.check_failure()?;
-        let unfinished_call = self.writes.lock().remove(&part.thread_id);
-        if let Some(call) = unfinished_call {
-            let result = self.continue_write(file, call, part).await;
-            return result.map_err(|number| *self.failure.get_or_init(|| number));
+        let (thread_id, start) = (part.thread_id, part.offset);
+        let end = start + part.data.len() as u64;
+        let stored = self.stored_writes.lock().remove(&thread_id);
+        let stored = match stored.filter(|stored| stored.start == start && end <= stored.end) {
+            Some(stored) => stored,
+            None => self.store_call(file, part).await?,
+        };
+        if end < stored.end {
+            self.stored_writes.lock().insert(thread_id, ByteRange::new(end, stored.end));
         }
-        let call = self.begin_write(&part).await?;
-        if call.remainder.len() > part.data.len() as u64 || self.batch.is_some() {
-            return self.continue_write(file, call, part).await;
-        }
-        let offset = if call.mode == TransactionMode::Append { 0 } else { part.offset };
-        let range = WriteRange::new(offset, part.data).map_err(convert_error)?;
-        file.write_ranges(call.mode, &[range]).await.map(drop).map_err(convert_error)
+        Ok(())
     }
 
     pub(crate) async fn read_part(
@@ -111,11 +98,10 @@ impl Writer {
 
     /// Succeeds only if every write that has returned is durable.
     pub(crate) async fn flush_writes(&self, thread_id: u32) -> Result<()> {
-        // The thread was killed during the call, or the rest of its buffer was not readable.
-        let abandoned_call = self.writes.lock().remove(&thread_id);
-        self.commit_batch().await?;
-        self.check_failure()?;
-        if abandoned_call.is_some() { Err(Errno::EIO) } else { Ok(()) }
+        // The thread may have been killed during a call.
+        self.stored_writes.lock().remove(&thread_id);
+        self.reads.lock().remove(&thread_id);
+        self.commit_batch().await
     }
 
     pub(crate) async fn commit_batch(&self) -> Result<()> {
@@ -132,14 +118,10 @@ impl Writer {
         Ok(status)
     }
 
-    fn check_failure(&self) -> Result<()> {
-        self.failure.get().copied().map_or(Ok(()), Err)
-    }
-
     async fn describe_call(&self, thread_id: u32, offset: u64, length: u64) -> Result<SystemCall> {
         inspect_call(thread_id, offset, length).await.or_else(|error| {
             if self.allow_split_calls {
-                return Ok(SystemCall::new(length));
+                return Ok(SystemCall::from_request(length));
             }
             tracing::error!(
                 thread_id,
@@ -150,41 +132,65 @@ impl Writer {
         })
     }
 
-    async fn begin_write(&self, part: &WritePart) -> Result<WriteCall> {
+    /// Stores the whole call that begins with `part`, and returns its offsets.
+    async fn store_call(&self, file: &File, part: WritePart) -> Result<ByteRange> {
         let call = self.describe_call(part.thread_id, part.offset, part.data.len() as u64).await?;
-        let remainder =
+        let range =
             ByteRange::from_offset(part.offset, call.byte_count).map_err(|_| Errno::EFBIG)?;
         let is_append = part.is_append || call.is_append;
         let mode = if is_append { TransactionMode::Append } else { TransactionMode::Write };
-        Ok(WriteCall { remainder, mode, version: None, batch_parts: Vec::new() })
-    }
-
-    async fn continue_write(
-        &self,
-        file: &File,
-        mut call: WriteCall,
-        part: WritePart,
-    ) -> Result<()> {
-        let WritePart { thread_id, offset, data, .. } = part;
-        if offset != call.remainder.start || data.len() as u64 > call.remainder.len() {
-            tracing::error!(thread_id, offset, ?call.remainder, "a write ended before its last part");
-            return Err(Errno::EIO);
-        }
-        call.remainder.start += data.len() as u64;
-        if self.batch.is_some() {
-            call.batch_parts.push((offset, data));
+        let mut chunks = pin!(read_call_data(call.buffers, range, part.data));
+        if let Some(batch) = &self.batch {
+            let chunks = chunks.try_collect().await?;
+            batch.lock().await.add_call(file, mode, chunks).await?;
+        } else if range.len() <= MAX_REQUEST_BYTES.into()
+            && let Some((offset, data)) = chunks.try_next().await?
+        {
+            let write = WriteRange::new(if is_append { 0 } else { offset }, data);
+            let writes = [write.map_err(convert_error)?];
+            file.write_ranges(mode, &writes).await.map_err(convert_error)?;
         } else {
-            let version = call.version.get_or_insert_with(|| PendingVersion::new(file, call.mode));
-            version.add_part(offset, data).await?;
-        }
-
-        if !call.remainder.is_empty() {
-            self.writes.lock().insert(thread_id, call);
-        } else if let Some(version) = call.version {
+            let mut version = PendingVersion::new(file, mode);
+            while let Some((offset, data)) = chunks.try_next().await? {
+                version.add_part(offset, data).await?;
+            }
             version.commit().await?;
-        } else if let Some(batch) = &self.batch {
-            batch.lock().await.add_call(file, call.mode, call.batch_parts).await?;
         }
-        Ok(())
+        Ok(range)
     }
+}
+
+/// Streams the offset and the data of each chunk of a call that writes `range`.
+fn read_call_data(
+    buffers: CallerBuffers,
+    range: ByteRange,
+    first_part: Bytes,
+) -> impl Stream<Item = Result<(u64, Bytes)>> {
+    let state = (buffers, range, first_part);
+    stream::try_unfold(state, async |(mut buffers, range, known_prefix)| {
+        if range.is_empty() {
+            return Ok(None);
+        }
+        let length = range.len().min(MAX_REQUEST_BYTES.into());
+        let data = complete_chunk(&mut buffers, known_prefix, length as usize).await?;
+        let remainder = ByteRange::new(range.start + length, range.end);
+        Ok(Some(((range.start, data), (buffers, remainder, Bytes::new()))))
+    })
+}
+
+/// Returns the next `length` bytes of `buffers`, of which the kernel has sent `known_prefix`.
+async fn complete_chunk(
+    buffers: &mut CallerBuffers,
+    known_prefix: Bytes,
+    length: usize,
+) -> Result<Bytes> {
+    if buffers.count_bytes() <= known_prefix.len() as u64 {
+        return Ok(known_prefix);
+    }
+    let data = buffers.read_bytes(length).await?;
+    if !data.starts_with(&known_prefix) {
+        tracing::error!("refusing a write whose buffer differs from its first request");
+        return Err(Errno::EIO);
+    }
+    Ok(data.into())
 }

@@ -33,6 +33,14 @@ def test_vectored_write_is_one_version(path, file):
     assert file.read() == (3, b"".join(rows) + b"otherend")
 
 
+def test_large_write_from_a_mapping_of_the_same_mount(path, file):
+    data = random.Random(2).randbytes(3 * MIB)
+    file.write(0, data)
+    with path.open("ab", buffering=0) as stream:
+        assert stream.write(np.memmap(path, mode="r")) == len(data)
+    assert file.read() == (2, data * 2)
+
+
 def test_copy_within_the_mount_is_one_version(path, file, client):
     data = random.Random(1).randbytes(9 * MIB)
     file.write(0, data)
@@ -67,6 +75,38 @@ def test_readers_and_their_mappings_keep_their_own_versions(path, file):
         assert latest.read(1) == b"2"
         assert (old.seek(0, os.SEEK_END), latest.seek(0, os.SEEK_END)) == (5 * MIB, MIB)
         assert os.pread(old.fileno(), 6 * MIB, 0) == old_mapping.tobytes() == b"1" * 5 * MIB
+
+
+def read_with_sendfile(descriptor):
+    with open(os.memfd_create("output"), "rb") as output:
+        os.sendfile(output.fileno(), descriptor, 0, MIB)
+        return os.pread(output.fileno(), MIB, 0)
+
+
+def test_sendfile_from_a_writable_descriptor_returns_no_overwritten_bytes(path, file):
+    file.truncate(3)
+    with path.open("r+b", buffering=0) as stream:
+        for data in (b"old", b"new"):
+            file.write(0, data)
+            try:
+                assert read_with_sendfile(stream.fileno()) == data
+            except OSError as error:
+                assert error.errno == errno.EINVAL
+
+
+def test_reader_without_fstat_gets_the_size_of_its_version(path, file):
+    def write_growing_versions():
+        for size in range(1, 256):
+            file.write(0, bytes([size]) * size)
+
+    with ThreadPoolExecutor(1) as executor:
+        writer = executor.submit(write_growing_versions)
+        while not writer.done():
+            descriptor = os.open(path, os.O_RDONLY)
+            data = read_with_sendfile(descriptor)
+            os.close(descriptor)
+            assert data == bytes([len(data)]) * len(data)
+        writer.result()
 
 
 def test_shared_mapping_of_a_writable_descriptor_is_refused(path, file):
@@ -109,16 +149,24 @@ def test_truncation_and_holes(path, file):
     assert file.read() == (4, b"")
 
 
-def test_fenced_descriptor_cannot_complete_a_large_write(path, file):
-    descriptor = os.open(path, os.O_WRONLY)
-    file.restore(0, fence=True)
-    written_count = os.write(descriptor, bytes(3 * MIB))
-    assert written_count < 3 * MIB
-    for operation in (lambda: os.write(descriptor, b"rest"), lambda: os.close(descriptor)):
-        with pytest.raises(OSError) as error:
-            operation()
-        assert error.value.errno == errno.ESTALE
+@pytest.mark.parametrize("buffers", [[bytes(3 * MIB)], [b"row"] * 1000], ids=["large", "vectored"])
+def test_failed_write_of_several_requests_returns_its_error(path, file, buffers):
+    with path.open("r+b", buffering=0) as stream:
+        file.restore(0, fence=True)
+        for _ in range(2):
+            with pytest.raises(OSError) as error:
+                os.writev(stream.fileno(), buffers)
+            assert error.value.errno == errno.ESTALE
     assert file.read() == (1, b"")
+
+
+def test_write_from_a_partly_unreadable_buffer_stores_nothing(path, file):
+    with path.open("r+b", buffering=0) as stream, mmap.mmap(-1, MIB, prot=0) as unreadable:
+        with pytest.raises(OSError) as error:
+            os.writev(stream.fileno(), [bytes(2 * MIB), unreadable])
+        assert error.value.errno == errno.EFAULT
+        stream.write(b"next")
+    assert file.read() == (1, b"next")
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root has a capability to drop")
