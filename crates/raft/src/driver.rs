@@ -314,7 +314,7 @@ impl<S: StateMachine> Driver<S> {
             learners: self.membership.learners.clone(),
             last_index: self.get_last_position().index,
             committed_index: self.node.raft.raft_log.committed,
-            applied_index: *self.replica.applied_index.borrow(),
+            applied_index: self.replica.get_applied_index(),
             snapshot_index: self.node.store().snapshot.position.index,
             is_caught_up: self.is_caught_up() && self.is_witnessed(),
             is_witnessed_by_all: (self.membership.list_voters().into_iter())

@@ -35,6 +35,12 @@ pub(crate) struct SharedReplica<S: StateMachine> {
 }
 
 impl<S: StateMachine> SharedReplica<S> {
+    /// Releases the lock before it returns. A second `borrow` within the caller's statement would
+    /// deadlock with a waiting applier.
+    pub fn get_applied_index(&self) -> u64 {
+        *self.applied_index.borrow()
+    }
+
     /// Returns how many more bytes may wait to be logged or applied.
     pub fn count_available_bytes(&self) -> usize {
         let backlog_bytes =

@@ -67,7 +67,7 @@ impl<S: StateMachine> Driver<S> {
 
     /// Returns whether this node leads, or has applied what the leader had committed a moment ago.
     pub(super) fn is_caught_up(&self) -> bool {
-        let applied_index = *self.replica.applied_index.borrow();
+        let applied_index = self.replica.get_applied_index();
         let mut advertised_indexes = self.advertised_indexes.into_iter().flatten();
         self.is_leader()
             || (self.recovery.is_none() && advertised_indexes.any(|index| index <= applied_index))
