@@ -19,6 +19,7 @@ mod publication;
 mod read;
 mod selector;
 mod session;
+mod upload_window;
 mod write;
 
 pub use bytes::{BufMut, Bytes};

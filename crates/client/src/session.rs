@@ -15,6 +15,7 @@ use crate::ClientOptions;
 use crate::hedge::HedgePolicy;
 use crate::lease::LeaseTable;
 use crate::placement::Placement;
+use crate::upload_window::UploadWindow;
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(2);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -26,6 +27,7 @@ pub(crate) struct Session {
     pub(crate) leases: LeaseTable,
     pub(crate) hedge_policy: Mutex<HedgePolicy>,
     pub(crate) placement: Mutex<Placement>,
+    pub(crate) upload_window: UploadWindow,
     /// The highest version of each file that this client has written or read (P3).
     observed_versions: Mutex<FxHashMap<FileId, Version>>,
 }
@@ -37,6 +39,7 @@ impl Session {
             leases: LeaseTable::new(router.clone(), options.clone()),
             hedge_policy: Mutex::new(HedgePolicy::new(options.min_hedge_delay)),
             placement: Mutex::new(Placement::new(environment.create_rng())),
+            upload_window: UploadWindow::new(),
             observed_versions: Mutex::default(),
             environment,
             router,

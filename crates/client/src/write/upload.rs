@@ -40,6 +40,7 @@ pub(crate) async fn upload_piece(
     copy_count: usize,
     deadline: Instant,
 ) -> Result<StoredPiece> {
+    let permit = session.upload_window.acquire_permit(data.len(), deadline).await?;
     let start_time = Instant::now();
     if session.placement.lock().claim_map_refresh(start_time) {
         session.router.request_map_refresh(None);
@@ -64,6 +65,7 @@ pub(crate) async fn upload_piece(
         if let Some(group) = group {
             upload.start_attempt(&map, group, false);
             if let Some(attempt_index) = upload.wait_for_quorum().await? {
+                permit.record_success();
                 return Ok(upload.accept_attempt(attempt_index));
             }
         }

@@ -1,0 +1,188 @@
+//! Congestion control for uploads: limits the bytes that one client has in flight.
+//!
+//! The limit shrinks while uploads are delayed by queues, and grows otherwise. In an overload, the
+//! backlog therefore waits in the clients that cause it. There it needs no memory on nodes, causes
+//! no retries or hedges, and does not delay other clients.
+
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use piecelog_proto::{Result, format_error};
+use tokio::sync::Notify;
+use tokio::time::{Instant, timeout};
+
+const MIN_LIMIT_BYTES: usize = 64 << 10;
+const INITIAL_LIMIT_BYTES: usize = 4 << 20;
+/// Below the limit of a connection's send queue.
+const MAX_LIMIT_BYTES: usize = 48 << 20;
+/// The limit shrinks when an upload takes this much longer than the fastest one.
+const MAX_QUEUEING_DELAY: Duration = Duration::from_millis(50);
+/// One more upload starts whenever none has ended for this long, because those in flight may be
+/// waiting for an unavailable group.
+const STALL_TIMEOUT: Duration = Duration::from_millis(500);
+
+pub(crate) struct UploadWindow {
+    state: Mutex<State>,
+    /// Orders the waiting uploads. Only its holder waits for `upload_ended`.
+    queue: tokio::sync::Mutex<()>,
+    upload_ended: Notify,
+}
+
+struct State {
+    /// An upload of any size may start while fewer bytes are in flight.
+    limit_bytes: usize,
+    in_flight_bytes: usize,
+    min_latency: Duration,
+    /// Uploads that started before this time do not reflect the current limit.
+    decrease_time: Instant,
+}
+
+/// Counts as in flight until it is dropped.
+pub(crate) struct UploadPermit<'a> {
+    window: &'a UploadWindow,
+    byte_count: usize,
+    start_time: Instant,
+}
+
+impl UploadWindow {
+    pub(crate) fn new() -> Self {
+        let state = State {
+            limit_bytes: INITIAL_LIMIT_BYTES,
+            in_flight_bytes: 0,
+            min_latency: Duration::MAX,
+            decrease_time: Instant::now(),
+        };
+        Self { state: Mutex::new(state), queue: Default::default(), upload_ended: Notify::new() }
+    }
+
+    /// Fails shortly before `deadline`. In a lasting overload, every upload would otherwise start
+    /// too late to succeed.
+    pub(crate) async fn acquire_permit(
+        &self,
+        byte_count: usize,
+        deadline: Instant,
+    ) -> Result<UploadPermit<'_>> {
+        if self.queue.try_lock().is_ok()
+            && let Some(permit) = self.try_acquire_permit(byte_count)
+        {
+            return Ok(permit);
+        }
+        let max_wait = (deadline - Instant::now()).mul_f64(0.9);
+        Box::pin(timeout(max_wait, self.wait_for_permit(byte_count))).await.map_err(|_| {
+            format_error!(
+                Unavailable,
+                "a piece of {byte_count} bytes waited {max_wait:.1?} for the client's earlier \
+                 uploads: the storage groups are overloaded or unavailable"
+            )
+        })
+    }
+
+    async fn wait_for_permit(&self, byte_count: usize) -> UploadPermit<'_> {
+        let _queue_guard = self.queue.lock().await;
+        loop {
+            if let Some(permit) = self.try_acquire_permit(byte_count) {
+                return permit;
+            }
+            if timeout(STALL_TIMEOUT, self.upload_ended.notified()).await.is_err() {
+                return self.create_permit(&mut self.state.lock(), byte_count);
+            }
+        }
+    }
+
+    fn try_acquire_permit(&self, byte_count: usize) -> Option<UploadPermit<'_>> {
+        let mut state = self.state.lock();
+        (state.in_flight_bytes < state.limit_bytes)
+            .then(|| self.create_permit(&mut state, byte_count))
+    }
+
+    fn create_permit(&self, state: &mut State, byte_count: usize) -> UploadPermit<'_> {
+        state.in_flight_bytes += byte_count;
+        UploadPermit { window: self, byte_count, start_time: Instant::now() }
+    }
+}
+
+impl UploadPermit<'_> {
+    /// Adjusts the limit to the latency of the upload.
+    pub(crate) fn record_success(self) {
+        let now = Instant::now();
+        let latency = now - self.start_time;
+        let mut state = self.window.state.lock();
+        state.min_latency = state.min_latency.min(latency);
+        if self.start_time < state.decrease_time {
+            return;
+        }
+        let State { limit_bytes, in_flight_bytes, min_latency, .. } = *state;
+        let congestion = (latency - min_latency).div_duration_f64(MAX_QUEUEING_DELAY + min_latency);
+        if congestion > 1.0 {
+            let reduced_bytes = limit_bytes.min(in_flight_bytes) as f64 / congestion.min(2.0);
+            state.limit_bytes = MIN_LIMIT_BYTES.max(reduced_bytes as usize);
+            state.decrease_time = now;
+        } else if limit_bytes < INITIAL_LIMIT_BYTES.max(2 * in_flight_bytes) {
+            // Without any queueing, the limit doubles in each round trip.
+            let added_bytes = self.byte_count as f64 * (1.0 - congestion);
+            state.limit_bytes = MAX_LIMIT_BYTES.min(limit_bytes + added_bytes as usize);
+        }
+    }
+}
+
+impl Drop for UploadPermit<'_> {
+    fn drop(&mut self) {
+        self.window.state.lock().in_flight_bytes -= self.byte_count;
+        self.window.upload_ended.notify_one();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::future::join_all;
+    use piecelog_proto::ErrorKind;
+    use tokio::time::sleep_until;
+
+    use super::*;
+
+    const PIECE_BYTES: usize = 64 << 10;
+    const PIECE_COUNT: u32 = 4000;
+    const TRANSFER_TIME: Duration = Duration::from_millis(2);
+
+    /// Uploads all pieces at once through one FIFO queue. Returns the utilization of that queue,
+    /// and the longest wait in it during the second half.
+    async fn simulate_backlog(round_trip: Duration) -> (f64, Duration) {
+        let (window, start_time) = (UploadWindow::new(), Instant::now());
+        let idle_time = Mutex::new(start_time);
+        let delays = join_all((0..PIECE_COUNT).map(async |_| {
+            let deadline = start_time + Duration::from_secs(3600);
+            let permit = window.acquire_permit(PIECE_BYTES, deadline).await.unwrap();
+            let delay = *idle_time.lock() - Instant::now();
+            let end_time = Instant::now() + delay + TRANSFER_TIME;
+            *idle_time.lock() = end_time;
+            sleep_until(end_time + round_trip).await;
+            permit.record_success();
+            delay
+        }))
+        .await;
+        let utilization = (TRANSFER_TIME * PIECE_COUNT).div_duration_f64(start_time.elapsed());
+        (utilization, *delays[delays.len() / 2..].iter().max().unwrap())
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_backlog_saturates_the_nodes_with_a_short_queue_at_any_round_trip() {
+        for round_trip in [1, 200].map(Duration::from_millis) {
+            let (utilization, max_delay) = simulate_backlog(round_trip).await;
+            assert!(utilization > 0.95, "{utilization} at {round_trip:?}");
+            assert!(max_delay < (MAX_QUEUEING_DELAY + round_trip) * 3 / 2, "{max_delay:?}");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_stalled_upload_delays_the_next_only_until_the_stall_timeout() {
+        let window = UploadWindow::new();
+        let _stalled = window.acquire_permit(INITIAL_LIMIT_BYTES, Instant::now()).await.unwrap();
+
+        let deadline = Instant::now() + STALL_TIMEOUT / 2;
+        let error = window.acquire_permit(1, deadline).await.err().unwrap();
+        assert_eq!(error.kind, ErrorKind::Unavailable);
+        assert!(Instant::now() < deadline);
+
+        assert!(window.acquire_permit(1, Instant::now() + STALL_TIMEOUT * 2).await.is_ok());
+    }
+}
