@@ -43,6 +43,17 @@ typedef enum {
   PIECELOG_STATUS_DIRECTORY_NOT_EMPTY = 16,
 } piecelog_status;
 
+// The operation that created a version.
+typedef enum {
+  PIECELOG_CHANGE_KIND_CREATE = 0,
+  PIECELOG_CHANGE_KIND_WRITE = 1,
+  PIECELOG_CHANGE_KIND_APPEND = 2,
+  PIECELOG_CHANGE_KIND_TRUNCATE = 3,
+  PIECELOG_CHANGE_KIND_REPLACE = 4,
+  PIECELOG_CHANGE_KIND_RESTORE = 5,
+  PIECELOG_CHANGE_KIND_CLONE = 6,
+} piecelog_change_kind;
+
 // A connection to a cluster.
 typedef struct piecelog_client piecelog_client;
 
@@ -69,6 +80,22 @@ typedef struct {
 } piecelog_file_status;
 
 typedef void (*piecelog_entry_callback)(void *context, const char *name, bool is_directory);
+
+typedef bool (*piecelog_watch_callback)(void *context, uint64_t version);
+
+// It and its tags are valid only during the callback that receives it.
+typedef struct {
+  uint64_t version;
+  piecelog_change_kind kind;
+  uint64_t size;
+  uint64_t written_bytes;
+  // The approximate time of the commit, in milliseconds since the Unix epoch.
+  uint64_t committed_unix_ms;
+  const char *const *tags;
+  size_t tag_count;
+} piecelog_version_summary;
+
+typedef void (*piecelog_summary_callback)(void *context, const piecelog_version_summary *summary);
 
 typedef void (*piecelog_tag_callback)(void *context, const char *name, uint64_t version);
 
@@ -143,6 +170,33 @@ piecelog_status piecelog_remove(const piecelog_client *client, piecelog_string p
 piecelog_status piecelog_create_directory(const piecelog_client *client,
                                           piecelog_string path,
                                           bool exist_ok);
+
+// Calls `callback` with each version from `min_version` on that `selector` selects, until it
+// returns false. Versions in quick succession coalesce.
+piecelog_status piecelog_watch(const piecelog_file *file,
+                               piecelog_string selector,
+                               uint64_t min_version,
+                               piecelog_watch_callback callback,
+                               void *context);
+
+// Calls `callback` for up to `max_count` retained versions below `before`, newest first. Pass
+// UINT64_MAX to begin at the latest version.
+piecelog_status piecelog_list_versions(const piecelog_file *file,
+                                       uint64_t before,
+                                       size_t max_count,
+                                       piecelog_summary_callback callback,
+                                       void *context);
+
+// Returns the retention window and the history size that apply to the file.
+piecelog_status piecelog_get_retention(const piecelog_file *file,
+                                       double *window_seconds,
+                                       uint64_t *history_bytes);
+
+// Changes the retention window and the history size of the file. A negative value keeps the
+// current one.
+piecelog_status piecelog_set_retention(const piecelog_file *file,
+                                       double window_seconds,
+                                       int64_t history_bytes);
 
 // Tags a version for `ttl_seconds`, or without expiry if that is negative. `replace` moves an
 // existing tag.

@@ -6,6 +6,7 @@
 mod arguments;
 mod client;
 mod fortran;
+mod history;
 mod publication;
 mod read;
 mod status;

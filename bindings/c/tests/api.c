@@ -119,6 +119,33 @@ static void test_publication(piecelog_file *file) {
     piecelog_close(clone);
 }
 
+static void format_summary(void *text, const piecelog_version_summary *summary) {
+    assert(summary->kind == PIECELOG_CHANGE_KIND_APPEND && summary->size == summary->version);
+    format_tag(text, summary->tag_count ? summary->tags[0] : "", summary->version);
+}
+
+static bool append_until_version_3(void *file, uint64_t version) {
+    if (version < 3) {
+        EXPECT(OK, piecelog_append(file, "x", 1, NULL, NULL));
+    }
+    return version < 3;
+}
+
+static void test_history(piecelog_file *file) {
+    EXPECT(OK, piecelog_watch(file, NULL, 0, append_until_version_3, file));
+    EXPECT(OK, piecelog_add_tag(file, "second", "2", -1, false, NULL));
+    char text[64] = "";
+    EXPECT(OK, piecelog_list_versions(file, UINT64_MAX, 2, format_summary, text));
+    assert(strcmp(text, "=3;second=2;") == 0);
+
+    double window_seconds;
+    uint64_t history_bytes;
+    EXPECT(OK, piecelog_set_retention(file, 1.5, -1));
+    EXPECT(OK, piecelog_set_retention(file, -1, 4096));
+    EXPECT(OK, piecelog_get_retention(file, &window_seconds, &history_bytes));
+    assert(window_seconds == 1.5 && history_bytes == 4096);
+}
+
 static void test_invalid_arguments(piecelog_file *file) {
     EXPECT(INVALID_ARGUMENT, piecelog_write(NULL, 0, "x", 1, NULL));
     EXPECT(INVALID_ARGUMENT, piecelog_write(file, UINT64_MAX, "x", 1, NULL));
@@ -160,6 +187,7 @@ int main(void) {
     run_test(client, "/c/requests", test_requests_and_transactions);
     run_test(client, "/c/snapshots", test_snapshots);
     run_test(client, "/c/publication", test_publication);
+    run_test(client, "/c/history", test_history);
     run_test(client, "/c/invalid", test_invalid_arguments);
     piecelog_disconnect(client);
 }
