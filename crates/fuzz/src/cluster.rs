@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::Result;
 use piecelog_runtime::Environment;
 use piecelog_server::{
-    ClusterConfigs, ClusterSpec, Node, NodeOptions, NodeSpec, generate_cluster_configs,
+    ClusterConfigs, ClusterSpec, Node, NodeConfig, NodeOptions, generate_cluster_configs,
 };
 use piecelog_sim_platform::{Machine, Simulation};
 
@@ -34,7 +34,7 @@ pub fn create_node_options() -> NodeOptions {
 impl Cluster {
     pub async fn start(simulation: &Simulation) -> Result<Self> {
         let client_environment = simulation.add_machine("client").start_process();
-        let specs = ["a", "b", "c"].map(|name| NodeSpec::new(name, format!("{name}:1"), "/data"));
+        let specs = ["a", "b", "c"].map(|name| NodeConfig::new(name, format!("{name}:1"), "/data"));
         let mut spec = ClusterSpec { uses_tls: false, ..ClusterSpec::new(specs.into()) };
         spec.settings.log_group_count = 1;
         let configs = generate_cluster_configs(&client_environment, spec)?;

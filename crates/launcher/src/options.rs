@@ -4,7 +4,7 @@ use std::path::Path;
 
 use anyhow::{Result, ensure};
 use piecelog_proto::cluster::{ClusterSettings, NodeRoles, REPLICA_COUNT};
-use piecelog_server::{ClusterSpec, NodeSpec};
+use piecelog_server::{ClusterSpec, NodeConfig};
 use serde::{Deserialize, Serialize};
 
 use crate::ports::PortAllocator;
@@ -47,22 +47,22 @@ impl ClusterOptions {
             node_count <= MAX_NODE_COUNT,
             "node count {node_count} exceeds the limit of {MAX_NODE_COUNT} for a local cluster"
         );
-        let nodes = (0..node_count).map(|index| self.build_node_spec(index, directory, ports));
+        let nodes = (0..node_count).map(|index| self.describe_node(index, directory, ports));
         let mut spec = ClusterSpec::new(nodes.collect::<Result<_>>()?);
         spec.settings = self.settings.into();
         spec.uses_tls = self.use_tls;
         Ok(spec)
     }
 
-    fn build_node_spec(
+    fn describe_node(
         &self,
         index: usize,
         directory: &Path,
         ports: &mut PortAllocator,
-    ) -> Result<NodeSpec> {
+    ) -> Result<NodeConfig> {
         let name = format!("node-{index}");
         let data_directory = directory.join("data").join(&name);
-        let mut spec = NodeSpec::new(name, ports.allocate_address()?, data_directory);
+        let mut spec = NodeConfig::new(name, ports.allocate_address()?, data_directory);
         spec.metrics_address = Some(ports.allocate_address()?);
         if self.use_proxy_addresses {
             spec.listen_address = Some(ports.allocate_address()?);

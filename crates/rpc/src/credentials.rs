@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) const NODE_SERVER_NAME: &str = "node.piecelog.invalid";
 
 /// A token or private key, which debug output omits.
-#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(transparent)]
 pub struct Secret(String);
 
@@ -40,7 +40,7 @@ impl fmt::Debug for Secret {
 }
 
 /// The content of a client configuration file.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ClusterAccess {
     pub cluster_id: ClusterId,

@@ -137,6 +137,28 @@ macro_rules! require {
 pub(crate) use require;
 
 impl NodeConfig {
+    /// Describes a node with both roles and one disk, in a failure domain of its own. It is invalid
+    /// until [`crate::generate_node_config`] has added the credentials of a cluster.
+    pub fn new(
+        name: impl Into<String>,
+        address: impl Into<String>,
+        data_directory: impl Into<PathBuf>,
+    ) -> Self {
+        Self {
+            name: name.into(),
+            address: address.into(),
+            listen_address: None,
+            metrics_address: None,
+            failure_domain: None,
+            data_directories: vec![data_directory.into()],
+            roles: NodeRoles { storage: true, log: true },
+            cluster: ClusterAccess::default(),
+            tls: None,
+            limits: Limits::default(),
+            initial_settings: InitialSettings::default(),
+        }
+    }
+
     /// Parses and validates the text of a configuration file.
     pub fn from_toml(text: &str) -> Result<Self> {
         Self::from_toml_with_overrides(text, &[])

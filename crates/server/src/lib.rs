@@ -26,6 +26,6 @@ pub use context::NodeContext;
 pub use error::NodeError;
 pub use node::{Node, NodeOptions};
 pub use provisioning::{
-    ClusterConfigs, ClusterSpec, NodeSpec, generate_cluster_configs, generate_node_config,
+    ClusterConfigs, ClusterSpec, generate_cluster_configs, generate_node_config,
 };
 pub use root::RootOptions;

@@ -1,7 +1,5 @@
 //! Generates the credentials and configurations of a new cluster, without any I/O.
 
-use std::path::PathBuf;
-
 use piecelog_proto::cluster::{NodeRoles, REPLICA_COUNT};
 use piecelog_proto::{ClusterId, Result};
 use piecelog_rpc::{CertificateAuthority, ClusterAccess, Secret};
@@ -9,52 +7,22 @@ use piecelog_runtime::Environment;
 
 use crate::config::{are_distinct, require};
 use crate::token::TokenClaims;
-use crate::{InitialSettings, Limits, NodeConfig};
+use crate::{InitialSettings, NodeConfig};
 
 /// The most seeds with each role. The cluster forms only when all seeds are running.
 const MAX_SEEDS_PER_ROLE: usize = 32;
 
-/// What distinguishes one node from the others. [`NodeConfig`] describes the fields.
-#[derive(Clone, Debug)]
-pub struct NodeSpec {
-    pub name: String,
-    pub address: String,
-    pub listen_address: Option<String>,
-    pub metrics_address: Option<String>,
-    pub failure_domain: Option<String>,
-    pub data_directories: Vec<PathBuf>,
-    pub roles: NodeRoles,
-}
-
-impl NodeSpec {
-    /// Describes a node with both roles and one disk, in a failure domain of its own.
-    pub fn new(
-        name: impl Into<String>,
-        address: impl Into<String>,
-        data_directory: impl Into<PathBuf>,
-    ) -> Self {
-        Self {
-            name: name.into(),
-            address: address.into(),
-            listen_address: None,
-            metrics_address: None,
-            failure_domain: None,
-            data_directories: vec![data_directory.into()],
-            roles: NodeRoles { storage: true, log: true },
-        }
-    }
-}
-
 #[derive(Clone, Debug)]
 pub struct ClusterSpec {
-    pub nodes: Vec<NodeSpec>,
+    /// Without credentials, as from [`NodeConfig::new`].
+    pub nodes: Vec<NodeConfig>,
     pub settings: InitialSettings,
     pub uses_tls: bool,
 }
 
 impl ClusterSpec {
     /// Describes a cluster with TLS and the default settings.
-    pub fn new(nodes: Vec<NodeSpec>) -> Self {
+    pub fn new(nodes: Vec<NodeConfig>) -> Self {
         Self { nodes, settings: InitialSettings::default(), uses_tls: true }
     }
 }
@@ -90,25 +58,19 @@ pub fn generate_cluster_configs(
     Ok(ClusterConfigs { nodes, client, authority })
 }
 
-/// To add a node to a cluster, pass the `cluster` and `initial_settings` of any of its nodes.
+/// Adds credentials to `node`. To grow a cluster, pass the `cluster` and `initial_settings` of any
+/// of its nodes.
 pub fn generate_node_config(
-    spec: NodeSpec,
+    node: NodeConfig,
     cluster: &ClusterAccess,
     initial_settings: &InitialSettings,
     authority: Option<&CertificateAuthority>,
 ) -> Result<NodeConfig> {
     let config = NodeConfig {
-        name: spec.name,
-        address: spec.address,
-        listen_address: spec.listen_address,
-        metrics_address: spec.metrics_address,
-        failure_domain: spec.failure_domain,
-        data_directories: spec.data_directories,
-        roles: spec.roles,
         cluster: cluster.clone(),
         tls: authority.map(CertificateAuthority::issue_node_certificate).transpose()?,
-        limits: Limits::default(),
         initial_settings: initial_settings.clone(),
+        ..node
     };
     config.validate()?;
     Ok(config)
@@ -119,7 +81,7 @@ pub(crate) fn generate_id(environment: &Environment) -> u64 {
     (environment.generate_random() >> (u64::BITS - f64::MANTISSA_DIGITS)).max(1)
 }
 
-fn validate_nodes(nodes: &[NodeSpec]) -> Result<()> {
+fn validate_nodes(nodes: &[NodeConfig]) -> Result<()> {
     let names: Vec<_> = nodes.iter().map(|node| &node.name).collect();
     require!(are_distinct(&names), "node names {names:?} must be distinct");
     let addresses: Vec<_> = nodes.iter().map(|node| &node.address).collect();
@@ -138,7 +100,7 @@ pub(crate) fn validate_role_counts(roles: impl Iterator<Item = NodeRoles> + Clon
     Ok(())
 }
 
-fn select_seeds(nodes: &[NodeSpec]) -> Vec<String> {
+fn select_seeds(nodes: &[NodeConfig]) -> Vec<String> {
     let (mut log_count, mut storage_count) = (0, 0);
     let seeds = nodes.iter().filter(|node| {
         log_count += usize::from(node.roles.log);

@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::Result;
 use piecelog_proto::cluster::NodeRoles;
 use piecelog_server::{
-    ClusterSpec, InitialSettings, NodeConfig, NodeOptions, NodeSpec, generate_cluster_configs,
+    ClusterSpec, InitialSettings, NodeConfig, NodeOptions, generate_cluster_configs,
     generate_node_config,
 };
 use piecelog_sim_platform::{Machine, MessageFaults, Random, Simulation};
@@ -107,7 +107,7 @@ impl Cluster {
     }
 }
 
-fn describe_node(index: usize, roles: NodeRoles) -> NodeSpec {
+fn describe_node(index: usize, roles: NodeRoles) -> NodeConfig {
     let name = format!("server-{index}");
-    NodeSpec { roles, ..NodeSpec::new(&name, format!("{name}:7400"), "/data") }
+    NodeConfig { roles, ..NodeConfig::new(&name, format!("{name}:7400"), "/data") }
 }

@@ -10,7 +10,7 @@ use piecelog_launcher::config_files::{
     write_cluster_configs, write_node_config,
 };
 use piecelog_proto::cluster::{ClusterSettings, NodeRoles};
-use piecelog_server::{ClusterSpec, NodeSpec, generate_cluster_configs, generate_node_config};
+use piecelog_server::{ClusterSpec, NodeConfig, generate_cluster_configs, generate_node_config};
 use serde_json::json;
 
 use super::settings::SettingsArguments;
@@ -36,7 +36,7 @@ pub struct InitCommand {
     /// metrics (the address of its metrics and health endpoints).
     #[arg(long = "node", value_name = "HOST[:PORT][,KEY=VALUE]...", required = true)]
     #[arg(value_parser = parse_node)]
-    nodes: Vec<NodeSpec>,
+    nodes: Vec<NodeConfig>,
     /// Data directory of each node that names none
     #[arg(long = "data-dir", value_name = "DIR", default_value = "/var/lib/piecelog")]
     data_directory: PathBuf,
@@ -87,7 +87,7 @@ impl InitCommand {
         let authority = member.tls.is_some().then(read_authority).transpose()?;
         let existing_count = configs.len();
         for node in &self.nodes {
-            let NodeSpec { name, address, .. } = node;
+            let NodeConfig { name, address, .. } = node;
             ensure!(
                 configs.iter().all(|config| config.name != *name && config.address != *address),
                 "a node with the name {name:?} or the address {address:?} already exists"
@@ -122,11 +122,11 @@ impl InitCommand {
     }
 }
 
-fn parse_node(text: &str) -> Result<NodeSpec> {
+fn parse_node(text: &str) -> Result<NodeConfig> {
     let mut fields = text.split(',').map(str::trim);
     let address = fields.next().unwrap_or_default();
     let name = address.replace(['[', ']'], "").replace(':', "-");
-    let mut spec = NodeSpec::new(name, add_default_port(address), "");
+    let mut spec = NodeConfig::new(name, add_default_port(address), "");
     spec.data_directories.clear();
     for field in fields {
         let (key, value) = field

@@ -18,10 +18,6 @@ use crate::leases::{Resource, StoredResult};
 type Response = Result<Output, RpcError>;
 
 impl LogState {
-    pub fn is_lease_active(&self, lease: LeaseId) -> bool {
-        self.context.leases.get(lease).is_some_and(|lease| lease.is_active())
-    }
-
     pub fn list_active_leases(&self) -> Vec<LeaseId> {
         let leases = self.context.leases.iter();
         leases.filter(|(_, lease)| lease.is_active()).map(|(id, _)| id).collect()

@@ -1,10 +1,10 @@
 use piecelog_runtime::Environment;
 
 use super::*;
-use crate::{ClusterSpec, NodeSpec, generate_cluster_configs};
+use crate::{ClusterSpec, NodeConfig, generate_cluster_configs};
 
 fn generate_config() -> NodeConfig {
-    let nodes = ["a", "b", "c"].map(|name| NodeSpec::new(name, format!("{name}:7000"), "/data"));
+    let nodes = ["a", "b", "c"].map(|name| NodeConfig::new(name, format!("{name}:7000"), "/data"));
     let mut spec = ClusterSpec::new(nodes.to_vec());
     spec.settings.history_size = ByteSize(1_234_567);
     generate_cluster_configs(&Environment::from_current_runtime(), spec).unwrap().nodes.remove(0)

@@ -11,8 +11,8 @@ use piecelog_proto::{GroupId, NodeId, Request, Result};
 use piecelog_rpc::ClusterAccess;
 use piecelog_runtime::Environment;
 use piecelog_server::{
-    ClusterConfigs, ClusterSpec, Node, NodeError, NodeOptions, NodeSpec, generate_cluster_configs,
-    generate_node_config,
+    ClusterConfigs, ClusterSpec, Node, NodeConfig, NodeError, NodeOptions,
+    generate_cluster_configs, generate_node_config,
 };
 use piecelog_sim_platform::{DiskImage, Machine, Simulation};
 use tokio::time::{Instant, sleep};
@@ -59,16 +59,20 @@ pub fn run_cluster(node_count: usize, scenario: impl AsyncFnOnce(&mut TestCluste
 }
 
 pub fn create_spec(node_count: usize) -> ClusterSpec {
-    let mut spec = ClusterSpec::new((0..node_count).map(create_node_spec).collect());
+    let mut spec = ClusterSpec::new((0..node_count).map(describe_node).collect());
     spec.settings.replacement_timeout = Duration::from_secs(20);
     spec.settings.lease_timeout = Duration::from_secs(10);
     // TLS would draw on the randomness of the operating system.
     ClusterSpec { uses_tls: false, ..spec }
 }
 
-fn create_node_spec(index: usize) -> NodeSpec {
-    let spec = NodeSpec::new(format!("node{index}"), format!("node{index}:7000"), "/data");
-    NodeSpec { metrics_address: Some(format!("node{index}:7001")), ..spec }
+fn describe_node(index: usize) -> NodeConfig {
+    let spec = NodeConfig::new(
+        format!("server-{index}.test"),
+        format!("server-{index}.test:7000"),
+        "/data",
+    );
+    NodeConfig { metrics_address: Some(format!("server-{index}.test:7001")), ..spec }
 }
 
 pub async fn read_text(file: &File) -> Result<String> {
@@ -110,7 +114,7 @@ impl TestCluster {
     /// Configures and starts a node that is not a seed, and returns its index.
     pub async fn add_node(&mut self) -> usize {
         let (index, first) = (self.nodes.len(), &self.configs.nodes[0]);
-        let spec = create_node_spec(index);
+        let spec = describe_node(index);
         let config =
             generate_node_config(spec, &first.cluster, &first.initial_settings, None).unwrap();
         self.machines.push(self.simulation.add_machine(&config.name));

@@ -157,7 +157,7 @@ fn declaring_a_node_lost_unblocks_two_nodes_restored_from_copies() {
             cluster
                 .get_node(0)
                 .list_problems()
-                .contains(&r#"Raft group 0 waits for ["node2"]"#.into())
+                .contains(&r#"Raft group 0 waits for ["server-2.test"]"#.into())
         );
         change_node(client, node, NodeChange::DeclareLost).await.unwrap();
     });
@@ -168,10 +168,10 @@ fn a_node_keeps_its_identity_at_a_new_address() {
     run_cluster(3, async |cluster, _| {
         let node = cluster.get_node_id(1);
         cluster.shut_down_node(1).await;
-        cluster.configs.nodes[1].address = "node1:8000".into();
+        cluster.configs.nodes[1].address = "server-1.test:8000".into();
         cluster.start_nodes([1]).await;
         cluster.wait_until_ready().await;
-        assert_eq!(&*cluster.get_map().nodes[&node].address, "node1:8000");
+        assert_eq!(&*cluster.get_map().nodes[&node].address, "server-1.test:8000");
         cluster.cut_power(0);
     });
 }

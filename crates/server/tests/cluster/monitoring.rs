@@ -7,9 +7,9 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use crate::fixture::{TestCluster, run_cluster, wait_until_resolved};
 
 async fn fetch_page(cluster: &TestCluster, path: &str) -> String {
-    let mut stream = cluster.environment.network().connect("node0:7001").await.unwrap();
+    let mut stream = cluster.environment.network().connect("server-0.test:7001").await.unwrap();
     stream
-        .write_all(format!("GET {path} HTTP/1.1\r\nHost: node0\r\n\r\n").as_bytes())
+        .write_all(format!("GET {path} HTTP/1.1\r\nHost: server-0.test\r\n\r\n").as_bytes())
         .await
         .unwrap();
     stream.flush().await.unwrap();

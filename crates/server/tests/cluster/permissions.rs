@@ -31,7 +31,7 @@ fn call_node<R: Request>(
     pool: &ConnectionPool,
     request: R,
 ) -> BoxFuture<'static, Result<R::Response, RpcError>> {
-    let endpoint = Endpoint { node: None, address: "node0:7000".into() };
+    let endpoint = Endpoint { node: None, address: "server-0.test:7000".into() };
     pool.call(&endpoint, &request, Instant::now() + Duration::from_secs(5)).boxed()
 }
 

@@ -92,7 +92,7 @@ fn unauthenticated_connections_lock_out_neither_clients_nor_peers() {
             ServerOptions::default();
         let network = cluster.environment.network();
         let open_stream = async |index: usize| {
-            let mut stream = network.connect("node0:7000").await.unwrap();
+            let mut stream = network.connect("server-0.test:7000").await.unwrap();
             // Half of them are idle, and half are in the middle of a frame.
             let _ = stream.write_all(&[0; 8][..index % 2 * 8]).await;
             stream

@@ -42,7 +42,7 @@ fn a_name_moves_to_another_address_only_while_its_owner_is_down() {
     );
     membership.set_liveness(vec![(NodeId(2), false)]);
     membership.register_node(NodeId(20), info, Some(NodeId(2))).unwrap();
-    assert_eq!(membership.find_name_owner("node2"), Some(NodeId(20)));
+    assert_eq!(membership.find_name_owner("server-2.test"), Some(NodeId(20)));
 }
 
 #[test]

@@ -7,8 +7,8 @@ use crate::protocol::FinishVoterChange;
 
 pub(in crate::root) fn create_node_info(number: u64, domain_count: u64) -> NodeInfo {
     NodeInfo {
-        name: format!("node{number}"),
-        address: format!("node{number}:7000").into(),
+        name: format!("server-{number}.test"),
+        address: format!("server-{number}.test:7000").into(),
         roles: NodeRoles { storage: true, log: true },
         failure_domain: (number % domain_count).to_string(),
         is_up: true,

@@ -15,8 +15,8 @@ pub fn create_cluster(node_count: u64, domain_count: u64) -> ClusterMap {
 
 fn add_node(map: &mut ClusterMap, number: u64, domain: u64) {
     let info = NodeInfo {
-        name: format!("node{number}"),
-        address: format!("node{number}:7000").into(),
+        name: format!("server-{number}.test"),
+        address: format!("server-{number}.test:7000").into(),
         roles: NodeRoles { storage: true, log: false },
         failure_domain: format!("rack{domain}"),
         is_up: true,
