@@ -44,7 +44,7 @@ macro_rules! list_methods {
 /// The lowest role that may use each method number.
 const EXPECTED_ROLES: &[(u16, Role, Sender)] = list_methods! {
     Reader: 100 130 200 201 204 205 300 301 302 304 305 306 308 321 330 401 402 500 502 710 804;
-    Reader: 903 904 905 906 908;
+    Reader: 903 904 905 906 908 1000 1001;
     Writer: 202 203 303 320 400 900 901 902 907;
     Admin: 110 111 112 120 121 122;
     Node: 150 151 152 153 154 155 156 307 309 310 311 501 600 700 701 702 750 800 801 802 803;
