@@ -12,7 +12,6 @@ use futures::TryStreamExt;
 use indicatif::ProgressBar;
 use piecelog_client::{Bytes, Client, Snapshot};
 use serde_json::json;
-use tempfile::NamedTempFile;
 use tokio::sync::mpsc;
 
 use crate::arguments::{GlobalOptions, parse_size};
@@ -117,19 +116,15 @@ async fn download_snapshot(snapshot: &Snapshot, path: &Path) -> Result<()> {
         Ok(metadata) => (path.canonicalize()?, metadata.permissions()),
         Err(_) => (std::path::absolute(path)?, Permissions::from_mode(0o666)),
     };
-    let temporary = create_sibling_file(&path, permissions)?;
+    let directory = path.parent().context("the path has no parent directory")?;
+    let mut builder = tempfile::Builder::new();
+    let temporary = builder.prefix(".piecelog-").permissions(permissions).tempfile_in(directory)?;
     let output = temporary.reopen()?;
     output.set_len(snapshot.size())?;
     copy_range(snapshot, 0, snapshot.size(), output, write_sparse).await??;
     temporary.as_file().sync_data()?;
-    temporary.persist(path).map_err(io::Error::from)?;
-    Ok(())
-}
-
-fn create_sibling_file(path: &Path, permissions: Permissions) -> Result<NamedTempFile> {
-    let directory = path.parent().context("the path has no parent directory")?;
-    let mut builder = tempfile::Builder::new();
-    Ok(builder.prefix(".piecelog-").permissions(permissions).tempfile_in(directory)?)
+    temporary.persist(&path).map_err(io::Error::from)?;
+    Ok(File::open(directory)?.sync_all()?)
 }
 
 /// Leaves a hole instead of a chunk of zeros.

@@ -5,7 +5,7 @@ use std::io::Read;
 
 use serde_json::{Value, json};
 
-use crate::support::{TestCluster, assert_bytes_equal, generate_data};
+use crate::support::{TestCluster, assert_bytes_equal, generate_data, get_binary_path};
 
 #[test]
 fn each_change_creates_one_readable_version() {
@@ -126,4 +126,16 @@ fn closed_output_ends_a_read_without_an_error() {
     let mut reader = cluster.cli.spawn("read /file");
     reader.0.stdout.take().unwrap().read_exact(&mut [0; 10]).unwrap();
     assert!(reader.0.wait().unwrap().success());
+}
+
+#[test]
+fn get_syncs_the_data_before_the_rename_and_the_directory_after_it() {
+    let cluster = TestCluster::start();
+    cluster.cli.run_with_input("put - /file", "saved");
+    let mut command = assert_cmd::Command::new("strace");
+    command.args(["--follow-forks", "--trace=/sync$|^rename"]).arg(get_binary_path());
+    command.args(["get", "/file", &cluster.get_local_path("copy")]);
+    let expected = predicates::str::is_match(r"(?s)fdatasync\(.*rename.*fsync\(").unwrap();
+    command.env("PIECELOG_CONFIG", cluster.get_client_config_path());
+    command.assert().success().stderr(expected);
 }
