@@ -82,6 +82,18 @@ fn describe_incomplete_recovery(cause: impl Display) -> Error {
     format_error!(OutcomeUnknown, "the recovery is incomplete and can be repeated: {cause}")
 }
 
+/// Returns the current settings. The client's own map may stem from a node that lags or is cut off.
+pub async fn fetch_settings(client: &Client) -> Result<ClusterSettings> {
+    // Only the root leader answers a lookup, after a quorum check.
+    client.lookup("/").await?;
+    let router = client.router();
+    let leader = router.get_presumed_leader(GroupId::ROOT).and_then(|id| router.get_endpoint(id));
+    let leader = leader.ok_or_else(|| format_error!(Unavailable, "the root leader was removed"))?;
+    let result = router.fetch_map(leader.address, compute_deadline(client)).await;
+    result.map_err(|error| format_error!(Unavailable, "cannot fetch the settings: {error}"))?;
+    Ok(router.get_map().settings)
+}
+
 pub async fn set_settings(client: &Client, settings: ClusterSettings) -> Result<()> {
     send_change(client, &SetClusterSettings { settings }).await
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::Result;
 use clap::Args;
 use humantime::format_duration;
-use piecelog_admin::set_settings;
+use piecelog_admin::{fetch_settings, set_settings};
 use piecelog_client::Client;
 use piecelog_proto::cluster::{ClusterSettings, RetentionPolicy};
 use serde_json::json;
@@ -56,7 +56,7 @@ impl SettingsArguments {
     }
 
     pub async fn run(self, client: &Client, options: &GlobalOptions) -> Result<()> {
-        let settings = self.apply(client.router().get_map().settings);
+        let settings = self.apply(fetch_settings(client).await?);
         if self != Self::default() {
             set_settings(client, settings).await?;
         }

@@ -1,5 +1,6 @@
 //! `init`, `node`, `settings` and `token`.
 
+use piecelog_admin::fetch_settings;
 use piecelog_launcher::PortAllocator;
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
@@ -63,6 +64,15 @@ fn settings_change_one_value_at_a_time() {
     assert_eq!(settings["retention_seconds"], 300.0);
     assert_eq!(settings["lease_timeout_seconds"], 30.0);
     assert_eq!(settings["history_bytes"], 256 << 20);
+}
+
+#[test]
+fn settings_are_current_despite_an_outdated_cluster_map() {
+    let cluster = TestCluster::start();
+    let client = cluster.connect();
+    cluster.cli.run("settings --retention 5m");
+    let settings = client.run_operation(fetch_settings).unwrap();
+    assert_eq!(settings.retention.window.as_secs(), 300);
 }
 
 #[test]
