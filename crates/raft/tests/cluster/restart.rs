@@ -132,3 +132,20 @@ fn a_group_that_lost_every_copy_of_a_commit_waits_for_an_operator() {
         cluster.wait_for_numbers(&[1], 1).await;
     });
 }
+
+#[test]
+fn a_replica_reports_a_voter_that_has_missed_its_disk_generations() {
+    run_cluster(0, async |cluster| {
+        cluster.append_numbers(0..1).await;
+        cluster.cut_power(&[3]);
+        for number in 1..6 {
+            cluster.append_numbers(number..number + 1).await;
+            sleep(Duration::from_secs(2)).await;
+        }
+        let status = cluster.get_replica(1).get_status();
+        assert!(status.is_caught_up && !status.is_witnessed_by_all, "{status:?}");
+        cluster.start_nodes(&[3]).await;
+        let is_witnessed = async || cluster.get_replica(1).get_status().is_witnessed_by_all;
+        cluster.wait_until("node 3 has stored the generation of node 1", is_witnessed).await;
+    });
+}

@@ -1,7 +1,8 @@
 //! Damage to stored data, which must be reported and never returned or taken for absence (I7).
 
 use piecelog_proto::storage::{Fragment, FragmentStatus};
-use piecelog_segment::FIRST_BATCH_OFFSET;
+use piecelog_proto::{StorageGroupId, codec};
+use piecelog_segment::{Durability, FIRST_BATCH_OFFSET, SegmentDirectory};
 use piecelog_sim_platform::DiskFaults;
 use piecelog_storage::PieceError;
 
@@ -55,6 +56,25 @@ fn lost_piece_ids_are_reported_until_the_node_has_caught_up() {
         fixture.restart_process().await;
         fixture.verify_pieces().await;
     });
+}
+
+#[test]
+fn a_piece_length_beyond_its_batch_counts_as_corruption() {
+    for length in [1000, u32::MAX] {
+        Setup::default().run(1, async |mut fixture| {
+            let environment = fixture.machine.start_process();
+            let (directory, _) =
+                SegmentDirectory::open(&environment, "/pieces".as_ref()).await.unwrap();
+            let mut writer = directory.create_segment().await.unwrap();
+            let infos = vec![(build_id(0), StorageGroupId(0), length, 0_u32)];
+            let (body, records) = (vec![codec::encode(&infos).into()], vec![vec![0; 100].into()]);
+            writer.append_with_attachment(body, records, Durability::Synced).await.unwrap();
+
+            fixture.restart_process().await;
+            assert!(fixture.store.has_lost_pieces());
+            assert_eq!(fixture.store.get_piece_info(build_id(0)), None);
+        });
+    }
 }
 
 #[test]
