@@ -3,9 +3,11 @@
 //! The fault model allows one node at a time to lose durable data. An episode therefore damages at
 //! most one disk, while transient faults may strike every machine.
 
+use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use piecelog_proto::cluster::{NodeRoles, REPLICA_COUNT};
 use piecelog_proto::membership::NodeChange;
 use piecelog_sim_platform::{DiskFaults, DiskImage};
 use tokio::time::{Instant, sleep};
@@ -16,6 +18,7 @@ use crate::node::SimulatedNode;
 use crate::parameters::SCRUB_INTERVAL;
 
 const FAULT_DURATION: Duration = Duration::from_secs(8);
+const BOTH_ROLES: NodeRoles = NodeRoles { storage: true, log: true };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Episode {
@@ -40,6 +43,8 @@ pub enum Episode {
     FullDisks,
     /// Under transient faults, a node is added and another is drained and removed.
     NodeReplacement,
+    /// All nodes but three are drained while the disks of those three are full.
+    EvacuationToFullDisks,
     /// Clients pause for longer than the lease timeout, so that their uploads are reclaimed.
     ExpiredLeases,
 }
@@ -60,6 +65,7 @@ impl Episode {
             Self::BitFlips => script.flip_bits().await,
             Self::FullDisks => script.fill_disks().await?,
             Self::NodeReplacement => script.replace_node().await?,
+            Self::EvacuationToFullDisks => script.evacuate_to_full_disks().await?,
             Self::ExpiredLeases => script.expire_leases().await,
         }
         tracing::info!(episode = ?self, "episode ends");
@@ -220,6 +226,33 @@ impl Script<'_> {
         })
         .await?;
         inspector.wait_for_removal(victim).await
+    }
+
+    /// Repair cannot copy for a while, so the drained nodes hold the only copies of many pieces.
+    async fn evacuate_to_full_disks(&self) -> Result<()> {
+        let Self { cluster, inspector, .. } = self;
+        let has_both_roles = |node: &Rc<SimulatedNode>| node.config.roles == BOTH_ROLES;
+        while cluster.list_nodes().len() < 2 * REPLICA_COUNT
+            || !cluster.list_nodes().iter().rev().take(REPLICA_COUNT).all(has_both_roles)
+        {
+            cluster.add_node(BOTH_ROLES)?;
+        }
+        inspector.wait_until_healthy(cluster).await?;
+        let nodes = cluster.list_nodes();
+        let (sources, targets) = nodes.split_at(nodes.len() - REPLICA_COUNT);
+        for disk in targets.iter().map(|node| node.machine.disk()) {
+            let capacity_bytes = disk.count_used_bytes();
+            disk.update_faults(|faults| faults.capacity_bytes = capacity_bytes);
+        }
+        for node in sources {
+            inspector.change_node(&node.config.name, NodeChange::Drain).await?;
+        }
+        sleep(FAULT_DURATION).await;
+        targets.iter().for_each(|node| node.machine.disk().set_faults(DiskFaults::default()));
+        for node in sources {
+            inspector.change_node(&node.config.name, NodeChange::Activate).await?;
+        }
+        Ok(())
     }
 
     async fn expire_leases(&self) {

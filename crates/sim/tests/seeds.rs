@@ -45,5 +45,6 @@ define_tests! {
     flipped_bits_are_repaired: Some(Episode::BitFlips);
     full_disks_stay_readable_and_recover: Some(Episode::FullDisks);
     nodes_are_replaced_online: Some(Episode::NodeReplacement);
+    drained_nodes_keep_their_pieces_until_they_are_copied: Some(Episode::EvacuationToFullDisks);
     a_paused_writer_cannot_commit_reclaimed_pieces: Some(Episode::ExpiredLeases);
 }
