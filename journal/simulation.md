@@ -48,9 +48,8 @@ bug. Each bug now names its expected symptom.
 Thirteen of fourteen planted bugs are detected within 600 seeds; an acknowledgement at one copy needs
 the most, 508. The fourteenth, a storage membership change that completes without copying, was not
 detected in 600 random seeds or in 1,000 of node replacement, probably because continuous repair copies
-the same pieces within seconds. The model check in `crates/server/src/storage/coverage` tests that
-rule, and the bug is no longer on the list. An episode that removes a piece's only two holders one after
-the other should expose it.
+the same pieces within seconds. An episode that drains all holders onto nodes with full disks
+takes that repair away, and detects the bug at its first seed.
 
 ## Result
 
