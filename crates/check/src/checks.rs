@@ -6,14 +6,17 @@ mod content;
 mod file_history;
 mod naming;
 mod order;
+mod replay;
+mod replies;
 mod retention;
+mod unnumbered;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use piecelog_proto::cluster::RetentionPolicy;
 
-use crate::{CheckReport, Entry, Operation};
+use crate::{Call, CheckReport, Entry, Operation};
 use file_history::FileHistory;
 
 #[derive(Clone, Copy, Debug)]
@@ -41,6 +44,10 @@ impl CheckOptions {
         time_us.saturating_add(self.clock_skew.as_micros() as u64)
     }
 
+    fn subtract_skew(&self, time_us: u64) -> u64 {
+        time_us.saturating_sub(self.clock_skew.as_micros() as u64)
+    }
+
     /// Whether `time_us` on `clock` is certain to precede the start of `operation`.
     fn is_before(&self, clock: u32, time_us: u64, operation: &Operation) -> bool {
         let latest_us = if clock == operation.clock { time_us } else { self.add_skew(time_us) };
@@ -57,12 +64,15 @@ impl CheckOptions {
 pub fn check_history(history: &[Entry], options: &CheckOptions) -> CheckReport {
     let mut options = *options;
     let mut operations = Vec::new();
-    let mut isolations = availability::Isolations::new();
+    let mut isolations = availability::Isolations::default();
     for entry in history {
         match *entry {
             Entry::Operation(ref operation) => operations.push(&**operation),
             Entry::Isolation { client, start_us, end_us } => {
-                isolations.entry(client).or_default().push(start_us..end_us);
+                isolations.by_client.entry(client).or_default().push(start_us..end_us);
+            }
+            Entry::RecorderIsolation { clock, start_us, end_us } => {
+                isolations.by_clock.entry(clock).or_default().push(start_us..end_us);
             }
             Entry::Settings { retention_us, history_bytes, lease_timeout_us } => {
                 let window = Duration::from_micros(retention_us);
@@ -111,6 +121,12 @@ fn count_outcomes(operations: &[&Operation]) -> CheckReport {
             .or_default()
             .entry(kind)
             .or_default() += 1;
+        let counts = report.interface_counts.entry(operation.interface).or_default();
+        counts.operation_count += 1;
+        if operation.reply().is_some() {
+            counts.write_count += u64::from(operation.call.is_commit());
+            counts.read_count += u64::from(matches!(operation.call, Call::Read { .. }));
+        }
         if operation.call.is_commit() {
             report.acknowledged_write_count += u64::from(operation.reply().is_some());
             report.unknown_write_count += u64::from(operation.is_unknown());

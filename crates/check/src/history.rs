@@ -17,6 +17,12 @@ pub enum Entry {
         start_us: u64,
         end_us: u64,
     },
+    /// An isolation of all clients that use `clock`.
+    RecorderIsolation {
+        clock: u32,
+        start_us: u64,
+        end_us: u64,
+    },
     /// The cluster's settings, which replace those of the `CheckOptions`.
     Settings {
         retention_us: u64,
@@ -28,6 +34,8 @@ pub enum Entry {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Operation {
     pub client: u64,
+    #[serde(default)]
+    pub interface: Interface,
     /// Times of the same clock compare exactly, and others only beyond the clock skew.
     #[serde(default)]
     pub clock: u32,
@@ -42,6 +50,16 @@ pub struct Operation {
     pub is_final: bool,
     pub call: Call,
     pub outcome: Outcome,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Interface {
+    #[default]
+    Rust,
+    Python,
+    Mount,
+    Http,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -134,6 +152,8 @@ pub enum Selector {
 #[serde(rename_all = "snake_case")]
 pub enum Outcome {
     Ok(Reply),
+    /// A commit, or a read or stat of the latest version, that succeeded and returned no version.
+    Unnumbered(Reply),
     /// A call that never returned has the kind `OutcomeUnknown`.
     Error {
         kind: ErrorKind,
@@ -218,14 +238,14 @@ impl Call {
 impl Operation {
     pub fn reply(&self) -> Option<&Reply> {
         match &self.outcome {
-            Outcome::Ok(reply) => Some(reply),
+            Outcome::Ok(reply) | Outcome::Unnumbered(reply) => Some(reply),
             Outcome::Error { .. } => None,
         }
     }
 
     pub fn error_kind(&self) -> Option<ErrorKind> {
         match self.outcome {
-            Outcome::Ok(_) => None,
+            Outcome::Ok(_) | Outcome::Unnumbered(_) => None,
             Outcome::Error { kind, .. } => Some(kind),
         }
     }
@@ -241,14 +261,16 @@ impl Operation {
 
 impl fmt::Display for Operation {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { client, clock, start_us, end_us, path, call, .. } = self;
-        write!(formatter, "[client {client}, {start_us}..{end_us} us on clock {clock}, ")?;
+        let Self { client, interface, clock, start_us, end_us, path, call, .. } = self;
+        write!(formatter, "[{interface:?} client {client}, ")?;
+        write!(formatter, "{start_us}..{end_us} us on clock {clock}, ")?;
         write!(formatter, "{} {path:?}", call.name())?;
         if let Some(selector) = call.selector() {
             write!(formatter, " at {selector:?}")?;
         }
         match &self.outcome {
             Outcome::Ok(reply) => write!(formatter, " -> version {}]", reply.version),
+            Outcome::Unnumbered(_) => write!(formatter, " -> success]"),
             Outcome::Error { kind, message } => write!(formatter, " -> {kind:?} {message:?}]"),
         }
     }

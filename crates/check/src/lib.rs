@@ -14,8 +14,9 @@ mod workload;
 pub use checks::{CheckOptions, check_history};
 pub use data::Data;
 pub use history::{
-    Call, Entry, Operation, Outcome, ParseError, Reply, Selector, format_history, parse_history,
+    Call, Entry, Interface, Operation, Outcome, ParseError, Reply, Selector, format_history,
+    parse_history,
 };
 pub use recorder::Recorder;
-pub use report::{CheckReport, Promise, Violation};
+pub use report::{CheckReport, InterfaceCounts, Promise, Violation};
 pub use workload::{WorkloadOptions, read_back, run_client};

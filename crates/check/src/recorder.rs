@@ -12,7 +12,8 @@ use crate::{Call, Entry, Operation, Outcome, Reply};
 #[derive(Clone)]
 pub struct Recorder {
     origin: Instant,
-    origin_us: u64,
+    /// Replaces the time since `origin`.
+    time_source: Option<Arc<dyn Fn() -> u64 + Send + Sync>>,
     clock: u32,
     state: Arc<Mutex<State>>,
 }
@@ -26,20 +27,23 @@ struct State {
 impl Recorder {
     /// Records times relative to `origin`.
     pub fn new(origin: Instant) -> Self {
-        Self::with_clock(origin, 0, 0)
+        Self { origin, time_source: None, clock: 0, state: Arc::default() }
     }
 
-    /// Records `origin` as `origin_us`, for a history that is merged with those of other clocks.
-    pub fn with_clock(origin: Instant, origin_us: u64, clock: u32) -> Self {
-        Self { origin, origin_us, clock, state: Arc::default() }
+    /// Takes times from `read_time_us`, for a history that is merged with those of other processes.
+    pub fn with_clock(clock: u32, read_time_us: impl Fn() -> u64 + Send + Sync + 'static) -> Self {
+        Self { clock, time_source: Some(Arc::new(read_time_us)), ..Self::new(Instant::now()) }
     }
 
     fn convert_time(&self, time: Instant) -> u64 {
-        self.origin_us + (time - self.origin).as_micros() as u64
+        (time - self.origin).as_micros() as u64
     }
 
-    /// Returns strictly increasing times, which order the events of one simulated instant.
+    /// Times since `origin` increase strictly, which orders the events of one simulated instant.
     pub(crate) fn read_clock(&self) -> u64 {
+        if let Some(read_time_us) = &self.time_source {
+            return read_time_us();
+        }
         let mut state = self.state.lock();
         state.last_time_us = self.convert_time(Instant::now()).max(state.last_time_us + 1);
         state.last_time_us

@@ -5,6 +5,8 @@ use std::fmt;
 
 use serde::Serialize;
 
+use crate::Interface;
+
 const MAX_LISTED_VIOLATIONS: usize = 20;
 
 /// The promises of `docs/guarantees.md`.
@@ -38,6 +40,14 @@ pub struct Violation {
     pub message: String,
 }
 
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct InterfaceCounts {
+    pub operation_count: u64,
+    /// The writes and the reads that succeeded.
+    pub write_count: u64,
+    pub read_count: u64,
+}
+
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct CheckReport {
     pub operation_count: u64,
@@ -46,6 +56,11 @@ pub struct CheckReport {
     pub verified_read_count: u64,
     /// Reads for which too many unknown outcomes had to be considered together.
     pub unverified_read_count: u64,
+    /// Unnumbered writes whose versions were not searched for, for the same reason.
+    pub unverified_write_count: u64,
+    /// Files that are correct only if a write with an unknown outcome took effect after its call.
+    pub delayed_write_file_count: u64,
+    pub interface_counts: BTreeMap<Interface, InterfaceCounts>,
     /// Operations that ran entirely while their client was cut off from the majority.
     pub isolated_operation_count: u64,
     /// For each call, how often it succeeded (`Ok`) and how often it failed with each error kind.
@@ -80,10 +95,20 @@ impl fmt::Display for CheckReport {
                 counts.iter().map(|(kind, count)| format!("{count} {kind}")).collect();
             writeln!(formatter, "  {call}: {}", counts.join(", "))?;
         }
+        for (interface, counts) in &self.interface_counts {
+            writeln!(
+                formatter,
+                "{interface:?}: {} operations, {} successful writes, {} successful reads",
+                counts.operation_count, counts.write_count, counts.read_count
+            )?;
+        }
         writeln!(
             formatter,
-            "writes: {} acknowledged, {} with unknown outcomes",
-            self.acknowledged_write_count, self.unknown_write_count
+            "writes: {} acknowledged, {} with unknown outcomes, {} not verified, delayed in {} files",
+            self.acknowledged_write_count,
+            self.unknown_write_count,
+            self.unverified_write_count,
+            self.delayed_write_file_count
         )?;
         writeln!(
             formatter,

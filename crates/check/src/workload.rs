@@ -17,7 +17,7 @@ use piecelog_runtime::Environment;
 use rand::prelude::*;
 use tokio::time::Instant;
 
-use crate::{Call, Operation, Outcome, Recorder, Reply, Selector};
+use crate::{Call, Interface, Operation, Outcome, Recorder, Reply, Selector};
 use reads::HeldPin;
 
 /// The pause after an error, which keeps a loop of failing calls from spinning.
@@ -132,6 +132,7 @@ impl Session<'_> {
     fn create_operation(&self, target: &Target, call: Call) -> Operation {
         Operation {
             client: self.client_id,
+            interface: Interface::Rust,
             clock: 0,
             start_us: 0,
             end_us: 0,

@@ -60,11 +60,15 @@ pub struct Cluster {
 /// Runs the `piecelog` command against the cluster.
 #[derive(Clone)]
 pub struct Cli {
-    binary: PathBuf,
+    pub binary: PathBuf,
     pub config_path: PathBuf,
 }
 
 impl Cli {
+    pub fn new(binary: Option<&Path>, config_path: PathBuf) -> anyhow::Result<Self> {
+        Ok(Self { binary: find_binary(binary)?, config_path })
+    }
+
     pub fn create_command(&self, arguments: &str) -> Command {
         let mut command = Command::new(&self.binary);
         command.args(arguments.split_whitespace()).env("PIECELOG_CONFIG", &self.config_path);
@@ -96,8 +100,7 @@ impl ClusterArguments {
     }
 
     fn start_cluster(&self, options: &ClusterOptions) -> anyhow::Result<Cluster> {
-        let default_binary = std::env::current_exe()?.with_file_name("piecelog");
-        let binary = self.binary.clone().unwrap_or(default_binary);
+        let binary = find_binary(self.binary.as_deref())?;
         let mut nodes = TemporaryCluster::create(&binary, options)?;
         let (runtime, proxy) = (Runtime::new()?, Proxy::new());
         let mut disks = Vec::new();
@@ -118,6 +121,11 @@ impl ClusterArguments {
         cluster.wait_until_redundant()?;
         Ok(cluster)
     }
+}
+
+fn find_binary(path: Option<&Path>) -> anyhow::Result<PathBuf> {
+    let default_path = std::env::current_exe()?.with_file_name("piecelog");
+    Ok(path.map_or(default_path, Path::to_owned))
 }
 
 pub async fn connect_client(config: Option<&Path>, timeout: Duration) -> anyhow::Result<Client> {

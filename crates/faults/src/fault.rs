@@ -12,10 +12,10 @@ use rand::prelude::*;
 use rustix::process::Signal;
 
 use crate::child_process::{ChildProcess, run_command};
+use crate::clock::get_unix_us;
 use crate::cluster::Cluster;
 use crate::disk::{SmallDisk, copy_directory, flip_bits};
 use crate::proxy::{LinkFaults, Peer};
-use crate::recording::get_unix_us;
 
 const SLOW_LINK_DELAY: Duration = Duration::from_millis(200);
 const RESET_INTERVAL: Duration = Duration::from_millis(200);

@@ -2,13 +2,16 @@
 #![allow(clippy::disallowed_methods, reason = "this crate does not run in the simulator")]
 
 mod child_process;
+mod clock;
 mod cluster;
 mod disk;
 mod fault;
+mod interfaces;
 mod load;
 mod proxy;
 mod recording;
 mod run;
+mod service;
 mod socket_owners;
 mod stall;
 
@@ -34,9 +37,26 @@ enum Command {
         /// The client configuration
         #[arg(long)]
         config: Option<PathBuf>,
-        /// The largest difference between the clocks of the recording machines
+        /// The largest difference between the clocks of the recording machines, without a time server
         #[arg(long, default_value = "100ms", value_parser = humantime::parse_duration)]
         clock_skew: Duration,
+        #[command(flatten)]
+        time: clock::TimeArguments,
+    },
+    /// Give the recorders of all machines one clock. It prints the address that it listens on
+    ServeTime {
+        #[arg(value_name = "HOST:PORT")]
+        address: String,
+    },
+    /// Print a history entry which states that a recorder reaches no majority while this runs
+    RecordIsolation {
+        /// The recorder's --clock
+        #[arg(long)]
+        clock: u32,
+        #[arg(long, value_parser = humantime::parse_duration)]
+        duration: Duration,
+        #[command(flatten)]
+        time: clock::TimeArguments,
     },
 }
 
@@ -47,9 +67,13 @@ fn main() -> anyhow::Result<()> {
         Command::Run(arguments) => run::run_faults(&arguments),
         Command::Stall(arguments) => stall::measure_stalls(&arguments),
         Command::Record(arguments) => recording::record_history(&arguments),
-        Command::Verify { histories, config, clock_skew } => {
+        Command::Verify { histories, config, clock_skew, time } => {
             let history = recording::load_histories(&histories)?;
-            recording::verify_history(history, config.as_deref(), clock_skew)
+            recording::verify_history(history, config.as_deref(), &time, clock_skew)
+        }
+        Command::ServeTime { address } => clock::serve_time(&address),
+        Command::RecordIsolation { clock, duration, time } => {
+            recording::record_isolation(clock, duration, &time)
         }
     }
 }

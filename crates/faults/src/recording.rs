@@ -1,20 +1,23 @@
 //! Records histories on a real cluster, and verifies them.
 
 use std::path::{Path, PathBuf};
-use std::time::{Duration, SystemTime};
+use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use clap::Args;
-use futures::future::join_all;
+use futures::future::{OptionFuture, join_all};
 use piecelog_check::{
     CheckOptions, Entry, Recorder, WorkloadOptions, check_history, format_history, parse_history,
     read_back, run_client,
 };
 use piecelog_client::Environment;
+use piecelog_proto::cluster::ClusterSettings;
 use tokio::signal::unix::{SignalKind, signal};
-use tokio::time::Instant;
 
+use crate::clock::{TimeArguments, TimeSource};
 use crate::cluster::connect_client;
+use crate::interfaces::{InterfaceArguments, InterfaceRecorder};
 
 const SETUP_TIMEOUT: Duration = Duration::from_secs(60);
 /// A client crashes after a random time up to this, and a new one takes over.
@@ -23,58 +26,109 @@ const MAX_CLIENT_LIFETIME: Duration = Duration::from_secs(120);
 #[derive(Args)]
 pub struct RecordArguments {
     /// The history file to write
-    output: PathBuf,
+    pub output: PathBuf,
     /// The client configuration
     #[arg(long)]
-    config: Option<PathBuf>,
+    pub config: Option<PathBuf>,
     /// A number that differs between the processes whose histories are checked together
     #[arg(long, default_value_t = 0)]
-    clock: u32,
+    pub clock: u32,
     #[arg(long, default_value = "24h", value_parser = humantime::parse_duration)]
     duration: Duration,
     #[arg(long, default_value_t = 4)]
     clients: usize,
     /// A directory in the store that only the recording processes use, and that is new
     #[arg(long, default_value = "/check")]
-    directory: String,
+    pub directory: String,
     /// The mean pause between two operations of a client
     #[arg(long, default_value = "10ms", value_parser = humantime::parse_duration)]
-    mean_pause: Duration,
+    pub mean_pause: Duration,
     /// A short timeout produces unknown outcomes
     #[arg(long, default_value = "500ms", value_parser = humantime::parse_duration)]
-    operation_timeout: Duration,
-}
-
-pub fn get_unix_us() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64
-}
-
-/// Returns a recorder of Unix times. It uses the best of several readings, because the thread may
-/// be preempted between the two clocks.
-fn create_recorder(clock: u32) -> Recorder {
-    let readings = (0..10).map(|_| (Instant::now(), get_unix_us(), Instant::now()));
-    let (origin, origin_us, _) =
-        readings.min_by_key(|&(before, _, after)| after - before).expect("there are readings");
-    Recorder::with_clock(origin, origin_us, clock)
+    pub operation_timeout: Duration,
+    /// The piecelog executable, for mounts and gateways [default: the one beside this executable]
+    #[arg(long)]
+    pub binary: Option<PathBuf>,
+    #[command(flatten)]
+    pub interfaces: InterfaceArguments,
+    #[command(flatten)]
+    time: TimeArguments,
 }
 
 /// Prints a line once it has started.
 #[tokio::main(flavor = "current_thread")]
 pub async fn record_history(arguments: &RecordArguments) -> anyhow::Result<()> {
     let mut termination = signal(SignalKind::terminate())?;
-    let recorder = create_recorder(arguments.clock);
-    write_archive(arguments, &recorder).await?;
+    let time_source = Arc::new(arguments.time.open_source()?);
+    let recorder = create_recorder(arguments.clock, time_source.clone());
+    let lease_timeout = write_archive(arguments, &recorder).await?.lease_timeout;
+    let mut interface_recorder = None;
+    if !arguments.interfaces.interfaces.is_empty() {
+        interface_recorder =
+            Some(InterfaceRecorder::start(arguments, &time_source, lease_timeout).await?);
+    }
     println!("recording to {:?}", arguments.output);
+    let run_workload = |options| run_crashing_clients(arguments, &recorder, options);
+    let service_faults = interface_recorder.as_mut().map(InterfaceRecorder::inject_faults);
     tokio::select! {
-        _ = join_all((0..arguments.clients).map(|_| run_crashing_clients(arguments, &recorder))) => {}
+        _ = join_all(list_workloads(arguments).into_iter().map(run_workload)) => {}
+        Some(result) = OptionFuture::from(service_faults) => result?,
         _ = tokio::time::timeout(arguments.duration, termination.recv()) => {}
     }
-    std::fs::write(&arguments.output, format_history(&recorder.take_history()))
+    let mut text =
+        interface_recorder.map(InterfaceRecorder::finish).transpose()?.unwrap_or_default();
+    text += &format_history(&recorder.take_history());
+    std::fs::write(&arguments.output, text)
         .with_context(|| format!("cannot write {:?}", arguments.output))
 }
 
+fn create_recorder(clock: u32, time_source: Arc<TimeSource>) -> Recorder {
+    Recorder::with_clock(clock, move || time_source.read_time_us())
+}
+
+/// Returns one workload per client. The other interfaces also share a file of several blocks.
+fn list_workloads(arguments: &RecordArguments) -> Vec<WorkloadOptions> {
+    let options = WorkloadOptions {
+        directory: arguments.directory.clone(),
+        duration: MAX_CLIENT_LIFETIME,
+        file_count: 8,
+        mean_pause: arguments.mean_pause,
+        ..Default::default()
+    };
+    let mut workloads = vec![options.clone(); arguments.clients];
+    if !arguments.interfaces.interfaces.is_empty() {
+        workloads.push(WorkloadOptions {
+            directory: format!("{}/large", arguments.directory),
+            concurrency: 1,
+            file_count: 1,
+            max_file_bytes: 2 << 20,
+            max_write_bytes: 3 << 19,
+            mean_pause: 20 * arguments.mean_pause,
+            ..options
+        });
+    }
+    workloads
+}
+
+/// Waits for `duration`, and prints the entry that the clients of `clock` were isolated meanwhile.
+pub fn record_isolation(
+    clock: u32,
+    duration: Duration,
+    time: &TimeArguments,
+) -> anyhow::Result<()> {
+    let time_source = time.open_source()?;
+    let start_us = time_source.read_time_us();
+    std::thread::sleep(duration);
+    let entry = Entry::RecorderIsolation { clock, start_us, end_us: time_source.read_time_us() };
+    print!("{}", format_history(&[entry]));
+    Ok(())
+}
+
 /// Writes files that nothing touches again, so that their data has to outlive every fault.
-async fn write_archive(arguments: &RecordArguments, recorder: &Recorder) -> anyhow::Result<()> {
+async fn write_archive(
+    arguments: &RecordArguments,
+    recorder: &Recorder,
+) -> anyhow::Result<ClusterSettings> {
     let client = connect_client(arguments.config.as_deref(), SETUP_TIMEOUT).await?;
     let settings = client.router().get_map().settings;
     recorder.add_entries([Entry::Settings {
@@ -92,18 +146,15 @@ async fn write_archive(arguments: &RecordArguments, recorder: &Recorder) -> anyh
         ..Default::default()
     };
     run_client(&Environment::from_current_runtime(), &client, recorder, &options).await;
-    Ok(())
+    Ok(settings)
 }
 
-async fn run_crashing_clients(arguments: &RecordArguments, recorder: &Recorder) {
+async fn run_crashing_clients(
+    arguments: &RecordArguments,
+    recorder: &Recorder,
+    options: WorkloadOptions,
+) {
     let environment = Environment::from_current_runtime();
-    let options = WorkloadOptions {
-        directory: arguments.directory.clone(),
-        duration: MAX_CLIENT_LIFETIME,
-        file_count: 8,
-        mean_pause: arguments.mean_pause,
-        ..Default::default()
-    };
     loop {
         let Ok(client) =
             connect_client(arguments.config.as_deref(), arguments.operation_timeout).await
@@ -133,9 +184,11 @@ pub fn load_histories(paths: &[PathBuf]) -> anyhow::Result<Vec<Entry>> {
 pub async fn verify_history(
     history: Vec<Entry>,
     config: Option<&Path>,
+    time: &TimeArguments,
     clock_skew: Duration,
 ) -> anyhow::Result<()> {
-    let recorder = create_recorder(u32::MAX);
+    let clock_skew = if time.time_server.is_some() { Duration::ZERO } else { clock_skew };
+    let recorder = create_recorder(u32::MAX, Arc::new(time.open_source()?));
     recorder.add_entries(history);
     let client = connect_client(config, SETUP_TIMEOUT).await?;
     tokio::time::sleep(2 * clock_skew).await;

@@ -3,11 +3,10 @@
 //! The run fails on a violation in the history, an error in the benchmark, a node that exits by
 //! itself, a majority that refuses writes, or a cluster that does not regain full redundancy.
 
-use std::collections::BTreeSet;
 use std::io::{BufRead, BufReader};
 use std::ops::Range;
 use std::path::PathBuf;
-use std::process::{Command, Stdio};
+use std::process::{Command, ExitStatus, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
@@ -20,8 +19,10 @@ use rand::prelude::*;
 use rustix::process::Signal;
 
 use crate::child_process::ChildProcess;
+use crate::clock::TimeArguments;
 use crate::cluster::{Cli, Cluster, ClusterArguments};
 use crate::fault::{Fault, Injection};
+use crate::interfaces::InterfaceArguments;
 use crate::load::Benchmark;
 use crate::proxy::Peer;
 use crate::recording::{load_histories, verify_history};
@@ -51,53 +52,68 @@ pub struct RunArguments {
     rate: u32,
     #[command(flatten)]
     cluster: ClusterArguments,
+    #[command(flatten)]
+    interfaces: InterfaceArguments,
 }
 
 /// A process that records a history.
 struct RecorderProcess {
     process: ChildProcess,
+    clock: u32,
     history_path: PathBuf,
     isolations_us: Vec<Range<u64>>,
 }
 
 impl RecorderProcess {
-    fn start(cluster: &Cluster, index: usize) -> anyhow::Result<Self> {
+    fn start(
+        cluster: &Cluster,
+        index: usize,
+        interfaces: &InterfaceArguments,
+    ) -> anyhow::Result<Self> {
         let history_path = cluster.get_log_directory().join(format!("history-{index}.jsonl"));
         let mut command = Command::new(std::env::current_exe()?);
         command.args(["record", "--clock", &index.to_string(), "--config"]);
         command.args([&cluster.cli.config_path, &history_path]).stdout(Stdio::piped());
+        interfaces.forward_to(command.arg("--binary").arg(&cluster.cli.binary));
         let mut process = ChildProcess::spawn(&mut command)?;
         cluster.proxy.register_process(process.0.id().try_into()?, Peer::Recorder(index));
         let output = BufReader::new(process.0.stdout.take().expect("stdout is piped"));
         output.lines().next().context("a recording process failed to start")??;
-        Ok(Self { process, history_path, isolations_us: Vec::new() })
+        Ok(Self { process, clock: index.try_into()?, history_path, isolations_us: Vec::new() })
+    }
+
+    fn terminate(&mut self) -> anyhow::Result<ExitStatus> {
+        if self.process.0.try_wait()?.is_none() {
+            self.process.send_signal(Signal::TERM)?;
+            self.process.send_signal(Signal::CONT)?;
+        }
+        Ok(self.process.0.wait()?)
     }
 
     fn finish(mut self) -> anyhow::Result<Vec<Entry>> {
-        self.process.send_signal(Signal::TERM)?;
-        let status = self.process.0.wait()?;
+        let status = self.terminate()?;
         ensure!(status.success(), "a recording process failed with {status}");
-        let mut history = load_histories(&[self.history_path])?;
-        let get_client = |entry: &Entry| match entry {
-            Entry::Operation(operation) => Some(operation.client),
-            _ => None,
-        };
-        for client in history.iter().filter_map(get_client).collect::<BTreeSet<_>>() {
-            let intervals = self.isolations_us.iter();
-            history.extend(intervals.map(|interval| Entry::Isolation {
-                client,
-                start_us: interval.start,
-                end_us: interval.end,
-            }));
-        }
+        let mut history = load_histories(std::slice::from_ref(&self.history_path))?;
+        history.extend(self.isolations_us.iter().map(|interval| Entry::RecorderIsolation {
+            clock: self.clock,
+            start_us: interval.start,
+            end_us: interval.end,
+        }));
         Ok(history)
+    }
+}
+
+/// SIGKILL would leave the recorder's mount and gateways running.
+impl Drop for RecorderProcess {
+    fn drop(&mut self) {
+        let _ = self.terminate();
     }
 }
 
 pub fn run_faults(arguments: &RunArguments) -> anyhow::Result<()> {
     let options = ClusterOptions { node_count: arguments.nodes, ..Default::default() };
     arguments.cluster.run_with_cluster(options, |cluster| {
-        let start_recorder = |index| RecorderProcess::start(cluster, index);
+        let start_recorder = |index| RecorderProcess::start(cluster, index, &arguments.interfaces);
         let mut recorders: Vec<_> =
             (0..RECORDER_COUNT).map(start_recorder).collect::<Result<_, _>>()?;
         let (cli, is_finished) = (cluster.cli.clone(), AtomicBool::new(false));
@@ -112,6 +128,7 @@ pub fn run_faults(arguments: &RunArguments) -> anyhow::Result<()> {
         verify_history(
             histories.into_iter().flatten().collect(),
             Some(&cli.config_path),
+            &TimeArguments::default(),
             CLOCK_SKEW,
         )?;
         cluster.wait_until_repaired()

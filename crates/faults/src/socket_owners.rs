@@ -46,12 +46,19 @@ impl SocketOwners {
     }
 }
 
+/// A recorder's Python process, mount and gateways count as the recorder.
+fn list_with_children(pid: i32) -> impl Iterator<Item = i32> {
+    let children = Process::new(pid).and_then(|process| process.task_main_thread()?.children());
+    children.into_iter().flatten().map(u32::cast_signed).chain([pid])
+}
+
 fn scan_sockets(pids: &[i32]) -> BTreeMap<SocketAddresses, i32> {
     let mut pids_by_inode = BTreeMap::new();
     for &pid in pids {
         // A process that has exited has no descriptors.
-        let descriptors = Process::new(pid).and_then(|process| process.fd());
-        for descriptor in descriptors.into_iter().flatten().flatten() {
+        let descriptors =
+            list_with_children(pid).filter_map(|pid| Process::new(pid).ok()?.fd().ok());
+        for descriptor in descriptors.flatten().flatten() {
             if let FDTarget::Socket(inode) = descriptor.target {
                 pids_by_inode.insert(inode, pid);
             }

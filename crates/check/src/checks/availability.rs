@@ -7,8 +7,12 @@ use piecelog_proto::ErrorKind;
 
 use crate::{Call, CheckReport, Operation, Promise, Selector};
 
-/// The intervals during which each client was cut off from the majority.
-pub type Isolations = BTreeMap<u64, Vec<Range<u64>>>;
+/// The intervals during which one client, or all clients of a clock, were cut off from the majority.
+#[derive(Default)]
+pub struct Isolations {
+    pub by_client: BTreeMap<u64, Vec<Range<u64>>>,
+    pub by_clock: BTreeMap<u32, Vec<Range<u64>>>,
+}
 
 pub fn check_isolated_clients(
     operations: &[&Operation],
@@ -16,7 +20,11 @@ pub fn check_isolated_clients(
     report: &mut CheckReport,
 ) {
     for &operation in operations {
-        let mut intervals = isolations.get(&operation.client).into_iter().flatten();
+        let lists = [
+            isolations.by_client.get(&operation.client),
+            isolations.by_clock.get(&operation.clock),
+        ];
+        let mut intervals = lists.into_iter().flatten().flatten();
         if !intervals
             .any(|interval| interval.start < operation.start_us && operation.end_us < interval.end)
         {

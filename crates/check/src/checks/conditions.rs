@@ -5,6 +5,7 @@ use piecelog_proto::{ByteRange, ErrorKind};
 use super::CheckOptions;
 use super::file_history::{FileHistory, Observation};
 use super::retention::is_within_window;
+use super::unnumbered::UnnumberedCalls;
 use crate::{Call, CheckReport, Data, Operation, Promise};
 
 pub fn check_conditional_writes(
@@ -12,14 +13,21 @@ pub fn check_conditional_writes(
     options: &CheckOptions,
     report: &mut CheckReport,
 ) {
+    let unnumbered_calls = UnnumberedCalls::new(file, options).calls;
     for &operation in &file.operations {
         let Call::Write { ref ranges, if_unchanged_since: Some(since) } = operation.call else {
             continue;
         };
         if let Some(reply) = operation.reply() {
             let commits = file.get_commits_after(since).iter();
-            let mut earlier_commits =
-                commits.take_while(|commit| commit.reply.version < reply.version);
+            let first_index = unnumbered_calls.partition_point(|call| call.prior_version < since);
+            let earlier_calls = unnumbered_calls[first_index..]
+                .iter()
+                .take_while(|call| call.prior_version < reply.version)
+                .filter(|call| call.max_version < reply.version);
+            let mut earlier_commits = commits
+                .take_while(|commit| commit.reply.version < reply.version)
+                .chain(earlier_calls.map(|call| &call.observation));
             if let Some(commit) = earlier_commits.find(|commit| is_certain_conflict(commit, ranges))
             {
                 let message = format!(
@@ -71,8 +79,17 @@ fn do_writes_overlap(left: &[(u64, Data)], right: &[(u64, Data)]) -> bool {
 pub fn check_fencing(file: &FileHistory, options: &CheckOptions, report: &mut CheckReport) {
     let is_fence =
         |operation: &Operation| matches!(operation.call, Call::Restore { fence: true, .. });
+    // An unnumbered write sorts after the commit of the version that is certain to precede it.
+    let numbered = file.get_commits_after(0).iter();
+    let mut commits: Vec<_> =
+        numbered.map(|commit| (commit.reply.version, commit.operation)).collect();
+    let unnumbered =
+        UnnumberedCalls::new(file, options).calls.into_iter().filter(|call| call.is_write());
+    commits.extend(unnumbered.map(|call| (call.prior_version, call.operation())));
+    commits.sort_by_key(|&(version, _)| version);
+
     let mut last_fence: Option<&Operation> = None;
-    for &Observation { operation, .. } in file.get_commits_after(0) {
+    for (_, operation) in commits {
         if let Some(fence) = last_fence
             && (operation.client, operation.opened_us) != (fence.client, fence.opened_us)
             && options.is_before(operation.clock, operation.opened_us, fence)

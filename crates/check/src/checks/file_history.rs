@@ -1,6 +1,6 @@
 //! The operations on one file, and the time bounds that they put on each version.
 
-use crate::{Call, Operation, Reply, Selector};
+use crate::{Call, Operation, Outcome, Reply, Selector};
 
 /// A successful operation that returned a version.
 #[derive(Clone, Copy)]
@@ -47,6 +47,7 @@ impl<'a> FileHistory<'a> {
         let mut observations: Vec<_> = operations
             .iter()
             .filter(|operation| returns_version(&operation.call))
+            .filter(|operation| !matches!(operation.outcome, Outcome::Unnumbered(_)))
             .filter_map(|&operation| Some(Observation { operation, reply: operation.reply()? }))
             .collect();
         observations.sort_by_key(Observation::get_rank);
@@ -70,6 +71,27 @@ impl<'a> FileHistory<'a> {
             earliest_ends_us,
             commits,
         }
+    }
+
+    pub fn find_clone(&self) -> Option<&'a Operation> {
+        self.operations
+            .iter()
+            .copied()
+            .find(|operation| matches!(operation.call, Call::Clone { .. }))
+    }
+
+    /// Returns a version that existed before `time_us`.
+    pub fn get_min_version(&self, time_us: u64) -> u64 {
+        let count = self.earliest_ends_us.partition_point(|&end_us| end_us < time_us);
+        self.observations[..count].last().map_or(0, |observation| observation.reply.version)
+    }
+
+    /// Returns a version above which none existed at `time_us`.
+    pub fn get_max_version(&self, time_us: u64) -> u64 {
+        let index = self.latest_starts_us.partition_point(|&start_us| start_us <= time_us);
+        self.observations.get(index).map_or(u64::MAX, |Observation { operation, reply }| {
+            reply.version.saturating_sub(operation.call.is_commit().into())
+        })
     }
 
     /// Returns the acknowledged commits of the versions above `version`.

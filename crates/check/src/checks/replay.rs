@@ -1,0 +1,356 @@
+//! Replays the commits of a file in version order, and compares each reply with the result.
+//!
+//! A version that no write returned must come from an unnumbered write or from one with an unknown
+//! outcome, so the replay continues with one state per candidate. Each read then removes the states
+//! that it contradicts, and one must remain.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::CheckOptions;
+use super::file_history::{FileHistory, Observation};
+use super::replies::compare_reply;
+use super::unnumbered::{Progress, UnnumberedCall, UnnumberedCalls};
+use crate::{Call, Data, Operation, Outcome, Promise, Reply, Violation};
+
+/// With more states, the content counts as unknown until a numbered read returns the whole file.
+const MAX_STATE_COUNT: usize = 2000;
+
+/// The possible contents of the versions that restores, clones and diffs refer to, by path and
+/// version. An empty list means that the content is unknown.
+pub type SavedContents<'a> = BTreeMap<(&'a str, u64), Vec<Data>>;
+
+/// Each possible content and progress, with the indexes of the unknown writes that it is certain to
+/// have used. An empty map means that the content is unknown.
+type States = BTreeMap<(Data, Progress), BTreeSet<usize>>;
+
+/// A write that may have created a version, with the progress and the used indexes after it.
+type Candidate<'a> = (&'a Operation, Progress, BTreeSet<usize>);
+
+pub fn get_reference(operation: &Operation) -> Option<(&str, u64)> {
+    match &operation.call {
+        Call::Restore { version, .. } | Call::Diff { old_version: version, .. } => {
+            Some((&operation.path, *version))
+        }
+        Call::Clone { source, version } => Some((source, *version)),
+        _ => None,
+    }
+}
+
+#[derive(Default)]
+pub struct Findings {
+    pub violations: Vec<Violation>,
+    pub verified_read_count: u64,
+    pub unverified_read_count: u64,
+    pub unverified_write_count: u64,
+}
+
+pub struct Replay<'a, 'b> {
+    file: &'b FileHistory<'a>,
+    options: &'b CheckOptions,
+    saved: &'b mut SavedContents<'a>,
+    allows_delayed_writes: bool,
+    unknown_writes: Vec<&'a Operation>,
+    unnumbered: UnnumberedCalls<'a, 'b>,
+    /// The number of unnumbered calls that `findings` includes.
+    counted_call_count: usize,
+    /// The replay does not resume at a lower unnumbered call, so that it reports each one once.
+    min_resume_index: usize,
+    /// How many more versions the unknown and the unnumbered writes can explain.
+    remaining_write_count: usize,
+    /// Whether an unknown write was applied since the last read of the whole file.
+    has_recent_unknown_write: bool,
+    version: u64,
+    states: States,
+    findings: Findings,
+}
+
+impl<'a, 'b> Replay<'a, 'b> {
+    pub fn new(
+        file: &'b FileHistory<'a>,
+        options: &'b CheckOptions,
+        saved: &'b mut SavedContents<'a>,
+        allows_delayed_writes: bool,
+    ) -> Self {
+        let mut unknown_writes = file.operations.clone();
+        unknown_writes.retain(|operation| operation.call.is_commit() && operation.is_unknown());
+        let unnumbered = UnnumberedCalls::new(file, options);
+        let unnumbered_count = unnumbered.calls.iter().filter(|call| call.is_write()).count();
+        Self {
+            file,
+            options,
+            saved,
+            allows_delayed_writes,
+            remaining_write_count: unknown_writes.len() + unnumbered_count,
+            unknown_writes,
+            unnumbered,
+            counted_call_count: 0,
+            min_resume_index: 0,
+            has_recent_unknown_write: false,
+            version: 0,
+            states: States::from([Default::default()]),
+            findings: Findings::default(),
+        }
+    }
+
+    pub fn run(mut self) -> Findings {
+        match self.file.find_clone() {
+            Some(clone) => self.apply_commit(clone, 1),
+            None => self.set_version(0),
+        }
+        for &observation in &self.file.observations {
+            let Observation { operation, reply } = observation;
+            if !operation.call.is_commit() {
+                self.infer_versions(reply.version, operation);
+            } else if reply.version > self.version {
+                self.infer_versions(reply.version - 1, operation);
+                self.apply_commit(operation, reply.version);
+            } else {
+                // The reused version is reported by the order check.
+                self.states.clear();
+            }
+            self.check_reply(observation);
+        }
+        while let Some(call) = self.find_unexplained_call() {
+            self.infer_versions(self.version + 1, call.operation());
+        }
+        self.count_unnumbered_calls(self.unnumbered.calls.len(), !self.states.is_empty());
+        self.findings
+    }
+
+    /// Returns a pending unnumbered call if every state has one.
+    fn find_unexplained_call(&self) -> Option<UnnumberedCall<'a>> {
+        let index = self.states.keys().map(|(_, progress)| progress.first_pending_index).max()?;
+        self.unnumbered.calls.get(index).copied()
+    }
+
+    fn count_unnumbered_calls(&mut self, end_index: usize, is_verified: bool) {
+        for index in self.counted_call_count..end_index {
+            let call = self.unnumbered.calls[index];
+            self.count_read(call.operation(), is_verified);
+            self.findings.unverified_write_count += u64::from(call.is_write() && !is_verified);
+            self.counted_call_count = index + 1;
+        }
+    }
+
+    fn count_read(&mut self, operation: &Operation, is_verified: bool) {
+        if matches!(operation.call, Call::Read { .. }) {
+            self.findings.verified_read_count += u64::from(is_verified);
+            self.findings.unverified_read_count += u64::from(!is_verified);
+        }
+    }
+
+    fn add_violation(&mut self, promise: Promise, message: String) {
+        self.findings.violations.push(Violation { promise, message });
+        self.states.clear();
+    }
+
+    fn set_version(&mut self, version: u64) {
+        self.version = version;
+        if !self.unnumbered.calls.is_empty() {
+            self.check_unnumbered_calls();
+        }
+        if let Some(contents) = self.saved.get_mut(&(self.file.path, version)) {
+            *contents = self.states.keys().map(|(content, _)| content.clone()).collect();
+            contents.dedup();
+        }
+    }
+
+    /// Completes the unnumbered reads that match the current version, because no later version can
+    /// serve them better, and removes the states in which a call has missed its last version.
+    fn check_unnumbered_calls(&mut self) {
+        let mut overdue_call = None;
+        for ((content, mut progress), used_indexes) in std::mem::take(&mut self.states) {
+            let is_match = |call: &&UnnumberedCall| {
+                !call.is_write()
+                    && call.prior_version <= self.version
+                    && compare_reply(call.observation, &content, &[]).is_ok()
+            };
+            let mut ready = self.unnumbered.list_ready(&progress);
+            while let Some(call) = ready.iter().find(is_match) {
+                progress.complete_call(call);
+                ready = self.unnumbered.list_ready(&progress);
+            }
+            match ready.into_iter().find(|call| call.max_version <= self.version) {
+                Some(call) => overdue_call = Some(call),
+                None => insert_state(&mut self.states, (content, progress), &used_indexes),
+            }
+        }
+        let indexes = self.states.keys().map(|(_, progress)| progress.first_pending_index);
+        match (indexes.min(), overdue_call) {
+            (Some(index), _) => self.count_unnumbered_calls(index, true),
+            (None, Some(call)) => {
+                self.min_resume_index = call.index + 1;
+                let promise = if call.is_write() { Promise::P1 } else { Promise::P2 };
+                self.add_violation(promise, format!("no order of the writes explains {call}"));
+            }
+            (None, None) => {}
+        }
+    }
+
+    fn get_referenced_contents(&self, operation: &'a Operation) -> &[Data] {
+        get_reference(operation).map_or(&[], |reference| &self.saved[&reference])
+    }
+
+    /// Returns the possible results of applying `operation` to `content`, or none if unknown.
+    fn compute_results(&self, content: &Data, operation: &'a Operation) -> Vec<Data> {
+        match &operation.call {
+            Call::Write { ranges, .. } => {
+                let write_range =
+                    |content: Data, (offset, data): &(u64, Data)| content.overwrite(*offset, data);
+                vec![ranges.iter().fold(content.clone(), write_range)]
+            }
+            Call::Append { data } => vec![content.overwrite(content.len(), data)],
+            Call::Truncate { size } => vec![content.resize(*size)],
+            Call::Replace { data } => vec![data.clone()],
+            _ => self.get_referenced_contents(operation).to_vec(),
+        }
+    }
+
+    /// Applies to each state the candidates that its progress and used indexes allow. Returns
+    /// `None` if the resulting content is unknown.
+    fn compute_states(
+        &self,
+        list_candidates: impl Fn(&Progress, &BTreeSet<usize>) -> Vec<Candidate<'a>>,
+    ) -> Option<States> {
+        let mut states = States::new();
+        for ((content, progress), used_indexes) in &self.states {
+            for (operation, progress, used_indexes) in list_candidates(progress, used_indexes) {
+                let results = self.compute_results(content, operation);
+                if results.is_empty() || states.len() > MAX_STATE_COUNT {
+                    return None;
+                }
+                for result in results.into_iter().filter(|result| has_size(operation, result)) {
+                    insert_state(&mut states, (result, progress.clone()), &used_indexes);
+                }
+            }
+        }
+        (!self.states.is_empty()).then_some(states)
+    }
+
+    fn apply_commit(&mut self, operation: &'a Operation, version: u64) {
+        let states = self.compute_states(|progress, used_indexes| {
+            vec![(operation, progress.clone(), used_indexes.clone())]
+        });
+        self.states = states.unwrap_or_default();
+        self.set_version(version);
+    }
+
+    /// Returns the indexes of the unknown writes that may have created the next version.
+    fn list_unknown_indexes(&self) -> Vec<usize> {
+        let earliest_us = self.file.get_earliest_successor_time(self.version);
+        let latest_us = self.options.add_skew(self.file.get_latest_successor_time(self.version));
+        let is_candidate = |&index: &usize| {
+            let write = self.unknown_writes[index];
+            write.start_us <= latest_us
+                && (self.allows_delayed_writes
+                    || self.options.add_skew(write.end_us) >= earliest_us)
+        };
+        (0..self.unknown_writes.len()).filter(is_candidate).collect()
+    }
+
+    /// Returns the unnumbered and unknown writes that may have created the next version of a state.
+    fn list_candidates(
+        &self,
+        progress: &Progress,
+        used_indexes: &BTreeSet<usize>,
+        unknown_indexes: &[usize],
+    ) -> Vec<Candidate<'a>> {
+        let mut candidates = Vec::new();
+        let ready = self.unnumbered.list_ready(progress);
+        for call in
+            ready.iter().filter(|call| call.is_write() && call.prior_version <= self.version)
+        {
+            let mut progress = progress.clone();
+            progress.complete_call(call);
+            candidates.push((call.operation(), progress, used_indexes.clone()));
+        }
+        if self.unnumbered.is_version_needed(progress, self.version + 1) {
+            return candidates;
+        }
+        for &index in unknown_indexes {
+            let (write, mut used_indexes) = (self.unknown_writes[index], used_indexes.clone());
+            if used_indexes.insert(index) && !self.unnumbered.is_preceded(write, &ready) {
+                candidates.push((write, progress.clone(), used_indexes));
+            }
+        }
+        candidates
+    }
+
+    /// Advances to `version`, whose existence `witness` proves.
+    fn infer_versions(&mut self, version: u64, witness: &Operation) {
+        while self.version < version {
+            let unknown_indexes = self.list_unknown_indexes();
+            let states = self.compute_states(|progress, used_indexes| {
+                self.list_candidates(progress, used_indexes, &unknown_indexes)
+            });
+            if self.remaining_write_count == 0 || states.as_ref().is_some_and(States::is_empty) {
+                let message = format!(
+                    "{witness} shows that version {} exists, which no acknowledged write and no \
+                     write with an unknown outcome can have created",
+                    self.version + 1
+                );
+                self.add_violation(Promise::P4, message);
+                return self.set_version(version);
+            }
+            self.remaining_write_count -= 1;
+            self.has_recent_unknown_write |= !unknown_indexes.is_empty();
+            self.states = states.unwrap_or_default();
+            self.set_version(self.version + 1);
+        }
+    }
+
+    fn check_reply(&mut self, observation: Observation<'a>) {
+        let Observation { operation, reply } = observation;
+        let is_known = !self.states.is_empty();
+        let mut states = std::mem::take(&mut self.states);
+        let mut difference = String::new();
+        states.retain(|(content, _), _| {
+            compare_reply(observation, content, self.get_referenced_contents(operation))
+                .map_err(|message| difference = message)
+                .is_ok()
+        });
+        self.states = states;
+        if is_known && self.states.is_empty() {
+            let promise = if self.has_recent_unknown_write { Promise::P4 } else { Promise::P2 };
+            self.add_violation(promise, format!("{operation}: {difference}"));
+        } else if let Call::Read { offset, length, .. } = operation.call {
+            self.count_read(operation, is_known);
+            if offset == 0 && reply.data.len() < length {
+                self.has_recent_unknown_write = false;
+                if !is_known {
+                    self.resume_replay(reply.data.clone());
+                }
+            }
+            self.set_version(self.version);
+        }
+    }
+
+    /// Continues from the `content` of the current version. An unnumbered write that may have taken
+    /// effect before or after that version counts as one with an unknown outcome.
+    fn resume_replay(&mut self, content: Data) {
+        let index = self.unnumbered.calls.partition_point(|call| call.prior_version < self.version);
+        let progress = Progress::new(index.max(self.min_resume_index));
+        for index in self.counted_call_count..progress.first_pending_index {
+            let call = self.unnumbered.calls[index];
+            if call.is_write() && call.max_version > self.version {
+                self.unknown_writes.push(call.operation());
+            }
+        }
+        self.count_unnumbered_calls(progress.first_pending_index, false);
+        self.states.insert((content, progress), BTreeSet::new());
+    }
+}
+
+/// Whether `result` has the size that an unnumbered write returned, if it returned one.
+fn has_size(write: &Operation, result: &Data) -> bool {
+    match write.outcome {
+        Outcome::Unnumbered(Reply { size: Some(size), .. }) => size == result.len(),
+        _ => true,
+    }
+}
+
+/// Equal states merge, and keep the used indexes that they have in common.
+fn insert_state(states: &mut States, key: (Data, Progress), used_indexes: &BTreeSet<usize>) {
+    let common_indexes = states.entry(key).or_insert_with(|| used_indexes.clone());
+    common_indexes.retain(|index| used_indexes.contains(index));
+}

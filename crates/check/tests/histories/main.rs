@@ -1,0 +1,5 @@
+//! Each test builds a correct history, and a variant of it that breaks one promise.
+
+mod builder;
+mod numbered;
+mod unnumbered;

@@ -1,0 +1,219 @@
+"""The workload of the mount, as plain system calls.
+
+The mount returns no version numbers, and does not tell a rejected write from one with an unknown
+outcome. The checker finds the versions, and most errors count as unknown outcomes.
+"""
+
+import errno
+import os
+import random
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+from actor import WHOLE_FILE_BYTES, Actions, Actor, SharedFile, Task, Workload
+from history import (
+    Json,
+    describe_append,
+    describe_read,
+    describe_selector,
+    describe_stat,
+    describe_write,
+)
+from payload import generate_payload
+from system_calls import (
+    check_write_length,
+    close_descriptor,
+    open_descriptor,
+    read_fully,
+    read_mapping,
+    read_once,
+    write_once,
+)
+
+
+class MountActor(Actor):
+    interface = "mount"
+    error_types = (OSError,)
+
+    def __init__(self, workload: Workload, mount_path: Path, lease_timeout_us: int) -> None:
+        super().__init__(workload)
+        self.mount_path = mount_path
+        self.lease_timeout_us = lease_timeout_us
+        # The open descriptors by file and flags, each with the time by which it had been opened.
+        self.descriptors: dict[tuple[SharedFile, int], tuple[int, int]] = {}
+
+    def list_actions(self, file: SharedFile) -> Actions:
+        write_weight = float(self.interface in file.writers)
+        return {
+            self.write_range: 30 * write_weight,
+            self.append_data: 8 * write_weight,
+            self.truncate_file: 3 * write_weight,
+            self.copy_range: 3 * write_weight,
+            self.read_latest: 14,
+            self.stat_file: 4,
+            self.read_range: 8,
+            self.read_snapshot: 3,
+            self.change_name: 1,
+            self.look_up_name: 2,
+            self.use_unlinked_file: 0.5,
+        }
+
+    def classify_error(self, error: Exception, call: Json) -> str:
+        assert isinstance(error, OSError)
+        [(name, fields)] = [(call, {})] if isinstance(call, str) else call.items()
+        if error.errno == errno.ENOENT:
+            return "NotFound" if fields.get("selector", "latest") == "latest" else "VersionNotFound"
+        if error.errno == errno.ESTALE:
+            # A fence or a lost lock has rejected a write.
+            return "VersionExpired" if "selector" in fields else "Conflict"
+        if error.errno == errno.ENOSPC:
+            return "NoSpace"
+        # EFAULT comes from a page of a mapping that could not be read.
+        if error.errno in (errno.EIO, errno.ENOTCONN, errno.ECONNABORTED, errno.EFAULT):
+            return "Unavailable" if name in ("read", "stat", "lookup") else "OutcomeUnknown"
+        return "InvalidArgument"
+
+    def get_local_path(self, path: str, selector: int | str | None = None) -> str:
+        return f"{self.mount_path}{path}" + ("" if selector is None else f"@{selector}")
+
+    @contextmanager
+    def use_descriptor(self, file: SharedFile, flags: int) -> Iterator[tuple[int, int]]:
+        """Yield a descriptor that follows the latest version, and that stays open until an error."""
+        if (entry := self.descriptors.pop((file, flags), None)) is None:
+            path = self.get_local_path(file.path, "" if flags == os.O_RDONLY else None)
+            with self.record_call(file.path, "lookup") as operation:
+                entry = os.open(path, flags), operation.mark_end()
+                operation.set_reply(0)
+        try:
+            yield entry
+        except OSError:
+            close_descriptor(entry[0])
+            raise
+        self.descriptors[file, flags] = entry
+
+    def record_commit(
+        self, file: SharedFile, flags: int, call: Json, commit: Callable[[int], None]
+    ) -> None:
+        with (
+            self.use_descriptor(file, flags) as (descriptor, opened_us),
+            self.record_call(file.path, call, opened_us) as operation,
+        ):
+            commit(descriptor)
+            operation.set_reply(None)
+
+    def write_range(self, file: SharedFile) -> None:
+        offset, data = file.generate_offset(), file.generate_data()
+        call = describe_write([(offset, data)])
+        self.record_commit(file, os.O_RDWR, call, lambda target: write_once(target, data, offset))
+
+    def append_data(self, file: SharedFile) -> None:
+        data, flags = file.generate_data(), os.O_WRONLY | os.O_APPEND
+        call = describe_append(data)
+        self.record_commit(file, flags, call, lambda target: write_once(target, data, 0))
+
+    def truncate_file(self, file: SharedFile) -> None:
+        size = file.generate_offset()
+        call = {"truncate": {"size": size}}
+        self.record_commit(file, os.O_RDWR, call, lambda target: os.ftruncate(target, size))
+
+    def copy_range(self, file: SharedFile) -> None:
+        """Copy a part of the current version of `file` to another offset."""
+        source_offset, offset = file.generate_offset(), file.generate_offset()
+        with open_descriptor(self.get_local_path(file.path), os.O_RDONLY) as source:
+            data = read_fully(source, source_offset, random.randint(1, file.max_write_bytes))
+
+            def copy_data(target: int) -> None:
+                byte_count = os.copy_file_range(source, target, len(data), source_offset, offset)
+                check_write_length(target, byte_count, len(data))
+
+            if data:
+                self.record_commit(file, os.O_RDWR, describe_write([(offset, data)]), copy_data)
+
+    def read_latest(self, file: SharedFile) -> None:
+        offset, length = file.generate_read_range()
+        length = min(length, 4 * file.max_offset)
+        with (
+            self.use_descriptor(file, random.choice([os.O_RDWR, os.O_RDONLY])) as (descriptor, _),
+            self.record_call(file.path, describe_read("latest", offset, length)) as operation,
+        ):
+            data = read_once(descriptor, offset, length)
+            operation.mark_end()
+            if len(data) < length:
+                # A short read is the end of the file, unless the next read reports an error.
+                os.pread(descriptor, 1, offset + len(data))
+            operation.set_reply(None, data)
+
+    def stat_file(self, file: SharedFile) -> None:
+        selector, version = file.choose_selector()
+        with self.record_call(file.path, describe_stat(describe_selector(selector))) as operation:
+            size = os.stat(self.get_local_path(file.path, selector)).st_size
+            operation.set_reply(version, size=size)
+
+    def read_range(self, file: SharedFile) -> None:
+        (selector, version), (offset, length) = file.choose_selector(), file.generate_read_range()
+        call = describe_read(describe_selector(selector), offset, length)
+        with (
+            self.record_call(file.path, call) as operation,
+            open_descriptor(self.get_local_path(file.path, selector), os.O_RDONLY) as descriptor,
+        ):
+            operation.mark_end()
+            operation.set_reply(version, read_fully(descriptor, offset, length))
+
+    def read_snapshot(self, file: SharedFile) -> Task:
+        """Read a whole file in parts. Together they must be the version at the time of the open."""
+        selector, version = file.choose_selector()
+        call = describe_read(describe_selector(selector), 0, WHOLE_FILE_BYTES)
+        with (
+            self.record_call(file.path, call) as operation,
+            open_descriptor(self.get_local_path(file.path, selector), os.O_RDONLY) as descriptor,
+        ):
+            operation.mark_end()
+            offsets = sorted({0, WHOLE_FILE_BYTES, file.generate_offset(), file.generate_offset()})
+            chunks = [b""] * (len(offsets) - 1)
+            for index in random.sample(range(len(chunks)), len(chunks)):
+                yield
+                os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
+                read_bytes = random.choice([read_fully, read_mapping])
+                start, end = offsets[index : index + 2]
+                chunks[index] = read_bytes(descriptor, start, end - start)
+            operation.set_reply(version, b"".join(chunks), size=os.fstat(descriptor).st_size)
+
+    def change_name(self, _: SharedFile) -> Task:
+        resolve = self.get_local_path
+        return self.record_name_changes(
+            lambda path: close_descriptor(os.open(resolve(path), os.O_CREAT | os.O_EXCL, 0o644)),
+            self.rename_path,
+            lambda path: os.unlink(resolve(path)),
+        )
+
+    def rename_path(self, path: str, target: str) -> None:
+        directory = self.mount_path.readlink()
+        os.rename(f"{directory}{path}", f"{directory}{target}")
+
+    def look_up_name(self, _: SharedFile) -> None:
+        def is_listed(path: str) -> bool:
+            return Path(path).name in os.listdir(self.get_local_path(self.workload.directory))
+
+        def has_status(path: str) -> bool:
+            return os.stat(self.get_local_path(path)) is not None
+
+        self.record_lookup(random.choice([has_status, is_listed]))
+
+    def use_unlinked_file(self, _: SharedFile) -> Task:
+        """The file must stay usable for the lease timeout, so its removal is dated after that."""
+        path, data = self.generate_path(), generate_payload(100)
+        expiry_us = self.workload.history.read_time_us() + self.lease_timeout_us
+        self.start_operation(path, "remove", start_us=expiry_us)
+        with open_descriptor(self.get_local_path(path), os.O_CREAT | os.O_RDWR) as descriptor:
+            with self.record_call(path, describe_write([(0, data)])) as operation:
+                write_once(descriptor, data, 0)
+                operation.set_reply(None)
+            os.unlink(self.get_local_path(path))
+            yield
+            with self.record_call(path, describe_write([(50, data)])) as operation:
+                write_once(descriptor, data, 50)
+                operation.set_reply(None)
+            yield
+            with self.record_call(path, describe_read("latest", 0, 200)) as operation:
+                operation.set_reply(None, os.pread(descriptor, 200, 0))

@@ -1,0 +1,96 @@
+"""Records all interfaces on the same files while nodes, mounts and gateways fail."""
+
+import json
+import subprocess
+
+import pytest
+
+INTERFACES = ["rust", "python", "mount", "http"]
+
+
+@pytest.fixture(scope="module")
+def history_text(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("faults") / "output"
+    command = ["piecelog-faults", "run", "--interfaces", "python,mount,http", "--rate", "50"]
+    command += ["--faults", "kill,pause,cut-off,kill-all", "--max-fault-duration", "5s"]
+    command += ["--service-fault-interval", "10s", "--output-directory", directory]
+    subprocess.run(command, check=True)
+    return "".join(path.read_text() for path in directory.glob("history-*.jsonl"))
+
+
+@pytest.fixture
+def history(history_text):
+    return [json.loads(line) for line in history_text.splitlines()]
+
+
+def check_history(history):
+    command = ["piecelog", "check", "--json", "--clock-skew", "100us", "/dev/stdin"]
+    text = "\n".join(map(json.dumps, history))
+    result = subprocess.run(command, input=text, text=True, capture_output=True, check=False)
+    return json.loads(result.stdout)
+
+
+def list_successes(history, interface, call_name):
+    """Yields each successful call on a shared file, as the operation, its fields and its reply."""
+    for operation in filter(None, (entry.get("operation") for entry in history)):
+        reply = operation["outcome"].get("ok") or operation["outcome"].get("unnumbered")
+        is_shared = operation["path"].startswith("/check/file-")
+        if (
+            reply
+            and is_shared
+            and operation["interface"] == interface
+            and call_name in operation["call"]
+        ):
+            yield operation, operation["call"][call_name], reply
+
+
+def assert_violation(history, promises, text=""):
+    violations = check_history(history)["violations"]
+    assert any(item["promise"] in promises and text in item["message"] for item in violations)
+
+
+def test_promises_hold_through_every_interface(history):
+    report = check_history(history)
+    assert report["violation_count"] == 0
+    assert report["verified_read_count"] > 10 * report["unverified_read_count"]
+    for interface in INTERFACES:
+        counts = report["interface_counts"][interface]
+        assert counts["read_count"] > 0
+        assert (counts["write_count"] > 0) == (interface != "http")
+
+
+@pytest.mark.parametrize("interface", INTERFACES)
+def test_one_wrong_read_is_detected(history, interface):
+    reads = [item for item in list_successes(history, interface, "read") if item[2].get("data")]
+    operation, _, reply = min(reads, key=lambda item: item[0]["end_us"])
+    reply["data"][-1][0] = (reply["data"][-1][0] + 1) % 251
+    assert_violation(history, {"P2", "P4"}, f"{operation['start_us']}..")
+
+
+@pytest.mark.parametrize("interface", INTERFACES)
+def test_one_stale_read_is_detected(history, interface):
+    """The first read that returned written bytes is repeated, with the same reply, near the end."""
+    reads = [
+        operation
+        for operation, call, reply in list_successes(history, interface, "read")
+        if call["selector"] == "latest" and call["offset"] == 0 and len(reply.get("data", [])) > 1
+    ]
+    read = min(reads, key=lambda operation: operation["end_us"])
+    later_reads = list_successes(history, "rust", "read")
+    time_us = max(
+        operation["start_us"] - 1000
+        for operation, call, _ in later_reads
+        if operation["path"] == read["path"] and call["selector"] == "latest"
+    )
+    history.append({"operation": {**read, "start_us": time_us, "end_us": time_us}})
+    assert_violation(history, {"P2", "P3"}, f"{time_us}..")
+
+
+@pytest.mark.parametrize("interface", INTERFACES[:-1])
+def test_one_lost_write_is_detected(history, interface):
+    """A second write is acknowledged in the same way as the first, but never creates a version."""
+    writes = [operation for operation, _, _ in list_successes(history, interface, "write")]
+    write = min(writes, key=lambda operation: operation["end_us"])
+    call = {"write": {"ranges": [[1 << 20, [[1, 1, 10]]]]}}
+    history.append({"operation": {**write, "call": call}})
+    assert_violation(history, {"P1", "P2", "P4"}, write["path"])
