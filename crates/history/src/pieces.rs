@@ -12,6 +12,9 @@ use crate::block::Entry;
 use crate::context::Context;
 use crate::leases::Liveness;
 
+/// The deaths that a log group with fewer live pieces keeps.
+const MIN_DEATH_QUEUE_LENGTH: u64 = 1 << 15;
+
 /// Identifies a piece, a request or a pin within one log group.
 pub(crate) type SequenceKey = (LeaseId, Sequence);
 
@@ -113,7 +116,9 @@ impl Context {
         self.totals.piece_bytes = self.totals.piece_bytes.saturating_sub(length.into());
         // An unsettled piece needs no death notice, because no replica has reported it as live.
         if lease.is_settled(sequence) {
-            self.deaths.record_death(piece, self.options.death_queue_length);
+            // A longer queue would cost a reader more than a comparison of all live pieces does.
+            let useful_length = self.totals.piece_count.max(MIN_DEATH_QUEUE_LENGTH);
+            self.deaths.record_death(piece, useful_length.min(self.options.death_queue_length));
         }
         if lease.is_removable() {
             self.leases.by_id.remove(id.0);

@@ -95,6 +95,17 @@ fn death_queue_reports_a_gap_and_a_lagging_replica_withholds_live() {
 }
 
 #[test]
+fn death_queue_of_a_small_group_stops_growing_early() {
+    let mut harness = Harness::default();
+    for has_gap in [false, true] {
+        (0..20_000).for_each(|_| _ = harness.write_range(0, 10));
+        harness.expire_history();
+        let request = ListDeadPieces { group: GROUP, cursors: vec![(STORAGE_GROUP, 0)] };
+        assert_eq!(harness.state.list_dead_pieces(&request)[0].has_gap, has_gap);
+    }
+}
+
+#[test]
 fn delayed_steps_cannot_resurrect_a_file() {
     let mut harness = Harness::default();
     let create_clone = |version, target| Command::CloneFile {
