@@ -1,14 +1,16 @@
 //! Maps piece IDs to the locations of their records.
 //!
 //! A client uploads to few storage groups, so the pieces of one lease and storage group share a
-//! partition, and each needs only 24 bytes in a B-tree. B-trees grow without rehash pauses.
+//! partition, in which each needs only 24 bytes. The index grows without rehash pauses.
+
+mod sequence_map;
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
-use std::ops::{Bound, RangeInclusive};
 
 use piecelog_proto::{GroupId, LeaseId, PieceId, Sequence, StorageGroupId};
 
+use self::sequence_map::SequenceMap;
 use crate::piece::PieceInfo;
 
 /// Identifies a segment of any disk. It is not stored, and not reused while the process runs.
@@ -27,8 +29,6 @@ pub(crate) struct StoredPiece {
     pub location: Location,
 }
 
-type PartitionKey = (GroupId, LeaseId, StorageGroupId);
-
 #[derive(Clone, Copy)]
 struct Value {
     location: Location,
@@ -36,47 +36,73 @@ struct Value {
     digest: u32,
 }
 
+impl Value {
+    fn to_piece(self, id: PieceId, storage_group: StorageGroupId) -> StoredPiece {
+        let Self { location, length, digest } = self;
+        StoredPiece { info: PieceInfo { id, storage_group, length, digest }, location }
+    }
+}
+
+#[derive(Default)]
+struct LeasePieces {
+    /// The highest sequence ever inserted. The lookup of a new piece ends at this comparison.
+    max_sequence: Sequence,
+    /// In ascending order of their storage groups. No partition is empty.
+    partitions: Vec<(StorageGroupId, SequenceMap<Value>)>,
+}
+
 #[derive(Default)]
 pub(crate) struct PieceIndex {
-    /// No partition is empty.
-    partitions: BTreeMap<PartitionKey, BTreeMap<Sequence, Value>>,
+    /// Every lease has a partition.
+    leases: BTreeMap<(GroupId, LeaseId), LeasePieces>,
     partition_counts: BTreeMap<StorageGroupId, usize>,
 }
 
 impl PieceIndex {
     pub fn get(&self, id: PieceId) -> Option<StoredPiece> {
-        self.partitions.range(get_lease_keys(id)).find_map(|(&key, partition)| {
-            partition.get_key_value(&id.sequence).map(|entry| expand_entry(key, entry))
-        })
+        let lease = self.leases.get(&(id.group, id.lease));
+        let mut partitions =
+            lease.filter(|lease| id.sequence <= lease.max_sequence)?.partitions.iter();
+        partitions.find_map(|(group, pieces)| Some(pieces.get(id.sequence)?.to_piece(id, *group)))
     }
 
     /// The piece must be absent.
     pub fn insert(&mut self, StoredPiece { info, location }: StoredPiece) {
         let PieceInfo { id, storage_group, length, digest } = info;
-        let entry = self.partitions.entry((id.group, id.lease, storage_group));
-        if matches!(entry, Entry::Vacant(_)) {
+        let LeasePieces { max_sequence, partitions } =
+            self.leases.entry((id.group, id.lease)).or_default();
+        *max_sequence = id.sequence.max(*max_sequence);
+        let search_result = partitions.binary_search_by_key(&storage_group, |entry| entry.0);
+        let index = search_result.unwrap_or_else(|index| {
             *self.partition_counts.entry(storage_group).or_default() += 1;
-        }
-        entry.or_default().insert(id.sequence, Value { location, length, digest });
+            partitions.insert(index, (storage_group, SequenceMap::new()));
+            index
+        });
+        partitions[index].1.insert(id.sequence, Value { location, length, digest });
     }
 
     pub fn remove(&mut self, id: PieceId) -> Option<StoredPiece> {
-        let (key, value, is_empty) =
-            self.partitions.range_mut(get_lease_keys(id)).find_map(|(&key, partition)| {
-                Some((key, partition.remove(&id.sequence)?, partition.is_empty()))
-            })?;
-        if is_empty {
-            self.remove_partition(key);
+        let lease = self.leases.get_mut(&(id.group, id.lease));
+        let partitions = &mut lease.filter(|lease| id.sequence <= lease.max_sequence)?.partitions;
+        let (index, piece) = partitions.iter_mut().enumerate().find_map(|(index, entry)| {
+            Some((index, entry.1.remove(id.sequence)?.to_piece(id, entry.0)))
+        })?;
+        if partitions[index].1.is_empty() {
+            partitions.remove(index);
+            if partitions.is_empty() {
+                self.leases.remove(&(id.group, id.lease));
+            }
+            self.decrement_partition_count(piece.info.storage_group);
         }
-        Some(expand_entry(key, (&id.sequence, &value)))
+        Some(piece)
     }
 
-    fn remove_partition(&mut self, key @ (_, _, storage_group): PartitionKey) {
-        self.partitions.remove(&key);
-        let count = self.partition_counts.entry(storage_group).or_default();
-        *count -= 1;
-        if *count == 0 {
-            self.partition_counts.remove(&storage_group);
+    fn decrement_partition_count(&mut self, storage_group: StorageGroupId) {
+        let entry = self.partition_counts.entry(storage_group).and_modify(|count| *count -= 1);
+        if let Entry::Occupied(count) = entry
+            && *count.get() == 0
+        {
+            count.remove();
         }
     }
 
@@ -104,25 +130,16 @@ impl PieceIndex {
         after: Option<(PieceId, StorageGroupId)>,
         is_selected: impl Fn(StorageGroupId) -> bool,
     ) -> impl Iterator<Item = StoredPiece> {
-        let first_key = after.map(|(id, group)| (id.group, id.lease, group)).unwrap_or_default();
-        let partitions = self.partitions.range(first_key..);
-        partitions.filter(move |(key, _)| is_selected(key.2)).flat_map(move |(&key, partition)| {
-            let start = match after {
-                Some((id, _)) if key == first_key => Bound::Excluded(id.sequence),
-                _ => Bound::Unbounded,
-            };
-            partition.range((start, Bound::Unbounded)).map(move |entry| expand_entry(key, entry))
+        let first_key = after.map(|(id, group)| ((id.group, id.lease), group)).unwrap_or_default();
+        let partitions = self.leases.range(first_key.0..).flat_map(|(&lease_key, lease)| {
+            lease.partitions.iter().map(move |(group, pieces)| ((lease_key, *group), pieces))
+        });
+        let selected = partitions.filter(move |&(key, _)| key >= first_key && is_selected(key.1));
+        selected.flat_map(move |(key @ ((group, lease), storage_group), pieces)| {
+            let after = after.filter(|_| key == first_key).map(|(id, _)| id.sequence);
+            pieces.iter_after(after).map(move |(sequence, value)| {
+                value.to_piece(PieceId { group, lease, sequence }, storage_group)
+            })
         })
     }
-}
-
-fn get_lease_keys(id: PieceId) -> RangeInclusive<PartitionKey> {
-    (id.group, id.lease, StorageGroupId(0))..=(id.group, id.lease, StorageGroupId(u32::MAX))
-}
-
-fn expand_entry(key: PartitionKey, (&sequence, value): (&Sequence, &Value)) -> StoredPiece {
-    let (group, lease, storage_group) = key;
-    let Value { location, length, digest } = *value;
-    let id = PieceId { group, lease, sequence };
-    StoredPiece { info: PieceInfo { id, storage_group, length, digest }, location }
 }
