@@ -16,7 +16,7 @@ use crate::appender::Appender;
 use crate::catalog::{
     ITEMS_PER_LOCK, SegmentState, SharedCatalog, count_used_bytes, list_segments,
 };
-use crate::cleaning_policy::{select_empty_segments, select_victims};
+use crate::cleaning_policy::{Pace, select_empty_segments, select_victims};
 use crate::disk::{Disk, RESERVED_FILE_COUNT};
 use crate::index::{SegmentId, StoredPiece};
 use crate::reader::read_pieces;
@@ -24,8 +24,10 @@ use crate::recovery::read_footer;
 
 const RETRY_DELAY: Duration = Duration::from_secs(5);
 const WRITE_RETRY_DELAY: Duration = Duration::from_secs(1);
-/// The cleaner fsyncs this much at a time, which bounds the delay that it causes to a put.
-const STEP_BYTES: u64 = 1 << 20;
+/// Bounds the time for which a slow pace can outlast a rise of the garbage.
+const MAX_PAUSE: Duration = Duration::from_millis(30);
+/// No further segment is started once the pace is this old.
+const MAX_PACE_AGE: Duration = Duration::from_secs(1);
 
 pub(crate) struct Cleaner {
     disk: Arc<Disk>,
@@ -113,9 +115,15 @@ impl Cleaner {
         let disk = &self.disk;
         let segments = list_segments(&self.catalog, disk);
         let live_bytes = segments.iter().map(|(_, segment)| segment.live_bytes).sum();
-        let mut emptied_count = 0;
-        for (id, victim) in select_victims(segments, self.compute_garbage_limit(live_bytes)) {
-            if let Err(error) = self.clean_segment(appender, id, victim.sequence).await {
+        let garbage_limit = self.compute_garbage_limit(live_bytes);
+        let pace = match self.is_idle.load(Relaxed) {
+            true => Pace::CONTINUOUS,
+            false => Pace::from_garbage(&segments, garbage_limit),
+        };
+        let (mut emptied_count, start_time) = (0, Instant::now());
+        let victims = select_victims(segments, garbage_limit).into_iter();
+        for (id, victim) in victims.take_while(|_| start_time.elapsed() < MAX_PACE_AGE) {
+            if let Err(error) = self.clean_segment(appender, id, victim.sequence, pace).await {
                 tracing::warn!(%disk, victim.sequence, %error, "failed to clean a segment");
                 sleep(WRITE_RETRY_DELAY).await;
                 break;
@@ -147,6 +155,7 @@ impl Cleaner {
         appender: &mut Appender,
         id: SegmentId,
         sequence: u64,
+        pace: Pace,
     ) -> io::Result<()> {
         let (mut step_pieces, mut step_bytes) = (Vec::new(), 0);
         for piece in self.list_pieces(id, sequence).await {
@@ -154,8 +163,12 @@ impl Cleaner {
                 step_pieces.push(piece);
                 step_bytes += u64::from(piece.info.length);
             }
-            if step_bytes >= STEP_BYTES {
+            if step_bytes >= pace.step_bytes {
+                let start_time = Instant::now();
                 self.move_pieces(appender, std::mem::take(&mut step_pieces)).await?;
+                if pace.pause_ratio > 0.0 {
+                    sleep(start_time.elapsed().mul_f64(pace.pause_ratio).min(MAX_PAUSE)).await;
+                }
                 step_bytes = 0;
             }
             tokio::task::consume_budget().await;

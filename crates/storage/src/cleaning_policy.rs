@@ -1,4 +1,4 @@
-//! Decides whether a disk needs cleaning, and which segment to clean.
+//! Decides whether a disk needs cleaning, which segment to clean, and how fast.
 //!
 //! Most segments empty on their own as their pieces are overwritten, and a copy of a piece that
 //! dies soon afterwards is wasted. A busy disk therefore tolerates garbage up to a limit.
@@ -15,6 +15,42 @@ use crate::index::SegmentId;
 const MIN_GARBAGE_BYTES: u64 = 2 * ALIGNMENT_BYTES;
 /// Segments are rated again after this many have been cleaned.
 const MAX_VICTIM_COUNT: usize = 16;
+const MIN_STEP_BYTES: f64 = (256 << 10) as f64;
+/// The longest pause after a step, relative to the duration of the step.
+const MAX_PAUSE_RATIO: f64 = 7.0;
+
+/// The speed of cleaning. It rises with the garbage, so that the cleaner settles at the rate that
+/// the load requires. Cleaning at full speed and then waiting would delay puts in bursts.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) struct Pace {
+    /// The bytes that one fsync covers.
+    pub step_bytes: u64,
+    /// The pause after a step, relative to the duration of the step.
+    pub pause_ratio: f64,
+}
+
+impl Pace {
+    pub const CONTINUOUS: Self = Self { step_bytes: 1 << 20, pause_ratio: 0.0 };
+
+    /// Cleaning is continuous at 1.25 times `max_garbage_ratio`. Up to 1.5 times, its steps grow
+    /// further, so that it keeps up with the large batches of a saturated disk.
+    pub fn from_garbage(segments: &[(SegmentId, Segment)], max_garbage_ratio: f64) -> Self {
+        let (mut garbage_bytes, mut live_bytes) = (0, 0);
+        for (_, segment) in segments.iter().filter(|(_, segment)| segment.live_bytes > 0) {
+            garbage_bytes += count_garbage_bytes(segment);
+            live_bytes += segment.live_bytes;
+        }
+        Self::from_limit_share(garbage_bytes as f64 / (live_bytes as f64 * max_garbage_ratio + 1.0))
+    }
+
+    fn from_limit_share(limit_share: f64) -> Self {
+        let urgency = (4.0 * (limit_share - 1.0)).clamp(0.0, 2.0);
+        Self {
+            step_bytes: (MIN_STEP_BYTES * 4.0_f64.powf(urgency)) as u64,
+            pause_ratio: MAX_PAUSE_RATIO * (1.0 - urgency).max(0.0),
+        }
+    }
+}
 
 /// Returns the segments that can be discarded without copying anything.
 pub(crate) fn select_empty_segments(segments: &[(SegmentId, Segment)]) -> Vec<SegmentId> {
@@ -67,4 +103,17 @@ fn compute_score(segment: &Segment, now: Instant) -> u128 {
 fn is_cleanable(segment: &Segment, now: Instant) -> bool {
     matches!(segment.state, SegmentState::Closed | SegmentState::Failed)
         && segment.retry_time <= now
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_pace_rises_with_the_garbage_and_is_bounded() {
+        let slowest = Pace { step_bytes: 256 << 10, pause_ratio: MAX_PAUSE_RATIO };
+        let fastest = Pace { step_bytes: 4 << 20, pause_ratio: 0.0 };
+        let paces = [0.0, 1.0, 1.25, 1.5, 1e9].map(Pace::from_limit_share);
+        assert_eq!(paces, [slowest, slowest, Pace::CONTINUOUS, fastest, fastest]);
+    }
 }
