@@ -10,14 +10,13 @@ use crate::BlockKey;
 const HALF_LIFE: Duration = Duration::from_secs(15);
 /// Further blocks count as unread until others have cooled down.
 const MAX_BLOCK_COUNT: usize = 1 << 16;
-const MAX_BUSY_IMAGE_COUNT: usize = 4096;
+const MAX_IMAGE_COUNT: usize = 4096;
 
 pub(crate) struct Activity {
     read_counts: FxHashMap<BlockKey, u32>,
     last_decay_time: Instant,
-    /// When blocks were last compacted, if their file was busy, so that they have no base image.
-    /// The second map is discarded when the first is full.
-    busy_image_times: [FxHashMap<BlockKey, Instant>; 2],
+    /// When blocks were last compacted. The second map is discarded when the first is full.
+    image_times: [FxHashMap<BlockKey, Instant>; 2],
 }
 
 impl Activity {
@@ -25,7 +24,7 @@ impl Activity {
         Self {
             read_counts: FxHashMap::default(),
             last_decay_time: Instant::now(),
-            busy_image_times: Default::default(),
+            image_times: Default::default(),
         }
     }
 
@@ -41,21 +40,16 @@ impl Activity {
         self.read_counts.get(&block).copied().unwrap_or(0)
     }
 
-    pub fn record_image(&mut self, block: BlockKey, is_idle: bool) {
-        let [newer, older] = &mut self.busy_image_times;
-        if is_idle {
-            newer.remove(&block);
-            older.remove(&block);
-        } else {
-            newer.insert(block, Instant::now());
-        }
-        if newer.len() == MAX_BUSY_IMAGE_COUNT {
+    pub fn record_image(&mut self, block: BlockKey) {
+        let [newer, older] = &mut self.image_times;
+        newer.insert(block, Instant::now());
+        if newer.len() == MAX_IMAGE_COUNT {
             *older = std::mem::take(newer);
         }
     }
 
-    pub fn get_busy_image_age(&self, block: BlockKey) -> Option<Duration> {
-        self.busy_image_times.iter().find_map(|times| times.get(&block)).map(Instant::elapsed)
+    pub fn get_image_age(&self, block: BlockKey) -> Option<Duration> {
+        self.image_times.iter().find_map(|times| times.get(&block)).map(Instant::elapsed)
     }
 
     /// Halves the counts if a half-life has passed.

@@ -2,12 +2,11 @@
 
 use std::time::Duration;
 
-use piecelog_history::BlockStatistics;
+use piecelog_history::{BlockStatistics, FileStatistics};
+use piecelog_proto::Version;
 
 use crate::{BlockKey, SchedulerOptions};
 
-/// A block of a busy file is due once it stores this many times its visible bytes.
-const BUSY_SPACE_RATIO: f64 = 2.5;
 const IDLE_SPACE_RATIO: f64 = 1.1;
 /// The fixed cost of rewriting a block, in fetches.
 const REWRITE_FETCH_COUNT: u64 = 8;
@@ -23,13 +22,14 @@ pub(crate) struct Candidate {
 }
 
 /// What is known of a block besides its statistics.
-pub(crate) struct BlockContext {
+pub(crate) struct BlockContext<'a> {
+    pub file: &'a FileStatistics,
     /// `None` if the block has no recent image.
     pub image_age: Option<Duration>,
     pub read_count: u32,
     pub is_idle: bool,
-    /// An older retained version keeps the fragments beneath the block's image.
-    pub lacks_base_image: bool,
+    /// The bytes that an image of the oldest version that an idle file retains would replace.
+    pub replaceable_base_bytes: u64,
 }
 
 /// Returns `None` if the block is not worth compacting.
@@ -38,23 +38,46 @@ pub(crate) fn rate_block(
     context: BlockContext,
     options: &SchedulerOptions,
 ) -> Option<Candidate> {
-    let BlockContext { image_age, read_count, is_idle, lacks_base_image } = context;
     let cost_bytes = block.visible_bytes + REWRITE_FETCH_COUNT * options.fetch_cost_bytes;
-    // For a fixed budget, the mean read cost is lowest if a block is rewritten at a frequency
-    // proportional to the square root of its read rate.
-    let read_weight = (1.0 + f64::from(read_count)).sqrt();
-    let saved_bytes = u64::from(block.piece_count.saturating_sub(1)) * options.fetch_cost_bytes;
-    let hidden_bytes = block.stored_bytes.saturating_sub(block.visible_bytes);
-    let benefit =
-        (saved_bytes as f64 * read_weight).max(hidden_bytes as f64 / (BUSY_SPACE_RATIO - 1.0));
-    // A block that became fragmented again quickly will also lose its next image quickly.
-    let lifetime_share =
-        image_age.map_or(1.0, |age| age.div_duration_f64(options.image_lifetime).min(1.0));
-    let score = lifetime_share * benefit / cost_bytes as f64;
+    let benefit = compute_read_benefit(block, &context, options)
+        .max(compute_space_benefit(block, context.file) * options.space_weight);
+    let (score, is_idle) = (benefit / cost_bytes as f64, context.is_idle);
+    let lacks_base_image =
+        context.replaceable_base_bytes as f64 > block.visible_bytes as f64 * IDLE_SPACE_RATIO;
     let is_due =
         if is_idle { lacks_base_image || !is_fully_compacted(block) } else { score >= 1.0 };
     let block = (block.file, block.block_index);
     is_due.then_some(Candidate { block, score, cost_bytes, is_idle })
+}
+
+fn compute_read_benefit(
+    block: &BlockStatistics,
+    context: &BlockContext,
+    options: &SchedulerOptions,
+) -> f64 {
+    let saved_bytes = u64::from(block.piece_count.saturating_sub(1)) * options.fetch_cost_bytes;
+    // For a fixed budget, the mean read cost is lowest if a block is rewritten at a frequency
+    // proportional to the square root of its read rate.
+    let read_weight = (1.0 + f64::from(context.read_count)).sqrt();
+    // A block that became fragmented again quickly will also lose its next image quickly.
+    let lifetime_share =
+        context.image_age.map_or(1.0, |age| age.div_duration_f64(options.image_lifetime).min(1.0));
+    saved_bytes as f64 * read_weight * lifetime_share
+}
+
+/// Returns the hidden bytes of the block, times how long an image would keep their space free.
+///
+/// That is about as long as they took to accumulate: the age of the oldest visible run. Its unit is
+/// the time in which the file receives as many bytes as it retains, so the result does not depend
+/// on the rate of writes or the size of the file.
+fn compute_space_benefit(block: &BlockStatistics, file: &FileStatistics) -> f64 {
+    let bytes_per_version = file.ingested_bytes as f64 / file.version.0.max(1) as f64;
+    let count_bytes_since =
+        |version: Version| file.version.0.saturating_sub(version.0) as f64 * bytes_per_version;
+    let retained_bytes = (file.block_count * block.visible_bytes + 1) as f64
+        + count_bytes_since(file.oldest_contiguous_version);
+    let hidden_bytes = block.stored_bytes.saturating_sub(block.visible_bytes);
+    hidden_bytes as f64 * count_bytes_since(block.first_version) / retained_bytes
 }
 
 fn is_fully_compacted(block: &BlockStatistics) -> bool {

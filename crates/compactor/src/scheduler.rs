@@ -22,6 +22,8 @@ use crate::survey::Survey;
 const MAX_CANDIDATE_COUNT: usize = 1024;
 /// Limits the share of the leader's time that the survey takes, however many workers ask.
 const MIN_SURVEY_INTERVAL: Duration = Duration::from_millis(40);
+/// While no block is due, the budget is limited to this many blocks.
+const MAX_SAVED_BLOCK_COUNT: u64 = 16;
 const MAX_RECORDED_BLOCKS_PER_READ: usize = 64;
 
 #[derive(Clone, Debug)]
@@ -32,11 +34,14 @@ pub struct SchedulerOptions {
     pub budget_ratio: f64,
     /// The additional bytes that it may write per commit, because small writes fragment the most.
     pub budget_bytes_per_commit: u64,
-    /// The most unspent budget that is kept for later.
+    /// The most budget that is kept for due blocks that the workers have not reached.
     pub max_budget_bytes: u64,
     /// Fetching from one more piece costs a reader as much as transferring this many bytes.
     pub fetch_cost_bytes: u64,
-    /// The score of a block is reduced in proportion while its image is younger than this.
+    /// Values space against writes. At 0.5, compaction writes one more byte per byte committed if
+    /// that saves one byte of pieces per retained byte.
+    pub space_weight: f64,
+    /// The benefit to readers is reduced in proportion while its image is younger than this.
     pub image_lifetime: Duration,
     /// A file without a commit for this long is compacted fully.
     pub idle_delay: Duration,
@@ -52,6 +57,7 @@ impl Default for SchedulerOptions {
             budget_bytes_per_commit: 5 << 10,
             max_budget_bytes: 512 << 20,
             fetch_cost_bytes: 8 << 10,
+            space_weight: 0.5,
             image_lifetime: Duration::from_secs(10),
             idle_delay: Duration::from_secs(10),
             task_timeout: Duration::from_secs(15),
@@ -113,10 +119,17 @@ impl Scheduler {
         if state.last_survey_time.is_none_or(|time| time.elapsed() >= MIN_SURVEY_INTERVAL) {
             state.last_survey_time = Some(Instant::now());
             self.activity.lock().decay_counts();
-            let candidates = state.survey.find_candidates(log, |block| self.rate_block(log, block));
+            let candidates =
+                state.survey.find_candidates(log, |blocks| self.rate_blocks(log, blocks));
             state.merge_candidates(candidates);
         }
         let mut blocks = self.select_blocks(state, log, request.max_block_count as usize);
+        if state.candidates.is_empty() {
+            // Blocks that are written uniformly become due together. Savings would let them all be
+            // compacted at once, in a burst of writes and space that repeats periodically.
+            state.budget_bytes =
+                state.budget_bytes.min(MAX_SAVED_BLOCK_COUNT * self.options.block_bytes);
+        }
         let expiry_time = Instant::now() + self.options.task_timeout;
         for &block in &blocks {
             let assignment = Assignment { worker: Some(request.worker), expiry_time };
@@ -139,18 +152,33 @@ impl Scheduler {
         Duration::from_millis(idle_ms) >= self.options.idle_delay
     }
 
-    fn rate_block(&self, log: &LogState, block: &BlockStatistics) -> Option<Candidate> {
-        let file = self.is_idle(block.idle_ms).then(|| log.get_file_statistics(block.file));
-        let idle_file = file.flatten().filter(|file| self.is_idle(file.idle_ms));
+    /// Returns those of `blocks` that are due.
+    fn rate_blocks(&self, log: &LogState, blocks: &[BlockStatistics]) -> Vec<Candidate> {
+        let mut candidates = Vec::new();
+        for blocks in blocks.chunk_by(|left, right| left.file == right.file) {
+            let file = log.get_file_statistics(blocks[0].file).expect("a block has a file");
+            candidates.extend(blocks.iter().filter_map(|block| self.rate_block(log, &file, block)));
+        }
+        candidates
+    }
+
+    fn rate_block(
+        &self,
+        log: &LogState,
+        file: &FileStatistics,
+        block: &BlockStatistics,
+    ) -> Option<Candidate> {
+        let is_idle = self.is_idle(file.idle_ms);
+        let replaceable_base_bytes = find_base_version(file, block)
+            .filter(|_| is_idle)
+            .and_then(|base| log.count_replaceable_bytes(block.file, block.block_index, base));
         let (key, activity) = ((block.file, block.block_index), self.activity.lock());
-        let image_age = activity.get_busy_image_age(key);
         let context = BlockContext {
-            image_age,
+            file,
+            image_age: activity.get_image_age(key),
             read_count: activity.get_read_count(key),
-            is_idle: idle_file.is_some(),
-            lacks_base_image: idle_file.is_some_and(|file| {
-                image_age.is_some() && find_base_version(&file, block).is_some()
-            }),
+            is_idle,
+            replaceable_base_bytes: replaceable_base_bytes.unwrap_or(0),
         };
         rate_block(block, context, &self.options)
     }
@@ -163,21 +191,27 @@ impl Scheduler {
         max_count: usize,
     ) -> Vec<BlockKey> {
         let (mut blocks, mut deferred) = (Vec::new(), Vec::new());
+        // Images that are uploaded together delay the writes behind them, so a worker takes one
+        // block at a time unless the budget has accumulated.
+        let saved_bytes = MAX_SAVED_BLOCK_COUNT * self.options.block_bytes;
+        let mut quota_bytes = self.options.block_bytes * (state.budget_bytes / saved_bytes).max(1);
         while blocks.len() < max_count
             && let Some(known) = state.candidates.pop()
         {
             // Cheaper blocks must not spend the budget for which a better one waits.
-            if !known.is_idle && (!deferred.is_empty() || known.cost_bytes > state.budget_bytes) {
+            let is_affordable = quota_bytes > 0 && known.cost_bytes <= state.budget_bytes;
+            if !known.is_idle && (!deferred.is_empty() || !is_affordable) {
                 deferred.push(known);
                 continue;
             }
             let statistics = get_statistics(log, known.block);
-            if let Some(current) = statistics.and_then(|block| self.rate_block(log, &block))
+            if let Some(current) = self.rate_blocks(log, statistics.as_slice()).pop()
                 && (current.is_idle || !known.is_idle)
             {
                 let cost_bytes = if current.is_idle { 0 } else { current.cost_bytes };
                 state.budget_bytes = state.budget_bytes.saturating_sub(cost_bytes);
-                self.activity.lock().record_image(current.block, current.is_idle);
+                quota_bytes = quota_bytes.saturating_sub(cost_bytes);
+                self.activity.lock().record_image(current.block);
                 blocks.push(current.block);
             }
         }

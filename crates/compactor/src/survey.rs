@@ -23,15 +23,15 @@ pub(crate) struct Survey {
 }
 
 impl Survey {
-    /// Visits the next blocks, and returns those that `rate_block` accepts.
+    /// Visits the next blocks, and returns those that `rate_blocks` accepts.
     pub fn find_candidates(
         &mut self,
         log: &LogState,
-        rate_block: impl Fn(&BlockStatistics) -> Option<Candidate>,
+        rate_blocks: impl Fn(&[BlockStatistics]) -> Vec<Candidate>,
     ) -> Vec<Candidate> {
         let blocks =
             log.list_fragmented_blocks(self.last_fragmented_block, FRAGMENTED_BLOCKS_PER_STEP);
-        let mut candidates: Vec<_> = blocks.iter().filter_map(&rate_block).collect();
+        let mut candidates = rate_blocks(&blocks);
         for candidate in &candidates {
             self.partial_backlog.block_count += 1;
             self.partial_backlog.byte_count += candidate.cost_bytes;
@@ -41,7 +41,7 @@ impl Survey {
         if last_block.is_none() {
             self.backlog = std::mem::take(&mut self.partial_backlog);
         }
-        candidates.extend(self.list_next_blocks(log).iter().filter_map(&rate_block));
+        candidates.extend(rate_blocks(&self.list_next_blocks(log)));
         candidates
     }
 

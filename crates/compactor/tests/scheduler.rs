@@ -10,7 +10,7 @@ use piecelog_proto::compaction::{BLOCK_BYTES, TakeCompactionTasks};
 use piecelog_proto::log::{Change, Commit, CommitImage, RequestHeader};
 use piecelog_proto::record::{Record, Run, UploadedPiece};
 use piecelog_proto::{
-    ByteRange, FileId, FileKey, GroupId, LeaseId, NodeId, Sequence, StorageGroupId,
+    ByteRange, FileId, FileKey, GroupId, LeaseId, NodeId, Sequence, StorageGroupId, Version,
 };
 
 const FILE: FileKey = FileKey { group: GroupId(1), id: FileId(7) };
@@ -24,8 +24,12 @@ struct Fixture {
 
 impl Fixture {
     async fn create() -> Self {
+        Self::create_with_history(0).await
+    }
+
+    async fn create_with_history(history_bytes: u64) -> Self {
         let mut log = LogState::new(FILE.group, HistoryOptions::default());
-        let retention = RetentionPolicy { window: Duration::from_secs(1), history_bytes: 0 };
+        let retention = RetentionPolicy { window: Duration::from_secs(1), history_bytes };
         log.apply(Command::CreateFile { file: FILE.id, retention }).unwrap();
         let Ok(Output::Lease(lease)) = log.apply(Command::OpenLease { client: String::new() })
         else {
@@ -68,15 +72,23 @@ impl Fixture {
     }
 
     fn commit_image(&mut self, block_index: u64, data_ranges: &[ByteRange]) {
-        let (header, record) = self.build_request(data_ranges);
         let version = self.log.get_file_status(FILE.id).unwrap().version;
+        self.commit_image_at(version, block_index, data_ranges);
+    }
+
+    fn commit_image_at(&mut self, version: Version, block_index: u64, data_ranges: &[ByteRange]) {
+        let (header, record) = self.build_request(data_ranges);
         let cleared = vec![get_block_range(block_index)];
         let image = CommitImage { header, file: FILE, version, cleared, record };
         self.log.apply(Command::CommitImage(image)).unwrap();
     }
 
     fn become_idle(&mut self) {
-        for _ in 0..20 {
+        self.advance_clock(20);
+    }
+
+    fn advance_clock(&mut self, second_count: u64) {
+        for _ in 0..second_count {
             let now_ms = self.log.get_clock_ms() + 1000;
             self.log
                 .apply(Command::AdvanceClock { now_ms, unix_ms: 0, applied_commit_count: u64::MAX })
@@ -129,7 +141,12 @@ async fn the_budget_limits_a_busy_file_but_not_an_idle_one() {
             .for_each(|_| fixture.scheduler.record_read(FILE.id, &[get_block_range(block_index)]));
     }
     let budget_bytes = 100 * 60 * SchedulerOptions::default().budget_bytes_per_commit;
-    let busy_count = fixture.take_blocks(1, 100).await.len();
+    let mut busy_count = 0;
+    for worker in 10..60 {
+        let blocks = fixture.take_blocks(worker, 100).await;
+        assert!(blocks.len() <= 1, "the images of {blocks:?} would be uploaded together");
+        busy_count += blocks.len();
+    }
     let spent_share = (busy_count as u64 * BLOCK_BYTES) as f64 / budget_bytes as f64;
     assert!((0.8..1.05).contains(&spent_share), "{busy_count} blocks were assigned");
 
@@ -179,4 +196,48 @@ async fn a_block_that_fragments_at_once_is_not_rewritten_at_once() {
     assert_eq!(fixture.take_blocks(1, 1).await, []);
     tokio::time::sleep(SchedulerOptions::default().image_lifetime).await;
     assert_eq!(fixture.take_blocks(1, 1).await, [0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_leader_finds_a_compacted_block_without_a_base_image() {
+    let mut fixture = Fixture::create_with_history(BLOCK_BYTES).await;
+    (0..20).for_each(|index| fixture.write_range(index * 1000, BLOCK_BYTES / 2));
+    fixture.commit_image(0, &[get_block_range(0)]);
+    fixture.become_idle();
+    fixture.scheduler = Scheduler::new(SchedulerOptions::default());
+    assert_eq!(fixture.take_blocks(1, 10).await, [0]);
+
+    let base_version = fixture.log.get_file_statistics(FILE.id).unwrap().history_floor;
+    fixture.commit_image_at(base_version, 0, &[get_block_range(0)]);
+    assert_eq!(fixture.take_blocks(1, 10).await, []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn space_is_recovered_from_a_block_that_rarely_changes() {
+    let mut fixture = Fixture::create().await;
+    // Both blocks store 2.5 times their visible bytes, but only block 1 is still being written.
+    for block_index in [0, 1, 1, 1, 1] {
+        for index in 0..4 {
+            fixture.write_range(block_index * BLOCK_BYTES + index * (128 << 10), 640 << 10);
+        }
+    }
+    (2..8).for_each(|index| fixture.write_range(index * BLOCK_BYTES, BLOCK_BYTES));
+    fixture.advance_clock(3);
+    assert_eq!(fixture.take_blocks(1, 10).await, [0]);
+    assert_eq!(fixture.take_blocks(2, 10).await, []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn little_budget_is_saved_while_no_block_is_due() {
+    let mut fixture = Fixture::create().await;
+    (0..100).for_each(|block_index| fixture.fragment_block(block_index, 100));
+    assert_eq!(fixture.take_blocks(1, 100).await, []);
+    for block_index in (0..100).cycle().take(1000) {
+        fixture.scheduler.record_read(FILE.id, &[get_block_range(block_index)]);
+    }
+    let mut block_count = 0;
+    for worker in 0..50 {
+        block_count += fixture.take_blocks(worker, 100).await.len();
+    }
+    assert_eq!((block_count, fixture.scheduler.get_backlog().block_count), (15, 85));
 }

@@ -94,6 +94,11 @@ impl Block {
             && self.archive.entry_count == self.archive.iter().count()
     }
 
+    /// Returns the version of the oldest entry that may be visible at the latest version.
+    pub fn get_first_version(&self) -> Version {
+        self.entries.first().map_or(self.last_version, |entry| entry.version)
+    }
+
     pub fn is_fragmented(&self) -> bool {
         self.usage.count_pieces() > 2 || self.usage.has_overlaps()
     }

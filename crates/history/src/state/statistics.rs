@@ -30,6 +30,8 @@ pub struct BlockStatistics {
     /// unreferenced parts of their pieces.
     pub stored_bytes: u64,
     pub visible_bytes: u64,
+    /// The version of the oldest visible run.
+    pub first_version: Version,
     /// The version of the last write.
     pub last_version: Version,
     /// The time from the last write to the last `AdvanceClock`.
@@ -45,6 +47,8 @@ pub struct FileStatistics {
     pub history_floor: Version,
     pub size: u64,
     pub block_count: u64,
+    /// The total bytes of all of its commits.
+    pub ingested_bytes: u64,
     /// The time from the last commit to the last `AdvanceClock`.
     pub idle_ms: u64,
 }
@@ -140,6 +144,22 @@ impl LogState {
             .collect()
     }
 
+    /// Returns the bytes of the runs that an image of the block at the retained `version` would
+    /// replace. It returns `None` if that version has an image, or if an image would be omitted.
+    pub fn count_replaceable_bytes(
+        &self,
+        file: FileId,
+        block_index: u64,
+        version: Version,
+    ) -> Option<u64> {
+        let block = self.get_file(file).ok()?.index.blocks.get(block_index)?;
+        let list_runs = || block.iter_visible(version).filter(|entry| entry.get_piece().is_some());
+        list_runs().find(|entry| !entry.is_image())?;
+        let rewind_count = block.count_hidden_after(block.find_last_write(version)?);
+        (rewind_count <= self.context.options.max_rewind_entries)
+            .then(|| list_runs().map(|entry| u64::from(entry.count_bytes())).sum())
+    }
+
     pub fn get_file_statistics(&self, file: FileId) -> Option<FileStatistics> {
         Some(self.describe_file(file, self.get_file(file).ok()?))
     }
@@ -167,6 +187,7 @@ impl LogState {
             history_floor: file.versions.find_floor_by_size(),
             size: status.size,
             block_count: file.index.blocks.len() as u64,
+            ingested_bytes: file.versions.ingested_bytes,
             idle_ms: self.context.clock.now_ms - file.versions.last_commit_ms,
         }
     }
@@ -184,6 +205,7 @@ impl LogState {
                 _ => usage.stored_bytes,
             },
             visible_bytes: usage.visible_bytes.min(self.context.options.block_bytes.into()),
+            first_version: block.get_first_version(),
             last_version: block.last_version,
             idle_ms: self.context.clock.now_ms - block.last_write_ms,
         }
