@@ -38,8 +38,8 @@ pub struct SchedulerOptions {
     pub max_budget_bytes: u64,
     /// Fetching from one more piece costs a reader as much as transferring this many bytes.
     pub fetch_cost_bytes: u64,
-    /// Values space against writes. At 0.5, compaction writes one more byte per byte committed if
-    /// that saves one byte of pieces per retained byte.
+    /// The bytes that are worth writing to free one byte for as long as its file takes to receive
+    /// as many bytes as it retains.
     pub space_weight: f64,
     /// The benefit to readers is reduced in proportion while its image is younger than this.
     pub image_lifetime: Duration,
@@ -57,7 +57,7 @@ impl Default for SchedulerOptions {
             budget_bytes_per_commit: 5 << 10,
             max_budget_bytes: 512 << 20,
             fetch_cost_bytes: 8 << 10,
-            space_weight: 0.5,
+            space_weight: 1.5,
             image_lifetime: Duration::from_secs(10),
             idle_delay: Duration::from_secs(10),
             task_timeout: Duration::from_secs(15),

@@ -32,7 +32,7 @@ pub(crate) struct Pace {
 impl Pace {
     pub const CONTINUOUS: Self = Self { step_bytes: 1 << 20, pause_ratio: 0.0 };
 
-    /// Cleaning is continuous at 1.25 times `max_garbage_ratio`. Up to 1.5 times, its steps grow
+    /// Cleaning is continuous at 1.125 times `max_garbage_ratio`. Up to 1.25 times, its steps grow
     /// further, so that it keeps up with the large batches of a saturated disk.
     pub fn from_garbage(segments: &[(SegmentId, Segment)], max_garbage_ratio: f64) -> Self {
         let (mut garbage_bytes, mut live_bytes) = (0, 0);
@@ -44,7 +44,7 @@ impl Pace {
     }
 
     fn from_limit_share(limit_share: f64) -> Self {
-        let urgency = (4.0 * (limit_share - 1.0)).clamp(0.0, 2.0);
+        let urgency = (8.0 * (limit_share - 1.0)).clamp(0.0, 2.0);
         Self {
             step_bytes: (MIN_STEP_BYTES * 4.0_f64.powf(urgency)) as u64,
             pause_ratio: MAX_PAUSE_RATIO * (1.0 - urgency).max(0.0),
@@ -113,7 +113,7 @@ mod tests {
     fn the_pace_rises_with_the_garbage_and_is_bounded() {
         let slowest = Pace { step_bytes: 256 << 10, pause_ratio: MAX_PAUSE_RATIO };
         let fastest = Pace { step_bytes: 4 << 20, pause_ratio: 0.0 };
-        let paces = [0.0, 1.0, 1.25, 1.5, 1e9].map(Pace::from_limit_share);
+        let paces = [0.0, 1.0, 1.125, 1.25, 1e9].map(Pace::from_limit_share);
         assert_eq!(paces, [slowest, slowest, Pace::CONTINUOUS, fastest, fastest]);
     }
 }

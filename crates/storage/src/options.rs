@@ -44,7 +44,7 @@ impl Default for StoreOptions {
             large_piece_bytes: 256 << 10,
             overflow_writer_count: 2,
             overflow_bytes: 512 << 10,
-            busy_garbage_ratio: 0.31,
+            busy_garbage_ratio: 0.35,
             idle_garbage_ratio: 0.05,
             idle_window: Duration::from_secs(5),
             maintenance_interval: Duration::from_millis(250),
