@@ -2,7 +2,8 @@
 """Runs a benchmark on a new local cluster, and records its space, memory and disk writes over time.
 
 Example: measure_steady_state.py --cluster='--retention 10s' -- forecast --duration 10m
-`plot_steady_state.py` draws the file that `--output` names.
+`plot_steady_state.py` draws the file that `--output` names. The retained bytes are the sizes of the
+files, which must therefore be prefilled, plus the bytes written by their retained versions.
 """
 
 import argparse
@@ -20,6 +21,7 @@ from typing import Any
 Sample = dict[str, float]
 STORAGE_COUNTERS = ["piece_count", "piece_bytes", "used_bytes", "put_bytes", "written_bytes"]
 LOG_COUNTERS = ["ingested_bytes", "live_piece_count", "live_piece_bytes"]
+BENCHMARK_DIRECTORY = "/steady-state"
 
 
 class Cluster:
@@ -33,6 +35,25 @@ class Cluster:
 
     def build_client_command(self, *arguments: str) -> list[str]:
         return [self.binary, *arguments, "--json", "--config", str(self.directory / "client.toml")]
+
+    def query_json(self, *arguments: str) -> Any:
+        """Returns the output of a client command, or `None` if it fails."""
+        command = self.build_client_command(*arguments)
+        result = subprocess.run(command, check=False, capture_output=True)
+        return json.loads(result.stdout) if result.returncode == 0 else None
+
+    def measure_files(self) -> Sample:
+        """Returns the total size and the superseded, retained versions of the benchmark's files."""
+        files = self.query_json("ls", BENCHMARK_DIRECTORY) or []
+        counts = [file["version"] - file["oldest_contiguous_version"] for file in files]
+        return {"file_bytes": sum(file["size"] for file in files), "version_count": sum(counts)}
+
+    def measure_device_writes(self) -> float:
+        """Returns the bytes written to the block device, if there is one, per node."""
+        nodes = json.loads((self.directory / "cluster.json").read_text())["nodes"]
+        device = self.directory.stat().st_dev
+        path = Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/stat")
+        return int(path.read_text().split()[6]) * 512 / len(nodes) if path.exists() else 0
 
     def measure_resident_bytes(self) -> int:
         """Returns the resident memory of the largest node."""
@@ -48,8 +69,7 @@ class Cluster:
 
     def collect_sample(self, second: float) -> Sample:
         """Storage counters are means per node, and log counters are totals."""
-        command = self.build_client_command("status")
-        status = json.loads(subprocess.run(command, check=False, capture_output=True).stdout)
+        status = self.query_json("status", "--brief")
         stores = [node["storage"] for node in status["nodes"] if node["storage"]]
         logs = [group["log"] for group in status["raft_groups"] if group["log"]]
         return {
@@ -65,13 +85,15 @@ def run_benchmark(cluster: Cluster, arguments: argparse.Namespace) -> dict[str, 
     samples: list[Sample] = []
 
     def add_sample() -> None:
-        samples.append(cluster.collect_sample(time.monotonic() - start_time))
+        sample = cluster.collect_sample(time.monotonic() - start_time) | cluster.measure_files()
+        samples.append(sample | {"device_written_bytes": cluster.measure_device_writes()})
         print(format_sample(samples[-1]), file=sys.stderr)
         if arguments.cold:
             cluster.evict_segments()
         time.sleep(arguments.interval)
 
-    command = cluster.build_client_command("bench", *arguments.workload, "--keep-files")
+    options = ["--keep-files", "--directory", BENCHMARK_DIRECTORY]
+    command = cluster.build_client_command("bench", *arguments.workload, *options)
     with tempfile.TemporaryFile() as output:
         with subprocess.Popen(command, stdout=output) as benchmark:
             while benchmark.poll() is None:
@@ -81,6 +103,9 @@ def run_benchmark(cluster: Cluster, arguments: argparse.Namespace) -> dict[str, 
     deadline = time.monotonic() + arguments.idle_seconds
     while time.monotonic() < deadline:
         add_sample()
+    write_bytes = report["write_bytes_per_second"] / max(report["writes_per_second"], 1)
+    for sample in samples:
+        sample["retained_bytes"] = sample["file_bytes"] + sample["version_count"] * write_bytes
     return {"report": report, "samples": samples}
 
 
@@ -104,9 +129,11 @@ def print_summary(report: dict[str, Any], samples: list[Sample]) -> None:
     total_bytes = samples[-1]["ingested_bytes"]
     steady = [item for item in samples if total_bytes / 2 <= item["ingested_bytes"] < total_bytes]
     growth = {key: steady[-1][key] - steady[0][key] for key in steady[0]}
-    for key in ["put_bytes", "written_bytes"]:
+    for key in ["put_bytes", "written_bytes", "device_written_bytes"]:
         print(f"{key} per node and user byte: {growth[key] / growth['ingested_bytes']:.2f}")
-    levels = ["used_bytes", "live_piece_bytes", "piece_count", "live_piece_count", "resident_bytes"]
+    ratios = [item["used_bytes"] / item["retained_bytes"] for item in [*steady, samples[-1]]]
+    print(f"used_bytes per retained byte: peak {max(ratios[:-1]):.2f}, final {ratios[-1]:.2f}")
+    levels = ["used_bytes", "live_piece_bytes", "retained_bytes", "piece_count", "resident_bytes"]
     print("peak:", format_sample({key: max(item[key] for item in steady) for key in levels}))
     print("final:", format_sample({key: samples[-1][key] for key in levels}))
 

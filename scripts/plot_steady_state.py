@@ -30,12 +30,13 @@ def plot_series(
 
 
 def plot_result(result: dict[str, Any], output_path: Path) -> None:
-    samples, seconds = result["samples"], result["report"]["time_series"]
+    samples, seconds = result["samples"], result["report"]["time_series"][:-1]
     figure, grid = pyplot.subplots(2, 2, figsize=(11, 6.5), layout="constrained")
     disk, memory, fragments, latency = grid.flat
     for axes, label, key in [
         (disk, "segment files", "used_bytes"),
         (disk, "live pieces", "live_piece_bytes"),
+        (disk, "retained versions", "retained_bytes"),
         (memory, "largest node", "resident_bytes"),
     ]:
         plot_series(axes, label, ((item["second"], item[key] / 1e9) for item in samples), max)
