@@ -16,6 +16,7 @@ pub(crate) fn list_problems(
     let mut problems = Vec::new();
     for node in nodes {
         add_node_problems(&mut problems, node, nodes);
+        problems.extend(describe_lagging_replicas(node, raft_groups));
     }
     add_raft_problems(&mut problems, raft_groups);
     add_storage_problems(&mut problems, storage_groups);
@@ -37,6 +38,9 @@ fn add_node_problems(problems: &mut Vec<String>, node: &NodeStatus, nodes: &[Nod
         ));
     }
     let Some(storage) = &node.storage else { return };
+    if !storage.has_rejoined {
+        problems.push(format!("{name} has not rejoined its storage groups."));
+    }
     if storage.corrupt_piece_count > 0 {
         let piece_count = storage.corrupt_piece_count;
         problems.push(format!("{name} has {piece_count} corrupt pieces that await repair."));
@@ -44,6 +48,16 @@ fn add_node_problems(problems: &mut Vec<String>, node: &NodeStatus, nodes: &[Nod
     if storage.free_bytes < (storage.free_bytes + storage.used_bytes) / 100 * LOW_SPACE_PERCENT {
         problems.push(format!("{name} has less than {LOW_SPACE_PERCENT}% of its space free."));
     }
+}
+
+/// Such a replica may lack commits, so its group cannot afford to lose another disk.
+fn describe_lagging_replicas(node: &NodeStatus, groups: &[RaftGroupStatus]) -> Option<String> {
+    let lagging = groups.iter().filter(|group| {
+        let is_expected = node.is_up && group.is_available() && group.members.contains(&node.name);
+        is_expected && !node.find_replica(group.id).is_some_and(|replica| replica.is_caught_up)
+    });
+    let ids = lagging.map(|group| group.id.to_string()).collect::<Vec<_>>().join(", ");
+    (!ids.is_empty()).then(|| format!("{} has not caught up in the Raft groups {ids}.", node.name))
 }
 
 fn add_raft_problems(problems: &mut Vec<String>, groups: &[RaftGroupStatus]) {

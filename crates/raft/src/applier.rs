@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
+use piecelog_runtime::watch::read_watch;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::driver::Event;
@@ -78,7 +79,7 @@ fn publish_position<S: StateMachine>(replica: &SharedReplica<S>, position: LogPo
     replica.applied_index.send_replace(position.index);
     let elected =
         Leadership { term: position.term, leader: Some(replica.host.node), is_leading: false };
-    if *replica.leadership.borrow() == elected {
+    if read_watch(&replica.leadership) == elected {
         replica.leadership.send_modify(|current| current.is_leading |= *current == elected);
     }
 }

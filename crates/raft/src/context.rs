@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
@@ -19,6 +20,9 @@ use crate::driver::Event;
 use crate::message::{Envelope, FetchSnapshotFrame};
 use crate::snapshot::{SnapshotDirectory, SnapshotFile};
 use crate::wal::WriteAheadLog;
+
+/// A driver publishes its status at every tick, so an older one means that it hangs.
+const MAX_STATUS_AGE: Duration = Duration::from_secs(5);
 
 pub(crate) struct HostContext {
     pub environment: Environment,
@@ -38,7 +42,8 @@ pub(crate) struct HostContext {
 pub(crate) struct DriverHandle {
     pub envelopes: mpsc::Sender<Envelope>,
     pub events: mpsc::UnboundedSender<Event>,
-    pub status: Mutex<ReplicaStatus>,
+    /// The last published status, and its time.
+    pub status: Mutex<(ReplicaStatus, Instant)>,
     pub snapshot_file: Mutex<Option<SnapshotFile>>,
 }
 
@@ -46,6 +51,15 @@ impl DriverHandle {
     /// Drops `event` if the driver has stopped.
     pub fn send_event(&self, event: Event) {
         drop(self.events.send(event));
+    }
+
+    /// A replica whose driver hangs takes no part in its group, whatever it last published.
+    fn report_status(&self) -> ReplicaStatus {
+        let (status, publication_time) = self.status.lock().clone();
+        if publication_time.elapsed() <= MAX_STATUS_AGE {
+            return status;
+        }
+        ReplicaStatus { leader: None, is_caught_up: false, ..status }
     }
 }
 
@@ -60,7 +74,7 @@ impl HostContext {
     }
 
     pub fn list_replica_statuses(&self) -> Vec<ReplicaStatus> {
-        self.drivers.read().values().map(|driver| driver.status.lock().clone()).collect()
+        self.drivers.read().values().map(|driver| driver.report_status()).collect()
     }
 
     /// Drops `envelope` if its group is not open or has a full queue. Raft repeats lost messages.
@@ -86,5 +100,26 @@ impl HostContext {
             driver.send_event(Event::SnapshotUnreadable);
             RpcError::Refused(error.to_string())
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_driver_that_stops_ticking_is_not_reported_as_caught_up() {
+        let leader = Some(NodeId(1));
+        let status = ReplicaStatus { leader, is_caught_up: true, ..ReplicaStatus::default() };
+        let driver = DriverHandle {
+            envelopes: mpsc::channel(1).0,
+            events: mpsc::unbounded_channel().0,
+            status: Mutex::new((status, Instant::now())),
+            snapshot_file: Mutex::default(),
+        };
+        assert!(driver.report_status().is_caught_up);
+        tokio::time::sleep(2 * MAX_STATUS_AGE).await;
+        let status = driver.report_status();
+        assert_eq!((status.leader, status.is_caught_up), (None, false));
     }
 }

@@ -124,7 +124,7 @@ pub(crate) async fn start_replica<S: StateMachine>(
     let handle = Arc::new(DriverHandle {
         envelopes: envelope_sender,
         events: event_sender,
-        status: Mutex::default(),
+        status: Mutex::new((ReplicaStatus::default(), Instant::now())),
         snapshot_file: Mutex::default(),
     });
     let mut driver = Driver::new(host.clone(), witness, group, handle.clone(), initial);
@@ -321,7 +321,7 @@ impl<S: StateMachine> Driver<S> {
                 .all(|voter| voter == self.host.node || self.witness.is_witnessed_by(voter)),
             awaited_nodes: self.list_awaited_nodes(),
         };
-        *self.replica.driver.status.lock() = status;
+        *self.replica.driver.status.lock() = (status, Instant::now());
     }
 }
 

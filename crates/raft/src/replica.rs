@@ -3,15 +3,17 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use parking_lot::{Mutex, RwLock, RwLockReadGuard, RwLockWriteGuard};
+use parking_lot::{Mutex, RwLock, RwLockWriteGuard};
 use piecelog_proto::consensus::ReplicaStatus;
 use piecelog_proto::{GroupId, NodeId, RpcError, codec, format_error};
+use piecelog_runtime::watch::read_watch;
 use tokio::sync::{oneshot, watch};
 
 use crate::StateMachine;
 use crate::context::{DriverHandle, HostContext};
 use crate::driver::Event;
 use crate::requests::{Completion, Refusal, RequestQueue};
+use crate::state_guard::StateGuard;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Leadership {
@@ -35,10 +37,8 @@ pub(crate) struct SharedReplica<S: StateMachine> {
 }
 
 impl<S: StateMachine> SharedReplica<S> {
-    /// Releases the lock before it returns. A second `borrow` within the caller's statement would
-    /// deadlock with a waiting applier.
     pub fn get_applied_index(&self) -> u64 {
-        *self.applied_index.borrow()
+        read_watch(&self.applied_index)
     }
 
     /// Returns how many more bytes may wait to be logged or applied.
@@ -101,8 +101,8 @@ impl<S: StateMachine> Replica<S> {
     }
 
     /// Returns the applied state. No command is applied while the guard exists.
-    pub fn read_state(&self) -> RwLockReadGuard<'_, S> {
-        self.0.state.read()
+    pub fn read_state(&self) -> StateGuard<'_, S> {
+        StateGuard::acquire(&self.0.state)
     }
 
     /// Gives access to the unreplicated parts of the state.
@@ -116,11 +116,11 @@ impl<S: StateMachine> Replica<S> {
 
     /// Returns the status as of the last tick or membership change.
     pub fn get_status(&self) -> ReplicaStatus {
-        self.0.driver.status.lock().clone()
+        self.0.driver.status.lock().0.clone()
     }
 
     pub fn get_leadership(&self) -> Leadership {
-        *self.0.leadership.borrow()
+        read_watch(&self.0.leadership)
     }
 
     pub fn watch_leadership(&self) -> watch::Receiver<Leadership> {

@@ -9,6 +9,7 @@ use parking_lot::{Mutex, RwLock};
 use piecelog_proto::cluster::{ClusterMap, Endpoint};
 use piecelog_proto::membership::GetMapUpdate;
 use piecelog_proto::{Error, ErrorKind, GroupId, NodeId, Result, RpcError, format_error};
+use piecelog_runtime::watch::read_watch;
 use rustc_hash::FxHashMap;
 use tokio::sync::watch;
 use tokio::time::Instant;
@@ -56,7 +57,7 @@ impl ClusterRouter {
     }
 
     pub fn get_map(&self) -> Arc<ClusterMap> {
-        self.0.map.borrow().clone()
+        read_watch(&self.0.map)
     }
 
     pub fn subscribe_map(&self) -> watch::Receiver<Arc<ClusterMap>> {
@@ -64,7 +65,7 @@ impl ClusterRouter {
     }
 
     pub fn get_endpoint(&self, node: NodeId) -> Option<Endpoint> {
-        self.0.map.borrow().get_endpoint(node)
+        self.get_map().get_endpoint(node)
     }
 
     /// Adopts `map` if it is newer than the current one, and returns whether it was.

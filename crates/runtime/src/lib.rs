@@ -10,6 +10,7 @@ mod file_system;
 mod network;
 mod system;
 mod task;
+pub mod watch;
 
 pub use environment::{Environment, Platform};
 pub use file_system::{DiskSpace, File, FileMetadata, FileSystem, OpenMode};

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use piecelog_runtime::watch::read_watch;
 use tokio::sync::watch;
 
 use self::inode::Inode;
@@ -144,7 +145,7 @@ impl Disk {
 
     /// Returns the number of operations that have started.
     pub fn count_operations(&self) -> u64 {
-        *self.operation_count.borrow()
+        read_watch(&self.operation_count)
     }
 
     /// Waits until `count` operations have started, so that a test can cut power at each step.

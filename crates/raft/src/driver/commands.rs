@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use piecelog_proto::{NodeId, RpcError, codec};
+use piecelog_runtime::watch::read_watch;
 use raft::ReadState;
 use tokio::time::Instant;
 
@@ -61,7 +62,7 @@ impl<T> LeaderRequests<T> {
 
 impl<S: StateMachine> Driver<S> {
     pub(super) fn update_leadership(&mut self) {
-        let published = *self.replica.leadership.borrow();
+        let published = read_watch(&self.replica.leadership);
         let (term, leader) = (self.node.raft.term, self.get_leader());
         if (published.term, published.leader) != (term, leader) {
             if self.is_leader() {

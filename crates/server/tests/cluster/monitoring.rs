@@ -1,7 +1,9 @@
 //! The HTTP endpoints for metrics and health.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
+use piecelog_admin::collect_cluster_status;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::fixture::{TestCluster, run_cluster, wait_until_resolved};
@@ -58,5 +60,28 @@ fn a_node_without_a_majority_is_live_but_not_ready() {
         .await;
         assert!(fetch_page(cluster, "/health/live").await.starts_with("HTTP/1.1 200"));
         cluster.start_nodes(1..3).await;
+    });
+}
+
+#[test]
+fn the_status_is_not_healthy_while_a_reachable_replica_lags() {
+    run_cluster(3, async |cluster, client| {
+        let hosts = Vec::from_iter(cluster.machines.iter().map(|node| node.host().to_owned()));
+        let network = cluster.simulation.network.clone();
+        let set_blocked = |is_blocked| {
+            hosts[..2].iter().for_each(|host| network.set_link_blocked(&hosts[2], host, is_blocked))
+        };
+        cluster.shut_down_node(2).await;
+        set_blocked(true);
+        cluster.start_nodes([2]).await;
+        tokio::time::sleep(Duration::from_secs(5)).await;
+        let problems = collect_cluster_status(client).await.problems.concat();
+        assert!(
+            problems.contains("not caught up") && problems.contains("not rejoined"),
+            "{problems}"
+        );
+
+        set_blocked(false);
+        wait_until_resolved(async || collect_cluster_status(client).await.problems.pop()).await;
     });
 }
