@@ -26,6 +26,8 @@ pub struct ClientOptions {
     pub max_concurrent_windows: usize,
     /// Two spans of a piece are fetched as one fragment if at most this many bytes separate them.
     pub max_gap_bytes: u32,
+    /// From this size on, the client alone verifies a fragment, so that a node need not copy it.
+    pub min_zero_copy_bytes: u32,
     /// No upload or fetch is repeated on other nodes before it has taken this long.
     pub min_hedge_delay: Duration,
     /// How long a settled sequence waits for a request to carry it before it is sent by itself.
@@ -44,6 +46,7 @@ impl Default for ClientOptions {
             read_window_bytes: 4 << 20,
             max_concurrent_windows: 8,
             max_gap_bytes: 4096,
+            min_zero_copy_bytes: 64 << 10,
             min_hedge_delay: Duration::from_millis(20),
             min_relay_node_count: PoolOptions::default().min_relay_node_count,
             settlement_delay: Duration::from_secs(2),

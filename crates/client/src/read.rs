@@ -9,6 +9,7 @@ mod layout;
 mod overlay;
 mod pin;
 mod snapshot;
+mod verification;
 mod window;
 
 use std::time::Duration;

@@ -15,6 +15,10 @@ pub fn compute_chunk_checksums(piece_data: &[u8]) -> ChunkChecksums {
     piece_data.chunks(CHUNK_BYTES).map(compute_checksum).collect()
 }
 
+pub fn verify_chunks(data: &[u8], checksums: &[u32]) -> bool {
+    data.chunks(CHUNK_BYTES).map(compute_checksum).eq(checksums.iter().copied())
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

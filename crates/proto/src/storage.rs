@@ -11,6 +11,7 @@ define_methods! {
     400, Writer: UploadPiece => ();
     401, Reader: FetchFragments => Vec<FragmentStatus>;
     402, Reader: GetStorageStatus => StorageStatus;
+    410, Reader: FetchUnverified => Vec<FragmentStatus>;
 }
 
 /// Stores the frame's payload as a piece. Success means that it is durable on the recipient under
@@ -37,7 +38,14 @@ pub struct FetchFragments {
     pub fragments: Vec<Fragment>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// Like [`FetchFragments`], but a fragment of at least `min_length` bytes may be `Unverified`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FetchUnverified {
+    pub fragments: Vec<Fragment>,
+    pub min_length: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FragmentStatus {
     /// `checksum` covers the returned bytes. The node computes it from the buffer that it verifies
     /// against the writer's chunk checksums, so the bytes are never unprotected.
@@ -47,6 +55,13 @@ pub enum FragmentStatus {
     /// The node lacks the piece, which proves nothing about other members.
     NotFound,
     Corrupt,
+    /// The payload has the `length` bytes of the whole chunks that the fragment touches, and these
+    /// are the writer's checksums. A mismatch does not prove corruption, because the node may have
+    /// reused the space while it was sending. [`FetchFragments`] decides that.
+    Unverified {
+        length: u32,
+        checksums: ChunkChecksums,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

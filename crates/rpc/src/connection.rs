@@ -25,6 +25,7 @@ use crate::Payload;
 use crate::frame::{FrameHeader, InboundFrame, MAX_FRAME_BYTES, OutboundFrame, read_frame};
 use crate::handshake::HandshakeError;
 use crate::send_queue::SendQueue;
+use crate::shared_stream::SharedStream;
 
 /// Silence is counted in ticks, not elapsed time, so that a pause of this process does not count.
 const KEEPALIVE_TICK: Duration = Duration::from_secs(2);
@@ -32,6 +33,8 @@ const KEEPALIVE_TICK: Duration = Duration::from_secs(2);
 const IDLE_TICK_COUNT: u32 = 15;
 /// A connection fails after this many silent ticks that follow a sent frame.
 const TIMEOUT_TICK_COUNT: u32 = 5;
+/// After a response of this size, its caller runs first, while the data is in the CPU cache.
+const LARGE_PAYLOAD_BYTES: usize = 256 << 10;
 
 type Response = Result<InboundFrame, RpcError>;
 
@@ -122,11 +125,11 @@ impl Connection {
 
     /// Transfers frames until the stream fails.
     pub(crate) async fn transfer_frames(&self, stream: Box<dyn Stream>) -> io::Error {
-        let (reader, writer) = tokio::io::split(stream);
+        let stream = SharedStream::new(stream);
         let Err(error) = tokio::select! {
             biased;
-            result = self.queue.run_writer(writer) => result,
-            result = self.receive_responses(reader) => result,
+            result = self.queue.run_writer(&stream) => result,
+            result = self.receive_responses(&stream) => result,
             result = self.monitor_liveness() => result,
         };
         error
@@ -159,13 +162,21 @@ impl Connection {
     ) -> io::Result<Infallible> {
         loop {
             let frame = read_frame(&mut reader, MAX_FRAME_BYTES).await?;
-            let mut state = self.state.lock();
-            (state.is_unanswered, state.silent_tick_count) = (false, 0);
-            let sender = state.pending_calls.remove(&frame.header.call_id);
-            drop(state);
-            if let Some(sender) = sender {
-                let _ = sender.send(Ok(frame));
+            let is_large = frame.payload.len() >= LARGE_PAYLOAD_BYTES;
+            self.deliver_response(frame);
+            if is_large {
+                tokio::task::yield_now().await;
             }
+        }
+    }
+
+    fn deliver_response(&self, frame: InboundFrame) {
+        let mut state = self.state.lock();
+        (state.is_unanswered, state.silent_tick_count) = (false, 0);
+        let sender = state.pending_calls.remove(&frame.header.call_id);
+        drop(state);
+        if let Some(sender) = sender {
+            let _ = sender.send(Ok(frame));
         }
     }
 

@@ -17,6 +17,7 @@ use bytes::{Buf, BufMut, Bytes};
 use piecelog_proto::checksum::compute_checksum;
 use piecelog_proto::limits::{MAX_BODY_BYTES, MAX_PAYLOAD_BYTES};
 use piecelog_proto::{NodeId, Result, codec, format_error};
+use piecelog_runtime::DataSource;
 use serde::Serialize;
 use smallvec::SmallVec;
 use tokio::io::{AsyncRead, AsyncReadExt};
@@ -28,23 +29,33 @@ pub(crate) const KEEPALIVE_METHOD: u16 = 0;
 
 /// Bulk data that is sent without being copied, and received as one buffer.
 #[derive(Clone, Debug, Default)]
-pub struct Payload(SmallVec<[Bytes; 1]>);
+pub struct Payload(SmallVec<[DataSource; 1]>);
 
 impl Payload {
+    pub(crate) fn list_sources(&self) -> &[DataSource] {
+        &self.0
+    }
+
     fn len(&self) -> usize {
-        self.0.iter().map(Bytes::len).sum()
+        self.0.iter().map(DataSource::count_bytes).sum()
     }
 }
 
 impl From<Bytes> for Payload {
     fn from(buffer: Bytes) -> Self {
-        Self(SmallVec::from_buf([buffer]))
+        Self(SmallVec::from_buf([DataSource::Memory(buffer)]))
     }
 }
 
 impl From<Vec<Bytes>> for Payload {
     fn from(buffers: Vec<Bytes>) -> Self {
-        Self(buffers.into())
+        Self(buffers.into_iter().map(DataSource::Memory).collect())
+    }
+}
+
+impl FromIterator<DataSource> for Payload {
+    fn from_iter<T: IntoIterator<Item = DataSource>>(sources: T) -> Self {
+        Self(sources.into_iter().collect())
     }
 }
 
@@ -58,8 +69,8 @@ pub(crate) struct FrameHeader {
 pub(crate) struct OutboundFrame {
     pub(crate) call_id: u64,
     pub(crate) length: usize,
-    header_and_body: Vec<u8>,
-    payload: Payload,
+    pub(crate) header_and_body: Vec<u8>,
+    pub(crate) payload: Payload,
 }
 
 impl OutboundFrame {
@@ -93,11 +104,6 @@ impl OutboundFrame {
 
     pub(crate) fn encode_keepalive() -> Self {
         Self::encode(FrameHeader::default(), &(), Payload::default()).expect("the frame is empty")
-    }
-
-    pub(crate) fn list_buffers(&self) -> impl Iterator<Item = &[u8]> {
-        let payload = self.payload.0.iter().map(|buffer| &buffer[..]);
-        std::iter::once(&self.header_and_body[..]).chain(payload)
     }
 }
 

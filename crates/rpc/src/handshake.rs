@@ -8,9 +8,9 @@ use piecelog_proto::{ClusterId, FORMAT_VERSION, Role, RpcError, codec};
 use piecelog_runtime::Stream;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use tokio::io::AsyncWriteExt;
 
 use crate::frame::{FrameHeader, OutboundFrame, read_frame};
-use crate::send_queue::write_frames;
 use crate::{Authenticator, Payload, Peer, Secret};
 
 /// The limit for a frame from a peer that has not authenticated yet.
@@ -86,7 +86,8 @@ pub(crate) async fn send_handshake_result(
 
 async fn write_message(stream: &mut impl Stream, message: &impl Serialize) -> io::Result<()> {
     let frame = OutboundFrame::encode(FrameHeader::default(), message, Payload::default());
-    write_frames(stream, &[frame.map_err(io::Error::other)?]).await
+    stream.write_all(&frame.map_err(io::Error::other)?.header_and_body).await?;
+    stream.flush().await
 }
 
 async fn read_message<T: DeserializeOwned>(stream: &mut impl Stream) -> io::Result<T> {

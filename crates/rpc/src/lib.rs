@@ -18,6 +18,7 @@ mod responder;
 mod router;
 mod send_queue;
 mod server;
+mod shared_stream;
 mod statistics;
 mod tls;
 

@@ -2,14 +2,13 @@
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
-use std::io::{self, IoSlice};
+use std::io;
 
 use parking_lot::Mutex;
-use smallvec::SmallVec;
-use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tokio::sync::Notify;
 
 use crate::frame::OutboundFrame;
+use crate::shared_stream::SharedStream;
 
 /// The writer takes waiting frames until it has this many bytes. The rest can still be withdrawn.
 const WRITE_BATCH_BYTES: usize = 256 << 10;
@@ -63,10 +62,7 @@ impl SendQueue {
     }
 
     /// Writes frames as they arrive, with one system call for all that are waiting.
-    pub(crate) async fn run_writer(
-        &self,
-        mut writer: impl AsyncWrite + Unpin,
-    ) -> io::Result<Infallible> {
+    pub(crate) async fn run_writer(&self, stream: &SharedStream) -> io::Result<Infallible> {
         let mut batch = Vec::new();
         loop {
             self.take_batch(&mut batch);
@@ -74,7 +70,7 @@ impl SendQueue {
                 self.frame_added.notified().await;
                 continue;
             }
-            write_frames(&mut writer, &batch).await?;
+            stream.write_frames(&batch).await?;
             batch.clear();
             self.batch_written.notify_one();
         }
@@ -90,20 +86,4 @@ impl SendQueue {
             batch.push(frame);
         }
     }
-}
-
-pub(crate) async fn write_frames(
-    writer: &mut (impl AsyncWrite + Unpin),
-    frames: &[OutboundFrame],
-) -> io::Result<()> {
-    let mut slices: SmallVec<[IoSlice<'_>; 8]> =
-        frames.iter().flat_map(OutboundFrame::list_buffers).map(IoSlice::new).collect();
-    let mut remaining = &mut slices[..];
-    while !remaining.is_empty() {
-        match writer.write_vectored(remaining).await? {
-            0 => return Err(io::ErrorKind::WriteZero.into()),
-            byte_count => IoSlice::advance_slices(&mut remaining, byte_count),
-        }
-    }
-    writer.flush().await
 }

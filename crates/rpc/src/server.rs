@@ -20,6 +20,7 @@ use crate::frame::{KEEPALIVE_METHOD, MAX_FRAME_BYTES, OutboundFrame, read_frame}
 use crate::handshake::{HandshakeError, receive_hello, send_handshake_result};
 use crate::responder::ResponseChannel;
 use crate::send_queue::SendQueue;
+use crate::shared_stream::SharedStream;
 use crate::tls::ServerTransport;
 use crate::{Authenticator, NodeCertificate, Peer, Router};
 
@@ -198,7 +199,7 @@ impl Shared {
     }
 
     async fn serve_session(&self, session: Session<'_>) {
-        let (reader, writer) = tokio::io::split(session.stream);
+        let stream = SharedStream::new(session.stream);
         let queue = Arc::new(SendQueue::default());
         let has_received = AtomicBool::new(true);
         let monitor_liveness = async {
@@ -209,8 +210,8 @@ impl Shared {
         };
         let Err(error) = tokio::select! {
             biased;
-            result = queue.run_writer(writer) => result,
-            result = self.receive_requests(reader, &session.peer, &queue, &has_received) => result,
+            result = queue.run_writer(&stream) => result,
+            result = self.receive_requests(&stream, &session.peer, &queue, &has_received) => result,
             result = monitor_liveness => result,
         };
         if error.kind() == io::ErrorKind::InvalidData {

@@ -4,6 +4,7 @@
 //! complete. So may a creation, rename or removal without [`FileSystem::sync_directory`].
 
 use std::io;
+use std::os::fd::BorrowedFd;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -65,6 +66,19 @@ pub trait File: Send + Sync {
     /// Reads `length` bytes at `offset`, or fewer at the end of the file.
     async fn read_at(&self, offset: u64, length: usize) -> io::Result<Bytes> {
         Ok(self.read_ranges(&[(offset, length)]).await?.remove(0))
+    }
+
+    /// Waits until each `(offset, length)` is in the page cache, if there is one.
+    async fn load_ranges(&self, _ranges: &[(u64, usize)]) -> io::Result<()> {
+        Ok(())
+    }
+
+    /// Makes reads through this handle fetch only the requested ranges from the disk.
+    fn disable_readahead(&self) {}
+
+    /// Returns `None` unless this is a file of the operating system.
+    fn get_descriptor(&self) -> Option<BorrowedFd<'_>> {
+        None
     }
 
     /// Performs [`File::write_at`] and then [`File::sync`].

@@ -6,6 +6,7 @@
 
 pub mod control_file;
 mod environment;
+mod file_range;
 mod file_system;
 mod network;
 mod system;
@@ -13,6 +14,8 @@ mod task;
 pub mod watch;
 
 pub use environment::{Environment, Platform};
+pub use file_range::{DataSource, FileRange};
 pub use file_system::{DiskSpace, File, FileMetadata, FileSystem, OpenMode};
 pub use network::{Listener, Network, Stream};
+pub use system::network::poll_send_file;
 pub use task::Task;

@@ -1,8 +1,9 @@
 //! The platform of a real process: Tokio and the operating system.
 #![expect(clippy::disallowed_methods, reason = "this module implements the injected interfaces")]
 
+mod file_read;
 mod file_system;
-mod network;
+pub(crate) mod network;
 
 use std::time::SystemTime;
 

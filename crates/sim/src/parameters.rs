@@ -79,6 +79,7 @@ pub(crate) fn generate_client_options(random: &Random) -> ClientOptions {
         max_concurrent_uploads: random.choose_value(&[2, 16]),
         read_window_bytes: random.choose_value(&[8 << 10, 4 << 20]),
         max_gap_bytes: random.choose_value(&[0, 4096]),
+        min_zero_copy_bytes: random.choose_value(&[500, u32::MAX]),
         settlement_delay: Duration::from_millis(random.choose_value(&[100, 2000])),
         min_relay_node_count: random.choose_value(&[0, 64]),
         ..ClientOptions::default()

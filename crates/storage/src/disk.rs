@@ -93,6 +93,8 @@ impl Disk {
             return Ok(file.clone());
         }
         let file = self.directory.open_segment_file(sequence).await?;
+        // The neighbors of a piece belong to other ranges, or are read from other replicas.
+        file.disable_readahead();
         let mut cache = self.file_cache.lock();
         if cache.files.insert(sequence, file.clone()).is_none() {
             cache.insertion_order.push_back(sequence);

@@ -22,6 +22,7 @@ mod reader;
 mod record;
 mod recovery;
 mod store;
+mod unverified_reader;
 mod writer;
 
 pub use options::StoreOptions;

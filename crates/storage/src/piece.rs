@@ -1,7 +1,7 @@
 //! A piece and its metadata.
 
 use bytes::Bytes;
-use piecelog_proto::checksum::{CHUNK_BYTES, ChunkChecksums, compute_checksum};
+use piecelog_proto::checksum::{ChunkChecksums, verify_chunks};
 use piecelog_proto::limits::MAX_PIECE_BYTES;
 use piecelog_proto::{PieceId, Result, StorageGroupId, format_error};
 use serde::{Deserialize, Serialize};
@@ -59,8 +59,4 @@ impl Piece {
             digest: self.checksums.iter().fold(0, mix),
         }
     }
-}
-
-pub(crate) fn verify_chunks(data: &[u8], checksums: &[u32]) -> bool {
-    data.chunks(CHUNK_BYTES).map(compute_checksum).eq(checksums.iter().copied())
 }

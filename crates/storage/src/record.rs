@@ -7,11 +7,11 @@ use std::ops::Range;
 
 use bytes::{BufMut, Bytes, BytesMut};
 use piecelog_proto::PieceId;
-use piecelog_proto::checksum::{CHUNK_BYTES, ChunkChecksums, compute_checksum};
+use piecelog_proto::checksum::{CHUNK_BYTES, ChunkChecksums, compute_checksum, verify_chunks};
 use serde::{Deserialize, Serialize};
 
 use crate::index::{Location, SegmentId, StoredPiece};
-use crate::piece::{Piece, PieceInfo, verify_chunks};
+use crate::piece::{Piece, PieceInfo};
 
 const CHECKSUM_BYTES: usize = size_of::<u32>();
 /// An upper bound on the encoded size of a [`PieceInfo`] or [`FooterEntry`] within a list.
@@ -91,10 +91,13 @@ pub(crate) fn encode_records(pieces: &[Piece]) -> Vec<Bytes> {
 
 /// Verifies the content of the two ranges that [`locate_chunks`] returns.
 pub(crate) fn decode_chunks(id: PieceId, checksums: &[u8], data: Bytes) -> Option<VerifiedChunks> {
-    let mask = compute_mask(id);
-    let checksums: ChunkChecksums =
-        checksums.as_chunks().0.iter().map(|&bytes| u32::from_le_bytes(bytes) ^ mask).collect();
+    let checksums = decode_checksums(id, checksums);
     verify_chunks(&data, &checksums).then_some(VerifiedChunks { checksums, data })
+}
+
+pub(crate) fn decode_checksums(id: PieceId, stored: &[u8]) -> ChunkChecksums {
+    let mask = compute_mask(id);
+    stored.as_chunks().0.iter().map(|&bytes| u32::from_le_bytes(bytes) ^ mask).collect()
 }
 
 fn compute_mask(id: PieceId) -> u32 {

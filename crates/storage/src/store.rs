@@ -6,17 +6,19 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
+use futures::future::{try_join, try_join_all};
 use parking_lot::MutexGuard;
 use piecelog_proto::checksum::{CHUNK_BYTES, compute_checksum};
 use piecelog_proto::storage::{Fragment, FragmentStatus};
 use piecelog_proto::{PieceId, Result, RpcError, StorageGroupId, format_error};
-use piecelog_runtime::{Environment, Task};
+use piecelog_runtime::{DataSource, Environment, Task};
 
 use crate::catalog::{ITEMS_PER_LOCK, SegmentState, SharedCatalog, count_used_bytes};
 use crate::cleaner::Cleaner;
 use crate::disk::Disk;
 use crate::reader::{ReadError, SpanRead, read_pieces, read_spans};
 use crate::recovery::recover_disk;
+use crate::unverified_reader::open_span;
 use crate::writer::Writers;
 use crate::{Piece, PieceError, PieceInfo, StoreOptions};
 
@@ -125,6 +127,35 @@ impl PieceStore {
         Ok((statuses, buffers.into_iter().flatten().collect()))
     }
 
+    /// Like [`Self::read_fragments`], but fragments of at least `min_length` bytes stay in their
+    /// files, and are `Unverified`.
+    pub async fn open_fragments(
+        &self,
+        fragments: &[Fragment],
+        min_length: u32,
+    ) -> Result<(Vec<FragmentStatus>, Vec<DataSource>)> {
+        let is_large = |fragment: &Fragment| fragment.length >= min_length;
+        let (large, small): (Vec<_>, Vec<_>) = fragments.iter().copied().partition(is_large);
+        let large = try_join_all(large.into_iter().map(|fragment| self.open_fragment(fragment)));
+        let (large, small) = try_join(large, self.read_fragments(&small)).await?;
+        let (mut large, mut small) = (large.into_iter(), attach_buffers(small));
+        let (statuses, sources): (_, Vec<_>) = (fragments.iter())
+            .filter_map(|fragment| if is_large(fragment) { large.next() } else { small.next() })
+            .unzip();
+        Ok((statuses, sources.into_iter().flatten().collect()))
+    }
+
+    async fn open_fragment(&self, fragment: Fragment) -> Result<OpenedFragment> {
+        if let Some(read) = self.locate_fragment(fragment)?
+            && let Some((checksums, range)) = open_span(&self.catalog, read).await
+        {
+            let status = FragmentStatus::Unverified { length: range.length as u32, checksums };
+            return Ok((status, Some(DataSource::File(range))));
+        }
+        let mut results = attach_buffers(self.read_fragments(&[fragment]).await?);
+        Ok(results.next().expect("each fragment has a status"))
+    }
+
     fn locate_fragment(&self, fragment: Fragment) -> Result<Option<SpanRead>> {
         let Fragment { piece: id, offset, length } = fragment;
         let Some(piece) = self.catalog.lock().index().get(id) else { return Ok(None) };
@@ -221,4 +252,17 @@ impl PieceStore {
             written_bytes: sum(&|disk| disk.counters.written_bytes.load(Relaxed)),
         }
     }
+}
+
+type OpenedFragment = (FragmentStatus, Option<DataSource>);
+
+/// Pairs each status of [`PieceStore::read_fragments`] with its data.
+fn attach_buffers(
+    (statuses, buffers): (Vec<FragmentStatus>, Vec<Bytes>),
+) -> impl Iterator<Item = OpenedFragment> {
+    let mut sources = buffers.into_iter().map(DataSource::Memory);
+    statuses.into_iter().map(move |status| match status {
+        FragmentStatus::Found { .. } => (status, sources.next()),
+        _ => (status, None),
+    })
 }

@@ -8,16 +8,17 @@ use std::future::poll_fn;
 use std::iter;
 
 use bytes::Bytes;
-use piecelog_proto::checksum::compute_checksum;
+use futures::future::Either;
 use piecelog_proto::cluster::ClusterMap;
 use piecelog_proto::limits::MAX_FETCH_FRAGMENTS;
-use piecelog_proto::storage::{FetchFragments, FragmentStatus};
+use piecelog_proto::storage::{FetchFragments, FetchUnverified, FragmentStatus};
 use piecelog_proto::{Error, ErrorKind, NodeId, Result, RpcError, format_error};
-use piecelog_rpc::{Call, poll_first_ready};
+use piecelog_rpc::{Call, Payload, poll_first_ready};
 use smallvec::SmallVec;
 use tokio::time::Instant;
 
 use super::layout::LocatedFragment;
+use super::verification::{FragmentError, take_fragment};
 use crate::hedge::Transfer;
 use crate::placement::compute_rank;
 use crate::session::Session;
@@ -85,6 +86,16 @@ struct FragmentState {
     open_request_count: usize,
     not_found_count: usize,
     corrupt_count: usize,
+    /// Whether an unverified fetch has failed.
+    needs_verification: bool,
+}
+
+impl FragmentState {
+    /// Lets `node` be asked again, and makes every later request a verified one.
+    fn require_verification(&mut self, node: NodeId) {
+        self.needs_verification = true;
+        self.asked_nodes.retain(|asked_node| *asked_node != node);
+    }
 }
 
 struct Batch {
@@ -94,6 +105,10 @@ struct Batch {
 }
 
 impl Batch {
+    fn new(node: NodeId) -> Self {
+        Self { node, fragment_indexes: Vec::new(), byte_count: 0 }
+    }
+
     fn is_open_for(&self, node: NodeId) -> bool {
         self.node == node
             && self.byte_count < FULL_BATCH_BYTES
@@ -108,7 +123,7 @@ impl Batch {
 struct OpenRequest<'a> {
     session: &'a Session,
     batch: Batch,
-    call: Call<FetchFragments>,
+    call: Either<Call<FetchFragments>, Call<FetchUnverified>>,
     start_time: Instant,
     hedge_time: Instant,
     is_hedge: bool,
@@ -141,16 +156,20 @@ impl<'a> Fetch<'a> {
             };
             let batch_index = batches.iter().position(|batch| batch.is_open_for(node));
             let batch_index = batch_index.unwrap_or_else(|| {
-                batches.push(Batch { node, fragment_indexes: Vec::new(), byte_count: 0 });
+                batches.push(Batch::new(node));
                 batches.len() - 1
             });
-            batches[batch_index].fragment_indexes.push(index);
-            batches[batch_index].byte_count += self.fragments[index].span.length as usize;
-            self.states[index].asked_nodes.push(node);
-            self.states[index].open_request_count += 1;
+            self.add_to_batch(index, &mut batches[batch_index]);
         }
         batches.into_iter().for_each(|batch| self.send_batch(batch, is_hedge));
         Ok(())
+    }
+
+    fn add_to_batch(&mut self, fragment_index: usize, batch: &mut Batch) {
+        batch.fragment_indexes.push(fragment_index);
+        batch.byte_count += self.fragments[fragment_index].span.length as usize;
+        self.states[fragment_index].asked_nodes.push(batch.node);
+        self.states[fragment_index].open_request_count += 1;
     }
 
     /// Prefers healthy nodes, then current members, then nodes that get a batch anyway, then the
@@ -175,10 +194,19 @@ impl<'a> Fetch<'a> {
 
     fn send_batch(&mut self, batch: Batch, is_hedge: bool) {
         let endpoint = self.map.get_endpoint(batch.node).expect("the holder is in the map");
-        let fragments = batch.fragment_indexes.iter().map(|&index| self.fragments[index].span);
-        let request = FetchFragments { fragments: fragments.collect() };
-        let pool = self.session.router.pool();
-        let call = pool.call_with_payload(&endpoint, &request, Bytes::new(), self.deadline);
+        let indexes = batch.fragment_indexes.iter();
+        let fragments: Vec<_> = indexes.clone().map(|&index| self.fragments[index].span).collect();
+        let (pool, deadline) = (self.session.router.pool(), self.deadline);
+        let min_length = self.session.options.min_zero_copy_bytes;
+        let is_verified = fragments.iter().all(|fragment| fragment.length < min_length)
+            || indexes.clone().any(|&index| self.states[index].needs_verification);
+        let call = if is_verified {
+            let request = FetchFragments { fragments };
+            Either::Left(pool.call_with_payload(&endpoint, &request, Payload::default(), deadline))
+        } else {
+            let request = FetchUnverified { fragments, min_length };
+            Either::Right(pool.call_with_payload(&endpoint, &request, Payload::default(), deadline))
+        };
         let start_time = Instant::now();
         let hedge_time =
             start_time + self.session.hedge_policy.lock().get_delay(batch.get_transfer());
@@ -198,12 +226,19 @@ impl<'a> Fetch<'a> {
 
     fn handle_response(&mut self, request: OpenRequest<'_>, response: Response) -> Result<()> {
         let OpenRequest { ref batch, start_time, is_hedge, .. } = request;
+        // A node of release 0.1 refuses unverified fetches.
+        let is_refused =
+            matches!((&request.call, &response), (Either::Right(_), Err(RpcError::Refused(_))));
         for &index in &batch.fragment_indexes {
             self.states[index].open_request_count -= 1;
+            if is_refused {
+                self.states[index].require_verification(batch.node);
+            }
         }
+        let mut repeated_indexes = Vec::new();
         match response {
             Ok((statuses, payload)) => {
-                self.accept_fragments(batch, &statuses, payload);
+                repeated_indexes = self.accept_fragments(batch, &statuses, payload);
                 let (transfer, latency) = (batch.get_transfer(), start_time.elapsed());
                 let mut policy = self.session.hedge_policy.lock();
                 // One late response must not take a node's share of a scan away for seconds.
@@ -220,27 +255,36 @@ impl<'a> Fetch<'a> {
                 self.last_error = Some(error);
             }
         }
-        self.request_fragments(batch.fragment_indexes.iter().copied(), false)
+        let indexes = batch.fragment_indexes.iter().copied();
+        self.request_fragments(indexes.filter(|index| !repeated_indexes.contains(index)), false)
     }
 
-    fn accept_fragments(&mut self, batch: &Batch, statuses: &[FragmentStatus], mut payload: Bytes) {
+    /// Returns the indexes of the fragments that the same node is asked for again. It verifies them
+    /// this time, so it learns whether it must repair them.
+    fn accept_fragments(
+        &mut self,
+        batch: &Batch,
+        statuses: &[FragmentStatus],
+        mut payload: Bytes,
+    ) -> Vec<usize> {
+        let mut repetition = Batch::new(batch.node);
         for (&index, status) in batch.fragment_indexes.iter().zip(statuses) {
             let state = &mut self.states[index];
-            match *status {
-                FragmentStatus::NotFound => state.not_found_count += 1,
-                FragmentStatus::Corrupt => state.corrupt_count += 1,
-                FragmentStatus::Found { checksum } => {
-                    let length = self.fragments[index].span.length as usize;
-                    let data = payload.split_to(length.min(payload.len()));
-                    if data.len() != length || compute_checksum(&data) != checksum {
-                        state.corrupt_count += 1;
-                    } else if state.data.is_none() {
-                        state.data = Some(data);
-                        self.missing_count -= 1;
-                    }
+            match take_fragment(self.fragments[index].span, status, &mut payload) {
+                Ok(data) => self.missing_count -= usize::from(state.data.replace(data).is_none()),
+                Err(FragmentError::NotFound) => state.not_found_count += 1,
+                Err(FragmentError::Corrupt) => state.corrupt_count += 1,
+                Err(FragmentError::Mismatch) => {
+                    state.require_verification(batch.node);
+                    self.add_to_batch(index, &mut repetition);
                 }
             }
         }
+        let repeated_indexes = repetition.fragment_indexes.clone();
+        if !repeated_indexes.is_empty() {
+            self.send_batch(repetition, false);
+        }
+        repeated_indexes
     }
 
     fn hedge_request(&mut self, request_index: usize) -> Result<()> {

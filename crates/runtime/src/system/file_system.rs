@@ -1,23 +1,20 @@
 //! Buffered files, with blocking system calls on Tokio's blocking thread pool.
 
 use std::fs;
-use std::io::{self, IoSlice, IoSliceMut};
+use std::io::{self, IoSlice};
+use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::Path;
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use bytes::{Bytes, BytesMut};
-use rustix::buffer::spare_capacity;
-use rustix::io::{ReadWriteFlags, retry_on_intr};
+use bytes::Bytes;
+use rustix::io::retry_on_intr;
 
+use super::file_read;
 use crate::{DiskSpace, File, FileMetadata, FileSystem, OpenMode};
 
-/// Up to this many bytes are read from the page cache on the calling thread, which takes less
-/// time than waking another thread.
-const MAX_INLINE_READ_BYTES: usize = 256 << 10;
-
-async fn run_system_call<T: Send + 'static>(
+pub(super) async fn run_system_call<T: Send + 'static>(
     call: impl FnOnce() -> io::Result<T> + Send + 'static,
 ) -> io::Result<T> {
     tokio::task::spawn_blocking(call).await?
@@ -112,18 +109,19 @@ impl LocalFile {
 #[async_trait]
 impl File for LocalFile {
     async fn read_ranges(&self, ranges: &[(u64, usize)]) -> io::Result<Vec<Bytes>> {
-        let mut results = Vec::with_capacity(ranges.len());
-        if ranges.iter().map(|(_, length)| length).sum::<usize>() <= MAX_INLINE_READ_BYTES {
-            results.extend(ranges.iter().map_while(|&range| read_cached_range(&self.0, range)));
-        }
-        let remaining = ranges[results.len()..].to_vec();
-        if !remaining.is_empty() {
-            let read_all = |file: &fs::File| -> io::Result<Vec<Bytes>> {
-                remaining.into_iter().map(|range| read_range(file, range)).collect()
-            };
-            results.extend(self.run_on_file(read_all).await?);
-        }
-        Ok(results)
+        file_read::read_ranges(&self.0, ranges).await
+    }
+
+    async fn load_ranges(&self, ranges: &[(u64, usize)]) -> io::Result<()> {
+        file_read::load_ranges(&self.0, ranges).await
+    }
+
+    fn disable_readahead(&self) {
+        file_read::disable_readahead(&self.0);
+    }
+
+    fn get_descriptor(&self) -> Option<BorrowedFd<'_>> {
+        Some(self.0.as_fd())
     }
 
     async fn write_at(&self, offset: u64, buffers: Vec<Bytes>) -> io::Result<()> {
@@ -155,26 +153,6 @@ impl File for LocalFile {
     fn try_lock(&self) -> io::Result<()> {
         Ok(self.0.try_lock()?)
     }
-}
-
-/// Returns the range if all of it can be read without waiting for the disk.
-fn read_cached_range(file: &fs::File, (offset, length): (u64, usize)) -> Option<Bytes> {
-    let mut buffer = BytesMut::zeroed(length);
-    let slices = &mut [IoSliceMut::new(&mut buffer)];
-    let result = rustix::io::preadv2(file, slices, offset, ReadWriteFlags::NOWAIT);
-    (result == Ok(length)).then(|| buffer.freeze())
-}
-
-fn read_range(file: &fs::File, (offset, length): (u64, usize)) -> io::Result<Bytes> {
-    let mut buffer = Vec::with_capacity(length);
-    while buffer.len() < length {
-        let position = offset + buffer.len() as u64;
-        if retry_on_intr(|| rustix::io::pread(file, spare_capacity(&mut buffer), position))? == 0 {
-            break;
-        }
-    }
-    buffer.truncate(length);
-    Ok(buffer.into())
 }
 
 fn write_buffers(file: &fs::File, mut offset: u64, buffers: &[Bytes]) -> io::Result<()> {

@@ -1,11 +1,14 @@
 //! TCP sockets.
 
+use std::any::Any;
 use std::io;
+use std::task::{Context, Poll, ready};
 
 use async_trait::async_trait;
+use tokio::io::{BufReader, Interest};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
-use crate::{Listener, Network, Stream};
+use crate::{FileRange, Listener, Network, Stream};
 
 /// Thousands of workers connect at the same moment when a job starts.
 const LISTEN_BACKLOG: u32 = 16_384;
@@ -42,4 +45,33 @@ impl Listener for TcpListener {
 fn configure_stream(stream: TcpStream) -> io::Result<Box<dyn Stream>> {
     stream.set_nodelay(true)?;
     Ok(Box::new(stream))
+}
+
+/// Sends a prefix of `range` without copying it (sendfile), and returns its length. Fails with
+/// `Unsupported` unless the file is local and `stream` is an unencrypted TCP socket.
+pub fn poll_send_file(
+    stream: &dyn Stream,
+    range: &FileRange,
+    context: &mut Context<'_>,
+) -> Poll<io::Result<usize>> {
+    let (Some(socket), Some(file)) = (find_socket(stream), range.file.get_descriptor()) else {
+        return Poll::Ready(Err(io::ErrorKind::Unsupported.into()));
+    };
+    let mut offset = range.offset;
+    loop {
+        ready!(socket.poll_write_ready(context))?;
+        let send = || Ok(rustix::fs::sendfile(socket, file, Some(&mut offset), range.length)?);
+        match socket.try_io(Interest::WRITABLE, send) {
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+            result => return Poll::Ready(result),
+        }
+    }
+}
+
+/// Returns the socket to which `stream` passes its writes unchanged.
+fn find_socket(stream: &dyn Any) -> Option<&TcpStream> {
+    match stream.downcast_ref::<BufReader<Box<dyn Stream>>>() {
+        Some(reader) => find_socket(&**reader.get_ref()),
+        None => stream.downcast_ref(),
+    }
 }

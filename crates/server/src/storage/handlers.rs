@@ -12,10 +12,11 @@ use piecelog_proto::repair::{
     PiecePage, RecentPieces, VerifyPieces,
 };
 use piecelog_proto::storage::{
-    FetchFragments, FragmentStatus, GetStorageStatus, StorageStatus, UploadPiece,
+    FetchFragments, FetchUnverified, Fragment, FragmentStatus, GetStorageStatus, StorageStatus,
+    UploadPiece,
 };
 use piecelog_proto::{PieceId, Request, RpcError, format_error};
-use piecelog_rpc::{Responder, Router};
+use piecelog_rpc::{Payload, Responder, Router};
 use piecelog_storage::{Piece, PieceError};
 use tokio::sync::SemaphorePermit;
 
@@ -24,6 +25,7 @@ use super::node::StorageNode;
 pub fn register_handlers(node: &Arc<StorageNode>, router: &mut Router) {
     router.add_handler(node, upload_piece);
     add_payload_handler(router, node, fetch_fragments);
+    add_payload_handler(router, node, fetch_unverified);
     add_payload_handler(router, node, fetch_pieces);
     router.add_async_handler(node, verify_pieces);
     router.add_handler(node, |node, GetStorageStatus, _, responder| {
@@ -39,12 +41,12 @@ pub fn register_handlers(node: &Arc<StorageNode>, router: &mut Router) {
 }
 
 /// Like [`Router::add_async_handler`], for a response with a payload.
-fn add_payload_handler<R: Request, F>(
+fn add_payload_handler<R: Request, P: Into<Payload>, F>(
     router: &mut Router,
     node: &Arc<StorageNode>,
     handler: fn(Arc<StorageNode>, R) -> F,
 ) where
-    F: Future<Output = Result<(R::Response, Vec<Bytes>), RpcError>> + Send + 'static,
+    F: Future<Output = Result<(R::Response, P), RpcError>> + Send + 'static,
 {
     router.add_handler(node, move |node, request, _, responder| {
         let response = handler(node.clone(), request);
@@ -81,11 +83,27 @@ async fn fetch_fragments(
     node: Arc<StorageNode>,
     FetchFragments { fragments }: FetchFragments,
 ) -> Result<(Vec<FragmentStatus>, Vec<Bytes>), RpcError> {
+    let _permit = admit_fragments(&node, &fragments).await?;
+    Ok(node.store.read_fragments(&fragments).await?)
+}
+
+async fn fetch_unverified(
+    node: Arc<StorageNode>,
+    FetchUnverified { fragments, min_length }: FetchUnverified,
+) -> Result<(Vec<FragmentStatus>, Payload), RpcError> {
+    let _permit = admit_fragments(&node, &fragments).await?;
+    let (statuses, sources) = node.store.open_fragments(&fragments, min_length).await?;
+    Ok((statuses, sources.into_iter().collect()))
+}
+
+async fn admit_fragments<'a>(
+    node: &'a StorageNode,
+    fragments: &[Fragment],
+) -> Result<SemaphorePermit<'a>, RpcError> {
     check_limit("fragment count", fragments.len(), MAX_FETCH_FRAGMENTS)?;
     let byte_count = fragments.iter().map(|fragment| fragment.length as usize).sum();
     check_limit("total fragment length", byte_count, MAX_FETCH_BYTES)?;
-    let _permit = acquire_read_permit(&node, byte_count).await;
-    Ok(node.store.read_fragments(&fragments).await?)
+    Ok(acquire_read_permit(node, byte_count).await)
 }
 
 async fn fetch_pieces(

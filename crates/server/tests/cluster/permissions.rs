@@ -43,7 +43,7 @@ macro_rules! list_methods {
 
 /// The lowest role that may use each method number.
 const EXPECTED_ROLES: &[(u16, Role, Sender)] = list_methods! {
-    Reader: 100 130 200 201 204 205 300 301 302 304 305 306 308 321 330 401 402 500 502 710 804;
+    Reader: 100 130 200 201 204 205 300 301 302 304 305 306 308 321 330 401 402 410 500 502 710 804;
     Reader: 903 904 905 906 908 1000 1001;
     Writer: 202 203 303 320 400 900 901 902 907;
     Admin: 110 111 112 120 121 122;

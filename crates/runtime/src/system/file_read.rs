@@ -1,0 +1,105 @@
+//! Reads local files: cached data on the calling thread, and other data on the blocking pool.
+
+use std::fs;
+use std::io::{self, IoSliceMut};
+use std::num::NonZero;
+use std::sync::Arc;
+
+use bytes::{Bytes, BytesMut};
+use rustix::buffer::spare_capacity;
+use rustix::fs::{Advice, fadvise};
+use rustix::io::{ReadWriteFlags, retry_on_intr};
+
+use super::file_system::run_system_call;
+
+/// Up to this many bytes are read from the page cache on the calling thread, which takes less
+/// time than waking another thread.
+const MAX_INLINE_READ_BYTES: usize = 256 << 10;
+/// Ranges at most this far apart become one disk request. A request costs about as much as
+/// transferring this many bytes.
+const MAX_PREFETCH_GAP_BYTES: u64 = 16 << 10;
+/// One byte in this many is read to find out whether a range is cached.
+const PROBE_INTERVAL_BYTES: usize = 128 << 10;
+
+pub(super) async fn read_ranges(
+    file: &Arc<fs::File>,
+    ranges: &[(u64, usize)],
+) -> io::Result<Vec<Bytes>> {
+    let mut results = Vec::with_capacity(ranges.len());
+    if ranges.iter().map(|(_, length)| length).sum::<usize>() <= MAX_INLINE_READ_BYTES {
+        results.extend(ranges.iter().map_while(|&(offset, length)| {
+            let mut buffer = BytesMut::zeroed(length);
+            read_cached_bytes(file, offset, &mut buffer).then(|| buffer.freeze())
+        }));
+    }
+    if results.len() < ranges.len() {
+        let (file, remaining) = (file.clone(), ranges[results.len()..].to_vec());
+        let read_remaining = move || -> io::Result<Vec<Bytes>> {
+            if remaining.len() > 1 {
+                prefetch_ranges(&file, &remaining);
+            }
+            remaining.into_iter().map(|range| read_range(&file, range)).collect()
+        };
+        results.extend(run_system_call(read_remaining).await?);
+    }
+    Ok(results)
+}
+
+pub(super) async fn load_ranges(file: &Arc<fs::File>, ranges: &[(u64, usize)]) -> io::Result<()> {
+    if list_probe_offsets(ranges).all(|offset| read_cached_bytes(file, offset, &mut [0])) {
+        return Ok(());
+    }
+    let (file, ranges) = (file.clone(), ranges.to_vec());
+    run_system_call(move || {
+        prefetch_ranges(&file, &ranges);
+        list_probe_offsets(&ranges).try_for_each(|offset| read_range(&file, (offset, 1)).map(drop))
+    })
+    .await
+}
+
+pub(super) fn disable_readahead(file: &fs::File) {
+    let _ = fadvise(file, 0, None, Advice::Random);
+}
+
+fn list_probe_offsets(ranges: &[(u64, usize)]) -> impl Iterator<Item = u64> {
+    ranges.iter().flat_map(|&(offset, length)| {
+        let mut offsets = offset..offset + length as u64;
+        let last_offset = offsets.next_back();
+        offsets.step_by(PROBE_INTERVAL_BYTES).chain(last_offset)
+    })
+}
+
+/// Starts the disk reads of all `ranges`, so that they run in parallel.
+fn prefetch_ranges(file: &fs::File, ranges: &[(u64, usize)]) {
+    let get_end = |&(offset, length): &(u64, usize)| offset.saturating_add(length as u64);
+    let is_near = |left: &_, right: &(u64, usize)| {
+        right.0.checked_sub(get_end(left)).is_some_and(|gap| gap <= MAX_PREFETCH_GAP_BYTES)
+    };
+    for group in ranges.chunk_by(is_near) {
+        let (start, end) = (group[0].0, get_end(&group[group.len() - 1]));
+        // Linux truncates each hint to the device's largest request or readahead, which may be
+        // as little as the probe interval.
+        for offset in (start..end).step_by(PROBE_INTERVAL_BYTES) {
+            let _ = fadvise(file, offset, NonZero::new(end - offset), Advice::WillNeed);
+        }
+    }
+}
+
+/// Returns whether all of `buffer` could be filled without waiting for the disk.
+fn read_cached_bytes(file: &fs::File, offset: u64, buffer: &mut [u8]) -> bool {
+    let length = buffer.len();
+    let slices = &mut [IoSliceMut::new(buffer)];
+    rustix::io::preadv2(file, slices, offset, ReadWriteFlags::NOWAIT) == Ok(length)
+}
+
+fn read_range(file: &fs::File, (offset, length): (u64, usize)) -> io::Result<Bytes> {
+    let mut buffer = Vec::with_capacity(length);
+    while buffer.len() < length {
+        let position = offset + buffer.len() as u64;
+        if retry_on_intr(|| rustix::io::pread(file, spare_capacity(&mut buffer), position))? == 0 {
+            break;
+        }
+    }
+    buffer.truncate(length);
+    Ok(buffer.into())
+}
