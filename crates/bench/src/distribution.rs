@@ -22,8 +22,8 @@ const SCATTER_MULTIPLIER: u128 = 11_400_714_819_323_198_549;
 /// A log-uniform distribution of sizes, written `SIZE` or `MIN..MAX`.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct SizeDistribution {
-    min: u64,
-    max: u64,
+    pub min: u64,
+    pub max: u64,
 }
 
 impl SizeDistribution {

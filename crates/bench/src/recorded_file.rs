@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::StreamExt;
-use piecelog_client::{File, Scan, Snapshot, VersionSelector};
+use piecelog_client::{File, Scan, Snapshot, StagedData, VersionSelector};
 use piecelog_proto::publication::NewTag;
 use piecelog_proto::{ByteRange, Error, ErrorKind, Result, StridedRange, Version};
 
@@ -66,6 +66,13 @@ impl RecordedFile {
         operation.finish(result.map_or_else(describe_error, |()| Outcome::Orphaned));
     }
 
+    pub async fn stage_data(&self, length: u64) -> Result<RecordedStagedData> {
+        let content = Content::generate();
+        let data = content.build_payload(ByteRange::new(0, length).into());
+        let data = self.file.stage_data(data).await?;
+        Ok(RecordedStagedData { file: self.clone(), data, content, length })
+    }
+
     pub async fn read_latest(&self, range: ByteRange, due: Option<Timestamp>) {
         let operation = self.start_operation(due);
         let result = self.file.read(range.start, range.len()).await;
@@ -100,6 +107,23 @@ impl RecordedFile {
         let tag = NewTag { name, replace: true, ..NewTag::default() };
         self.file.add_collective_tag(tag, rank, rank_count, None).await?;
         Ok(())
+    }
+}
+
+pub struct RecordedStagedData {
+    file: RecordedFile,
+    data: StagedData,
+    content: Content,
+    length: u64,
+}
+
+impl RecordedStagedData {
+    pub async fn write_at(&self, offset: u64) {
+        let rows = ByteRange::new(offset, offset + self.length).into();
+        let content = self.content.move_to_offset(offset);
+        let operation = self.file.start_operation(None);
+        let result = self.data.write_at(offset).await;
+        operation.finish(describe_commit(Change::Write { rows, content }, result));
     }
 }
 

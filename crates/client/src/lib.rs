@@ -39,4 +39,6 @@ pub use piecelog_runtime::Environment;
 pub use publication::Watch;
 pub use read::{ReadResult, Scan, Snapshot};
 pub use selector::parse_selector;
-pub use write::{AppendResult, Transaction, TransactionMode, WriteData, WriteRange, count_rows};
+pub use write::{
+    AppendResult, StagedData, Transaction, TransactionMode, WriteData, WriteRange, count_rows,
+};

@@ -3,6 +3,7 @@
 mod builder;
 mod packer;
 mod range;
+mod staged;
 mod transaction;
 mod upload;
 
@@ -16,6 +17,7 @@ use crate::lease::LeaseError;
 
 pub(crate) use builder::{RecordBuilder, RecordPieces};
 pub use range::{WriteData, WriteRange, count_rows};
+pub use staged::StagedData;
 pub use transaction::{Transaction, TransactionMode};
 
 /// How many leases may end during one write before it fails.
@@ -92,9 +94,7 @@ impl File {
 
     /// Uploads `data` and never commits it, like a writer that fails before its commit.
     pub async fn upload_orphan(&self, data: Bytes) -> Result<()> {
-        let mut builder = RecordBuilder::new(self.clone());
-        builder.add_range(&WriteRange::new(0, data)?).await?;
-        builder.finish_record(self.session.compute_deadline()).await.map(drop)
+        self.stage_data(data).await.map(drop)
     }
 
     /// Commits a change that refers to no new piece.

@@ -19,6 +19,8 @@ use crate::handshake::{HandshakeError, send_handshake_result};
 /// The record type and major version with which every TLS connection begins.
 const TLS_HANDSHAKE_PREFIX: [u8; 2] = [22, 3];
 const READ_BUFFER_BYTES: usize = 32 << 10;
+/// The most that is encrypted for one system call. The buffer exists only during a write.
+const MAX_WRITE_BYTES: usize = 256 << 10;
 
 #[derive(Clone)]
 pub(crate) struct ClientTransport(Option<TlsConnector>);
@@ -45,7 +47,9 @@ impl ClientTransport {
         let stream = BufReader::with_capacity(READ_BUFFER_BYTES, stream);
         let Some(connector) = &self.0 else { return Ok(Box::new(stream)) };
         let name = ServerName::try_from(NODE_SERVER_NAME).expect("the name is a valid DNS name");
-        Ok(Box::new(connector.connect(name, stream).await?))
+        let mut stream = connector.connect(name, stream).await?;
+        stream.get_mut().1.set_buffer_limit(Some(MAX_WRITE_BYTES));
+        Ok(Box::new(stream))
     }
 }
 
@@ -81,7 +85,9 @@ impl ServerTransport {
             send_handshake_result(&mut stream, Err(&error)).await?;
             return Err(io::Error::other(error));
         }
-        Ok(Box::new(acceptor.accept(stream).await?))
+        let mut stream = acceptor.accept(stream).await?;
+        stream.get_mut().1.set_buffer_limit(Some(MAX_WRITE_BYTES));
+        Ok(Box::new(stream))
     }
 }
 

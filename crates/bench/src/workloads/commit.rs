@@ -1,4 +1,6 @@
-//! The commit path alone. A truncation is a commit that needs no upload.
+//! The commit path alone. Each client uploads one piece, and writes it at many offsets.
+
+use std::sync::Arc;
 
 use async_trait::async_trait;
 use clap::Args;
@@ -7,10 +9,11 @@ use serde::{Deserialize, Serialize};
 use tokio::task::JoinSet;
 
 use super::{Layout, Workload};
-use crate::arguments::{CommonArguments, DurationArguments, parse_count};
+use crate::arguments::{CommonArguments, DurationArguments, parse_count, parse_size};
+use crate::distribution::{Cursor, OffsetArguments, RangeDistribution, SizeDistribution};
 use crate::worker::{Worker, set_up_clients};
 
-const MAX_FILE_SIZE: u64 = 4096;
+const WRITE_BYTES: u64 = 4096;
 
 #[derive(Clone, Debug, Args, Serialize, Deserialize)]
 pub struct Commit {
@@ -20,10 +23,27 @@ pub struct Commit {
     /// The number of commits that each client keeps in flight
     #[arg(long, default_value = "64", value_parser = parse_count)]
     depth: u32,
+    /// Truncate the file instead, which adds no run to its index
+    #[arg(long)]
+    truncate: bool,
+    #[arg(long, default_value = "2GiB", value_parser = parse_size)]
+    file_size: u64,
+    #[command(flatten)]
+    offsets: OffsetArguments,
     #[command(flatten)]
     durations: DurationArguments,
     #[command(flatten)]
     common: CommonArguments,
+}
+
+impl Commit {
+    fn create_ranges(&self) -> anyhow::Result<RangeDistribution> {
+        RangeDistribution::new(
+            self.offsets,
+            SizeDistribution { min: WRITE_BYTES, max: WRITE_BYTES },
+            self.file_size,
+        )
+    }
 }
 
 #[async_trait]
@@ -33,30 +53,39 @@ impl Workload for Commit {
     }
 
     fn plan_layout(&self) -> anyhow::Result<Layout> {
+        self.create_ranges()?;
         Ok(Layout::for_clients(&self.common, self.clients))
     }
 
     async fn run(&self, worker: &Worker) -> anyhow::Result<()> {
-        let connect_client = |_| async {
+        let connect_client = |client_index| async move {
             let file = worker.open_with_new_client(0).await?;
+            let data = if self.truncate { None } else { Some(file.stage_data(WRITE_BYTES).await?) };
             // The first commit opens the lease.
             file.truncate(0).await;
-            Ok(file)
+            Ok((client_index, file, Arc::new(data)))
         };
-        let files =
+        let clients =
             set_up_clients(worker.split_by_process(self.clients.into()), connect_client).await?;
         let deadline = worker.start_load(self.durations).await?.end;
+        let (ranges, depth) = (self.create_ranges()?, u64::from(self.depth));
         let mut rng = worker.create_rng();
         let mut tasks = JoinSet::new();
-        for file in
-            files.into_iter().flat_map(|file| std::iter::repeat_n(file, self.depth as usize))
-        {
-            let mut rng = SmallRng::from_rng(&mut rng);
-            tasks.spawn(async move {
-                while file.now() < deadline {
-                    file.truncate(rng.random_range(0..=MAX_FILE_SIZE)).await;
-                }
-            });
+        for (client_index, file, data) in clients {
+            for loop_index in client_index * depth..(client_index + 1) * depth {
+                let (file, data) = (file.clone(), data.clone());
+                let mut rng = SmallRng::from_rng(&mut rng);
+                let mut cursor = Cursor::new(loop_index, u64::from(self.clients) * depth);
+                tasks.spawn(async move {
+                    while file.now() < deadline {
+                        let offset = ranges.generate_range(&mut cursor, &mut rng).start;
+                        match &*data {
+                            Some(data) => data.write_at(offset).await,
+                            None => file.truncate(rng.random_range(0..=WRITE_BYTES)).await,
+                        }
+                    }
+                });
+            }
         }
         tasks.join_all().await;
         Ok(())
