@@ -1,6 +1,7 @@
 //! Calls between a pool and servers on loopback sockets.
 #![cfg(test)]
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,7 +10,7 @@ use parking_lot::Mutex;
 use piecelog_proto::cluster::Endpoint;
 use piecelog_proto::{ClusterId, ErrorKind, NodeId, Role, RpcError, define_methods, format_error};
 use piecelog_rpc::*;
-use piecelog_runtime::Environment;
+use piecelog_runtime::{DataSource, Environment, FileRange, OpenMode};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -23,12 +24,16 @@ struct MalformedEcho(u64, u64);
 struct Hold;
 #[derive(Serialize, Deserialize)]
 struct Privileged;
+/// Returns each `(offset, length)` of a file, followed by the payload of the request.
+#[derive(Serialize, Deserialize)]
+struct ReadFile(PathBuf, Vec<(u64, usize)>);
 
 define_methods! {
     1, Reader: Echo => u64;
     1, Reader: MalformedEcho => u64;
     2, Reader: Hold => ();
     3, Node: Privileged => ();
+    4, Reader: ReadFile => ();
 }
 
 struct TestAuthenticator;
@@ -62,6 +67,9 @@ async fn start_server(use_tls: bool, options: ServerOptions) -> Fixture {
     });
     router.add_handler(&held, |held, Hold, _, responder| held.lock().push(responder));
     router.add_async_handler(&held, async |_, Privileged| Ok(()));
+    router.add_handler(&held, |_, request, separator, responder| {
+        Environment::from_current_runtime().spawn(read_file(request, separator, responder)).detach()
+    });
     let identity = ServerIdentity {
         cluster_id: ClusterId(7),
         node_id: NodeId(1),
@@ -81,6 +89,16 @@ async fn start_server(use_tls: bool, options: ServerOptions) -> Fixture {
         },
         held,
     }
+}
+
+async fn read_file(request: ReadFile, separator: Bytes, responder: Responder<ReadFile>) {
+    let environment = Environment::from_current_runtime();
+    let file = environment.file_system().open_file(&request.0, OpenMode::Existing).await.unwrap();
+    let sources = request.1.into_iter().flat_map(|(offset, length)| {
+        let range = FileRange { file: file.clone(), offset, length };
+        [DataSource::File(range), DataSource::Memory(separator.clone())]
+    });
+    responder.respond_with_payload((), Payload::from_iter(sources));
 }
 
 fn create_pool(access: &ClusterAccess) -> ConnectionPool {
@@ -235,4 +253,21 @@ async fn idle_connections_and_clients_cannot_take_the_slots_of_nodes() {
         assert_eq!(pool.call(&endpoint, &Echo(1), get_deadline()).await.is_ok(), is_accepted);
     }
     assert!(server.count_connections() <= 7);
+}
+
+#[tokio::test]
+async fn file_ranges_are_sent_in_order_and_padded_beyond_the_end_of_the_file() {
+    let content: Vec<u8> = (0..9 << 20).map(|index: u32| (index % 251) as u8).collect();
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, &content).unwrap();
+    let end = content.len();
+    let request = ReadFile(file.path().into(), vec![(7, end - 7), (end as u64 - 2, 5), (3, 0)]);
+    let expected = [&content[7..], b"-", &content[end - 2..], b"\0\0\0--"].concat();
+    for use_tls in [false, true] {
+        let fixture = start_server(use_tls, ServerOptions::default()).await;
+        let pool = create_pool(&fixture.access);
+        let separator = Bytes::from_static(b"-");
+        let call = pool.call_with_payload(&fixture.endpoint, &request, separator, get_deadline());
+        assert!(call.await.unwrap().1 == expected, "use_tls {use_tls}");
+    }
 }

@@ -1,7 +1,9 @@
 //! Damage to stored data, which must be reported and never returned or taken for absence (I7).
 
+use piecelog_proto::checksum::verify_chunks;
 use piecelog_proto::storage::{Fragment, FragmentStatus};
 use piecelog_proto::{StorageGroupId, codec};
+use piecelog_runtime::DataSource;
 use piecelog_segment::{Durability, FIRST_BATCH_OFFSET, SegmentDirectory};
 use piecelog_sim_platform::DiskFaults;
 use piecelog_storage::PieceError;
@@ -88,5 +90,25 @@ fn a_transient_read_error_destroys_nothing() {
         assert_eq!(fixture.store.read_piece(build_id(1)).await, Err(PieceError::Corrupt));
         disk.set_faults(DiskFaults::default());
         fixture.verify_pieces().await;
+    });
+}
+
+#[test]
+fn unverified_fragments_carry_checksums_that_expose_corruption() {
+    Setup::default().run(1, async |mut fixture| {
+        corrupt_first_batch(&mut fixture, 1000).await;
+        let fragments = [(0, 5, 5000), (1, 0, 10), (9, 0, 5000), (2, 4100, 5900)]
+            .map(|(number, offset, length)| Fragment { piece: build_id(number), offset, length });
+        let (statuses, sources) = fixture.store.open_fragments(&fragments, 100).await.unwrap();
+        assert!(matches!(statuses[1..3], [FragmentStatus::Found { .. }, FragmentStatus::NotFound]));
+        for (status_index, source_index, is_intact) in [(0, 0, false), (3, 2, true)] {
+            let (FragmentStatus::Unverified { checksums, .. }, DataSource::File(range)) =
+                (&statuses[status_index], &sources[source_index])
+            else {
+                panic!("fragment {status_index} was copied");
+            };
+            let chunks = range.file.read_at(range.offset, range.length).await.unwrap();
+            assert_eq!(verify_chunks(&chunks, checksums), is_intact);
+        }
     });
 }
