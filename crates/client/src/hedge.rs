@@ -44,11 +44,13 @@ pub(crate) struct HedgePolicy {
     min_delay: Duration,
     latencies: [AverageLatency; 4],
     budget: u32,
+    /// The size of the fetches that were sent as hedges and are unanswered.
+    pub(crate) hedged_fetch_bytes: usize,
 }
 
 impl HedgePolicy {
     pub(crate) fn new(min_delay: Duration) -> Self {
-        Self { min_delay, latencies: Default::default(), budget: MAX_BUDGET }
+        Self { min_delay, latencies: Default::default(), budget: MAX_BUDGET, hedged_fetch_bytes: 0 }
     }
 
     pub(crate) fn get_delay(&self, transfer: Transfer) -> Duration {

@@ -3,24 +3,53 @@
 use std::future::poll_fn;
 use std::io::{self, IoSlice};
 use std::pin::Pin;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll};
 
 use parking_lot::Mutex;
-use piecelog_runtime::{DataSource, FileRange, Stream, poll_send_file};
+use piecelog_runtime::{DataSource, FileRange, Stream, poll_send_file, set_read_threshold};
 use smallvec::SmallVec;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 use crate::frame::OutboundFrame;
+use crate::tls::{get_plain_socket, get_socket};
 
 /// A file range is copied in parts of this size, which stay in the CPU cache while they are
 /// encrypted and sent.
 const COPY_BUFFER_BYTES: usize = 256 << 10;
 
-pub(crate) struct SharedStream(Mutex<Box<dyn Stream>>);
+/// A reader that lacks this many bytes is not woken for fewer.
+const MAX_READ_THRESHOLD_BYTES: usize = 256 << 10;
+/// Thresholds are multiples of this, which exceeds the incomplete record that TLS may hold.
+const READ_THRESHOLD_STEP_BYTES: usize = 64 << 10;
+
+/// Whoever reads from it must need all bytes that fit the buffer.
+pub(crate) struct SharedStream {
+    stream: Mutex<Box<dyn Stream>>,
+    read_threshold_bytes: AtomicUsize,
+}
 
 impl SharedStream {
     pub(crate) fn new(stream: Box<dyn Stream>) -> Self {
-        Self(Mutex::new(stream))
+        Self { stream: Mutex::new(stream), read_threshold_bytes: AtomicUsize::new(1) }
+    }
+
+    /// Without a threshold, the reader of a large frame is woken for every packet.
+    fn update_read_threshold(&self, missing_bytes: usize) -> io::Result<()> {
+        let step_count = (missing_bytes / READ_THRESHOLD_STEP_BYTES).saturating_sub(1);
+        let threshold = (step_count * READ_THRESHOLD_STEP_BYTES).clamp(1, MAX_READ_THRESHOLD_BYTES);
+        let previous_threshold = self.read_threshold_bytes.load(Relaxed);
+        if threshold != previous_threshold
+            && let Some(socket) = get_socket(&**self.stream.lock())
+        {
+            match set_read_threshold(socket, threshold) {
+                Ok(()) => self.read_threshold_bytes.store(threshold, Relaxed),
+                Err(error) if threshold < previous_threshold => return Err(error),
+                Err(_) => {}
+            }
+        }
+        Ok(())
     }
 
     /// Writes consecutive buffers with one system call.
@@ -40,14 +69,14 @@ impl SharedStream {
             }
         }
         self.write_slices(&mut slices).await?;
-        poll_fn(|context| Pin::new(&mut *self.0.lock()).poll_flush(context)).await
+        poll_fn(|context| Pin::new(&mut *self.stream.lock()).poll_flush(context)).await
     }
 
     async fn write_slices(&self, mut slices: &mut [IoSlice<'_>]) -> io::Result<()> {
         IoSlice::advance_slices(&mut slices, 0);
         while !slices.is_empty() {
             let write = |context: &mut Context<'_>| {
-                Pin::new(&mut *self.0.lock()).poll_write_vectored(context, slices)
+                Pin::new(&mut *self.stream.lock()).poll_write_vectored(context, slices)
             };
             match poll_fn(write).await? {
                 0 => return Err(io::ErrorKind::WriteZero.into()),
@@ -60,7 +89,10 @@ impl SharedStream {
     /// Yields after each part, so that a scan does not delay the requests of other connections.
     async fn write_file_range(&self, mut range: FileRange) -> io::Result<()> {
         while range.length > 0 {
-            let send = poll_fn(|context| poll_send_file(&**self.0.lock(), &range, context));
+            let send = poll_fn(|context| match get_plain_socket(&**self.stream.lock()) {
+                Some(socket) => poll_send_file(socket, &range, context),
+                None => Poll::Ready(Ok(0)),
+            });
             let byte_count = match send.await {
                 Ok(0) | Err(_) => self.copy_range_prefix(&range).await?,
                 Ok(byte_count) => byte_count,
@@ -89,6 +121,10 @@ impl AsyncRead for &SharedStream {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        Pin::new(&mut *self.0.lock()).poll_read(context, buffer)
+        let result = Pin::new(&mut *self.stream.lock()).poll_read(context, buffer);
+        if result.is_pending() {
+            self.update_read_threshold(buffer.remaining())?;
+        }
+        result
     }
 }

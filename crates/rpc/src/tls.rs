@@ -1,5 +1,6 @@
 //! Buffers a connection's stream, and encrypts it with TLS 1.3 unless the cluster has no CA.
 
+use std::any::Any;
 use std::io;
 use std::sync::Arc;
 
@@ -10,7 +11,7 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use tokio::io::{AsyncBufReadExt, BufReader};
-use tokio_rustls::{TlsAcceptor, TlsConnector};
+use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use crate::NodeCertificate;
 use crate::credentials::NODE_SERVER_NAME;
@@ -21,6 +22,8 @@ const TLS_HANDSHAKE_PREFIX: [u8; 2] = [22, 3];
 const READ_BUFFER_BYTES: usize = 32 << 10;
 /// The most that is encrypted for one system call. The buffer exists only during a write.
 const MAX_WRITE_BYTES: usize = 256 << 10;
+
+type BufferedStream = BufReader<Box<dyn Stream>>;
 
 #[derive(Clone)]
 pub(crate) struct ClientTransport(Option<TlsConnector>);
@@ -47,9 +50,7 @@ impl ClientTransport {
         let stream = BufReader::with_capacity(READ_BUFFER_BYTES, stream);
         let Some(connector) = &self.0 else { return Ok(Box::new(stream)) };
         let name = ServerName::try_from(NODE_SERVER_NAME).expect("the name is a valid DNS name");
-        let mut stream = connector.connect(name, stream).await?;
-        stream.get_mut().1.set_buffer_limit(Some(MAX_WRITE_BYTES));
-        Ok(Box::new(stream))
+        Ok(configure_tls_stream(connector.connect(name, stream).await?.into()))
     }
 }
 
@@ -85,10 +86,27 @@ impl ServerTransport {
             send_handshake_result(&mut stream, Err(&error)).await?;
             return Err(io::Error::other(error));
         }
-        let mut stream = acceptor.accept(stream).await?;
-        stream.get_mut().1.set_buffer_limit(Some(MAX_WRITE_BYTES));
-        Ok(Box::new(stream))
+        Ok(configure_tls_stream(acceptor.accept(stream).await?.into()))
     }
+}
+
+fn configure_tls_stream(mut stream: TlsStream<BufferedStream>) -> Box<dyn Stream> {
+    match &mut stream {
+        TlsStream::Client(stream) => stream.get_mut().1.set_buffer_limit(Some(MAX_WRITE_BYTES)),
+        TlsStream::Server(stream) => stream.get_mut().1.set_buffer_limit(Some(MAX_WRITE_BYTES)),
+    }
+    Box::new(stream)
+}
+
+/// Returns the argument of the `wrap_stream` call that returned `stream`, if it is not encrypted.
+pub(crate) fn get_plain_socket(stream: &dyn Any) -> Option<&dyn Stream> {
+    Some(&**stream.downcast_ref::<BufferedStream>()?.get_ref())
+}
+
+/// Like [`get_plain_socket`], but for an encrypted stream too.
+pub(crate) fn get_socket(stream: &dyn Any) -> Option<&dyn Stream> {
+    let encrypted = stream.downcast_ref::<TlsStream<BufferedStream>>();
+    get_plain_socket(encrypted.map_or(stream, |stream| stream.get_ref().0))
 }
 
 #[expect(deprecated, reason = "the provider lacks only post-quantum key exchange")]

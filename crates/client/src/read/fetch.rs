@@ -25,6 +25,9 @@ use crate::session::Session;
 
 /// A batch of this size takes no more fragments, so that a large read uses several nodes.
 const FULL_BATCH_BYTES: usize = 1 << 20;
+/// Beyond this size of open hedges, only requests to suspected nodes are hedged. The requests of a
+/// scan all become slow at once when it reaches uncached data.
+const MAX_HEDGED_BYTES: usize = 2 << 20;
 
 type Response = Result<(Vec<FragmentStatus>, Bytes), RpcError>;
 
@@ -133,6 +136,9 @@ impl Drop for OpenRequest<'_> {
     fn drop(&mut self) {
         *self.session.placement.lock().get_pending_fetch_bytes(self.batch.node) -=
             self.batch.byte_count;
+        if self.is_hedge {
+            self.session.hedge_policy.lock().hedged_fetch_bytes -= self.batch.byte_count;
+        }
     }
 }
 
@@ -212,6 +218,9 @@ impl<'a> Fetch<'a> {
             start_time + self.session.hedge_policy.lock().get_delay(batch.get_transfer());
         let session = self.session;
         *session.placement.lock().get_pending_fetch_bytes(batch.node) += batch.byte_count;
+        if is_hedge {
+            session.hedge_policy.lock().hedged_fetch_bytes += batch.byte_count;
+        }
         self.requests.push(OpenRequest { session, batch, call, start_time, hedge_time, is_hedge });
     }
 
@@ -292,6 +301,7 @@ impl<'a> Fetch<'a> {
         let request = &mut self.requests[request_index];
         request.hedge_time = now + request.start_time.elapsed();
 
+        let is_suspected = self.session.placement.lock().is_suspected(request.batch.node);
         let mut indexes = request.batch.fragment_indexes.clone();
         indexes.retain(|&index| {
             self.states[index].data.is_none() && self.states[index].open_request_count == 1
@@ -305,7 +315,9 @@ impl<'a> Fetch<'a> {
             return Err(self.describe_failure(index));
         }
         indexes.retain(|&index| self.choose_holder(index, &[]).is_some());
-        if !indexes.is_empty() && self.session.hedge_policy.lock().try_charge_hedge() {
+        let policy = &self.session.hedge_policy;
+        let has_capacity = is_suspected || policy.lock().hedged_fetch_bytes < MAX_HEDGED_BYTES;
+        if !indexes.is_empty() && has_capacity && policy.lock().try_charge_hedge() {
             self.request_fragments(indexes, true)?;
         }
         Ok(())

@@ -2,10 +2,11 @@
 
 use std::any::Any;
 use std::io;
+use std::os::fd::AsRawFd;
 use std::task::{Context, Poll, ready};
 
 use async_trait::async_trait;
-use tokio::io::{BufReader, Interest};
+use tokio::io::Interest;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
 use crate::{FileRange, Listener, Network, Stream};
@@ -48,7 +49,7 @@ fn configure_stream(stream: TcpStream) -> io::Result<Box<dyn Stream>> {
 }
 
 /// Sends a prefix of `range` without copying it (sendfile), and returns its length. Fails with
-/// `Unsupported` unless the file is local and `stream` is an unencrypted TCP socket.
+/// `Unsupported` unless the file is local and `stream` is a TCP socket.
 pub fn poll_send_file(
     stream: &dyn Stream,
     range: &FileRange,
@@ -68,10 +69,18 @@ pub fn poll_send_file(
     }
 }
 
-/// Returns the socket to which `stream` passes its writes unchanged.
+/// Makes a TCP socket wake its reader only once `byte_count` bytes have arrived (`SO_RCVLOWAT`).
+pub fn set_read_threshold(stream: &dyn Stream, byte_count: usize) -> io::Result<()> {
+    let socket = find_socket(stream).ok_or(io::ErrorKind::Unsupported)?;
+    let value = libc::c_int::try_from(byte_count).map_err(io::Error::other)?;
+    let (pointer, length) = ((&raw const value).cast(), size_of_val(&value) as libc::socklen_t);
+    // SAFETY: `pointer` and `length` describe `value`, and the descriptor is open.
+    let result = unsafe {
+        libc::setsockopt(socket.as_raw_fd(), libc::SOL_SOCKET, libc::SO_RCVLOWAT, pointer, length)
+    };
+    if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+}
+
 fn find_socket(stream: &dyn Any) -> Option<&TcpStream> {
-    match stream.downcast_ref::<BufReader<Box<dyn Stream>>>() {
-        Some(reader) => find_socket(&**reader.get_ref()),
-        None => stream.downcast_ref(),
-    }
+    stream.downcast_ref()
 }
