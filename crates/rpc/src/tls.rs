@@ -112,7 +112,9 @@ pub(crate) fn get_socket(stream: &dyn Any) -> Option<&dyn Stream> {
 #[expect(deprecated, reason = "the provider lacks only post-quantum key exchange")]
 fn build_provider() -> Arc<CryptoProvider> {
     let cipher_suites = vec![ring::cipher_suite::TLS13_AES_128_GCM_SHA256];
-    Arc::new(CryptoProvider { cipher_suites, ..ring::default_provider() })
+    // The provider prefers P-384, which costs many times as much per handshake.
+    let kx_groups = vec![ring::kx_group::X25519];
+    Arc::new(CryptoProvider { cipher_suites, kx_groups, ..ring::default_provider() })
 }
 
 fn parse_certificates(key: &str, pem: &str) -> Result<Vec<CertificateDer<'static>>> {
