@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use bytesize::ByteSize;
 use clap::Parser;
-use piecelog_history::{Command, HistoryOptions, LogState};
+use piecelog_history::{Command, HistoryOptions, LogState, MAX_FEATURE_LEVEL};
 use piecelog_proto::cluster::RetentionPolicy;
 use piecelog_proto::compaction::BLOCK_BYTES;
 use piecelog_proto::log::{
@@ -65,6 +65,7 @@ struct Benchmark {
 impl Benchmark {
     fn new(arguments: Arguments) -> Self {
         let mut state = LogState::new(FILE.group, HistoryOptions::default());
+        state.apply(Command::RaiseFeatureLevel { level: MAX_FEATURE_LEVEL }).unwrap();
         let window = Duration::from_secs(arguments.retention_seconds);
         let retention = RetentionPolicy { window, ..RetentionPolicy::default() };
         state.apply(Command::CreateFile { file: FILE.id, retention }).unwrap();
@@ -217,6 +218,8 @@ impl Benchmark {
         let restore = self.create_commit(|_| Change::Restore { selector, fence: false });
         for (label, command) in [("clone", clone), ("truncate", truncate), ("restore", restore)] {
             println!("{label}: {:.1?}", self.time_command(command));
+            self.advance_clock(0);
+            print_distribution("  its clock commands", std::mem::take(&mut self.clock_durations));
         }
     }
 }
@@ -230,7 +233,8 @@ fn print_distribution(label: &str, mut durations: Vec<Duration>) {
     durations.sort_unstable();
     let [p50, p99, max] =
         [50, 99, 100].map(|percent| durations[(durations.len() - 1) * percent / 100]);
-    println!("{label}: p50 {p50:.1?}, p99 {p99:.1?}, max {max:.1?}");
+    let total: Duration = durations.iter().sum();
+    println!("{label}: p50 {p50:.1?}, p99 {p99:.1?}, max {max:.1?}, total {total:.1?}");
 }
 
 fn main() {

@@ -9,6 +9,7 @@
 mod analysis;
 mod archive;
 mod entry;
+mod entry_list;
 mod image;
 mod pruned_writes;
 
@@ -20,6 +21,7 @@ use serde::{Deserialize, Serialize};
 
 use self::archive::{Archive, Verdict};
 pub(crate) use self::entry::{Entry, get_block_range, merge_rows, split_run};
+use self::entry_list::EntryList;
 use self::image::RecentImage;
 use self::pruned_writes::PrunedWrites;
 use crate::context::Context;
@@ -63,7 +65,7 @@ impl Usage {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Block {
     /// The entries that may be visible at the latest version, in order.
-    entries: Vec<Entry>,
+    entries: EntryList<Entry>,
     /// The length of the prefix of `entries` whose overlaps have been analyzed.
     analyzed_count: usize,
     /// The version of the first entry after that prefix. Copying it here avoids a cache miss.
@@ -91,7 +93,7 @@ impl Block {
         let write_run_count = run_count.checked_sub(image_run_count);
         write_run_count.and_then(|count| count.checked_add(image_piece_count)).is_some()
             && self.analyzed_count <= self.entries.len()
-            && self.archive.entry_count == self.archive.iter().count()
+            && self.archive.has_valid_count()
     }
 
     /// Returns the version of the oldest entry that may be visible at the latest version.
@@ -103,33 +105,50 @@ impl Block {
         self.usage.count_pieces() > 2 || self.usage.has_overlaps()
     }
 
+    /// Packs a block whose content is one image, copy or write, with the entries that it replaced.
+    /// Such a block usually stays unchanged for a long time.
+    pub fn pack_if_rewritten(&mut self) {
+        if self.first_new_version.is_none()
+            && self.entries.first().is_some_and(|entry| entry.version == self.last_version)
+        {
+            self.entries.pack_items();
+            self.archive.pack_batches(self.last_version);
+        }
+    }
+
+    pub fn pack_all_entries(&mut self) {
+        self.entries.pack_items();
+        self.archive.pack_batches(Version(0));
+    }
+
     /// Adds an entry of the latest version. The caller has counted its piece reference.
     pub fn append_entry(&mut self, mut entry: Entry, version: Version, context: &Context) {
-        let previous = self.entries.last().filter(|_| self.last_version == version);
+        let entries = self.entries.unpack_items();
+        let previous = entries.last().filter(|_| self.last_version == version);
         (entry.version, entry.rank) = (version, previous.map_or(0, |previous| previous.rank + 1));
         self.usage.add_entry(&mut entry);
         self.is_analysis_forced |= entry.count_bytes() == context.options.block_bytes;
         (self.last_version, self.last_write_ms) = (version, context.clock.now_ms);
         self.first_new_version.get_or_insert(version);
-        self.entries.push(entry);
+        entries.push(entry);
     }
 
     /// Iterates, in no particular order, over a superset of the entries visible at `version`.
-    pub fn iter_visible(&self, version: Version) -> impl Iterator<Item = &Entry> {
+    pub fn iter_visible(&self, version: Version) -> impl Iterator<Item = Entry> {
         let entries = self.entries.iter().take_while(move |entry| entry.version <= version);
         entries.chain(self.archive.iter_visible(version))
     }
 
     /// Returns the entries that give the content at `version`, in order.
     pub fn list_visible(&self, version: Version) -> Vec<Entry> {
-        let mut entries: Vec<Entry> = self.iter_visible(version).copied().collect();
+        let mut entries: Vec<Entry> = self.iter_visible(version).collect();
         entries.sort_by_key(Entry::get_order);
         entries
     }
 
     /// Iterates, in no particular order, over the unpruned entries of versions after `version`.
-    pub fn iter_newer(&self, version: Version) -> impl Iterator<Item = &Entry> {
-        let entries = self.entries.iter().rev().take_while(move |entry| entry.version > version);
+    pub fn iter_newer(&self, version: Version) -> impl Iterator<Item = Entry> {
+        let entries = self.entries.iter_suffix(move |entry| entry.version > version);
         entries.chain(self.archive.iter_newer(version))
     }
 
@@ -162,12 +181,11 @@ impl Block {
     }
 
     /// Iterates over the leading zero entries that have nothing beneath them at any version.
-    fn iter_redundant_zeros(&self) -> impl Iterator<Item = &Entry> {
+    fn iter_redundant_zeros(&self) -> impl Iterator<Item = Entry> {
         let has_zeros = self.entries.len() > self.usage.run_count as usize;
-        self.entries[..self.analyzed_count].iter().take_while(move |entry| {
-            has_zeros
-                && entry.get_piece().is_none()
-                && entry.version < self.archive.bounds.min_version
+        let max_count = if has_zeros { self.analyzed_count } else { 0 };
+        self.entries.iter().take(max_count).take_while(|entry| {
+            entry.get_piece().is_none() && entry.version < self.archive.bounds.min_version
         })
     }
 
@@ -215,8 +233,11 @@ impl Block {
             },
         );
         let zero_count = self.iter_redundant_zeros().filter(|zeros| zeros.version <= floor).count();
-        uncovered_writes.extend(self.entries.drain(..zero_count).filter(is_write_after_hold));
-        self.analyzed_count -= zero_count;
+        if zero_count > 0 {
+            let zeros = self.entries.unpack_items().drain(..zero_count);
+            uncovered_writes.extend(zeros.filter(is_write_after_hold));
+            self.analyzed_count -= zero_count;
+        }
         self.pruned_writes.record_writes(uncovered_writes, versions, &mut on_held);
         if let Some(hold) = released_hold {
             self.pruned_writes.release_hold(hold, versions, &mut on_held);

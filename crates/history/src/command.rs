@@ -12,6 +12,12 @@ use piecelog_proto::publication::{AddTag, JoinCollectiveTag, RemoveTag, SetReten
 use piecelog_proto::{FileId, LeaseId, Version};
 use serde::{Deserialize, Serialize};
 
+/// The highest feature level that this build supports. Commands that were logged at one level must
+/// have the same effect in every later build, because replicas and restarts replay them.
+///
+/// Level 1 has pending copies, packed entries and the limit of settled ranges.
+pub const MAX_FEATURE_LEVEL: u32 = 1;
+
 /// The output of a command is [`Output::Done`] unless its variant states another.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Command {
@@ -73,6 +79,10 @@ pub enum Command {
     SetLock(SetLock),
     /// Gives [`Output::Pinned`].
     AddTimedPin(AddTimedPin),
+    /// Enables the behavior up to `level`. Every replica must support it.
+    RaiseFeatureLevel {
+        level: u32,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

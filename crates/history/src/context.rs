@@ -4,9 +4,11 @@ use std::time::Duration;
 
 use imbl::OrdSet;
 use serde::{Deserialize, Serialize};
+use triomphe::Arc;
 
 use crate::HistoryOptions;
 use crate::deaths::DeathQueues;
+use crate::file::File;
 use crate::leases::LeaseTable;
 use crate::owner_map::OwnerMap;
 use crate::pieces::PieceTable;
@@ -62,13 +64,18 @@ impl Budget {
 
 pub(crate) struct Context {
     pub options: HistoryOptions,
+    pub feature_level: u32,
     pub clock: Clock,
     pub totals: Totals,
+    /// The entries that are visible runs of images. Restoring the blocks counts them again.
+    pub image_run_count: u64,
     pub leases: LeaseTable,
     pub pieces: PieceTable,
     pub deaths: DeathQueues,
     /// Set by each command, so it is not part of a snapshot.
     pub budget: Budget,
+    /// While a file with a pending clone is being changed, the `sources` of its `IndexView`.
+    pub clone_sources: Vec<Arc<File>>,
     /// Scratch memory, which is empty between analyses.
     pub owner_map: OwnerMap,
 }
@@ -78,15 +85,22 @@ impl Context {
         let budget = options.maintenance_budget;
         assert!(budget > TIMER_UNITS, "maintenance_budget {budget} must exceed {TIMER_UNITS}");
         Self {
+            feature_level: 0,
             clock: Clock::default(),
             totals: Totals::default(),
+            image_run_count: 0,
             leases: LeaseTable::default(),
             pieces: PieceTable::default(),
             deaths: DeathQueues::default(),
             budget: Budget::default(),
+            clone_sources: Vec::new(),
             owner_map: OwnerMap::new(options.block_bytes),
             options,
         }
+    }
+
+    pub fn has_feature_level(&self, level: u32) -> bool {
+        self.feature_level >= level
     }
 
     /// Removes the first timer if it is due and the budget is not exhausted.
@@ -100,8 +114,10 @@ impl Context {
 
     /// Estimates the memory of the index from measured sizes, which include allocation slack.
     pub fn estimate_index_bytes(&self) -> u64 {
+        let packed_count = if self.has_feature_level(1) { self.image_run_count } else { 0 };
         self.totals.block_count * 300
-            + self.totals.entry_count * 80
+            + self.totals.entry_count.saturating_sub(packed_count) * 80
+            + packed_count * 8
             + self.totals.version_count * 40
             + self.pieces.len() as u64 * 64
     }

@@ -16,7 +16,7 @@ use piecelog_proto::log::{
 };
 use piecelog_proto::publication::ChangeKind;
 use piecelog_proto::record::Record;
-use piecelog_proto::{ByteRange, LeaseId, Result, Version, format_error};
+use piecelog_proto::{ByteRange, FileId, LeaseId, Result, Version, format_error};
 use serde::{Deserialize, Serialize};
 
 use self::collective::CollectiveTag;
@@ -24,7 +24,7 @@ use self::locks::LockTable;
 pub(crate) use self::locks::describe_lock_conflict;
 use self::tags::TagTable;
 use crate::context::{Budget, Context};
-use crate::index::{BlockIndex, PlacedRecord};
+use crate::index::{BlockIndex, CopySource, PlacedRecord};
 use crate::versions::VersionLog;
 
 /// The budget of a commit. It leaves larger work to `AdvanceClock`, which keeps bursts short.
@@ -75,8 +75,10 @@ impl File {
         }
     }
 
+    /// Returns a file with a pending copy of this one, whose ID is `id`.
     pub fn clone_version(
         &self,
+        id: FileId,
         version: Version,
         retention: RetentionPolicy,
         context: &mut Context,
@@ -84,7 +86,7 @@ impl File {
         let source = self.select_version(&VersionSelector::Number(version))?;
         check_index_space(context)?;
         let mut target = Self::new(retention, context);
-        target.index.copy_version(&self.index, version, Version(1), context);
+        target.index.begin_copy(CopySource::Clone(id, version), source.size, Version(1), context);
         target.versions.push_version(ChangeKind::Clone, source.size, 0, context);
         Ok(target)
     }
@@ -119,6 +121,16 @@ impl File {
         }
     }
 
+    /// Advances the pending copies until the budget is exhausted. The caller releases the source of
+    /// a completed clone.
+    pub fn advance_copies(&mut self, context: &mut Context) {
+        while let Some(source) = self.index.advance_copy(context) {
+            if let CopySource::Restore(version) = source {
+                self.release_hold(version);
+            }
+        }
+    }
+
     fn check_fence(&self, fence_count: u64) -> Result<()> {
         if fence_count >= self.fence_count {
             return Ok(());
@@ -149,19 +161,28 @@ impl File {
             }
             Change::Truncate { size } => {
                 ByteRange::from_offset(0, *size)?;
-                self.index.clear_from(*size, version, context);
+                self.index.begin_truncation(*size, version, context);
+                self.advance_copies(context);
                 (ChangeKind::Truncate, *size, None)
             }
             Change::Replace { record, size } => {
                 ByteRange::from_offset(0, *size)?;
                 let record = place_record(record, lease, 0, context)?;
-                self.index.clear_from(0, version, context);
+                self.index.begin_truncation(0, version, context);
+                self.advance_copies(context);
                 (ChangeKind::Replace, *size, Some(record))
             }
             Change::Restore { selector, fence } => {
                 let source = self.select_version(selector)?;
                 check_index_space(context)?;
-                self.index.restore_version(source.version, version, context);
+                self.versions.acquire_hold(source.version)?;
+                self.index.begin_copy(
+                    CopySource::Restore(source.version),
+                    source.size,
+                    version,
+                    context,
+                );
+                self.advance_copies(context);
                 if *fence {
                     self.raise_fence(1, context);
                 }
@@ -237,7 +258,10 @@ impl File {
     }
 
     pub fn is_removable(&self) -> bool {
-        self.is_deleted && self.index.blocks.is_empty() && !self.versions.has_holds()
+        self.is_deleted
+            && self.index.blocks.is_empty()
+            && self.index.pending_copies.is_empty()
+            && !self.versions.has_holds()
     }
 
     /// Does the work that is due, within the budget, and returns the time of the next work.
@@ -256,8 +280,11 @@ impl File {
         }
         self.index.prune_blocks(&self.versions, context);
         let latest = self.versions.get_latest();
-        let is_clearing = self.is_deleted && !self.index.clear_incrementally(latest, context);
-        if is_clearing || self.index.has_due_work(self.versions.get_floor()) {
+        self.advance_copies(context);
+        if !self.index.pending_copies.is_empty()
+            || (self.is_deleted && !self.index.clear_incrementally(latest, context))
+            || self.index.has_due_work(self.versions.get_floor())
+        {
             self.backlog_start_ms.get_or_insert(now_ms);
             return Some(now_ms);
         }

@@ -8,12 +8,15 @@ mod copy;
 mod insertion;
 mod resolution;
 
+use std::collections::VecDeque;
+
 use imbl::OrdSet;
 use piecelog_proto::Version;
 use piecelog_proto::codec::DecodeError;
 use serde::{Deserialize, Serialize};
 use triomphe::Arc;
 
+pub(crate) use self::copy::{CopySource, IndexView, PendingCopy};
 pub(crate) use self::insertion::PlacedRecord;
 pub(crate) use self::resolution::PlanBuilder;
 use crate::block::Block;
@@ -30,6 +33,7 @@ struct BlockSummary {
     due_version: Option<Version>,
     is_fragmented: bool,
     entry_count: u64,
+    image_run_count: u64,
 }
 
 impl From<&Block> for BlockSummary {
@@ -38,11 +42,12 @@ impl From<&Block> for BlockSummary {
             due_version: block.get_due_version(),
             is_fragmented: block.is_fragmented(),
             entry_count: block.count_entries() as u64,
+            image_run_count: block.usage.image_run_count.into(),
         }
     }
 }
 
-/// A snapshot encodes the blocks separately, and restoring them rebuilds the skipped fields.
+/// A snapshot encodes the blocks and copies separately, and restoring them rebuilds the skipped fields.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct BlockIndex {
     /// The blocks that have entries, by block index.
@@ -53,6 +58,9 @@ pub(crate) struct BlockIndex {
     /// Blocks by the retention floor from which they have work.
     #[serde(skip)]
     due_blocks: OrdSet<(Version, u64)>,
+    /// Oldest first.
+    #[serde(skip)]
+    pub pending_copies: VecDeque<PendingCopy>,
     /// For each hold below the floor, the blocks that keep entries for it.
     held_blocks: OrdSet<(Version, u64)>,
     /// Released holds whose blocks have not all been pruned.
@@ -94,14 +102,27 @@ impl BlockIndex {
         while block.needs_analysis() && !context.budget.is_exhausted() {
             block.analyze_entries(context);
         }
+        if context.has_feature_level(1) {
+            block.pack_if_rewritten();
+        }
         let after = BlockSummary::from(&*block);
         if after.entry_count == 0 {
-            context.totals.block_count -= 1;
-            self.blocks.remove(block_index);
+            self.remove_block_if_empty(block_index, context);
         }
+        context.image_run_count += after.image_run_count;
+        context.image_run_count -= before.image_run_count;
         context.totals.entry_count += after.entry_count;
         context.totals.entry_count -= before.entry_count;
         self.update_sets(block_index, &before, &after);
+    }
+
+    fn remove_block_if_empty(&mut self, block_index: u64, context: &mut Context) {
+        if self.blocks.get(block_index).is_some_and(|block| block.count_entries() == 0)
+            && !self.is_clone_pending(block_index)
+        {
+            context.totals.block_count -= 1;
+            self.blocks.remove(block_index);
+        }
     }
 
     fn update_sets(&mut self, block_index: u64, before: &BlockSummary, after: &BlockSummary) {

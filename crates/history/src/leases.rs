@@ -56,6 +56,10 @@ impl Lease {
         self.phase == Phase::ResultsExpired && self.pieces.is_empty()
     }
 
+    pub fn count_settled_ranges(&self) -> usize {
+        self.settled.len()
+    }
+
     pub fn is_settled(&self, sequence: Sequence) -> bool {
         !self.is_active() || self.is_settled_by_client(sequence)
     }

@@ -21,6 +21,6 @@ mod pieces;
 mod state;
 mod versions;
 
-pub use command::{Command, Output};
+pub use command::{Command, MAX_FEATURE_LEVEL, Output};
 pub use options::HistoryOptions;
 pub use state::{BlockStatistics, FileStatistics, LogState};

@@ -11,8 +11,12 @@ pub struct HistoryOptions {
     pub block_bytes: u32,
     /// How long the results of an ended lease stay available to retries.
     pub result_retention: Duration,
+    /// The leader proposes no further lease while this many are active.
+    pub max_lease_count: usize,
     /// The most unsettled results of one lease. Further requests are refused as overload.
     pub max_results_per_lease: usize,
+    /// The most separate ranges of settled sequences of one lease. More end the lease.
+    pub max_settled_ranges: usize,
     /// Writes fail with `NoSpace` while the estimated memory of the group exceeds this.
     pub max_index_bytes: u64,
     /// The most recent deaths that the queues of all storage groups together keep.
@@ -34,7 +38,9 @@ impl Default for HistoryOptions {
         Self {
             block_bytes: BLOCK_BYTES as u32,
             result_retention: Duration::from_secs(15 * 60),
+            max_lease_count: 1 << 19,
             max_results_per_lease: 1 << 18,
+            max_settled_ranges: 1 << 20,
             max_index_bytes: 16 << 30,
             death_queue_length: 1 << 20,
             maintenance_budget: 8192,

@@ -91,6 +91,11 @@ impl<V: Clone + Default> PagedMap<V> {
         std::iter::from_fn(find_page).flat_map(move |(&index, page)| page.iter_from(index, min_key))
     }
 
+    /// Returns the lowest key of at least `min_key`.
+    pub fn find_key_from(&self, min_key: u64) -> Option<u64> {
+        Some(self.iter_from(min_key).next()?.0)
+    }
+
     /// Returns the highest key below `end`.
     pub fn find_key_before(&self, end: u64) -> Option<u64> {
         self.pages.range(..=end / PAGE_LENGTH).rev().find_map(|(&index, page)| {
@@ -98,13 +103,13 @@ impl<V: Clone + Default> PagedMap<V> {
         })
     }
 
-    /// Iterates over a clone of the map. The call itself takes constant time.
+    /// Iterates over a clone of the map, and releases each page after its last value. The call
+    /// itself takes constant time.
     pub fn iter_cloned(&self) -> impl Iterator<Item = (u64, V)> + use<V> {
-        let (map, mut next_key) = (self.clone(), 0);
-        std::iter::from_fn(move || {
-            let (key, value) = map.iter_from(next_key).next()?;
-            next_key = key + 1;
-            Some((key, value.clone()))
+        let mut pages = self.pages.clone();
+        let take_page = move || pages.remove_with_key(&pages.get_min().map(|page| page.0)?);
+        std::iter::from_fn(take_page).flat_map(|(index, page)| {
+            Vec::from_iter(page.iter_from(index, 0).map(|(key, value)| (key, value.clone())))
         })
     }
 }

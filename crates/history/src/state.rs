@@ -1,5 +1,6 @@
 //! The replicated state of a log group, and the dispatch of commands.
 
+mod clones;
 mod maintenance;
 mod queries;
 mod reclamation;
@@ -13,7 +14,7 @@ use std::ops::RangeInclusive;
 use imbl::{OrdMap, OrdSet};
 use piecelog_proto::cluster::RetentionPolicy;
 use piecelog_proto::log::VersionSelector;
-use piecelog_proto::{FileId, GroupId, Result, RpcError, Version, format_error};
+use piecelog_proto::{FileId, GroupId, Result, RpcError, format_error};
 use rangemap::RangeInclusiveSet;
 use triomphe::Arc;
 
@@ -52,6 +53,14 @@ impl LogState {
         }
     }
 
+    pub fn options(&self) -> &HistoryOptions {
+        &self.context.options
+    }
+
+    pub fn get_feature_level(&self) -> u32 {
+        self.context.feature_level
+    }
+
     /// Validates and applies a command.
     pub fn apply(&mut self, command: Command) -> Result<Output, RpcError> {
         self.context.budget = Budget(self.context.options.maintenance_budget);
@@ -65,6 +74,9 @@ impl LogState {
             Command::EndLeases { leases } => leases.into_iter().for_each(|id| self.end_lease(id)),
             Command::AdvanceClock { now_ms, unix_ms, applied_commit_count } => {
                 self.advance_clock(Clock { now_ms, unix_ms, applied_commit_count })
+            }
+            Command::RaiseFeatureLevel { level } => {
+                self.context.feature_level = self.context.feature_level.max(level);
             }
             Command::RecoverFromMinority => self.recover_from_minority(),
             Command::OpenLease { client } => {
@@ -102,23 +114,6 @@ impl LogState {
         for id in files.map(|(&id, _)| id).collect::<Vec<_>>() {
             self.update_stored_file(id, File::delete_content);
         }
-    }
-
-    fn clone_file(
-        &mut self,
-        source: FileId,
-        version: Version,
-        target: FileId,
-        retention: RetentionPolicy,
-    ) -> Result<()> {
-        if self.is_allocated(target) {
-            return self.get_file(target).map(drop);
-        }
-        let file = (self.get_readable_file(source, &VersionSelector::Number(version)).cloned())
-            .and_then(|source| source.clone_version(version, retention, &mut self.context))
-            .inspect_err(|_| self.delete_files(target..=target))?;
-        self.files.insert(target, Arc::new(file));
-        self.update_file(target, |_, _| Ok(()))
     }
 
     fn recover_from_minority(&mut self) {
@@ -177,7 +172,10 @@ impl LogState {
             }
             self.timers.insert((now_ms, Timer::MaintainFile(id)));
         }
-        Some(update(file, &mut self.context))
+        if file.index.get_clone_source().is_none() {
+            return Some(update(file, &mut self.context));
+        }
+        Some(self.update_with_sources(id, update))
     }
 }
 

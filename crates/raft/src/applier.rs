@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering;
 use bytes::Bytes;
 use piecelog_runtime::watch::read_watch;
 use tokio::sync::{mpsc, oneshot};
+use tokio::time::Instant;
 
 use crate::driver::Event;
 use crate::log::LogPosition;
@@ -36,9 +37,7 @@ pub(crate) async fn run_applier<S: StateMachine>(
     while let Some(job) = jobs.recv().await {
         match job {
             ApplierJob::ApplyEntry { position, commands, completions } => {
-                if let Err(error) =
-                    apply_commands(&mut *replica.state.write(), &commands, &mut outputs)
-                {
+                if let Err(error) = apply_commands(&replica, &commands, &mut outputs) {
                     replica.host.wal.report_invalid_entry(replica.group, position.index, &error);
                     return replica.driver.send_event(Event::Stop);
                 }
@@ -51,6 +50,7 @@ pub(crate) async fn run_applier<S: StateMachine>(
             ApplierJob::CompleteReads(completions) => complete_all(completions, || Ok(())),
             ApplierJob::CaptureSnapshot(sender) => {
                 let chunks = replica.state.write().create_snapshot();
+                replica.replay_nanoseconds.store(0, Ordering::Relaxed);
                 drop(sender.send(chunks));
             }
             ApplierJob::InstallSnapshot { index, state } => {
@@ -63,15 +63,18 @@ pub(crate) async fn run_applier<S: StateMachine>(
 }
 
 fn apply_commands<S: StateMachine>(
-    state: &mut S,
+    replica: &SharedReplica<S>,
     mut commands: &[u8],
     outputs: &mut Vec<S::Output>,
 ) -> postcard::Result<()> {
+    let mut state = replica.state.write();
+    let start_time = Instant::now();
     while !commands.is_empty() {
         let (command, remaining) = postcard::take_from_bytes(commands)?;
         outputs.push(state.apply(command));
         commands = remaining;
     }
+    replica.replay_nanoseconds.fetch_add(start_time.elapsed().as_nanos() as u64, Ordering::Relaxed);
     Ok(())
 }
 

@@ -178,6 +178,7 @@ impl<S: StateMachine> Driver<S> {
             leadership: watch::Sender::default(),
             applied_index: watch::Sender::new(snapshot.position.index),
             unapplied_bytes: AtomicUsize::new(0),
+            replay_nanoseconds: 0.into(),
         });
         let (applier_jobs, job_receiver) = mpsc::unbounded_channel();
         let mut driver = Self {

@@ -96,19 +96,20 @@ impl EntryLog {
         self.entries.extend(entries);
     }
 
-    /// Discards the entries up to `index`, except for the last `retained_bytes` of them.
-    pub fn discard_prefix(&mut self, index: u64, retained_bytes: usize) {
+    /// Removes and returns the entries up to `index`, except for the last `retained_bytes` of them.
+    pub fn split_prefix(&mut self, index: u64, retained_bytes: usize) -> VecDeque<LogEntry> {
         let mut prefix = self.entries.range(..index.saturating_sub(self.base.index) as usize);
         let mut byte_count = 0;
         let last_discarded = prefix.rposition(|entry| {
             byte_count += entry.count_bytes();
             byte_count > retained_bytes
         });
-        if let Some(offset) = last_discarded {
-            let index = self.base.index + offset as u64 + 1;
-            self.base = LogPosition { term: self.entries[offset].term, index };
-            self.entries.drain(..=offset);
-        }
+        let Some(offset) = last_discarded else { return VecDeque::new() };
+        let index = self.base.index + offset as u64 + 1;
+        self.base = LogPosition { term: self.entries[offset].term, index };
+        let mut suffix = VecDeque::with_capacity(self.entries.len().next_power_of_two());
+        suffix.extend(self.entries.drain(offset + 1..));
+        std::mem::replace(&mut self.entries, suffix)
     }
 }
 
@@ -201,9 +202,9 @@ pub(crate) mod tests {
         let entries = create_entries(&[1, 2, 3, 4, 5]);
         let entry_bytes = entries[0].count_bytes();
         log.append_after(LogPosition::default(), entries);
-        log.discard_prefix(4, 2 * entry_bytes);
+        log.split_prefix(4, 2 * entry_bytes);
         assert_eq!(log.base(), LogPosition { term: 2, index: 2 });
-        log.discard_prefix(4, 0);
+        log.split_prefix(4, 0);
         assert_eq!(log.base(), LogPosition { term: 4, index: 4 });
         assert_eq!(log.get_last_position(), LogPosition { term: 5, index: 5 });
     }

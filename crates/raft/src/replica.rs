@@ -1,7 +1,7 @@
 //! The handle through which a service uses its replica of a group.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 
 use parking_lot::{Mutex, RwLock, RwLockWriteGuard};
 use piecelog_proto::consensus::ReplicaStatus;
@@ -34,6 +34,8 @@ pub(crate) struct SharedReplica<S: StateMachine> {
     pub applied_index: watch::Sender<u64>,
     /// The size of the committed entries that wait for the applier.
     pub unapplied_bytes: AtomicUsize,
+    /// The time that the entries after the last captured snapshot took to apply, in nanoseconds.
+    pub replay_nanoseconds: AtomicU64,
 }
 
 impl<S: StateMachine> SharedReplica<S> {

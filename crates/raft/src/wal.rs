@@ -121,7 +121,8 @@ impl WriteAheadLog {
     pub fn is_release_due(&self, group: GroupId) -> bool {
         let retention = self.retention.lock();
         let is_space_low = self.is_space_low.load(Ordering::Relaxed);
-        let budget = if is_space_low { 1 } else { retention.compute_segment_budget(&self.options) };
+        let budget =
+            if is_space_low { 1 } else { retention.compute_segment_budget(group, &self.options) };
         retention.needs_older_segment(group, budget)
     }
 

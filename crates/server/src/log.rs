@@ -5,6 +5,7 @@
 //! long polls have a task of their own.
 
 mod commands;
+mod feature_level;
 mod group;
 mod leader;
 mod long_polls;
@@ -16,6 +17,7 @@ use std::sync::Arc;
 
 use parking_lot::RwLock;
 use piecelog_compactor::SchedulerOptions;
+use piecelog_history::MAX_FEATURE_LEVEL;
 use piecelog_proto::log::{GetLogStatus, LogGroupStatus};
 use piecelog_proto::{GroupId, Request, RpcError};
 use piecelog_raft::Replica;
@@ -25,6 +27,7 @@ use piecelog_runtime::Task;
 use self::group::LogGroup;
 pub use self::machine::LogMachine;
 use crate::NodeContext;
+use crate::protocol::GetFeatureLevel;
 
 pub struct LogService {
     context: NodeContext,
@@ -41,6 +44,9 @@ impl LogService {
     pub fn register(self: &Arc<Self>, router: &mut Router) {
         router.add_handler(self, |service, GetLogStatus, _, responder| {
             responder.respond(Ok(service.list_statuses()));
+        });
+        router.add_handler(self, |_, GetFeatureLevel, _, responder| {
+            responder.respond(Ok(MAX_FEATURE_LEVEL));
         });
         let mut routes = GroupRoutes { service: self, router };
         routes.add_commands();

@@ -14,6 +14,7 @@ define_methods! {
     154, Node: WaitForReplicas => ();
     155, Node: FinishVoterChange => ();
     156, Node: AnnounceMember => ();
+    157, Node: GetFeatureLevel => u32;
 }
 
 /// The state from which the root group starts. It is the same on all nodes and never changes.
@@ -99,3 +100,7 @@ pub(crate) struct FinishVoterChange {
     pub(crate) group: GroupId,
     pub(crate) map_version: u64,
 }
+
+/// Asks for the highest feature level of log groups that the recipient supports.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct GetFeatureLevel;

@@ -9,6 +9,7 @@ use piecelog_rpc::Router;
 use piecelog_runtime::{Environment, Task};
 
 use crate::authentication::TokenAuthenticator;
+use crate::compaction::run_compaction;
 use crate::context::create_cluster_router;
 use crate::data_directories::DataDirectories;
 use crate::formation::Formation;
@@ -64,11 +65,7 @@ impl Services {
             replicas: replicas.transpose()?,
             storage: storage.transpose()?,
             _compactor: (roles.storage && options.compactor.max_bytes_per_second > 0).then(|| {
-                piecelog_compactor::start_worker(
-                    context.node_id,
-                    context.cluster_router.clone(),
-                    options.compactor.clone(),
-                )
+                environment.spawn(run_compaction(context.clone(), options.compactor.clone()))
             }),
             authenticator: TokenAuthenticator::new(context.clone(), config.cluster.token.clone()),
             formation: Formation::new(

@@ -22,15 +22,16 @@ impl Block {
     pub fn analyze_entries(&mut self, context: &mut Context) {
         let max_rows = context.options.max_analysis_rows as usize;
         let block_bytes = context.options.block_bytes;
-        let (step, regions) = self.select_step(max_rows / 4, block_bytes);
+        let entries = self.entries.unpack_items();
+        let (step, regions) = select_step(entries, self.analyzed_count, max_rows / 4, block_bytes);
         let is_near = |entry: &Entry| compute_regions(entry, block_bytes) & regions != 0;
-        let mut near_entries = self.entries[..step.end].iter().filter(|entry| is_near(entry));
+        let mut near_entries = entries[..step.end].iter().filter(|entry| is_near(entry));
         let row_count = near_entries.try_fold(0, |row_count, entry| {
             Some(row_count + entry.row_count as usize).filter(|&sum| sum <= max_rows)
         });
         let (archived_count, image_run_count) =
             (self.archive.entry_count, self.usage.image_run_count);
-        if row_count.is_some_and(|count| count > self.entries[step.start].row_count as usize) {
+        if row_count.is_some_and(|count| count > entries[step.start].row_count as usize) {
             self.replay_entries(step.clone(), is_near, &mut context.owner_map);
         }
         self.hide_beneath_full_block(step.clone(), block_bytes);
@@ -38,12 +39,13 @@ impl Block {
 
         let hidden_count = self.archive.entry_count - archived_count;
         if hidden_count > 0 {
-            self.entries.retain(|entry| entry.visible_bytes > 0);
+            let entries = self.entries.unpack_items();
+            entries.retain(|entry| entry.visible_bytes > 0);
             if self.is_analysis_forced && self.usage.image_run_count > 0 {
                 // A compacted block usually stays unchanged for a long time.
-                self.entries.shrink_to_fit();
+                entries.shrink_to_fit();
             }
-            super::shrink_if_sparse(&mut self.entries);
+            super::shrink_if_sparse(entries);
         }
         if self.usage.image_run_count < image_run_count {
             self.count_image_pieces();
@@ -53,23 +55,8 @@ impl Block {
 
     pub(super) fn set_analyzed_count(&mut self, count: usize) {
         self.analyzed_count = count;
-        self.first_new_version = self.entries.get(count).map(|entry| entry.version);
+        self.first_new_version = self.entries.unpack_items().get(count).map(|entry| entry.version);
         self.is_analysis_forced &= self.first_new_version.is_some();
-    }
-
-    /// Returns the indexes of the new entries that reach `max_rows`, and the regions they touch.
-    fn select_step(&self, max_rows: usize, block_bytes: u32) -> (Range<usize>, u64) {
-        let mut step = self.analyzed_count..self.analyzed_count;
-        let (mut row_count, mut regions) = (0, 0);
-        for entry in &self.entries[step.start..] {
-            step.end += 1;
-            regions |= compute_regions(entry, block_bytes);
-            row_count += entry.row_count as usize;
-            if row_count >= max_rows {
-                break;
-            }
-        }
-        (step, regions)
     }
 
     fn replay_entries(
@@ -78,12 +65,12 @@ impl Block {
         is_near: impl Fn(&Entry) -> bool,
         owner_map: &mut OwnerMap,
     ) {
-        let analyzed_entries = self.entries[..step.start].iter().enumerate();
+        let analyzed_entries = self.entries.unpack_items()[..step.start].iter().enumerate();
         for (index, entry) in analyzed_entries.filter(|(_, entry)| is_near(entry)) {
             assign_rows(owner_map, entry, index, |_, _| {});
         }
         for index in step {
-            let entry = self.entries[index];
+            let entry = self.entries.unpack_items()[index];
             assign_rows(owner_map, &entry, index, |owner, byte_count| {
                 self.overwrite_bytes(owner, byte_count, &entry);
             });
@@ -93,10 +80,11 @@ impl Block {
 
     /// An entry that fills the block also hides the entries whose visible bytes are overestimated.
     fn hide_beneath_full_block(&mut self, step: Range<usize>, block_bytes: u32) {
-        if let Some(index) = step.rev().find(|&i| self.entries[i].count_bytes() == block_bytes) {
-            let entry = self.entries[index];
+        let entries = self.entries.unpack_items();
+        if let Some(index) = step.rev().find(|&i| entries[i].count_bytes() == block_bytes) {
+            let entry = entries[index];
             for owner in 0..index {
-                if let byte_count @ 1.. = self.entries[owner].visible_bytes {
+                if let byte_count @ 1.. = self.entries.unpack_items()[owner].visible_bytes {
                     self.overwrite_bytes(owner, byte_count, &entry);
                 }
             }
@@ -104,7 +92,7 @@ impl Block {
     }
 
     fn overwrite_bytes(&mut self, owner: usize, byte_count: u32, overwriting: &Entry) {
-        let entry = &mut self.entries[owner];
+        let entry = &mut self.entries.unpack_items()[owner];
         entry.visible_bytes -= byte_count;
         if entry.get_piece().is_some() {
             self.usage.visible_bytes -= u64::from(byte_count);
@@ -118,6 +106,26 @@ impl Block {
             self.archive.push(HiddenEntry { entry: *entry, hidden_at: overwriting.version });
         }
     }
+}
+
+/// Returns the indexes of the entries from `start` that reach `max_rows`, and the regions they touch.
+fn select_step(
+    entries: &[Entry],
+    start: usize,
+    max_rows: usize,
+    block_bytes: u32,
+) -> (Range<usize>, u64) {
+    let mut step = start..start;
+    let (mut row_count, mut regions) = (0, 0);
+    for entry in &entries[start..] {
+        step.end += 1;
+        regions |= compute_regions(entry, block_bytes);
+        row_count += entry.row_count as usize;
+        if row_count >= max_rows {
+            break;
+        }
+    }
+    (step, regions)
 }
 
 fn assign_rows(

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use triomphe::Arc;
 
 use super::Entry;
+use super::entry_list::{EntryList, ListItem};
 
 const MIN_BATCH_LENGTH: usize = 32;
 const NEVER: Version = Version(u64::MAX);
@@ -25,6 +26,18 @@ pub(super) struct HiddenEntry {
 impl HiddenEntry {
     pub fn get_visible_versions(&self) -> Range<Version> {
         self.entry.version..self.hidden_at
+    }
+}
+
+impl ListItem for HiddenEntry {
+    type Extra = Version;
+
+    fn into_parts(self) -> (Entry, Version) {
+        (self.entry, self.hidden_at)
+    }
+
+    fn from_parts(entry: Entry, hidden_at: Version) -> Self {
+        Self { entry, hidden_at }
     }
 }
 
@@ -78,13 +91,13 @@ pub(super) enum Verdict {
 struct Batch {
     bounds: Bounds,
     is_sorted: bool,
-    entries: Arc<Vec<HiddenEntry>>,
+    entries: Arc<EntryList<HiddenEntry>>,
 }
 
 impl Batch {
     fn filter_entries(&mut self, mut decide: impl FnMut(&HiddenEntry) -> Verdict) {
         self.bounds = Bounds::default();
-        let entries = Arc::make_mut(&mut self.entries);
+        let entries = Arc::make_mut(&mut self.entries).unpack_items();
         entries.retain(|hidden| {
             self.bounds.extend(match decide(hidden) {
                 Verdict::Remove => return false,
@@ -111,7 +124,7 @@ impl Archive {
         }
         let batch_count = self.batches.len();
         let batch = &mut self.batches[batch_count - 1];
-        let entries = Arc::make_mut(&mut batch.entries);
+        let entries = Arc::make_mut(&mut batch.entries).unpack_items();
         entries.push(hidden);
         if entries.len() >= batch_count.next_power_of_two().max(MIN_BATCH_LENGTH) {
             entries.sort_unstable_by_key(|hidden| hidden.entry.get_order());
@@ -122,8 +135,24 @@ impl Archive {
         self.entry_count += 1;
     }
 
+    /// Packs the newest batches, as far as all of their entries were hidden from `version`.
+    pub fn pack_batches(&mut self, version: Version) {
+        let batches = self.batches.iter_mut().rev();
+        for batch in batches.take_while(|batch| batch.bounds.max_hidden_at >= version) {
+            if batch.bounds.next_expiry >= version
+                && let Some(packed) = batch.entries.to_packed()
+            {
+                batch.entries = Arc::new(packed);
+            }
+        }
+    }
+
+    pub fn has_valid_count(&self) -> bool {
+        self.entry_count == self.batches.iter().map(|batch| batch.entries.len()).sum::<usize>()
+    }
+
     /// Iterates, in no particular order, over the entries that may be visible at `version`.
-    pub fn iter_visible(&self, version: Version) -> impl Iterator<Item = &Entry> {
+    pub fn iter_visible(&self, version: Version) -> impl Iterator<Item = Entry> {
         self.iter_batches_hidden_after(version)
             .filter(move |batch| batch.bounds.min_version <= version)
             .flat_map(move |batch| {
@@ -132,26 +161,26 @@ impl Archive {
                     .take_while(move |hidden| !batch.is_sorted || hidden.entry.version <= version)
             })
             .filter(move |hidden| hidden.get_visible_versions().contains(&version))
-            .map(|hidden| &hidden.entry)
+            .map(|hidden| hidden.entry)
     }
 
     /// Iterates, in no particular order, over the entries of versions after `version`.
-    pub fn iter_newer(&self, version: Version) -> impl Iterator<Item = &Entry> {
+    pub fn iter_newer(&self, version: Version) -> impl Iterator<Item = Entry> {
         self.iter_batches_hidden_after(version)
-            .flat_map(|batch| batch.entries.iter().map(|hidden| &hidden.entry))
+            .flat_map(|batch| batch.entries.iter().map(|hidden| hidden.entry))
             .filter(move |entry| entry.version > version)
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = &HiddenEntry> {
+    pub fn iter(&self) -> impl Iterator<Item = HiddenEntry> {
         self.batches.iter().flat_map(|batch| batch.entries.iter())
     }
 
     /// Iterates over the entries hidden exactly at `version`, which must be above 0.
-    pub fn iter_hidden_at(&self, version: Version) -> impl Iterator<Item = &Entry> {
+    pub fn iter_hidden_at(&self, version: Version) -> impl Iterator<Item = Entry> {
         self.iter_batches_hidden_after(Version(version.0 - 1))
             .flat_map(|batch| batch.entries.iter())
             .filter(move |hidden| hidden.hidden_at == version)
-            .map(|hidden| &hidden.entry)
+            .map(|hidden| hidden.entry)
     }
 
     /// Returns an upper bound of the number of entries hidden after `version`.
@@ -177,7 +206,7 @@ impl Archive {
             }
             self.bounds.extend(batch.bounds);
             self.entry_count += batch.entries.len();
-            !batch.entries.is_empty()
+            batch.entries.len() > 0
         });
         super::shrink_if_sparse(&mut self.batches);
     }

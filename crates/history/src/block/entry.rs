@@ -12,7 +12,7 @@ pub(super) const FIRST_IMAGE_RANK: u32 = 1 << 31;
 const MAX_EXACT_ROWS: u64 = 1 << 18;
 
 /// Entries apply in the order of `(version, rank)`. Offsets are relative to the block.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Entry {
     pub version: Version,
     pub(super) rank: u32,
@@ -24,9 +24,9 @@ pub(crate) struct Entry {
     pub(super) visible_bytes: u32,
     pub piece_offset: u32,
     /// The piece, flattened to avoid padding. Lease 0, which is never allocated, means zeros.
-    lease: LeaseId,
-    sequence: Sequence,
-    storage_group: StorageGroupId,
+    pub(super) lease: LeaseId,
+    pub(super) sequence: Sequence,
+    pub(super) storage_group: StorageGroupId,
 }
 
 impl Entry {

@@ -46,13 +46,14 @@ impl Block {
         }
         self.last_image_version = self.last_image_version.max(version);
         self.unarchive_entries(version.next());
-        let same_version = self.entries.iter().filter(|entry| entry.version == version);
+        let entries = self.entries.unpack_items();
+        let same_version = entries.iter().filter(|entry| entry.version == version);
         let first_rank = same_version.map(|entry| entry.rank + 1).fold(FIRST_IMAGE_RANK, u32::max);
         let ranked_image = image.iter().zip(first_rank..);
-        self.entries.extend(ranked_image.map(|(entry, rank)| entry.with_order(version, rank)));
-        self.entries.sort_by_key(Entry::get_order);
+        entries.extend(ranked_image.map(|(entry, rank)| entry.with_order(version, rank)));
+        entries.sort_by_key(Entry::get_order);
         self.usage = Usage::default();
-        self.entries.iter_mut().for_each(|entry| self.usage.add_entry(entry));
+        entries.iter_mut().for_each(|entry| self.usage.add_entry(entry));
         self.is_analysis_forced = true;
         self.set_analyzed_count(0);
         self.count_image_pieces();
@@ -93,7 +94,8 @@ impl Block {
     fn remove_image(&mut self, version: Version, context: &mut Context) {
         self.unarchive_entries(version);
         let is_removed = |entry: &mut Entry| entry.version == version && entry.is_image();
-        self.entries.extract_if(.., is_removed).for_each(|entry| context.release_entry(&entry));
+        let removed = self.entries.unpack_items().extract_if(.., is_removed);
+        removed.for_each(|entry| context.release_entry(&entry));
     }
 
     /// Appends the entries hidden at `version` or later to `entries`, in no particular order.
@@ -104,7 +106,7 @@ impl Block {
                 if hidden.hidden_at < version {
                     return Verdict::KeepUntilExpiry;
                 }
-                self.entries.push(hidden.entry);
+                self.entries.unpack_items().push(hidden.entry);
                 Verdict::Remove
             },
         );

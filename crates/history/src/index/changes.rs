@@ -9,9 +9,9 @@ use piecelog_proto::publication::DiffPage;
 use piecelog_proto::{ByteRange, StridedRange, Version};
 use rangemap::RangeSet;
 
-use super::{BlockIndex, PlacedRecord};
+use super::{BlockIndex, IndexView, PlacedRecord};
 use crate::HistoryOptions;
-use crate::block::{Block, get_block_range, merge_rows};
+use crate::block::{get_block_range, merge_rows};
 use crate::versions::VersionLog;
 
 /// Beyond this many archived entries, an image counts as a write of all of its bytes.
@@ -29,14 +29,14 @@ impl BlockIndex {
         let interval = Interval { old: since, new: versions.get_latest(), versions, options };
         let mut written_rows = BTreeMap::<u64, Vec<StridedRange>>::new();
         for (block_index, entry) in record.iter_entries() {
-            if self.blocks.get(block_index).is_some_and(|block| block.last_version > since) {
+            if self.get_last_version(block_index) > since || !self.pending_copies.is_empty() {
                 let block_start = get_block_range(block_index, options.block_bytes).start;
                 written_rows.entry(block_index).or_default().push(entry.get_rows(block_start));
             }
         }
         written_rows.into_iter().find_map(|(block_index, rows)| {
             let written = merge_rows(rows);
-            let changes = interval.list_changes(block_index, self.blocks.get(block_index)?);
+            let changes = interval.list_changes(self, block_index);
             changes.into_iter().find_map(|change| {
                 let next =
                     written.get(written.partition_point(|range| range.end <= change.start))?;
@@ -44,10 +44,12 @@ impl BlockIndex {
             })
         })
     }
+}
 
+impl IndexView<'_> {
     /// Lists the bytes of a prefix of `range` that were written after `old` and up to `new`.
     pub fn diff_versions(
-        &self,
+        self,
         [old, new]: [Version; 2],
         range: ByteRange,
         versions: &VersionLog,
@@ -55,18 +57,19 @@ impl BlockIndex {
     ) -> DiffPage {
         let interval = Interval { old, new, versions, options };
         let (mut changed, mut next_start, mut cost) = (RangeSet::new(), None, 0);
-        for (index, block) in self.blocks.iter_from(range.start / u64::from(options.block_bytes)) {
+        for index in self.iter_blocks(range.start / u64::from(options.block_bytes)) {
             let block_start = get_block_range(index, options.block_bytes).start;
             if block_start >= range.end || cost >= options.max_plan_runs {
                 next_start = Some(block_start).filter(|&start| start < range.end);
                 break;
             }
-            for row in interval.list_changes(index, block) {
+            for row in interval.list_changes(self.index, index) {
                 let row = row.intersect(range);
                 changed.extend((!row.is_empty()).then_some(row.start..row.end));
                 cost += 1;
             }
-            cost += 1 + if block.last_version > old { block.count_entries() } else { 0 };
+            let block = self.index.blocks.get(index).filter(|block| block.last_version > old);
+            cost += 1 + block.map_or(0, |block| block.count_entries());
         }
         let ranges = changed.into_iter().map(|range| ByteRange::new(range.start, range.end));
         DiffPage { ranges: ranges.collect(), next_start }
@@ -82,13 +85,17 @@ struct Interval<'a> {
 }
 
 impl Interval<'_> {
-    fn list_changes(&self, block_index: u64, block: &Block) -> Vec<ByteRange> {
+    fn list_changes(&self, index: &BlockIndex, block_index: u64) -> Vec<ByteRange> {
         let Self { old, new, versions, options } = *self;
-        if block.last_version <= old {
-            return Vec::new();
+        let block_range = get_block_range(block_index, options.block_bytes);
+        if index.has_pending_change(block_index, old, new) {
+            return vec![block_range];
         }
-        let (block_start, floor) =
-            (get_block_range(block_index, options.block_bytes).start, versions.get_floor());
+        let Some(block) = index.blocks.get(block_index).filter(|block| block.last_version > old)
+        else {
+            return Vec::new();
+        };
+        let (block_start, floor) = (block_range.start, versions.get_floor());
         let mut entries: Vec<_> =
             block.iter_visible(new).filter(|entry| entry.version > old).collect();
         let has_image = entries.iter().any(|entry| entry.is_image());

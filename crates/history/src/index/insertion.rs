@@ -1,12 +1,12 @@
 //! Insertion of writes, truncations and images into the block index.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use piecelog_proto::record::{Record, Run};
 use piecelog_proto::{ByteRange, LeaseId, Result, StridedRange, Version, format_error};
 use smallvec::SmallVec;
 
-use super::{BlockIndex, VISIT_UNITS};
+use super::{BlockIndex, IndexView, VISIT_UNITS};
 use crate::block::{Entry, get_block_range, split_run};
 use crate::context::Context;
 use crate::pieces::{LivePiece, PieceAddress};
@@ -113,21 +113,13 @@ impl BlockIndex {
         self.data_end = self.data_end.max(record.end);
         let mut entries = record.iter_entries().peekable();
         while let Some(&(block_index, _)) = entries.peek() {
+            self.apply_copies(block_index, context);
             self.update_block(block_index, context, |block, context| {
                 while let Some((_, entry)) = entries.next_if(|next| next.0 == block_index) {
                     block.append_entry(entry, version, context);
                 }
             });
         }
-    }
-
-    /// Makes `version` read as zeros from `offset`. It costs one entry per block that has data.
-    pub fn clear_from(&mut self, offset: u64, version: Version, context: &mut Context) {
-        let range = ByteRange::new(offset, self.data_end);
-        for block_index in self.list_block_indexes(range, context.options.block_bytes) {
-            self.clear_block(block_index, offset, version, context);
-        }
-        self.data_end = self.data_end.min(offset);
     }
 
     /// Clears blocks from the end until the budget is exhausted, and returns whether all are clear.
@@ -174,6 +166,15 @@ impl BlockIndex {
         context: &mut Context,
     ) {
         let (block_bytes, max_rewind) = (record.block_bytes, context.options.max_rewind_entries);
+        if !self.pending_copies.is_empty() {
+            let view = IndexView { index: self, sources: &context.clone_sources };
+            let indexes =
+                cleared.iter().flat_map(|&range| iter_blocks_in(view, range, block_bytes));
+            let indexes = indexes.chain(record.iter_entries().map(|(index, _)| index));
+            BTreeSet::from_iter(indexes)
+                .into_iter()
+                .for_each(|index| self.apply_copies(index, context));
+        }
         let mut images = BTreeMap::<u64, Option<(Version, Vec<Entry>)>>::new();
         let mut add_entry = |block_index, entry| {
             let image = images.entry(block_index).or_insert_with(|| {
@@ -184,7 +185,8 @@ impl BlockIndex {
             image.as_mut().map(|(_, entries)| entries.push(entry)).is_some()
         };
         for &range in cleared {
-            for index in self.list_block_indexes(range, block_bytes) {
+            for index in iter_blocks_in(IndexView { index: self, sources: &[] }, range, block_bytes)
+            {
                 add_entry(index, create_zeros(range, get_block_range(index, block_bytes)));
             }
         }
@@ -198,15 +200,16 @@ impl BlockIndex {
             }
         }
     }
+}
 
-    fn list_block_indexes(&self, range: ByteRange, block_bytes: u32) -> Vec<u64> {
-        if range.is_empty() {
-            return Vec::new();
-        }
-        let block_bytes = u64::from(block_bytes);
-        let indexes = self.blocks.iter_from(range.start / block_bytes).map(|(index, _)| index);
-        indexes.take_while(|index| index * block_bytes < range.end).collect()
-    }
+fn iter_blocks_in(
+    view: IndexView,
+    range: ByteRange,
+    block_bytes: u32,
+) -> impl Iterator<Item = u64> {
+    let block_bytes = u64::from(block_bytes);
+    view.iter_blocks(range.start / block_bytes)
+        .take_while(move |index| index * block_bytes < range.end)
 }
 
 /// Returns a zero entry for the part of `range` that lies in the block.

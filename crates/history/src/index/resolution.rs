@@ -2,10 +2,10 @@
 
 use piecelog_proto::log::PinnedVersion;
 use piecelog_proto::plan::{PlanRun, ReadPlan, RunSource};
-use piecelog_proto::{ByteRange, GroupId, StridedRange};
+use piecelog_proto::{ByteRange, GroupId, StridedRange, Version};
 use rustc_hash::FxHashMap;
 
-use super::BlockIndex;
+use super::IndexView;
 use crate::HistoryOptions;
 use crate::block::{Block, Entry, get_block_range};
 use crate::pieces::PieceAddress;
@@ -29,15 +29,15 @@ impl<'a> PlanBuilder<'a> {
     }
 
     /// `ranges` must be ascending, disjoint and not empty.
-    pub fn resolve_ranges(mut self, index: &BlockIndex, mut ranges: &[ByteRange]) -> ReadPlan {
+    pub fn resolve_ranges(mut self, view: IndexView, mut ranges: &[ByteRange]) -> ReadPlan {
         let block_bytes = self.options.block_bytes;
         self.plan.resolved_end = ranges.last().map_or(0, |range| range.end);
         let end = self.plan.resolved_end.min(self.plan.size);
         let mut offset = 0;
         while let Some(first_range) = ranges.first() {
             offset = first_range.start.max(offset);
-            let next_block = index.blocks.iter_from(offset / u64::from(block_bytes)).next();
-            let Some((block_index, block)) = next_block.filter(|_| offset < end) else { break };
+            let next_block = view.find_next_block(offset / u64::from(block_bytes));
+            let Some(block_index) = next_block.filter(|_| offset < end) else { break };
             if self.cost >= self.options.max_plan_runs * RUN_COST {
                 self.plan.resolved_end = offset;
                 break;
@@ -47,7 +47,9 @@ impl<'a> PlanBuilder<'a> {
                 block_range.start
             } else {
                 let window = ByteRange::new(offset, block_range.end.min(end));
-                self.add_block(block, block_range.start, window, ranges)
+                view.find_content(block_index, self.plan.version).map_or(window.end, |content| {
+                    self.add_block(content, block_range.start, window, ranges)
+                })
             };
             self.cost += RUN_COST;
             ranges = &ranges[ranges.partition_point(|range| range.end <= offset)..];
@@ -58,13 +60,13 @@ impl<'a> PlanBuilder<'a> {
     /// Adds the runs of a prefix of `window`, and returns the end of that prefix.
     fn add_block(
         &mut self,
-        block: &Block,
+        (block, version): (&Block, Version),
         block_start: u64,
         mut window: ByteRange,
         ranges: &[ByteRange],
     ) -> u64 {
         let mut entries = Vec::new();
-        block.iter_visible(self.plan.version).for_each(|entry| {
+        block.iter_visible(version).for_each(|entry| {
             self.cost += 1;
             if may_overlap(entry.get_rows(block_start), window, ranges) {
                 entries.push(entry);
@@ -85,7 +87,7 @@ impl<'a> PlanBuilder<'a> {
         self.plan.runs.reserve(entries.len());
         self.plan.pieces.reserve(entries.len());
         self.piece_indexes.reserve(entries.len());
-        entries.into_iter().for_each(|entry| self.add_run(entry, block_start));
+        entries.iter().for_each(|entry| self.add_run(entry, block_start));
         window.end
     }
 

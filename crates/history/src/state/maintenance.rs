@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use piecelog_proto::{FileId, LeaseId};
 use serde::{Deserialize, Serialize};
-use triomphe::Arc;
 
 use super::LogState;
 use crate::context::{Clock, compute_deadline};
+use crate::file::File;
 
 /// For this long after a commit, the clock advances at least every [`IDLE_CLOCK_INTERVAL_MS`], so
 /// that compaction sees files become idle.
@@ -63,17 +63,15 @@ impl LogState {
     }
 
     fn maintain_file(&mut self, id: FileId) {
-        let file = Arc::make_mut(self.files.get_mut(&id).expect("only its timer removes a file"));
-        self.busy_files.record_commits(
-            id,
-            file.versions.count_new_versions(),
-            self.context.clock.now_ms,
-        );
-        file.maintenance_ms = file.run_maintenance(&mut self.context);
+        let commit_count = self.files[&id].versions.count_new_versions();
+        self.busy_files.record_commits(id, commit_count, self.context.clock.now_ms);
+        let maintenance_ms = self.update_with_sources(id, File::run_maintenance);
+        let file = self.get_stored_file_mut(id);
+        file.maintenance_ms = maintenance_ms;
         if file.is_removable() {
             self.context.totals.version_count -= 1;
             self.files.remove(&id);
-        } else if let Some(maintenance_ms) = file.maintenance_ms {
+        } else if let Some(maintenance_ms) = maintenance_ms {
             self.timers.insert((maintenance_ms, Timer::MaintainFile(id)));
         }
     }

@@ -15,7 +15,7 @@ use piecelog_proto::publication::{
 use piecelog_proto::{ByteRange, FileId, Result, Version, format_error};
 
 use super::LogState;
-use crate::index::PlanBuilder;
+use crate::index::{IndexView, PlanBuilder};
 
 impl LogState {
     pub fn get_file_status(&self, file: FileId) -> Result<FileStatus> {
@@ -36,7 +36,8 @@ impl LogState {
         let file = self.get_readable_file(file, selector)?;
         let selected = file.select_version(selector)?;
         let builder = PlanBuilder::new(self.group, selected, &self.context.options);
-        Ok(builder.resolve_ranges(&file.index, ranges))
+        let view = IndexView { index: &file.index, sources: &self.list_clone_sources(file) };
+        Ok(builder.resolve_ranges(view, ranges))
     }
 
     /// Returns `None` while the request must go on waiting.
@@ -96,8 +97,8 @@ impl LogState {
         let old_size = file.versions.get_info(request.old)?.size;
         let new_size = file.versions.get_info(request.new)?.size;
         let common = ByteRange::new(request.start, old_size.min(new_size));
-        let mut page =
-            file.index.diff_versions(versions, common, &file.versions, &self.context.options);
+        let view = IndexView { index: &file.index, sources: &self.list_clone_sources(file) };
+        let mut page = view.diff_versions(versions, common, &file.versions, &self.context.options);
         let tail = ByteRange::new(common.end.max(request.start), old_size.max(new_size));
         if page.next_start.is_none() && !tail.is_empty() {
             let adjacent = page.ranges.pop_if(|last| last.end == tail.start);

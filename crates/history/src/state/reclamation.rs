@@ -4,10 +4,11 @@ use piecelog_proto::reclamation::{
     DeadPieces, GetPieceStates, ListDeadPieces, ListLivePieces, LivePieceCursor, LivePieces,
     PieceState,
 };
-use piecelog_proto::{FileId, Result, Version};
+use piecelog_proto::{FileId, Result};
 
 use super::LogState;
 use crate::context::Context;
+use crate::index::IndexView;
 
 impl LogState {
     pub fn get_piece_states(&self, request: &GetPieceStates) -> Result<Vec<PieceState>> {
@@ -33,20 +34,22 @@ impl LogState {
             Some(id) => self.get_file(id).map(|_| id..=id)?,
             None => cursor.file..=FileId(u64::MAX),
         };
-        let mut blocks = self.files.range(file_ids).flat_map(|(&id, file)| {
-            let first_index = if id == cursor.file { cursor.block_index } else { 0 };
-            let blocks = file.index.blocks.iter_from(first_index);
-            blocks
-                .map(move |(block_index, block)| (LivePieceCursor { file: id, block_index }, block))
-        });
-        let mut pieces = Vec::new();
-        while pieces.len() < self.context.options.max_plan_runs
-            && let Some((_, block)) = blocks.next()
-        {
-            let addresses = block.iter_newer(Version(0)).filter_map(|entry| entry.get_piece());
-            pieces.extend(addresses.map(|address| address.to_location(self.group)));
+        let mut page = LivePieces { pieces: Vec::new(), next_cursor: None };
+        'files: for (&id, file) in self.files.range(file_ids) {
+            let view = IndexView { index: &file.index, sources: &self.list_clone_sources(file) };
+            for block_index in
+                view.iter_blocks(if id == cursor.file { cursor.block_index } else { 0 })
+            {
+                if page.pieces.len() >= self.context.options.max_plan_runs {
+                    page.next_cursor = Some(LivePieceCursor { file: id, block_index });
+                    break 'files;
+                }
+                let addresses =
+                    view.iter_entries(block_index).filter_map(|entry| entry.get_piece());
+                page.pieces.extend(addresses.map(|address| address.to_location(self.group)));
+            }
         }
-        pieces.dedup();
-        Ok(LivePieces { pieces, next_cursor: blocks.next().map(|(cursor, _)| cursor) })
+        page.pieces.dedup();
+        Ok(page)
     }
 }

@@ -31,13 +31,27 @@ impl LogState {
         }
     }
 
+    fn get_max_settled_ranges(&self) -> usize {
+        if self.context.has_feature_level(1) {
+            self.context.options.max_settled_ranges
+        } else {
+            usize::MAX
+        }
+    }
+
     pub(super) fn settle_lease(
         &mut self,
         id: LeaseId,
         settled: &[Range<Sequence>],
     ) -> Result<(), RpcError> {
+        let max_ranges = self.get_max_settled_ranges();
         let lease = self.context.leases.get_mut(id).filter(|lease| lease.is_active());
-        let resources = lease.ok_or(RpcError::LeaseEnded)?.settle_sequences(settled);
+        let lease = lease.ok_or(RpcError::LeaseEnded)?;
+        if lease.count_settled_ranges() > max_ranges {
+            self.end_lease(id);
+            return Err(RpcError::LeaseEnded);
+        }
+        let resources = lease.settle_sequences(settled);
         self.release_resources(id, resources);
         Ok(())
     }
@@ -87,9 +101,15 @@ impl LogState {
         header: &RequestHeader,
         execute: impl FnOnce(&mut Self) -> Result<StoredResult>,
     ) -> Response {
+        let max_ranges = self.get_max_settled_ranges();
         let Some(lease) = self.context.leases.get_mut(header.lease) else {
             return Err(self.context.leases.describe_absent_lease(header.lease));
         };
+        if lease.count_settled_ranges() > max_ranges {
+            self.end_lease(header.lease);
+            let response = self.find_response(header.lease, header.sequence);
+            return response.expect("an ended lease executes no request");
+        }
         let resources = lease.settle_sequences(&header.settled);
         let is_full = lease.results.len() >= self.context.options.max_results_per_lease;
         let response = lease.find_response(header.sequence);

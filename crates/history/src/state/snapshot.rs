@@ -16,6 +16,7 @@ use crate::block::Block;
 use crate::context::{Clock, Totals};
 use crate::deaths::DeathQueue;
 use crate::file::File;
+use crate::index::PendingCopy;
 use crate::leases::Lease;
 use crate::pieces::{LivePiece, SequenceKey};
 use crate::versions::VersionInfo;
@@ -34,6 +35,8 @@ enum Item {
     File(FileId, Arc<File>),
     Versions(FileId, Arc<Vec<VersionInfo>>),
     Block(FileId, u64, Arc<Block>),
+    FeatureLevel(u32),
+    PendingCopy(FileId, PendingCopy),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -60,12 +63,17 @@ impl LogState {
             has_maintenance_backlog: self.has_maintenance_backlog,
             busy_files: self.busy_files.clone(),
         };
+        let (level, is_packed) = (context.feature_level, context.has_feature_level(1));
         let mut items = once(Item::Header(header))
+            .chain((level > 0).then_some(Item::FeatureLevel(level)))
             .chain(iter_lazily(&self.timers).map(Item::Timer))
             .chain(context.leases.by_id.iter_cloned().map(Item::Lease))
             .chain(iter_lazily(&context.pieces).map(Item::Piece))
             .chain(iter_lazily(&context.deaths.queues).map(Item::DeathQueue))
-            .chain(iter_lazily(&self.files).flat_map(|(id, file)| split_file(id, file)))
+            .chain(
+                iter_lazily(&self.files)
+                    .flat_map(move |(id, file)| split_file(id, file, is_packed)),
+            )
             .fuse();
         Box::new(std::iter::from_fn(move || {
             let mut chunk = Vec::new();
@@ -107,7 +115,12 @@ impl LogState {
             Item::Versions(id, chunk) => {
                 self.get_restored_file(id)?.versions.infos.restore_chunk(chunk)
             }
+            Item::FeatureLevel(level) => context.feature_level = level,
+            Item::PendingCopy(id, copy) => {
+                self.get_restored_file(id)?.index.pending_copies.push_back(copy)
+            }
             Item::Block(id, index, block) => {
+                context.image_run_count += u64::from(block.usage.image_run_count);
                 self.get_restored_file(id)?.index.restore_block(index, block)?
             }
         }
@@ -119,13 +132,20 @@ impl LogState {
     }
 }
 
-fn split_file(id: FileId, file: Arc<File>) -> impl Iterator<Item = Item> {
+fn split_file(id: FileId, file: Arc<File>, is_packed: bool) -> impl Iterator<Item = Item> {
     let mut file = Arc::unwrap_or_clone(file);
     let versions = file.versions.infos.take_chunks().into_iter();
-    let blocks = file.index.blocks.iter_cloned();
+    let copies = std::mem::take(&mut file.index.pending_copies).into_iter();
+    let blocks = file.index.blocks.iter_cloned().map(move |(index, mut block)| {
+        if is_packed {
+            Arc::make_mut(&mut block).pack_all_entries();
+        }
+        Item::Block(id, index, block)
+    });
     once(Item::File(id, Arc::new(file)))
         .chain(versions.map(move |chunk| Item::Versions(id, chunk)))
-        .chain(blocks.map(move |(index, block)| Item::Block(id, index, block)))
+        .chain(copies.map(move |copy| Item::PendingCopy(id, copy)))
+        .chain(blocks)
 }
 
 /// Iterates over a clone of `collection`. Its `into_iter` takes linear time, so it is deferred.

@@ -213,7 +213,7 @@ impl LogState {
 
     fn count_piece_shares(&self, block: &Block) -> u64 {
         let entries = block.iter_visible(block.last_version);
-        let shares = entries.map(|entry| self.context.compute_piece_share(entry));
+        let shares = entries.map(|entry| self.context.compute_piece_share(&entry));
         block.usage.stored_bytes.max(shares.sum())
     }
 }

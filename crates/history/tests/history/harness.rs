@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use piecelog_history::{Command, HistoryOptions, LogState, Output};
+use piecelog_history::{Command, HistoryOptions, LogState, MAX_FEATURE_LEVEL, Output};
 use piecelog_proto::cluster::RetentionPolicy;
 use piecelog_proto::log::{
     AcquirePin, Change, Commit, CommitImage, CommitResult, RequestHeader, VersionSelector,
@@ -44,6 +44,16 @@ impl Default for Harness {
 impl Harness {
     /// Starts with a lease and the empty file [`FILE`].
     pub fn new(options: HistoryOptions) -> Self {
+        let mut harness = Self::at_first_feature_level(options);
+        harness.raise_feature_level();
+        harness
+    }
+
+    pub fn raise_feature_level(&mut self) {
+        self.apply(Command::RaiseFeatureLevel { level: MAX_FEATURE_LEVEL }).unwrap();
+    }
+
+    pub fn at_first_feature_level(options: HistoryOptions) -> Self {
         let (state, next_sequence) = (LogState::new(GROUP, options), Sequence(0));
         let mut harness =
             Self { state, lease: LeaseId(0), fence_count: 0, trace: None, next_sequence };

@@ -156,3 +156,18 @@ fn deleting_a_range_removes_and_forbids_exactly_its_files() {
         assert_eq!(harness.state.get_file_status(file).is_ok(), [1, 5].contains(&file.0));
     }
 }
+
+#[test]
+fn too_many_settled_ranges_end_the_lease() {
+    let options = piecelog_history::HistoryOptions { max_settled_ranges: 3, ..Default::default() };
+    let mut harness = Harness::new(options);
+    let commit = harness.create_commit(FILE, Change::Truncate { size: 1 });
+    let response = harness.apply(Command::Commit(commit.clone()));
+    let sequences = [(); 8].map(|()| harness.create_header().sequence);
+    for sequence in sequences.into_iter().step_by(2) {
+        harness.settle_sequence((harness.lease, sequence));
+    }
+    assert_eq!(harness.apply(Command::Commit(commit)), response);
+    let commit = harness.create_commit(FILE, Change::Truncate { size: 2 });
+    assert_eq!(harness.apply(Command::Commit(commit)), Err(RpcError::LeaseEnded));
+}

@@ -2,6 +2,8 @@
 
 #![allow(clippy::unwrap_used)]
 
+mod copies;
+mod feature_levels;
 mod harness;
 mod leases;
 mod locks;

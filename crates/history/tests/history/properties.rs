@@ -38,6 +38,8 @@ struct Scenario {
     max_clock_step_ms: u64,
     harness: Harness,
     files: BTreeMap<FileKey, ModelFile>,
+    /// The sources of clones and restores since the last time without pending work.
+    copy_sources: BTreeSet<(FileKey, Version)>,
     /// The written byte of which each byte of an image piece is a copy.
     image_bytes: BTreeMap<Byte, Byte>,
     uploaded_pieces: BTreeSet<PieceKey>,
@@ -65,9 +67,13 @@ impl Scenario {
             max_clock_step_ms: 1 << rng.random_range(4..11),
             rng,
             profile,
-            harness: Harness::new(options.clone()),
+            harness: match seed % 4 {
+                0 => Harness::at_first_feature_level(options.clone()),
+                _ => Harness::new(options.clone()),
+            },
             options,
             files: BTreeMap::from([(FILE, ModelFile::new())]),
+            copy_sources: BTreeSet::new(),
             image_bytes: BTreeMap::new(),
             uploaded_pieces: BTreeSet::new(),
             live_pieces: BTreeSet::new(),
@@ -79,7 +85,7 @@ impl Scenario {
     fn run_step(&mut self) {
         let files = self.files.iter().filter(|(_, model)| !model.is_deleted);
         let file = *files.choose(&mut self.rng).unwrap().0;
-        match self.rng.random_range(0..200) {
+        match self.rng.random_range(0..204) {
             0..110 => self.commit_random_change(file),
             110..116 => self.write_conditionally(file),
             116..130 if self.profile != Profile::Exact => self.commit_random_image(file),
@@ -92,6 +98,8 @@ impl Scenario {
             168..172 => self.check_snapshot(),
             172..176 => self.check_pieces(),
             176..182 => self.check_diff(file),
+            182 => self.harness.raise_feature_level(),
+            183..186 if self.profile != Profile::Exact => self.clone_or_delete(file),
             _ => self.check_random_read(),
         }
     }

@@ -173,3 +173,20 @@ fn superseded_image_stays_only_for_a_hold_or_for_large_inputs() {
     compact_first_block(&mut harness);
     assert_eq!(list_live(&harness), [3]);
 }
+
+#[test]
+fn extent_of_a_sparse_image_takes_a_few_bytes() {
+    const EXTENT_COUNT: u64 = 1000;
+    let mut harness = Harness::default();
+    let extents = (0..EXTENT_COUNT).map(|index| ByteRange::new(index * 1000, index * 1001 + 1));
+    extents.clone().for_each(|extent| _ = harness.write_range(extent.start, extent.len()));
+    let runs = Vec::from_iter(extents.map(StridedRange::from));
+    let image = harness.create_record(&runs);
+    harness.commit_image(FILE, Version(EXTENT_COUNT), vec![FIRST_BLOCK], &image).unwrap();
+    let snapshot_bytes = harness.state.create_snapshot().flatten().count() as u64;
+    assert!(snapshot_bytes < 35 * EXTENT_COUNT, "{snapshot_bytes} bytes with the writes");
+    harness.expire_history();
+    assert!(harness.state.get_status().index_bytes < 10 * EXTENT_COUNT);
+    let plan = harness.resolve_range(FILE, Version(EXTENT_COUNT), FIRST_BLOCK).unwrap();
+    assert_eq!(Vec::from_iter(plan.runs.iter().map(|run| run.rows)), runs);
+}

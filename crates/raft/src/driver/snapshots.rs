@@ -3,6 +3,7 @@
 //! A replica runs one job at a time, and the index of its snapshot file never decreases.
 
 use std::io;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::TryFutureExt;
@@ -25,9 +26,10 @@ const RETRY_DELAY: Duration = Duration::from_millis(500);
 const OFFER_DURATION: Duration = Duration::from_millis(500);
 /// A download delays the next snapshot for as long as it would take at this rate, in bytes/s.
 const MIN_DOWNLOAD_RATE: u64 = 10 << 20;
-/// Replaying a byte of commands takes about 25 times as long as loading a byte of a snapshot. This
-/// least ratio of their sizes bounds the restart time.
+/// The least ratio of the size of a snapshot to that of the commands after it, which stay in memory.
 const MIN_SNAPSHOT_TO_LOG_RATIO: u64 = 4;
+/// A snapshot is due once a restart would spend this long on applying the entries after the last.
+const MAX_REPLAY_DURATION: Duration = Duration::from_millis(2500);
 /// A large snapshot of a state that changes is refreshed at this average rate, in bytes/s. The disk
 /// space thus returns after the state has shrunk, even without further load.
 const REFRESH_RATE: u64 = 4 << 20;
@@ -98,7 +100,10 @@ impl<S: StateMachine> Driver<S> {
             return;
         }
         let store = self.node.store();
-        let is_outdated = self.snapshots.is_file_outdated(&self.host.options);
+        let replay_duration =
+            Duration::from_nanos(self.replica.replay_nanoseconds.load(Ordering::Relaxed));
+        let is_outdated = replay_duration > MAX_REPLAY_DURATION
+            || self.snapshots.is_file_outdated(&self.host.options);
         if store.is_snapshot_requested.get() || (is_outdated && !self.snapshots.is_file_in_use()) {
             return self.start_snapshot();
         }
@@ -228,12 +233,12 @@ impl<S: StateMachine> Driver<S> {
         let store = self.node.mut_store();
         store.snapshot = file.metadata.clone();
         store.is_snapshot_requested.set(false);
-        store.log.discard_prefix(index, self.host.options.retained_entry_bytes);
+        let old_entries = store.log.split_prefix(index, self.host.options.retained_entry_bytes);
         self.host.wal.record_snapshot(self.replica.group, &file);
         (self.snapshots.file_length, self.snapshots.offer_times) = (file.length, None);
         self.snapshots.file_time = Instant::now();
         let old_file = self.replica.driver.snapshot_file.lock().replace(file);
-        // Closing the replaced file frees its blocks, which takes long.
-        self.host.environment.run_blocking(|| drop(old_file)).detach();
+        // Freeing the blocks of the replaced file, or many entries, takes long.
+        self.host.environment.run_blocking(|| drop((old_file, old_entries))).detach();
     }
 }

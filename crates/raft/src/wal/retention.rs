@@ -79,12 +79,19 @@ impl Retention {
         self.segments.pop_front();
     }
 
-    /// Returns the number of segments above which groups must release the oldest. Releasing then
-    /// writes at most half as many bytes as the log itself.
-    pub fn compute_segment_budget(&self, options: &RaftOptions) -> usize {
+    /// Returns the number of segments above which `group` must release the oldest. A group with a
+    /// small snapshot does so early, so that a restart reads no segments that only it needs.
+    pub fn compute_segment_budget(&self, group: GroupId, options: &RaftOptions) -> usize {
+        let snapshot_bytes = self.groups.get(&group).map_or(0, |usage| usage.snapshot_bytes);
+        self.count_amortizing_segments(snapshot_bytes, options)
+    }
+
+    /// Counts the segments that hold twice what all groups write to release them, if no snapshot
+    /// exceeds `max_snapshot_bytes`.
+    fn count_amortizing_segments(&self, max_snapshot_bytes: u64, options: &RaftOptions) -> usize {
         let rewrite_bytes = options.get_max_rewrite_bytes() + FIRST_BATCH_OFFSET;
-        let release_bytes: u64 =
-            self.groups.values().map(|usage| usage.snapshot_bytes + rewrite_bytes).sum();
+        let sizes = self.groups.values().map(|usage| usage.snapshot_bytes.min(max_snapshot_bytes));
+        let release_bytes: u64 = sizes.map(|snapshot_bytes| snapshot_bytes + rewrite_bytes).sum();
         options.log_bytes.max(2 * release_bytes).div_ceil(options.segment_bytes) as usize + 1
     }
 
@@ -96,7 +103,7 @@ impl Retention {
 
     pub fn compute_max_free_count(&self, options: &RaftOptions) -> usize {
         let unused_budget =
-            self.compute_segment_budget(options).saturating_sub(self.segments.len());
+            self.count_amortizing_segments(u64::MAX, options).saturating_sub(self.segments.len());
         // The log exceeds its budget while snapshots are being written.
         unused_budget + self.compute_spare_count(options) + 2
     }

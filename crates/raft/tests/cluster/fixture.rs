@@ -52,6 +52,7 @@ pub struct Cluster {
     pub machines: BTreeMap<u64, Machine>,
     pub nodes: BTreeMap<u64, Node<NumberList>>,
     pub map: ClusterMap,
+    pub snapshot_frame_bytes: usize,
 }
 
 /// Runs `scenario` on a cluster that truncates its log after about 100 commands.
@@ -64,7 +65,8 @@ impl Cluster {
         let machines: BTreeMap<_, _> =
             (1..=6).map(|id| (id, simulation.add_machine(&id.to_string()))).collect();
         let map = create_map(machines.values().map(|machine| format!("{}:1", machine.host())));
-        let mut cluster = Self { simulation, machines, nodes: BTreeMap::new(), map };
+        let mut cluster =
+            Self { simulation, machines, nodes: BTreeMap::new(), map, snapshot_frame_bytes: 256 };
         cluster.start_nodes(&FOUNDERS).await;
         cluster
     }
@@ -74,7 +76,7 @@ impl Cluster {
             segment_bytes: 128 << 10,
             log_bytes: 256 << 10,
             retained_entry_bytes: 1000,
-            snapshot_frame_bytes: 256,
+            snapshot_frame_bytes: self.snapshot_frame_bytes,
             ..RaftOptions::default()
         };
         let settings = NodeSettings {

@@ -84,3 +84,18 @@ fn a_restored_former_voter_does_not_revive_an_outdated_membership() {
         }
     });
 }
+
+#[test]
+fn a_learner_downloads_a_snapshot_that_exceeds_the_largest_message() {
+    run_cluster(0, async |cluster| {
+        cluster.snapshot_frame_bytes = piecelog_raft::RaftOptions::default().snapshot_frame_bytes;
+        cluster.start_nodes(&[1, 2, 3, 4]).await;
+        // Each of these numbers takes 10 bytes.
+        let numbers = (1 << 63..).take(piecelog_proto::limits::MAX_BODY_BYTES / 9);
+        for id in FOUNDERS {
+            cluster.get_replica(id).write_state().0.extend(numbers.clone());
+        }
+        change_voters(cluster, [1, 2, 4]).await;
+        assert!(cluster.get_replica(4).read_state().0.iter().copied().eq(numbers));
+    });
+}

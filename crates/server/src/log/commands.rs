@@ -88,6 +88,9 @@ impl LogGroup {
 }
 
 fn open_lease(group: Arc<LogGroup>, request: OpenLease, responder: Responder<OpenLease>) {
+    if let Err(error) = group.check_lease_count() {
+        return responder.respond(Err(error.into()));
+    }
     group.replica.clone().propose(Command::OpenLease { client: request.client }, move |result| {
         let lease = result.flatten().and_then(LeaseId::from_output);
         responder.respond(lease.inspect(|&lease| group.track_lease(lease)));
@@ -111,6 +114,9 @@ fn close_lease(group: Arc<LogGroup>, request: CloseLease, responder: Responder<C
 }
 
 fn add_timed_pin(group: Arc<LogGroup>, request: AddTimedPin, responder: Responder<AddTimedPin>) {
+    if let Err(error) = group.require_feature_level(1) {
+        return responder.respond(Err(error));
+    }
     group.propose_command(Command::AddTimedPin(request), responder);
 }
 

@@ -5,8 +5,9 @@
 
 use std::time::Duration;
 
+use futures::future::join;
 use piecelog_history::Command;
-use piecelog_proto::LeaseId;
+use piecelog_proto::{LeaseId, Result, format_error};
 use rustc_hash::FxHashMap;
 use tokio::time::{Instant, sleep};
 
@@ -44,7 +45,7 @@ impl LogGroup {
             tokio::select! {
                 biased;
                 _ = changes.wait_for(|current| *current != leadership) => {}
-                () = self.drive_clock(leadership.term) => {}
+                _ = join(self.drive_clock(leadership.term), self.raise_feature_level(leadership.term)) => {}
                 () = self.expire_leases(leadership.term) => {}
             }
             *self.leader_state.lock() = None;
@@ -114,6 +115,19 @@ impl LogGroup {
                 applied_commit_count,
             }
         })
+    }
+
+    /// Fails if the group may not have another active lease.
+    pub(super) fn check_lease_count(&self) -> Result<()> {
+        let max_count = self.replica.read_state().options().max_lease_count;
+        if self.update_leader_state(|leader| leader.lease_ages.len()) < Some(max_count) {
+            return Ok(());
+        }
+        let group = self.replica.get_group();
+        Err(format_error!(
+            Unavailable,
+            "log group {group} has reached its limit of {max_count} clients"
+        ))
     }
 
     pub(super) fn track_lease(&self, lease: LeaseId) {

@@ -18,6 +18,7 @@ use piecelog_sim_platform::{DiskImage, Machine, Simulation};
 use tokio::time::{Instant, sleep};
 use tracing_subscriber::EnvFilter;
 
+pub const MAX_LEASE_COUNT: usize = 2000;
 const TIMEOUT: Duration = Duration::from_secs(120);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -100,6 +101,7 @@ impl TestCluster {
         options.raft.log_bytes = 1 << 20;
         options.storage.store.segment_bytes = 8 << 20;
         options.root.max_page_length = 100;
+        options.history.max_lease_count = MAX_LEASE_COUNT;
         let start = Node::start(environment.clone(), self.configs.nodes[index].clone(), options);
         self.nodes[index] = Some(environment.spawn(start).await?);
         Ok(())

@@ -10,7 +10,7 @@ use piecelog_proto::publication::{NewTag, RemoveTag};
 use piecelog_proto::{ByteRange, ErrorKind, LeaseId, Request, RpcError, Sequence, Version};
 use tokio::time::{Instant, sleep};
 
-use crate::fixture::{TestCluster, run_cluster};
+use crate::fixture::{MAX_LEASE_COUNT, TestCluster, run_cluster};
 
 /// The lease timeout of the fixture is 10 s.
 const MOST_OF_LEASE_TIMEOUT: Duration = Duration::from_secs(8);
@@ -183,5 +183,17 @@ fn sequence_of_another_type_of_request_is_rejected() {
         assert!(
             matches!(error, RpcError::Failed(error) if error.kind == ErrorKind::InvalidArgument)
         );
+    });
+}
+
+#[test]
+fn leases_past_the_limit_are_refused_until_others_expire() {
+    run_cluster(3, async |_, client| {
+        let file = client.create("/file", false).await.unwrap();
+        futures::future::join_all((0..MAX_LEASE_COUNT).map(|_| open_lease(client, &file))).await;
+        let error = file.append("data".into()).await.unwrap_err();
+        assert!(error.message.contains("limit of 2000 clients"), "{error}");
+        sleep(2 * MOST_OF_LEASE_TIMEOUT).await;
+        file.append("data".into()).await.unwrap();
     });
 }

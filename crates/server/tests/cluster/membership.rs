@@ -4,12 +4,13 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::future::join_all;
+use piecelog_admin::collect_cluster_status;
 use piecelog_client::{Client, File};
 use piecelog_proto::cluster::NodeRoles;
 use piecelog_proto::membership::NodeChange;
 use piecelog_proto::{ErrorKind, GroupId, NodeId};
 use piecelog_server::NodeError;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::fixture::{
     TestCluster, change_node, create_spec, read_text, run_cluster, run_unstarted,
@@ -231,4 +232,53 @@ fn open_files_stay_usable_without_the_root_group() {
         file.write(0, "data".into()).await.unwrap();
         assert_eq!(read_text(&file).await.unwrap(), "data");
     });
+}
+
+#[test]
+fn a_bare_majority_resumes_once_the_status_is_fully_redundant_after_a_partition() {
+    run_cluster(3, async |cluster, client| {
+        let set_link_blocked = |is_blocked| {
+            cluster.simulation.network.set_link_blocked("node0", "node1", is_blocked);
+            cluster.simulation.network.set_link_blocked("node1", "node0", is_blocked);
+        };
+        let file = client.create("/file", false).await.unwrap();
+        set_link_blocked(true);
+        for _ in 0..80 {
+            file.append("data".into()).await.unwrap();
+            sleep(Duration::from_millis(100)).await;
+        }
+        set_link_blocked(false);
+        while !collect_cluster_status(client).await.is_fully_redundant() {
+            sleep(Duration::from_millis(1)).await;
+        }
+        (0..3).for_each(|index| cluster.cut_power(index));
+        cluster.start_nodes(0..2).await;
+        file.append("data".into()).await.unwrap();
+    });
+}
+
+/// Until the empty node votes, the survivor cannot know what the other two had committed.
+#[test]
+fn a_second_failure_stalls_writes_only_until_the_replacement_votes() {
+    for delay in [0, 300, 500, 1000].map(Duration::from_millis) {
+        run_cluster(3, async |cluster, client| {
+            let file = client.create("/file", false).await.unwrap();
+            cluster.wipe_node(0);
+            sleep(Duration::from_secs(5)).await;
+            cluster.start_nodes([0]).await;
+            sleep(delay).await;
+            let (new_id, replicas) =
+                (cluster.get_node_id(0), cluster.list_replicas(client, 2).await);
+            let is_voter = replicas
+                .iter()
+                .all(|replica| replica.voters.len() == 3 && replica.voters.contains(&new_id));
+            assert!(is_voter || delay < Duration::from_secs(1), "{replicas:?}");
+            cluster.cut_power(1);
+            if !is_voter {
+                sleep(Duration::from_secs(3)).await;
+                cluster.start_nodes([1]).await;
+            }
+            timeout(Duration::from_secs(3), file.write(0, "data".into())).await.unwrap().unwrap();
+        });
+    }
 }

@@ -22,7 +22,12 @@ impl Scenario {
         let retained = self.list_retained(file);
         let probed = Version(self.rng.random_range(0..model.get_latest().0 + 3));
         let result = self.harness.resolve_range(file, probed, WHOLE_FILE);
-        assert_eq!(result.is_ok(), retained.contains(&probed), "version {probed}");
+        let is_held_for_copy = result.is_ok() && self.copy_sources.contains(&(file, probed));
+        assert_eq!(
+            result.is_ok(),
+            retained.contains(&probed) || is_held_for_copy,
+            "version {probed}"
+        );
         if !retained.is_empty() {
             let bound_count = self.rng.random_range(2..10);
             let mut bounds = (0..self.max_offset * 2).choose_multiple(&mut self.rng, bound_count);
@@ -112,6 +117,7 @@ impl Scenario {
     /// Completes the pending pruning, then checks the live set and the death queue.
     pub fn check_pieces(&mut self) {
         self.harness.advance_clock(0);
+        self.copy_sources.clear();
         let uploaded = self.uploaded_pieces.iter().copied();
         let (live, dead): (BTreeSet<_>, BTreeSet<_>) =
             uploaded.partition(|&piece| self.harness.get_piece_state(piece) != PieceState::Dead);

@@ -51,8 +51,9 @@ impl Scenario {
             3..6 => Change::Truncate { size },
             6 => Change::Replace { record: self.generate_record(self.max_offset), size },
             7 if self.profile != Profile::Exact => {
-                let selector = VersionSelector::Number(self.choose_retained(file));
-                Change::Restore { selector, fence: false }
+                let source = self.choose_retained(file);
+                self.copy_sources.insert((file, source));
+                Change::Restore { selector: VersionSelector::Number(source), fence: false }
             }
             _ => create_write(self.generate_record(self.max_offset)),
         };
@@ -165,12 +166,14 @@ impl Scenario {
     }
 
     pub fn clone_or_delete(&mut self, file: FileKey) {
-        if self.files.values().filter(|model| !model.is_deleted).count() > 1 {
+        let file_count = self.files.values().filter(|model| !model.is_deleted).count();
+        if file_count > self.rng.random_range(1..4) {
             return self.delete_file(file);
         }
         let (version, target) = (self.choose_retained(file), FileId(self.files.len() as u64 + 1));
         let command = Command::CloneFile { source: file.id, version, target, retention: RETENTION };
         self.harness.apply(command).unwrap();
+        self.copy_sources.insert((file, version));
         let (mut model, bytes) = (ModelFile::new(), self.files[&file].get_bytes(version).to_vec());
         model.versions.push(ModelVersion { bytes, has_cleared: true, ..ModelVersion::default() });
         self.files.insert(FileKey { id: target, ..FILE }, model);

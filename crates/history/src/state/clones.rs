@@ -1,0 +1,67 @@
+//! Clones, which depend on their source file until their copy is complete.
+
+use piecelog_proto::cluster::RetentionPolicy;
+use piecelog_proto::log::VersionSelector;
+use piecelog_proto::{FileId, Result, Version};
+use triomphe::Arc;
+
+use super::LogState;
+use crate::context::Context;
+use crate::file::File;
+
+impl LogState {
+    pub(super) fn clone_file(
+        &mut self,
+        source: FileId,
+        version: Version,
+        target: FileId,
+        retention: RetentionPolicy,
+    ) -> Result<()> {
+        if self.is_allocated(target) {
+            return self.get_file(target).map(drop);
+        }
+        let file = (self.get_readable_file(source, &VersionSelector::Number(version)).cloned())
+            .and_then(|file| file.clone_version(source, version, retention, &mut self.context))
+            .inspect_err(|_| self.delete_files(target..=target))?;
+        self.get_stored_file_mut(source).versions.acquire_hold(version)?;
+        self.files.insert(target, Arc::new(file));
+        self.update_stored_file(target, File::advance_copies);
+        Ok(())
+    }
+
+    /// Returns the `sources` of an `IndexView` of `file`.
+    pub(super) fn list_clone_sources(&self, file: &File) -> Vec<Arc<File>> {
+        let find_source = |file: &File| Some(self.files[&file.index.get_clone_source()?.0].clone());
+        std::iter::successors(find_source(file), |source| find_source(source)).collect()
+    }
+
+    /// Applies `update` to an existing file, and releases its source if that completes its clone.
+    pub(super) fn update_with_sources<T>(
+        &mut self,
+        id: FileId,
+        update: impl FnOnce(&mut File, &mut Context) -> T,
+    ) -> T {
+        self.context.clone_sources = self.list_clone_sources(&self.files[&id]);
+        let file = Arc::make_mut(&mut self.files[&id]);
+        let source = file.index.get_clone_source();
+        let output = update(file, &mut self.context);
+        self.context.clone_sources.clear();
+        if let Some((source, version)) = source.xor(file.index.get_clone_source()) {
+            self.release_clone_source(source, version);
+        }
+        output
+    }
+
+    fn release_clone_source(&mut self, source: FileId, version: Version) {
+        if self.context.has_feature_level(1) {
+            self.update_stored_file(source, |file, _| file.release_hold(version));
+        } else {
+            self.get_stored_file_mut(source).release_hold(version);
+        }
+    }
+
+    /// Schedules no maintenance.
+    pub(super) fn get_stored_file_mut(&mut self, id: FileId) -> &mut File {
+        Arc::make_mut(&mut self.files[&id])
+    }
+}
