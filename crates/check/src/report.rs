@@ -58,8 +58,9 @@ pub struct CheckReport {
     pub unverified_read_count: u64,
     /// Unnumbered writes whose versions were not searched for, for the same reason.
     pub unverified_write_count: u64,
-    /// Files that are correct only if a write with an unknown outcome took effect after its call.
-    pub delayed_write_file_count: u64,
+    /// Versions that only a write that took effect after its call can explain, and for which too
+    /// many such writes had to be considered.
+    pub undecided_version_count: u64,
     pub interface_counts: BTreeMap<Interface, InterfaceCounts>,
     /// Operations that ran entirely while their client was cut off from the majority.
     pub isolated_operation_count: u64,
@@ -104,17 +105,15 @@ impl fmt::Display for CheckReport {
         }
         writeln!(
             formatter,
-            "writes: {} acknowledged, {} with unknown outcomes, {} not verified, delayed in {} files",
-            self.acknowledged_write_count,
-            self.unknown_write_count,
-            self.unverified_write_count,
-            self.delayed_write_file_count
+            "writes: {} acknowledged, {} with unknown outcomes, {} not verified",
+            self.acknowledged_write_count, self.unknown_write_count, self.unverified_write_count
         )?;
         writeln!(
             formatter,
             "reads: {} verified, {} not verified",
             self.verified_read_count, self.unverified_read_count
         )?;
+        writeln!(formatter, "undecided versions: {}", self.undecided_version_count)?;
         write!(formatter, "violations: {}", self.violation_count)?;
         self.violations.iter().try_for_each(|Violation { promise, message }| {
             write!(formatter, "\n  {promise:?}: {message}")

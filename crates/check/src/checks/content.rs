@@ -5,6 +5,10 @@ use super::file_history::FileHistory;
 use super::replay::{Replay, SavedContents, get_reference};
 use crate::{CheckReport, Violation};
 
+/// A write rarely takes effect after its call has returned, so only a file that has violations
+/// otherwise is replayed with each of these delays.
+const RETRY_DELAYS_US: [u64; 3] = [10_000_000, 60_000_000, u64::MAX];
+
 pub fn check_contents(files: &[FileHistory], options: &CheckOptions, report: &mut CheckReport) {
     let operations = files.iter().flat_map(|file| &file.operations);
     let mut saved: SavedContents =
@@ -13,12 +17,16 @@ pub fn check_contents(files: &[FileHistory], options: &CheckOptions, report: &mu
     let mut files: Vec<_> = files.iter().collect();
     files.sort_by_key(|file| file.find_clone().map(|clone| clone.start_us));
     for file in files {
-        // A write rarely takes effect long after its call has returned, so the first attempt
-        // leaves those candidates out.
-        let mut findings = Replay::new(file, options, &mut saved, false).run();
-        if !findings.violations.is_empty() {
-            findings = Replay::new(file, options, &mut saved, true).run();
-            report.delayed_write_file_count += u64::from(findings.violations.is_empty());
+        let mut findings = Replay::new(file, options, &mut saved, 0).run();
+        let suspect_versions = std::mem::take(&mut findings.violated_versions);
+        for max_delay_us in RETRY_DELAYS_US {
+            if !findings.violations.is_empty() {
+                findings = Replay::new(file, options, &mut saved, max_delay_us).run();
+            }
+        }
+        if findings.violations.is_empty() {
+            let versions = suspect_versions.intersection(&findings.unknown_versions);
+            report.undecided_version_count += versions.count() as u64;
         }
         report.verified_read_count += findings.verified_read_count;
         report.unverified_read_count += findings.unverified_read_count;

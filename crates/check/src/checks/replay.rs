@@ -39,6 +39,9 @@ pub fn get_reference(operation: &Operation) -> Option<(&str, u64)> {
 #[derive(Default)]
 pub struct Findings {
     pub violations: Vec<Violation>,
+    pub violated_versions: BTreeSet<u64>,
+    /// The versions whose content was unknown.
+    pub unknown_versions: BTreeSet<u64>,
     pub verified_read_count: u64,
     pub unverified_read_count: u64,
     pub unverified_write_count: u64,
@@ -48,7 +51,8 @@ pub struct Replay<'a, 'b> {
     file: &'b FileHistory<'a>,
     options: &'b CheckOptions,
     saved: &'b mut SavedContents<'a>,
-    allows_delayed_writes: bool,
+    /// How long after its call an unknown write may take effect.
+    max_delay_us: u64,
     unknown_writes: Vec<&'a Operation>,
     unnumbered: UnnumberedCalls<'a, 'b>,
     /// The number of unnumbered calls that `findings` includes.
@@ -69,7 +73,7 @@ impl<'a, 'b> Replay<'a, 'b> {
         file: &'b FileHistory<'a>,
         options: &'b CheckOptions,
         saved: &'b mut SavedContents<'a>,
-        allows_delayed_writes: bool,
+        max_delay_us: u64,
     ) -> Self {
         let mut unknown_writes = file.operations.clone();
         unknown_writes.retain(|operation| operation.call.is_commit() && operation.is_unknown());
@@ -79,7 +83,7 @@ impl<'a, 'b> Replay<'a, 'b> {
             file,
             options,
             saved,
-            allows_delayed_writes,
+            max_delay_us,
             remaining_write_count: unknown_writes.len() + unnumbered_count,
             unknown_writes,
             unnumbered,
@@ -141,11 +145,13 @@ impl<'a, 'b> Replay<'a, 'b> {
 
     fn add_violation(&mut self, promise: Promise, message: String) {
         self.findings.violations.push(Violation { promise, message });
+        self.findings.violated_versions.insert(self.version);
         self.states.clear();
     }
 
     fn set_version(&mut self, version: u64) {
         self.version = version;
+        self.findings.unknown_versions.extend(self.states.is_empty().then_some(version));
         if !self.unnumbered.calls.is_empty() {
             self.check_unnumbered_calls();
         }
@@ -242,8 +248,8 @@ impl<'a, 'b> Replay<'a, 'b> {
         let is_candidate = |&index: &usize| {
             let write = self.unknown_writes[index];
             write.start_us <= latest_us
-                && (self.allows_delayed_writes
-                    || self.options.add_skew(write.end_us) >= earliest_us)
+                && self.options.add_skew(write.end_us).saturating_add(self.max_delay_us)
+                    >= earliest_us
         };
         (0..self.unknown_writes.len()).filter(is_candidate).collect()
     }
@@ -289,6 +295,7 @@ impl<'a, 'b> Replay<'a, 'b> {
                      write with an unknown outcome can have created",
                     self.version + 1
                 );
+                self.version += 1;
                 self.add_violation(Promise::P4, message);
                 return self.set_version(version);
             }
