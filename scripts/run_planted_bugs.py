@@ -1,20 +1,27 @@
 #!/usr/bin/env python3
-"""Checks that the simulation detects each bug in crates/sim/planted-bugs.toml.
+"""Checks that the simulation and the fault runner detect each bug in crates/*/planted-bugs.toml.
 
-A bug counts as detected if a seed shows its symptom with the bug and passes without it.
+A bug counts as detected if a seed shows its symptom with the bug and passes without it. The bugs of
+the interfaces need /dev/fuse, and fsspec in the `python3` on PATH.
 """
 
 import argparse
+import os
 import re
 import shutil
 import subprocess
 import sys
 import tomllib
+from collections.abc import Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass
+from functools import cache
 from pathlib import Path
 
 REPOSITORY = Path(__file__).resolve().parent.parent
 SOURCE_COPY = REPOSITORY / "target" / "planted-bugs"
+BUILD_DIRECTORY = SOURCE_COPY / "target" / "debug"
+PYTHON_DIRECTORY = SOURCE_COPY / "bindings" / "python"
 
 
 @dataclass(frozen=True)
@@ -24,6 +31,7 @@ class Bug:
     correct: str
     planted: str
     episode: str | None = None
+    interface: str | None = None
     symptom: str = "the history violates"
 
     def apply_to(self, source: str) -> str:
@@ -33,16 +41,27 @@ class Bug:
 
 
 def load_bugs() -> dict[str, Bug]:
-    table = tomllib.loads((REPOSITORY / "crates/sim/planted-bugs.toml").read_text())
-    return {name: Bug(name, **fields) for name, fields in table.items()}
+    tables = [
+        tomllib.loads(path.read_text()) for path in REPOSITORY.glob("crates/*/planted-bugs.toml")
+    ]
+    return {name: Bug(name, **fields) for table in tables for name, fields in table.items()}
 
 
-def build_simulator() -> Path:
-    command = ["cargo", "build", "--quiet", "--package", "piecelog-sim"]
+def build_packages(*names: str) -> None:
+    command = ["cargo", "build", "--quiet", *(f"--package=piecelog-{name}" for name in names)]
     result = subprocess.run(command, cwd=SOURCE_COPY, capture_output=True, text=True, check=False)
     if result.returncode != 0:
         sys.exit(result.stderr)
-    return SOURCE_COPY / "target/debug/piecelog-sim"
+
+
+def build_simulator() -> Path:
+    build_packages("sim")
+    return BUILD_DIRECTORY / "piecelog-sim"
+
+
+@cache
+def build_correct_simulator() -> Path:
+    return Path(shutil.copy(build_simulator(), BUILD_DIRECTORY / "correct-sim"))
 
 
 def find_failures(simulator: Path, bug: Bug, options: list[str]) -> list[tuple[str, str]]:
@@ -53,20 +72,58 @@ def find_failures(simulator: Path, bug: Bug, options: list[str]) -> list[tuple[s
     return re.findall(r"^seed (\d+) failed: (.*)", output, re.MULTILINE)
 
 
-def detect_bug(bug: Bug, correct_simulator: Path, seed_count: int) -> bool:
+def find_violations(interface: str) -> list[str]:
+    """Builds the source copy, and returns the violations in a short run with faults."""
+    build_packages("cli", "faults", "python")
+    shutil.copy(
+        BUILD_DIRECTORY / "libpiecelog_python.so", PYTHON_DIRECTORY / "piecelog/_native.abi3.so"
+    )
+    command = [str(BUILD_DIRECTORY / "piecelog-faults"), "run", "--interfaces", interface]
+    command += ["--faults", "kill,cut-off,pause", "--max-fault-duration", "6s", "--rate", "50"]
+    environment = {**os.environ, "PYTHONPATH": str(PYTHON_DIRECTORY)}
+    result = subprocess.run(command, env=environment, capture_output=True, text=True, check=False)
+    _, separator, report = result.stdout.partition("\nviolations: ")
+    if not separator:
+        sys.exit(result.stderr)
+    return [line.strip() for line in report.splitlines()[1:]]
+
+
+@cache
+def check_correct_interface(interface: str) -> None:
+    if violations := find_violations(interface):
+        sys.exit(f"{interface} violates a promise without a planted bug: {violations[0]}")
+
+
+@contextmanager
+def plant_bug(bug: Bug) -> Iterator[None]:
     path = SOURCE_COPY / bug.file
     source = path.read_text()
     path.write_text(bug.apply_to(source))
-    failures = find_failures(
-        build_simulator(), bug, ["--count", str(seed_count), "--max-failures", "5"]
-    )
+    yield
     path.write_text(source)
+
+
+def find_symptom(bug: Bug, seed_count: int) -> str | None:
+    if bug.interface:
+        check_correct_interface(bug.interface)
+        with plant_bug(bug):
+            return next(
+                (line for line in find_violations(bug.interface) if bug.symptom in line), None
+            )
+    correct_simulator = build_correct_simulator()
+    with plant_bug(bug):
+        options = ["--count", str(seed_count), "--max-failures", "5"]
+        failures = find_failures(build_simulator(), bug, options)
     for seed, message in failures:
         if bug.symptom in message and not find_failures(correct_simulator, bug, ["--seed", seed]):
-            print(f"{bug.name}: detected by seed {seed}: {message[:120]}", flush=True)
-            return True
-    print(f"{bug.name}: NOT DETECTED", flush=True)
-    return False
+            return f"seed {seed}: {message}"
+    return None
+
+
+def detect_bug(bug: Bug, seed_count: int) -> bool:
+    symptom = find_symptom(bug, seed_count)
+    print(f"{bug.name}:", f"detected by {symptom[:160]}" if symptom else "NOT DETECTED", flush=True)
+    return symptom is not None
 
 
 def main() -> None:
@@ -86,8 +143,7 @@ def main() -> None:
     shutil.copytree(
         REPOSITORY, SOURCE_COPY, ignore=ignored, copy_function=shutil.copy, dirs_exist_ok=True
     )
-    correct_simulator = Path(shutil.copy(build_simulator(), SOURCE_COPY / "target/correct-sim"))
-    results = [detect_bug(bug, correct_simulator, arguments.count) for bug in selected]
+    results = [detect_bug(bug, arguments.count) for bug in selected]
     print(f"{results.count(True)} passed, {results.count(False)} failed")
     sys.exit(not all(results))
 
