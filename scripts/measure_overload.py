@@ -33,18 +33,21 @@ PROBE = (
 QUIET_SECONDS = 3
 # A new cluster is slower while its memory and segment files grow.
 WARMUP_SECONDS = 3
-# The time for a workload to start, to warm up and to finish the operations in flight.
-OVERHEAD_SECONDS = WARMUP_SECONDS + 3
+# The time for a workload to start and to finish the operations in flight.
+OVERHEAD_SECONDS = 3
 MEMORY_SAMPLE_SECONDS = 0.1
 
 
 def run_bench(cluster: Cluster, workload: str, seconds: int) -> Report:
-    arguments = expand_workload(f"{workload} --duration {seconds}s --read-back-duration 100ms")
+    """The report's series counts operations by completion, even those due in the warm-up."""
+    durations = f"--warmup 0s --duration {WARMUP_SECONDS + seconds}s --read-back-duration 100ms"
+    arguments = expand_workload(f"{workload} {durations}")
     command = cluster.build_client_command("bench", *arguments)
     result = subprocess.run(command, check=False, capture_output=True, text=True)
     if result.returncode != 0:
         sys.exit(f"{workload} failed: {result.stdout[:1500]}\n{result.stderr}")
     report: Report = json.loads(result.stdout)
+    report["measured"] = report["time_series"][WARMUP_SECONDS:][:seconds]
     return report
 
 
@@ -54,7 +57,7 @@ def describe_probe(probe: Report, load: Report, seconds: int) -> list[str]:
     samples = probe["time_series"]
     phases = {
         "before": samples[: QUIET_SECONDS - 1],
-        "during": samples[math.ceil(start) : int(start) + seconds],
+        "during": samples[math.ceil(start) : int(start) + WARMUP_SECONDS + seconds],
         "after": samples[math.ceil(start + load["duration_seconds"]) :][:QUIET_SECONDS],
     }
     return [
@@ -82,14 +85,14 @@ def start_cluster(arguments: argparse.Namespace) -> Iterator[Cluster]:
 def measure_load(cluster: Cluster, workload: str, seconds: int, peak_rate: float) -> list[str]:
     with ThreadPoolExecutor() as executor:
         probe_seconds = 3 * QUIET_SECONDS + seconds + OVERHEAD_SECONDS
-        probe = executor.submit(run_bench, cluster, f"{PROBE} --warmup 0s", probe_seconds)
+        probe = executor.submit(run_bench, cluster, PROBE, probe_seconds)
         time.sleep(QUIET_SECONDS)
         load = executor.submit(run_bench, cluster, workload, seconds)
         memory_mb = []
         while not probe.done():
             memory_mb.append(cluster.measure_resident_bytes() // 10**6)
             time.sleep(MEMORY_SAMPLE_SECONDS)
-    samples = load.result()["time_series"][:seconds]
+    samples = load.result()["measured"]
     rate = mean(sample["write_count"] for sample in samples)
     bandwidth = mean(sample["write_bytes"] + sample["read_bytes"] for sample in samples) / 2**20
     share = f", {rate / peak_rate:.0%} of the peak of {peak_rate:.0f}/s" if peak_rate else ""
@@ -111,10 +114,9 @@ def main() -> None:
     for workload in arguments.workloads:
         peak_rate = 0
         if expand_workload(workload)[0] == "forecast":
-            workload += f" --warmup {WARMUP_SECONDS}s"
             with start_cluster(arguments) as cluster:
                 peak = run_bench(cluster, f"{workload} --rate 0", arguments.seconds)
-            peak_rate = peak["writes_per_second"]
+            peak_rate = mean(sample["write_count"] for sample in peak["measured"])
             workload += f" --rate {arguments.factor * peak_rate:.0f}"
         with start_cluster(arguments) as cluster:
             lines = measure_load(cluster, workload, arguments.seconds, peak_rate)
