@@ -8,12 +8,14 @@ Every read is verified, and an error or a mismatch ends the run.
 import argparse
 import json
 import os
+import re
 import shlex
 import statistics
 import subprocess
 import sys
 import tempfile
 import time
+import urllib.request
 from dataclasses import dataclass
 from itertools import pairwise
 from pathlib import Path
@@ -80,7 +82,25 @@ def run_workload(cluster: Cluster, text: str) -> str:
         messages.seek(0)
         if benchmark.returncode != 0:
             sys.exit(f"{text} failed: {output.read(1500)}\n{messages.read()}")
-        return format_result(json.load(output), samples)
+        return format_result(json.load(output), samples) + format_server_latency(nodes)
+
+
+def format_server_latency(nodes: list[dict[str, Any]]) -> str:
+    """Returns the mean time in which the nodes answered each stage of a write."""
+    metrics = ""
+    for node in nodes:
+        with urllib.request.urlopen(f"http://{node['metrics_address']}/metrics") as response:
+            metrics += response.read().decode()
+
+    def sum_metric(suffix: str, method: str) -> float:
+        pattern = rf'request_duration_seconds_{suffix}{{method="{method}"}} (\S+)'
+        return sum(map(float, re.findall(pattern, metrics)))
+
+    return "".join(
+        f", {method} {1000 * sum_metric('sum', method) / count:.2f} ms"
+        for method in ["UploadPiece", "Commit"]
+        if (count := sum_metric("count", method))
+    )
 
 
 def format_result(report: dict[str, Any], samples: list[Usage]) -> str:

@@ -7,10 +7,9 @@ use futures::future::BoxFuture;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use tokio::sync::oneshot;
-use tokio::task::AbortHandle;
 
 use crate::system::SystemPlatform;
-use crate::{FileSystem, Network, Task};
+use crate::{AbortHandle, FileSystem, Network, Task};
 
 /// What the operating system, or the simulator, provides to one process.
 pub trait Platform: Send + Sync + 'static {

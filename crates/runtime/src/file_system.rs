@@ -86,4 +86,21 @@ pub trait File: Send + Sync {
         self.write_at(offset, buffers).await?;
         self.sync().await
     }
+
+    /// Like [`File::write_and_sync_at`], but a small write of whole 4 KiB blocks may bypass the page
+    /// cache. It then completes sooner, and its first read goes to the disk.
+    async fn write_direct_at(&self, offset: u64, buffers: Vec<Bytes>) -> io::Result<()> {
+        self.write_and_sync_at(offset, buffers).await
+    }
+
+    /// Waits until any handle that has used [`File::write_direct_at`] is closed and its writes have
+    /// ended. That can be later than the end of its process.
+    async fn wait_for_direct_writer(&self) -> io::Result<()> {
+        Ok(())
+    }
+
+    /// Extends a shorter file with zeros to `length`, and allocates their blocks without writing them.
+    async fn allocate_blocks(&self, length: u64) -> io::Result<()> {
+        self.set_length(length).await
+    }
 }

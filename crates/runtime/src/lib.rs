@@ -17,5 +17,6 @@ pub use environment::{Environment, Platform};
 pub use file_range::{DataSource, FileRange};
 pub use file_system::{DiskSpace, File, FileMetadata, FileSystem, OpenMode};
 pub use network::{Listener, Network, Stream};
+pub use system::Executor;
 pub use system::network::{poll_send_file, set_read_threshold};
-pub use task::Task;
+pub use task::{AbortHandle, Task};

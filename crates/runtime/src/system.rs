@@ -1,37 +1,63 @@
 //! The platform of a real process: Tokio and the operating system.
 #![expect(clippy::disallowed_methods, reason = "this module implements the injected interfaces")]
 
+mod direct_write;
+mod executor;
 mod file_read;
 mod file_system;
 pub(crate) mod network;
 
+use std::sync::Arc;
 use std::time::SystemTime;
 
 use futures::future::BoxFuture;
 use rand::TryRngCore;
 use rand::rngs::OsRng;
 use tokio::runtime::Handle;
-use tokio::task::AbortHandle;
 
-use crate::{FileSystem, Network, Platform};
+use self::direct_write::WriteRing;
+pub use self::executor::Executor;
+use self::executor::Scheduler;
+use self::file_system::LocalFileSystem;
+use crate::{AbortHandle, FileSystem, Network, Platform};
 
 pub(crate) struct SystemPlatform {
     runtime: Handle,
+    /// Without one, tasks run on `runtime`.
+    scheduler: Option<Arc<Scheduler>>,
+    file_system: LocalFileSystem,
 }
 
 impl SystemPlatform {
     pub(crate) fn new(runtime: Handle) -> Self {
-        Self { runtime }
+        Self { runtime, scheduler: None, file_system: LocalFileSystem { ring: None } }
+    }
+
+    fn with_scheduler(runtime: Handle, scheduler: Arc<Scheduler>) -> Self {
+        let ring = match WriteRing::create() {
+            Ok((ring, completion_task)) => {
+                scheduler.spawn(Box::pin(completion_task));
+                Some(ring)
+            }
+            Err(error) => {
+                tracing::info!(%error, "io_uring is unavailable, so all writes use the page cache");
+                None
+            }
+        };
+        Self { runtime, scheduler: Some(scheduler), file_system: LocalFileSystem { ring } }
     }
 }
 
 impl Platform for SystemPlatform {
     fn spawn(&self, future: BoxFuture<'static, ()>) -> AbortHandle {
-        self.runtime.spawn(future).abort_handle()
+        match &self.scheduler {
+            Some(scheduler) => scheduler.spawn(future),
+            None => AbortHandle::Tokio(self.runtime.spawn(future).abort_handle()),
+        }
     }
 
     fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>) -> AbortHandle {
-        self.runtime.spawn_blocking(job).abort_handle()
+        AbortHandle::Tokio(self.runtime.spawn_blocking(job).abort_handle())
     }
 
     fn get_system_time(&self) -> SystemTime {
@@ -48,6 +74,6 @@ impl Platform for SystemPlatform {
     }
 
     fn file_system(&self) -> &dyn FileSystem {
-        &file_system::LocalFileSystem
+        &self.file_system
     }
 }

@@ -6,7 +6,12 @@ use std::task::{Context, Poll};
 use futures::FutureExt;
 use futures::future::Fuse;
 use tokio::sync::oneshot;
-use tokio::task::AbortHandle;
+
+/// Cancels a task that a [`Platform`](crate::Platform) has spawned.
+pub enum AbortHandle {
+    Tokio(tokio::task::AbortHandle),
+    Executor(futures::future::AbortHandle),
+}
 
 /// Resolves to the output of a task, and cancels the task when dropped.
 ///
@@ -41,8 +46,10 @@ impl<T> Future for Task<T> {
 
 impl<T> Drop for Task<T> {
     fn drop(&mut self) {
-        if let Some(abort_handle) = &self.abort_handle {
-            abort_handle.abort();
+        match &self.abort_handle {
+            Some(AbortHandle::Tokio(handle)) => handle.abort(),
+            Some(AbortHandle::Executor(handle)) => handle.abort(),
+            None => {}
         }
     }
 }

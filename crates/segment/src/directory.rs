@@ -138,7 +138,7 @@ impl SegmentDirectory {
         let zeros = Bytes::from(vec![0; ZERO_FILL_BYTES.min(length as usize)]);
         for offset in (0..length).step_by(ZERO_FILL_BYTES) {
             let buffer = zeros.slice(..zeros.len().min((length - offset) as usize));
-            if let Err(error) = file.write_and_sync_at(offset, vec![buffer]).await {
+            if let Err(error) = file.write_direct_at(offset, vec![buffer]).await {
                 file_system.remove_file(&path).await?;
                 return Err(error);
             }

@@ -43,6 +43,7 @@ pub struct SegmentReader {
 
 impl SegmentReader {
     pub(crate) async fn open(file: Arc<dyn File>, sequence: u64) -> io::Result<Self> {
+        file.wait_for_direct_writer().await?;
         file.sync().await?;
         let blocks = file.read_at(0, FIRST_BATCH_OFFSET as usize).await?;
         let copies = blocks.chunks(ALIGNMENT_BYTES as usize).map(SegmentHeader::decode);

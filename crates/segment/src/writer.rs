@@ -16,6 +16,8 @@ static PADDING: [u8; ALIGNMENT_BYTES as usize] = [0; ALIGNMENT_BYTES as usize];
 pub enum Durability {
     /// The batch and all earlier ones are durable when the append returns.
     Synced,
+    /// Like `Synced`, but faster for a small batch, which may not be in the page cache afterwards.
+    Direct,
     /// The batch becomes durable with the next synced one.
     Buffered,
 }
@@ -86,14 +88,18 @@ impl SegmentWriter {
         // The flag stays set if the write fails or this future is dropped.
         self.has_failed = true;
         match durability {
-            Durability::Synced => {
-                self.file.write_and_sync_at(header.offset, buffers).await?;
-                self.synced_offset = header.get_end_offset();
-            }
             Durability::Buffered => self.file.write_at(header.offset, buffers).await?,
+            // A direct write makes only its own range durable.
+            Durability::Direct if self.synced_offset == header.offset => {
+                self.file.write_direct_at(header.offset, buffers).await?;
+            }
+            _ => self.file.write_and_sync_at(header.offset, buffers).await?,
         }
         self.has_failed = false;
         self.end_offset = header.get_end_offset();
+        if durability != Durability::Buffered {
+            self.synced_offset = self.end_offset;
+        }
         Ok(header.get_attachment_offset())
     }
 

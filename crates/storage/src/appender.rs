@@ -18,10 +18,10 @@ use crate::index::{SegmentId, StoredPiece};
 use crate::piece::Piece;
 use crate::record::{self, FooterEntry, MAX_ENTRY_BYTES};
 
-/// Batches with at most this much data are written over zeros. For larger ones, writing every block
-/// twice would cost more bandwidth than the latency is worth.
+/// Batches with at most this much data are written over zeros, and bypass the page cache. For larger
+/// ones, the additional disk writes and reads would cost more than the latency is worth.
 const SMALL_BATCH_BYTES: u64 = 16 << 10;
-/// Zeros are written only after this many small batches in a row, so that large ones rarely follow.
+/// That starts only after this many small batches in a row, so that large ones rarely follow.
 const MIN_SMALL_BATCH_COUNT: u32 = 8;
 const ZERO_FILL_BYTES: u64 = 256 << 10;
 
@@ -32,6 +32,8 @@ pub(crate) struct OpenSegment {
     id: SegmentId,
     writer: SegmentWriter,
     capacity_bytes: u64,
+    /// The length of the recycled file, or the end of the zeros in a new one.
+    initialized_length: u64,
     footer: Vec<FooterEntry>,
     /// The number of small batches since the last large one.
     small_batch_count: u32,
@@ -100,12 +102,20 @@ impl Appender {
         segment: &mut OpenSegment,
         pieces: &[Piece],
     ) -> io::Result<Vec<StoredPiece>> {
-        self.extend_with_zeros(segment, pieces).await?;
+        let data_bytes: u64 = pieces.iter().map(|piece| piece.data.len() as u64).sum();
+        segment.small_batch_count =
+            if data_bytes > SMALL_BATCH_BYTES { 0 } else { segment.small_batch_count + 1 };
+        let durability = if segment.small_batch_count < MIN_SMALL_BATCH_COUNT {
+            Durability::Synced
+        } else {
+            self.extend_with_zeros(segment, data_bytes).await?;
+            Durability::Direct
+        };
         let infos: Vec<_> = pieces.iter().map(Piece::compute_info).collect();
         let (body, records) = (vec![codec::encode(&infos).into()], record::encode_records(pieces));
         let writer = &mut segment.writer;
         let start_offset = writer.end_offset();
-        let offset = writer.append_with_attachment(body, records, Durability::Synced).await?;
+        let offset = writer.append_with_attachment(body, records, durability).await?;
         let entries = record::assign_offsets(infos, offset as u32);
         segment.footer.extend(&entries);
 
@@ -114,7 +124,8 @@ impl Appender {
         let mut catalog = self.catalog.lock();
         let metadata = catalog.get_segment_mut(segment.id);
         metadata.written_bytes += batch_bytes;
-        metadata.file_length = metadata.file_length.max(writer.end_offset());
+        metadata.file_length =
+            metadata.file_length.max(writer.end_offset()).max(segment.initialized_length);
         Ok(entries.iter().map(|entry| entry.locate_in(segment.id)).collect())
     }
 
@@ -123,26 +134,19 @@ impl Appender {
     async fn extend_with_zeros(
         &self,
         segment: &mut OpenSegment,
-        pieces: &[Piece],
+        data_bytes: u64,
     ) -> io::Result<()> {
-        let data_bytes: u64 = pieces.iter().map(|piece| piece.data.len() as u64).sum();
-        segment.small_batch_count =
-            if data_bytes > SMALL_BATCH_BYTES { 0 } else { segment.small_batch_count + 1 };
-        if segment.small_batch_count < MIN_SMALL_BATCH_COUNT {
-            return Ok(());
-        }
-        let file_length = self.catalog.lock().get_segment_mut(segment.id).file_length;
-        let start_offset = file_length.max(segment.writer.end_offset());
+        let start_offset = segment.initialized_length.max(segment.writer.end_offset());
         let end_offset = segment.capacity_bytes.min(start_offset + ZERO_FILL_BYTES);
-        let has_space =
-            segment.writer.end_offset() + compute_batch_length(data_bytes) <= file_length;
+        let has_space = segment.writer.end_offset() + compute_batch_length(data_bytes)
+            <= segment.initialized_length;
         if has_space || end_offset <= start_offset {
             return Ok(());
         }
         let zeros = vec![0; (end_offset - start_offset) as usize];
-        segment.writer.file().write_at(start_offset, vec![zeros.into()]).await?;
+        segment.writer.file().write_direct_at(start_offset, vec![zeros.into()]).await?;
         self.disk.counters.written_bytes.fetch_add(end_offset - start_offset, Relaxed);
-        self.catalog.lock().get_segment_mut(segment.id).file_length = end_offset;
+        segment.initialized_length = end_offset;
         Ok(())
     }
 
@@ -176,11 +180,28 @@ async fn create_segment(
     reserved_file_count: usize,
 ) -> io::Result<OpenSegment> {
     let writer = disk.directory.create_segment_with_reserve(reserved_file_count).await?;
-    let file_length = writer.file().get_metadata().await.map_or(0, |metadata| metadata.length);
+    let get_length =
+        async || writer.file().get_metadata().await.map_or(0, |metadata| metadata.length);
+    let initialized_length = get_length().await;
+    let mut file_length = initialized_length;
     let capacity_bytes =
         if disk.is_full_length(file_length) { file_length } else { disk.options.segment_bytes };
+    // Files that grow at the same time get interleaved extents, and each fdatasync must then also
+    // write a block of the extent tree. A store with little data does not spend the space.
+    if file_length < capacity_bytes && disk.counters.put_bytes.load(Relaxed) > capacity_bytes / 2 {
+        // After a failure, the file grows with its batches.
+        writer.file().allocate_blocks(capacity_bytes).await.ok();
+        file_length = get_length().await;
+    }
     let id = catalog.lock().add_segment(disk, writer.sequence(), file_length);
-    Ok(OpenSegment { id, writer, capacity_bytes, footer: Vec::new(), small_batch_count: 0 })
+    Ok(OpenSegment {
+        id,
+        writer,
+        capacity_bytes,
+        initialized_length,
+        footer: Vec::new(),
+        small_batch_count: 0,
+    })
 }
 
 async fn seal_segment(disk: Arc<Disk>, catalog: SharedCatalog, segment: OpenSegment) {

@@ -43,7 +43,7 @@ impl Default for StoreOptions {
             max_batch_bytes: 8 << 20,
             large_piece_bytes: 256 << 10,
             overflow_writer_count: 2,
-            overflow_bytes: 512 << 10,
+            overflow_bytes: 2 << 20,
             busy_garbage_ratio: 0.35,
             idle_garbage_ratio: 0.05,
             idle_window: Duration::from_secs(5),

@@ -14,10 +14,9 @@ use std::time::{Duration, SystemTime};
 
 use futures::future::BoxFuture;
 use piecelog_proto::{Result, format_error};
-use piecelog_runtime::{Environment, FileSystem, Network, Platform};
+use piecelog_runtime::{AbortHandle, Environment, FileSystem, Network, Platform};
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::Notify;
-use tokio::task::AbortHandle;
 use tokio::time::Instant;
 
 const HELPER_THREAD_COUNT: usize = 2;
@@ -166,11 +165,11 @@ struct QueuePlatform {
 impl Platform for QueuePlatform {
     fn spawn(&self, future: BoxFuture<'static, ()>) -> AbortHandle {
         // The Tokio task only owns the queued one, which is cancelled when it is dropped.
-        self.runtime.spawn(self.tasks.spawn(future)).abort_handle()
+        AbortHandle::Tokio(self.runtime.spawn(self.tasks.spawn(future)).abort_handle())
     }
 
     fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>) -> AbortHandle {
-        self.runtime.spawn_blocking(job).abort_handle()
+        AbortHandle::Tokio(self.runtime.spawn_blocking(job).abort_handle())
     }
 
     fn get_system_time(&self) -> SystemTime {

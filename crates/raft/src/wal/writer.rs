@@ -49,7 +49,7 @@ impl Writer {
         let mut failure_count = 0;
         loop {
             let mut segment = self.take_segment(length).await;
-            let Err(error) = segment.append(body.to_vec(), Durability::Synced).await else {
+            let Err(error) = segment.append(body.to_vec(), Durability::Direct).await else {
                 self.segment = Some(segment);
                 return;
             };

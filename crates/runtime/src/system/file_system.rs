@@ -11,6 +11,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use rustix::io::retry_on_intr;
 
+use super::direct_write::{DirectWriter, WriteRing};
 use super::file_read;
 use crate::{DiskSpace, File, FileMetadata, FileSystem, OpenMode};
 
@@ -31,7 +32,9 @@ async fn run_on_path<T: Send + 'static>(
         .map_err(|error| io::Error::new(error.kind(), format!("{}: {error}", path.display())))
 }
 
-pub(super) struct LocalFileSystem;
+pub(super) struct LocalFileSystem {
+    pub(super) ring: Option<Arc<WriteRing>>,
+}
 
 #[async_trait]
 impl FileSystem for LocalFileSystem {
@@ -39,7 +42,7 @@ impl FileSystem for LocalFileSystem {
         let mut options = fs::OpenOptions::new();
         options.read(true).write(true).create(mode == OpenMode::Create).mode(0o600);
         let file = run_on_path(path, move |path| options.open(path)).await?;
-        Ok(Arc::new(LocalFile(Arc::new(file))))
+        Ok(Arc::new(LocalFile(Arc::new(file), self.ring.clone().map(DirectWriter::new))))
     }
 
     async fn rename_file(&self, source: &Path, target: &Path) -> io::Result<()> {
@@ -94,7 +97,7 @@ fn sync_path(path: &Path) -> io::Result<()> {
     fs::File::open(path)?.sync_all()
 }
 
-struct LocalFile(Arc<fs::File>);
+struct LocalFile(Arc<fs::File>, Option<DirectWriter>);
 
 impl LocalFile {
     async fn run_on_file<T: Send + 'static>(
@@ -138,6 +141,22 @@ impl File for LocalFile {
             file.sync_data()
         })
         .await
+    }
+
+    async fn write_direct_at(&self, offset: u64, buffers: Vec<Bytes>) -> io::Result<()> {
+        match &self.1 {
+            Some(writer) if writer.try_write(&self.0, offset, &buffers).await? => Ok(()),
+            _ => self.write_and_sync_at(offset, buffers).await,
+        }
+    }
+
+    async fn wait_for_direct_writer(&self) -> io::Result<()> {
+        self.run_on_file(|file| file.lock_shared().and_then(|()| file.unlock())).await
+    }
+
+    async fn allocate_blocks(&self, length: u64) -> io::Result<()> {
+        let flags = rustix::fs::FallocateFlags::empty();
+        self.run_on_file(move |file| Ok(rustix::fs::fallocate(file, flags, 0, length)?)).await
     }
 
     async fn set_length(&self, length: u64) -> io::Result<()> {

@@ -5,14 +5,14 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use clap::Args;
-use piecelog_client::Environment;
 use piecelog_launcher::config_files::read_node_config;
+use piecelog_runtime::{Environment, Executor};
 use piecelog_server::{Node, NodeConfig, NodeError, NodeOptions};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::arguments::GlobalOptions;
 use crate::exit_code::UsageError;
-use crate::process::{listen_for_termination, log_reload, run_service};
+use crate::process::{listen_for_termination, log_reload};
 
 /// A flag overrides its environment variable, which overrides the file.
 #[derive(Args)]
@@ -41,7 +41,8 @@ impl RunCommand {
         let path = options.config.as_ref().or(self.file.as_ref()).ok_or_else(|| {
             UsageError("`node run` needs a node configuration; `init` generates one".to_owned())
         })?;
-        match run_service(self.run_node(path))? {
+        let executor = Executor::start(std::thread::available_parallelism()?)?;
+        match executor.run_main(async |environment| self.run_node(environment, path).await)? {
             None => Ok(()),
             Some(failure @ NodeError::Removed) => {
                 tracing::warn!("{failure}");
@@ -56,9 +57,9 @@ impl RunCommand {
     }
 
     /// Returns the reason for which the node stopped, unless that was a signal.
-    async fn run_node(&self, path: &Path) -> Result<Option<NodeError>> {
+    async fn run_node(&self, environment: Environment, path: &Path) -> Result<Option<NodeError>> {
         let mut hangup = signal(SignalKind::hangup())?;
-        let (environment, config) = (Environment::from_current_runtime(), self.load_config(path)?);
+        let config = self.load_config(path)?;
         let mut node = match Node::start(environment, config, NodeOptions::default()).await {
             Ok(node) => node,
             Err(failure) => return Ok(Some(failure)),

@@ -1,0 +1,270 @@
+//! A task executor that uses another thread only when tasks would otherwise wait.
+//!
+//! Waking a thread costs more than most tasks of a node do, and a write passes through more than a
+//! dozen tasks. Tokio's scheduler wakes a thread as soon as two tasks are runnable. Here one thread
+//! both polls for I/O and runs the tasks, and others join it while the queue has a delay. Sockets,
+//! timers and the blocking pool remain Tokio's. `journal/write-path.md` has the measurements.
+
+use std::cell::Cell;
+use std::collections::VecDeque;
+use std::future::poll_fn;
+use std::num::NonZero;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::task::{Poll, Waker};
+use std::time::{Duration, Instant};
+use std::{io, mem, thread};
+
+use async_task::Runnable;
+use futures::future::{BoxFuture, abortable};
+use parking_lot::{Condvar, Mutex, MutexGuard};
+use tokio::runtime::{Builder, Runtime};
+
+use super::SystemPlatform;
+use crate::{AbortHandle, Environment};
+
+/// A few times the cost of waking a thread. A task that waits for longer justifies that cost.
+const MAX_TASK_DELAY: Duration = Duration::from_micros(150);
+/// A task that blocks its thread unexpectedly delays the others by about this long.
+const MONITOR_INTERVAL: Duration = Duration::from_millis(2);
+
+thread_local! {
+    /// Whether this thread runs a short task, and so is about to take the next one from the queue.
+    static IS_RUNNING_SHORT_TASK: Cell<bool> = const { Cell::new(false) };
+}
+
+/// A process has at most one. Its threads run until the process ends.
+pub struct Executor(Arc<Scheduler>);
+
+impl Executor {
+    pub fn start(thread_count: NonZero<usize>) -> io::Result<Self> {
+        let scheduler = Arc::new(Scheduler {
+            runtime: Builder::new_current_thread().enable_all().build()?,
+            state: Mutex::new(State { last_poll_time: Some(Instant::now()), ..State::default() }),
+            task_started: Condvar::new(),
+        });
+        let spawn_thread = |name: &str, run: fn(&Scheduler)| {
+            let scheduler = scheduler.clone();
+            thread::Builder::new().name(name.into()).spawn(move || run(&scheduler))
+        };
+        spawn_thread("monitor", Scheduler::run_monitor)?;
+        for _ in 0..thread_count.get() {
+            spawn_thread("executor", Scheduler::run_worker)?;
+        }
+        Ok(Self(scheduler))
+    }
+
+    /// Runs `main` on the calling thread, with an environment whose tasks run on the executor.
+    pub fn run_main<T>(self, main: impl AsyncFnOnce(Environment) -> T) -> T {
+        let runtime = self.0.runtime.handle();
+        runtime.block_on(async {
+            let platform = SystemPlatform::with_scheduler(runtime.clone(), self.0.clone());
+            main(Environment::new(Arc::new(platform))).await
+        })
+    }
+}
+
+pub(super) struct Scheduler {
+    runtime: Runtime,
+    state: Mutex<State>,
+    task_started: Condvar,
+}
+
+#[derive(Default)]
+struct State {
+    queue: VecDeque<QueuedTask>,
+    /// When sockets and timers were last polled, or `None` while a worker polls them.
+    last_poll_time: Option<Instant>,
+    /// Present while the polling worker is blocked and has not been woken.
+    poller: Option<Waker>,
+    /// The most recent one is woken first, so that few threads hold caches and allocator pages.
+    idle_workers: Vec<Arc<Condvar>>,
+    /// Whether an idle worker has been woken and has not resumed yet.
+    is_worker_resuming: bool,
+    running_task_count: usize,
+    /// Whether a task has started since the monitor's last check.
+    has_started_task: bool,
+}
+
+struct QueuedTask {
+    /// Its metadata says whether the task's last run was long.
+    runnable: Runnable<Arc<AtomicBool>>,
+    wake_time: Instant,
+}
+
+impl Scheduler {
+    pub(super) fn spawn(self: &Arc<Self>, future: BoxFuture<'static, ()>) -> AbortHandle {
+        let ((future, abort_handle), scheduler) = (abortable(future), self.clone());
+        let (runnable, task) = async_task::Builder::new()
+            .metadata(Arc::default())
+            .spawn(|_| future, move |runnable| scheduler.queue_task(runnable));
+        task.detach();
+        runnable.schedule();
+        AbortHandle::Executor(abort_handle)
+    }
+
+    fn queue_task(&self, runnable: Runnable<Arc<AtomicBool>>) {
+        let wake_time = Instant::now();
+        let mut state = self.state.lock();
+        state.queue.push_back(QueuedTask { runnable, wake_time });
+        if let Some(poller) = state.poller.take_if(|_| !IS_RUNNING_SHORT_TASK.get()) {
+            drop(state);
+            poller.wake();
+        }
+    }
+
+    /// A worker becomes idle only while another one polls, so one is always awake or wakeable.
+    fn run_worker(&self) {
+        let is_needed = Arc::new(Condvar::new());
+        let mut state = self.state.lock();
+        loop {
+            let is_due = |time: Instant| state.queue.is_empty() || time.elapsed() > MAX_TASK_DELAY;
+            if state.last_poll_time.is_some_and(is_due) {
+                self.poll_events(&mut state);
+            }
+            if let Some(task) = state.queue.pop_front() {
+                self.run_task(&mut state, task.runnable);
+            } else if state.last_poll_time.is_none() {
+                state.idle_workers.push(is_needed.clone());
+                is_needed.wait(&mut state);
+                state.is_worker_resuming = false;
+            }
+        }
+    }
+
+    /// Polls sockets and timers, and blocks until a task is queued.
+    fn poll_events(&self, state: &mut MutexGuard<'_, State>) {
+        state.last_poll_time = None;
+        if state.queue.is_empty() {
+            let wait_for_task = poll_fn(|context| {
+                let mut state = self.state.lock();
+                state.poller = state.queue.is_empty().then(|| context.waker().clone());
+                if state.queue.is_empty() { Poll::Pending } else { Poll::Ready(()) }
+            });
+            MutexGuard::unlocked(state, || self.runtime.block_on(wait_for_task));
+        } else {
+            MutexGuard::unlocked(state, || self.runtime.block_on(tokio::task::yield_now()));
+        }
+        state.last_poll_time = Some(Instant::now());
+    }
+
+    fn run_task(&self, state: &mut MutexGuard<'_, State>, runnable: Runnable<Arc<AtomicBool>>) {
+        let is_long = runnable.metadata().clone();
+        let was_long = is_long.load(Relaxed);
+        state.running_task_count += 1;
+        if !mem::replace(&mut state.has_started_task, true) {
+            self.task_started.notify_one();
+        }
+        let is_work_delayed = match state.queue.front() {
+            Some(next) => was_long || next.wake_time.elapsed() > MAX_TASK_DELAY,
+            None => was_long && state.last_poll_time.is_some(),
+        };
+        if is_work_delayed {
+            wake_worker(state);
+        }
+        MutexGuard::unlocked(state, || {
+            let start_time = Instant::now();
+            IS_RUNNING_SHORT_TASK.set(!was_long);
+            // `block_on` provides Tokio's context, and the budget that makes a busy task yield.
+            self.runtime.handle().block_on(async { runnable.run() });
+            IS_RUNNING_SHORT_TASK.set(false);
+            is_long.store(start_time.elapsed() > 2 * MAX_TASK_DELAY, Relaxed);
+        });
+        state.running_task_count -= 1;
+    }
+
+    /// Adds a worker while long tasks occupy those that are awake. It sleeps while no task runs.
+    fn run_monitor(&self) {
+        let mut state = self.state.lock();
+        loop {
+            if !mem::take(&mut state.has_started_task) && state.running_task_count == 0 {
+                self.task_started.wait(&mut state);
+                state.has_started_task = false;
+            }
+            MutexGuard::unlocked(&mut state, || thread::sleep(MONITOR_INTERVAL));
+            let times = [state.queue.front().map(|task| task.wake_time), state.last_poll_time];
+            if times.into_iter().flatten().any(|time| time.elapsed() > 2 * MAX_TASK_DELAY) {
+                wake_worker(&mut state);
+            }
+        }
+    }
+}
+
+fn wake_worker(state: &mut MutexGuard<'_, State>) {
+    if let Some(poller) = state.poller.take() {
+        MutexGuard::unlocked(state, || poller.wake());
+    } else if !state.is_worker_resuming
+        && let Some(worker) = state.idle_workers.pop()
+    {
+        state.is_worker_resuming = true;
+        MutexGuard::unlocked(state, || worker.notify_one());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Barrier;
+
+    use futures::future::join_all;
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::sync::{mpsc, oneshot};
+
+    use super::*;
+
+    fn run_test(thread_count: usize, test: impl AsyncFnOnce(Environment)) {
+        Executor::start(NonZero::new(thread_count).unwrap()).unwrap().run_main(test);
+    }
+
+    #[test]
+    fn sockets_timers_and_blocking_jobs_wake_their_tasks() {
+        for thread_count in [1, 4] {
+            run_test(thread_count, async |environment| {
+                let transfer_byte = async |environment: Environment, byte: u8| {
+                    let mut listener = environment.network().listen("127.0.0.1:0").await?;
+                    let mut sender =
+                        environment.network().connect(&listener.get_address()?).await?;
+                    let receiver =
+                        environment.spawn(async move { listener.accept().await?.read_u8().await });
+                    tokio::time::sleep(Duration::from_millis(byte.into())).await;
+                    sender.write_u8(environment.run_blocking(move || byte).await).await?;
+                    receiver.await
+                };
+                let tasks =
+                    (0..50).map(|byte| environment.spawn(transfer_byte(environment.clone(), byte)));
+                assert!(join_all(tasks).await.into_iter().map(Result::unwrap).eq(0..50));
+            });
+        }
+    }
+
+    #[test]
+    fn a_task_that_blocks_its_thread_does_not_stop_the_others() {
+        run_test(3, async |environment| {
+            let barrier = Arc::new(Barrier::new(3));
+            let tasks = [0, 0, 20].map(|delay_ms| {
+                let barrier = barrier.clone();
+                environment.spawn(async move {
+                    tokio::time::sleep(Duration::from_millis(delay_ms)).await;
+                    usize::from(barrier.wait().is_leader())
+                })
+            });
+            assert_eq!(join_all(tasks).await.iter().sum::<usize>(), 1);
+        });
+    }
+
+    #[test]
+    fn a_task_that_is_always_ready_yields_and_can_be_cancelled() {
+        run_test(1, async |environment| {
+            let (guard, cancellation) = oneshot::channel::<()>();
+            let task = environment.spawn(async move {
+                let (_guard, (sender, mut receiver)) = (guard, mpsc::unbounded_channel());
+                while sender.send(()).is_ok() {
+                    receiver.recv().await;
+                }
+            });
+            environment.spawn(tokio::time::sleep(Duration::from_millis(5))).await;
+            drop(task);
+            assert!(cancellation.await.is_err());
+        });
+    }
+}
