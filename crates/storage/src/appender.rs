@@ -24,6 +24,8 @@ const SMALL_BATCH_BYTES: u64 = 16 << 10;
 /// That starts only after this many small batches in a row, so that large ones rarely follow.
 const MIN_SMALL_BATCH_COUNT: u32 = 8;
 const ZERO_FILL_BYTES: u64 = 256 << 10;
+/// A new file is preallocated only while the disk has space for this many, twice the open ones.
+const MIN_FREE_SEGMENT_COUNT: u64 = 12;
 
 /// The segment that is being created for the next writer of a disk that needs one.
 pub(crate) type SpareSegment = Arc<Mutex<Option<Task<io::Result<OpenSegment>>>>>;
@@ -187,8 +189,11 @@ async fn create_segment(
     let capacity_bytes =
         if disk.is_full_length(file_length) { file_length } else { disk.options.segment_bytes };
     // Files that grow at the same time get interleaved extents, and each fdatasync must then also
-    // write a block of the extent tree. A store with little data does not spend the space.
-    if file_length < capacity_bytes && disk.counters.put_bytes.load(Relaxed) > capacity_bytes / 2 {
+    // write a block of the extent tree. A nearly empty or nearly full store does not spend the space.
+    if file_length < capacity_bytes
+        && disk.counters.put_bytes.load(Relaxed) > capacity_bytes / 2
+        && disk.get_free_bytes() > MIN_FREE_SEGMENT_COUNT * capacity_bytes
+    {
         // After a failure, the file grows with its batches.
         writer.file().allocate_blocks(capacity_bytes).await.ok();
         file_length = get_length().await;
