@@ -48,7 +48,7 @@ pub(crate) fn generate_node_options(random: &Random) -> NodeOptions {
     history.block_bytes = random.choose_value(&[4 << 10, 16 << 10]);
     history.result_retention = choose_seconds(random, &[1, 30]);
     history.death_queue_length = random.choose_value(&[4, 1024]);
-    history.maintenance_budget = random.choose_value(&[256, 16_384]);
+    history.maintenance_budget = random.choose_value(&[33, 100, 256, 16_384]);
     history.max_analysis_rows = random.choose_value(&[16, 65_536]);
     history.max_plan_runs = random.choose_value(&[8, 8192]);
 
