@@ -33,7 +33,39 @@ piece that is misplaced by a power of two.
 
 The checker keeps every content that the unknown writes allow. Writes that never applied stay
 candidates forever, so three adjacent gaps with 20 candidates would give about 7,000 contents. A first
-pass considers only writes whose calls overlap the gap, and the full set is tried only if that fails.
+pass considers only writes whose calls overlap the gap. If it fails, further passes allow delays of 10 s,
+60 s and any length. With the last of these alone, a pass could exceed 2,000 contents just where the first had
+found a violation, and so hide it. The report now counts such versions as undecided.
+
+### Calls without version numbers
+
+The mount returns no version for a write or for a read of the latest version.
+
+| Option | Why not, or result |
+|---|---|
+| Record its writes as unknown outcomes | A lost write would pass. Not built. |
+| Look each version up through another client | It fails during faults, which is when it matters, and trusts the log. Not built. |
+| Search for the order during the replay | Chosen. Numbered calls bound each call's version, so only overlapping calls multiply the states. 98,000 operations take 1.2 s. |
+
+A read is assigned to the first version that it matches, because a later one can only constrain its
+successors more. An unknown write is no candidate for a version that the pending successful writes need.
+
+Other promises reduce to the same calls:
+
+- A read-only descriptor is read in parts over several seconds, by `pread` and `mmap`, and recorded as one
+  read at the time of its `open`.
+- A lock holder calls `fstat` and writes at that size. It is recorded as an append, which it is only if the lock
+  excludes others.
+- A path that is replaced by renames is recorded as one file, whose n-th content has n bytes.
+
+### Order between machines
+
+| Option | Why not, or result |
+|---|---|
+| Wall clocks and an assumed skew | 752 false violations in the first run below, and blind within the skew |
+| Wall clocks, corrected afterwards | It assumes linear drift |
+| Offset bounds from periodic exchanges | Sound, but each call needs both a local and a global interval. Not built. |
+| Asking one time server before and after each call | Chosen. It needs no change to the checker, and costs two round trips per call |
 
 ## Partitions between real processes
 
