@@ -34,11 +34,15 @@ pub(super) async fn read_ranges(
     }
     if results.len() < ranges.len() {
         let (file, remaining) = (file.clone(), ranges[results.len()..].to_vec());
+        // The allocator keeps pages of every size class for each thread that has used it. With
+        // hundreds of blocking threads that is gigabytes, so they must not allocate the buffers.
+        let buffers: Vec<_> = remaining.iter().map(|range| Vec::with_capacity(range.1)).collect();
         let read_remaining = move || -> io::Result<Vec<Bytes>> {
             if remaining.len() > 1 {
                 prefetch_ranges(&file, &remaining);
             }
-            remaining.into_iter().map(|range| read_range(&file, range)).collect()
+            let reads = remaining.into_iter().zip(buffers);
+            reads.map(|(range, buffer)| read_range(&file, range, buffer)).collect()
         };
         results.extend(run_system_call(read_remaining).await?);
     }
@@ -52,7 +56,8 @@ pub(super) async fn load_ranges(file: &Arc<fs::File>, ranges: &[(u64, usize)]) -
     let (file, ranges) = (file.clone(), ranges.to_vec());
     run_system_call(move || {
         prefetch_ranges(&file, &ranges);
-        list_probe_offsets(&ranges).try_for_each(|offset| read_range(&file, (offset, 1)).map(drop))
+        list_probe_offsets(&ranges)
+            .try_for_each(|offset| read_range(&file, (offset, 1), Vec::with_capacity(1)).map(drop))
     })
     .await
 }
@@ -92,8 +97,12 @@ fn read_cached_bytes(file: &fs::File, offset: u64, buffer: &mut [u8]) -> bool {
     rustix::io::preadv2(file, slices, offset, ReadWriteFlags::NOWAIT) == Ok(length)
 }
 
-fn read_range(file: &fs::File, (offset, length): (u64, usize)) -> io::Result<Bytes> {
-    let mut buffer = Vec::with_capacity(length);
+/// `buffer` is empty and has a capacity of at least `length`.
+fn read_range(
+    file: &fs::File,
+    (offset, length): (u64, usize),
+    mut buffer: Vec<u8>,
+) -> io::Result<Bytes> {
     while buffer.len() < length {
         let position = offset + buffer.len() as u64;
         if retry_on_intr(|| rustix::io::pread(file, spare_capacity(&mut buffer), position))? == 0 {
