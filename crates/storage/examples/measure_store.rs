@@ -14,6 +14,10 @@ use rand::{Rng, RngCore};
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
+/// The allocator of a node.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const LEASE_COUNT: u64 = 12_000;
 const MAX_UNACKNOWLEDGED_BYTES: usize = 32 << 20;
 

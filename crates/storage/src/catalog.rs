@@ -114,6 +114,10 @@ impl Catalog {
     /// Adds a durable piece, which replaces any other copy.
     pub fn insert_piece(&mut self, piece: StoredPiece) {
         self.remove_piece(piece.info.id);
+        self.insert_absent_piece(piece);
+    }
+
+    pub fn insert_absent_piece(&mut self, piece: StoredPiece) {
         self.index.insert(piece);
         let length = piece.info.length;
         self.get_segment_mut(piece.location.segment).live_bytes += compute_stored_bytes(length);

@@ -12,8 +12,9 @@ use piecelog_proto::limits::MAX_PIECE_BYTES;
 use piecelog_runtime::Environment;
 use piecelog_segment::{Batch, FIRST_BATCH_OFFSET, SegmentDirectory, SegmentReader};
 
-use crate::catalog::{SegmentState, SharedCatalog, count_used_bytes};
+use crate::catalog::{Catalog, SegmentState, SharedCatalog, count_used_bytes};
 use crate::disk::Disk;
+use crate::index::StoredPiece;
 use crate::reader::read_pieces;
 use crate::record::{
     FooterEntry, assign_offsets, compute_record_length, decode_chunks, locate_chunks,
@@ -21,6 +22,7 @@ use crate::record::{
 use crate::{PieceInfo, StoreOptions};
 
 const MAX_CONCURRENT_SEGMENT_COUNT: usize = 8;
+const MAX_PENDING_PIECE_COUNT: usize = 1 << 20;
 
 #[derive(Default)]
 struct SegmentContent {
@@ -44,10 +46,15 @@ pub(crate) async fn recover_disk(
     let reads: Vec<_> = sequences.iter().map(|&sequence| read_segment(&disk, sequence)).collect();
     let contents = stream::iter(reads).buffered(MAX_CONCURRENT_SEGMENT_COUNT);
     let mut contents = contents.zip(stream::iter(sequences));
+    let mut pending = PendingPieces::default();
     while let Some((content, sequence)) = contents.next().await {
-        register_segment(catalog, &disk, sequence, content?).await;
+        pending.register_segment(&mut catalog.lock(), &disk, sequence, content?);
+        if pending.pieces.len() >= MAX_PENDING_PIECE_COUNT {
+            pending.index_pieces(catalog).await;
+        }
     }
     drop(contents);
+    pending.index_pieces(catalog).await;
     disk.measure_free_space(count_used_bytes(catalog, &disk)).await?;
     Ok(disk)
 }
@@ -117,15 +124,22 @@ async fn scan_segment(reader: &SegmentReader) -> io::Result<SegmentContent> {
     Ok(content)
 }
 
-async fn register_segment(
-    catalog: &SharedCatalog,
-    disk: &Arc<Disk>,
-    sequence: u64,
-    content: SegmentContent,
-) {
-    let mut duplicates = Vec::new();
-    {
-        let mut catalog = catalog.lock();
+/// The pieces of registered segments that are not in the index yet.
+#[derive(Default)]
+struct PendingPieces {
+    pieces: Vec<StoredPiece>,
+    /// The subset of `pieces` that is known to be corrupt.
+    corrupt_pieces: Vec<StoredPiece>,
+}
+
+impl PendingPieces {
+    fn register_segment(
+        &mut self,
+        catalog: &mut Catalog,
+        disk: &Arc<Disk>,
+        sequence: u64,
+        content: SegmentContent,
+    ) {
         let id = catalog.add_segment(disk.clone(), sequence, content.file_length);
         let segment = catalog.get_segment_mut(id);
         segment.written_bytes = content.written_bytes;
@@ -134,19 +148,35 @@ async fn register_segment(
             tracing::error!(%disk, sequence, "a corrupt segment has lost unidentified pieces");
             segment.state = SegmentState::Damaged;
         }
-        for piece in content.entries.iter().map(|entry| entry.locate_in(id)) {
-            match catalog.index().get(piece.info.id) {
-                Some(_) => duplicates.push(piece),
-                None => catalog.insert_piece(piece),
-            }
-        }
-        content.corrupt_entries.iter().for_each(|entry| catalog.mark_corrupt(&entry.locate_in(id)));
+        self.pieces.extend(content.entries.iter().map(|entry| entry.locate_in(id)));
+        self.corrupt_pieces.extend(content.corrupt_entries.iter().map(|entry| entry.locate_in(id)));
     }
-    // A second copy stems from interrupted cleaning, or from the replacement of a corrupt copy,
-    // which may lie in either segment.
-    for (result, &piece) in read_pieces(catalog, &duplicates).await.iter().zip(&duplicates) {
-        if result.is_ok() {
-            catalog.lock().insert_piece(piece);
+
+    /// Indexes the pieces in ID order, which avoids several cache misses for each.
+    async fn index_pieces(&mut self, catalog: &SharedCatalog) {
+        self.pieces.sort_unstable_by_key(|piece| (piece.info.id, piece.location));
+        let mut duplicates = Vec::new();
+        {
+            let mut catalog = catalog.lock();
+            for piece in self.pieces.drain(..) {
+                match catalog.index().get(piece.info.id) {
+                    Some(_) => duplicates.push(piece),
+                    None => catalog.insert_absent_piece(piece),
+                }
+            }
+            self.corrupt_pieces.drain(..).for_each(|piece| catalog.mark_corrupt(&piece));
+        }
+        // A second copy stems from interrupted cleaning, or from the replacement of a corrupt copy,
+        // which may lie in either segment. Reading one segment at a time bounds the memory.
+        duplicates.sort_unstable_by_key(|piece| piece.location);
+        for pieces in
+            duplicates.chunk_by(|left, right| left.location.segment == right.location.segment)
+        {
+            for (result, &piece) in read_pieces(catalog, pieces).await.iter().zip(pieces) {
+                if result.is_ok() {
+                    catalog.lock().insert_piece(piece);
+                }
+            }
         }
     }
 }
