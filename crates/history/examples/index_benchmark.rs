@@ -28,6 +28,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const FILE: FileKey = FileKey { group: GroupId(1), id: FileId(1) };
 const CLOCK_INTERVAL_MS: u64 = 50;
+const LARGE_RUN_COUNT: u64 = 1 << 18;
 const STORAGE_GROUP_COUNT: u32 = 16;
 
 #[derive(Parser)]
@@ -203,11 +204,31 @@ impl Benchmark {
             let range = ByteRange::new(start, size.min(start + BLOCK_BYTES));
             let (header, record) = self.create_request(&self.list_extents(range));
             let image = CommitImage { header, file: FILE, version, cleared: vec![range], record };
+            self.advance_clock(1);
             self.time_command(Command::CommitImage(image))
         });
         print_distribution("image of one block", durations.collect());
         self.advance_clock(self.arguments.retention_seconds * 1000);
         print_distribution("clock command", std::mem::take(&mut self.clock_durations));
+    }
+
+    /// Times versions of many separate runs, in 256 blocks and all over the file.
+    fn measure_large_commits(&mut self) {
+        for spacing in [1024, self.arguments.file_size.0 / LARGE_RUN_COUNT] {
+            let create_run = |index| ByteRange::new(index * spacing, index * spacing + 8).into();
+            let (header, record) =
+                self.create_request(&Vec::from_iter((0..LARGE_RUN_COUNT).map(create_run)));
+            let change = Change::Write { record, if_unchanged_since: None };
+            let duration = self.time_command(Command::Commit(Commit {
+                header,
+                file: FILE,
+                fence_count: 0,
+                change,
+            }));
+            println!("{LARGE_RUN_COUNT} runs, {spacing} bytes apart: {duration:.1?}");
+            self.advance_clock(0);
+            print_distribution("  its clock commands", std::mem::take(&mut self.clock_durations));
+        }
     }
 
     fn measure_copies(&mut self) {
@@ -248,4 +269,5 @@ fn main() {
     benchmark.print_memory();
     benchmark.measure_snapshot();
     benchmark.measure_copies();
+    benchmark.measure_large_commits();
 }

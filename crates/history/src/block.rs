@@ -139,13 +139,6 @@ impl Block {
         entries.chain(self.archive.iter_visible(version))
     }
 
-    /// Returns the entries that give the content at `version`, in order.
-    pub fn list_visible(&self, version: Version) -> Vec<Entry> {
-        let mut entries: Vec<Entry> = self.iter_visible(version).collect();
-        entries.sort_by_key(Entry::get_order);
-        entries
-    }
-
     /// Iterates, in no particular order, over the unpruned entries of versions after `version`.
     pub fn iter_newer(&self, version: Version) -> impl Iterator<Item = Entry> {
         let entries = self.entries.iter_suffix(move |entry| entry.version > version);

@@ -168,8 +168,10 @@ impl File {
             Change::Replace { record, size } => {
                 ByteRange::from_offset(0, *size)?;
                 let record = place_record(record, lease, 0, context)?;
-                self.index.begin_truncation(0, version, context);
-                self.advance_copies(context);
+                if !record.needs_pending_copy(context) {
+                    self.index.begin_truncation(0, version, context);
+                    self.advance_copies(context);
+                }
                 (ChangeKind::Replace, *size, Some(record))
             }
             Change::Restore { selector, fence } => {
@@ -191,7 +193,17 @@ impl File {
         };
         if let Some(record) = record {
             context.budget = self.compute_commit_budget(record, context.clock.now_ms);
-            self.index.insert_record(record, version, context);
+            if record.needs_pending_copy(context) {
+                let source = if kind == ChangeKind::Replace {
+                    CopySource::Zeros
+                } else {
+                    CopySource::Previous
+                };
+                self.index.begin_record(source, record, version, context);
+                self.advance_copies(context);
+            } else {
+                self.index.insert_record(record, version, context);
+            }
         }
         let (end, written_bytes) =
             record.map_or((0, 0), |record| (record.end, record.written_bytes));

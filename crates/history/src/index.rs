@@ -7,6 +7,7 @@ mod changes;
 mod copy;
 mod insertion;
 mod resolution;
+mod view;
 
 use std::collections::VecDeque;
 
@@ -16,9 +17,10 @@ use piecelog_proto::codec::DecodeError;
 use serde::{Deserialize, Serialize};
 use triomphe::Arc;
 
-pub(crate) use self::copy::{CopySource, IndexView, PendingCopy};
+pub(crate) use self::copy::{CopySource, PendingCopy};
 pub(crate) use self::insertion::PlacedRecord;
 pub(crate) use self::resolution::PlanBuilder;
+pub(crate) use self::view::IndexView;
 use crate::block::Block;
 use crate::context::Context;
 use crate::paged_map::PagedMap;
@@ -118,7 +120,7 @@ impl BlockIndex {
 
     fn remove_block_if_empty(&mut self, block_index: u64, context: &mut Context) {
         if self.blocks.get(block_index).is_some_and(|block| block.count_entries() == 0)
-            && !self.is_clone_pending(block_index)
+            && !self.has_pending_entries(block_index)
         {
             context.totals.block_count -= 1;
             self.blocks.remove(block_index);

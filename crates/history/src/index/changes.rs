@@ -11,7 +11,7 @@ use rangemap::RangeSet;
 
 use super::{BlockIndex, IndexView, PlacedRecord};
 use crate::HistoryOptions;
-use crate::block::{get_block_range, merge_rows};
+use crate::block::{Block, get_block_range, merge_rows};
 use crate::versions::VersionLog;
 
 /// Beyond this many archived entries, an image counts as a write of all of its bytes.
@@ -86,16 +86,22 @@ struct Interval<'a> {
 
 impl Interval<'_> {
     fn list_changes(&self, index: &BlockIndex, block_index: u64) -> Vec<ByteRange> {
-        let Self { old, new, versions, options } = *self;
-        let block_range = get_block_range(block_index, options.block_bytes);
-        if index.has_pending_change(block_index, old, new) {
-            return vec![block_range];
-        }
-        let Some(block) = index.blocks.get(block_index).filter(|block| block.last_version > old)
-        else {
-            return Vec::new();
-        };
-        let (block_start, floor) = (block_range.start, versions.get_floor());
+        let block_bytes = self.options.block_bytes;
+        let block_start = get_block_range(block_index, block_bytes).start;
+        let block = index.blocks.get(block_index).filter(|block| block.last_version > self.old);
+        let stored_rows =
+            block.into_iter().flat_map(|block| self.iter_written_rows(block, block_start));
+        let pending =
+            index.list_pending_writes(block_index, self.old.next()..self.new.next(), block_bytes);
+        merge_rows(stored_rows.chain(pending.iter().map(|entry| entry.get_rows(block_start))))
+    }
+
+    fn iter_written_rows(
+        &self,
+        block: &Block,
+        block_start: u64,
+    ) -> impl Iterator<Item = StridedRange> {
+        let (old, new, floor) = (self.old, self.new, self.versions.get_floor());
         let mut entries: Vec<_> =
             block.iter_visible(new).filter(|entry| entry.version > old).collect();
         let has_image = entries.iter().any(|entry| entry.is_image());
@@ -107,6 +113,6 @@ impl Interval<'_> {
         let pruned =
             (has_image || new >= floor).then(|| block.pruned_writes.iter_after(old, block_start));
         let pruned_rows = pruned.into_iter().flatten().map(StridedRange::from);
-        merge_rows(entries.iter().map(|entry| entry.get_rows(block_start)).chain(pruned_rows))
+        entries.into_iter().map(move |entry| entry.get_rows(block_start)).chain(pruned_rows)
     }
 }

@@ -1,9 +1,9 @@
-//! Clone, restore and truncation, which give whole blocks the content of another version.
+//! Versions that change too many blocks for one command: clones, restores, truncations and large
+//! records. They copy index entries and no data.
 //!
-//! They copy index entries and no data. The new version exists at once, but its copy may stay
-//! *pending*: maintenance advances it within the budget, a change of a block first applies it to
-//! that block, and a read of any other block follows it to its source. The source is held until the
-//! copy is complete (I5).
+//! The new version exists at once, but its copy may stay *pending*: maintenance advances it within
+//! the budget, a change of a block first applies it to that block, and a read of any other block
+//! follows it to its source. The source is held until the copy is complete (I5).
 
 use std::ops::Range;
 
@@ -11,102 +11,65 @@ use piecelog_proto::{FileId, Version};
 use serde::{Deserialize, Serialize};
 use triomphe::Arc;
 
-use super::{BlockIndex, VISIT_UNITS};
-use crate::block::{Block, Entry, get_block_range};
+use super::{BlockIndex, IndexView, PlacedRecord, VISIT_UNITS};
+use crate::block::{Entry, get_block_range};
 use crate::context::Context;
-use crate::file::File;
 
 /// Bounds the copies that a read examines for each block. One more completes the oldest at once.
 const MAX_PENDING_COPY_COUNT: usize = 1024;
+/// Likewise bounds the entries of the records that wait behind the oldest copy.
+const MAX_WAITING_ENTRY_COUNT: usize = 1 << 22;
 /// The cost of copying an entry and counting its piece reference, in budget units.
 const ENTRY_UNITS: usize = 8;
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+/// What lies beneath the record of a copy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum CopySource {
     Zeros,
     /// A version of the same file.
     Restore(Version),
     Clone(FileId, Version),
+    /// The previous version, so only the record is copied.
+    Previous,
 }
 
-/// Gives `version` the content of `source`.
+/// Gives `version` the content of `source`, overlaid with `record`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct PendingCopy {
-    source: CopySource,
-    version: Version,
+    pub(super) source: CopySource,
+    pub(super) version: Version,
     /// The blocks that maintenance has yet to visit. Those with a write from `version` are complete.
-    blocks: Range<u64>,
+    pub(super) blocks: Range<u64>,
+    /// `(block index, entry)`, sorted by block index. Their piece references have been counted.
+    record: Arc<Vec<(u64, Entry)>>,
 }
 
 impl PendingCopy {
-    /// Returns whether the copy has yet to change a block whose last write is `last_version`.
-    fn changes_block(&self, block_index: u64, last_version: Version) -> bool {
-        let first_changed = match self.source {
+    /// Returns whether `source` has yet to replace a block whose last write is `last_version`.
+    fn replaces_block(&self, block_index: u64, last_version: Version) -> bool {
+        let first_replaced = match self.source {
             CopySource::Zeros => Version(1),
             CopySource::Restore(source) => source.next(),
             CopySource::Clone(..) => Version(0),
+            CopySource::Previous => return false,
         };
-        self.blocks.contains(&block_index) && (first_changed..self.version).contains(&last_version)
-    }
-}
-
-/// Reads an index as if its pending copies were complete.
-#[derive(Clone, Copy)]
-pub(crate) struct IndexView<'a> {
-    pub index: &'a BlockIndex,
-    /// The source of its pending clone, followed by the sources of that file.
-    pub sources: &'a [Arc<File>],
-}
-
-impl<'a> IndexView<'a> {
-    fn iter_indexes(self) -> impl Iterator<Item = &'a BlockIndex> {
-        std::iter::once(self.index).chain(self.sources.iter().map(|file| &file.index))
+        self.blocks.contains(&block_index) && (first_replaced..self.version).contains(&last_version)
     }
 
-    /// Returns the first block from `min_index` that may have entries.
-    pub fn find_next_block(self, min_index: u64) -> Option<u64> {
-        self.iter_indexes().filter_map(|index| index.blocks.find_key_from(min_index)).min()
+    fn get_record_from(&self, min_index: u64) -> &[(u64, Entry)] {
+        let min_index = min_index.max(self.blocks.start);
+        &self.record[self.record.partition_point(|&(index, _)| index < min_index)..]
     }
 
-    pub fn iter_blocks(self, min_index: u64) -> impl Iterator<Item = u64> {
-        let find_successor = move |index: &u64| self.find_next_block(index + 1);
-        std::iter::successors(self.find_next_block(min_index), find_successor)
+    /// Returns the first unvisited block from `min_index` that the record writes.
+    pub(super) fn find_record_block(&self, min_index: u64) -> Option<u64> {
+        Some(self.get_record_from(min_index).first()?.0)
     }
 
-    /// Iterates over all entries of a block, including those that a pending clone will copy.
-    pub fn iter_entries(self, block_index: u64) -> impl Iterator<Item = Entry> {
-        let block = self.index.blocks.get(block_index);
-        let source = self.find_content(block_index, Version(1)).filter(|_| block.is_none());
-        let copies = source.into_iter().flat_map(|(block, version)| block.iter_visible(version));
-        copies.chain(block.into_iter().flat_map(|block| block.iter_newer(Version(0))))
-    }
-
-    /// Returns the block, and the version of it, that have the content of the retained `version`.
-    pub fn find_content(
-        self,
-        block_index: u64,
-        mut version: Version,
-    ) -> Option<(&'a Block, Version)> {
-        'files: for index in self.iter_indexes() {
-            let block = index.blocks.get(block_index);
-            for copy in index.pending_copies.iter().rev() {
-                if copy.version <= version
-                    && copy.blocks.contains(&block_index)
-                    && block.is_none_or(|block| block.last_version < copy.version)
-                {
-                    match copy.source {
-                        CopySource::Zeros => return None,
-                        CopySource::Restore(source) => version = source,
-                        CopySource::Clone(_, source) => {
-                            version = source;
-                            continue 'files;
-                        }
-                    }
-                }
-            }
-            return Some((block?, version));
-        }
-        unreachable!("the view has the source of every pending clone")
+    /// Iterates over the entries of the record in a block, unless maintenance has visited it.
+    pub(super) fn iter_record_entries(&self, block_index: u64) -> impl Iterator<Item = Entry> {
+        let entries = self.get_record_from(block_index).iter();
+        entries.map_while(move |&(index, entry)| (index == block_index).then_some(entry))
     }
 }
 
@@ -114,7 +77,7 @@ impl BlockIndex {
     pub fn get_clone_source(&self) -> Option<(FileId, Version)> {
         match self.pending_copies.front()?.source {
             CopySource::Clone(file, version) => Some((file, version)),
-            CopySource::Zeros | CopySource::Restore(_) => None,
+            _ => None,
         }
     }
 
@@ -129,7 +92,12 @@ impl BlockIndex {
         if context.has_feature_level(1) {
             self.data_end = self.data_end.max(size);
         }
-        self.pending_copies.push_back(PendingCopy { source, version, blocks: 0..u64::MAX });
+        self.pending_copies.push_back(PendingCopy {
+            source,
+            version,
+            blocks: 0..u64::MAX,
+            record: Arc::default(),
+        });
     }
 
     /// Queues a copy that makes `version` read as zeros from `offset`.
@@ -146,17 +114,43 @@ impl BlockIndex {
                 source: CopySource::Zeros,
                 version,
                 blocks,
+                record: Arc::default(),
             });
         }
         self.data_end = offset;
     }
 
+    /// Queues the copy of `record`. `source` is `Previous` or `Zeros`.
+    pub fn begin_record(
+        &mut self,
+        source: CopySource,
+        record: PlacedRecord,
+        version: Version,
+        context: &mut Context,
+    ) {
+        let mut entries = Vec::with_capacity(record.entry_count);
+        record.count_references(context, |block_index, entry| {
+            entries.push((block_index, entry));
+            true
+        });
+        entries.sort_by_key(|&(block_index, _)| block_index);
+        self.data_end = self.data_end.max(record.end);
+        let (blocks, record) = (0..u64::MAX, Arc::new(entries));
+        self.pending_copies.push_back(PendingCopy { source, version, blocks, record });
+    }
+
     /// Advances the oldest copy by at least one block, and returns its source if it is complete.
     pub fn advance_copy(&mut self, context: &mut Context) -> Option<CopySource> {
+        let waiting_counts = self.pending_copies.iter().skip(1).map(|copy| copy.record.len());
+        let may_stay_pending = self.pending_copies.len() <= MAX_PENDING_COPY_COUNT
+            && waiting_counts.sum::<usize>() <= MAX_WAITING_ENTRY_COUNT;
         loop {
-            let blocks = self.pending_copies.front()?.blocks.clone();
-            let sources = self.get_clone_source().map_or(&[][..], |_| &context.clone_sources);
-            let next_index = IndexView { index: self, sources }.find_next_block(blocks.start);
+            let copy @ PendingCopy { blocks, .. } = self.pending_copies.front()?;
+            let view = IndexView { index: self, sources: &context.clone_sources };
+            let next_index = match copy.source {
+                CopySource::Previous => copy.find_record_block(blocks.start),
+                _ => view.find_next_block(blocks.start),
+            };
             let Some(block_index) = next_index.filter(|index| blocks.contains(index)) else {
                 return self.pending_copies.pop_front().map(|copy| copy.source);
             };
@@ -165,9 +159,7 @@ impl BlockIndex {
             self.remove_block_if_empty(block_index, context);
             if context.has_feature_level(1) {
                 context.budget.consume_units(VISIT_UNITS + entry_count * ENTRY_UNITS);
-                if context.budget.is_exhausted()
-                    && self.pending_copies.len() <= MAX_PENDING_COPY_COUNT
-                {
+                if context.budget.is_exhausted() && may_stay_pending {
                     return None;
                 }
             }
@@ -181,21 +173,32 @@ impl BlockIndex {
         }
     }
 
-    /// Returns whether an empty block must stay, to show that a pending clone has been applied.
-    pub(super) fn is_clone_pending(&self, block_index: u64) -> bool {
-        self.get_clone_source().is_some() && self.pending_copies[0].blocks.contains(&block_index)
+    /// Returns whether an empty block must stay, or a pending copy would add its entries again.
+    pub(super) fn has_pending_entries(&self, block_index: u64) -> bool {
+        self.pending_copies.iter().any(|copy| match copy.source {
+            CopySource::Clone(..) => copy.blocks.contains(&block_index),
+            _ => copy.find_record_block(block_index) == Some(block_index),
+        })
     }
 
-    /// Returns whether a pending copy of a version after `old` and up to `new` changes the block.
-    pub(super) fn has_pending_change(&self, block_index: u64, old: Version, new: Version) -> bool {
-        let mut last_version = self.get_last_version(block_index);
-        self.pending_copies.iter().take_while(|copy| copy.version <= new).any(|copy| {
-            let is_changed = copy.changes_block(block_index, last_version);
-            if is_changed {
+    /// Returns entries that cover what the pending copies of `versions` change in a block.
+    pub(super) fn list_pending_writes(
+        &self,
+        block_index: u64,
+        versions: Range<Version>,
+        block_bytes: u32,
+    ) -> Vec<Entry> {
+        let (mut writes, mut last_version) = (Vec::new(), self.get_last_version(block_index));
+        let first_index = self.pending_copies.partition_point(|copy| copy.version <= last_version);
+        for copy in self.pending_copies.range(first_index..) {
+            let zeros = (copy.replaces_block(block_index, last_version))
+                .then(|| Entry::from_zeros(get_block_range(0, block_bytes)));
+            for entry in zeros.into_iter().chain(copy.iter_record_entries(block_index)) {
                 last_version = copy.version;
+                writes.extend(versions.contains(&copy.version).then_some(entry));
             }
-            is_changed && copy.version > old
-        })
+        }
+        writes
     }
 
     pub(super) fn get_last_version(&self, block_index: u64) -> Version {
@@ -205,17 +208,28 @@ impl BlockIndex {
     /// Returns the number of entries copied.
     fn apply_copy(&mut self, copy_index: usize, block_index: u64, context: &mut Context) -> usize {
         let copy @ &PendingCopy { source, version, .. } = &self.pending_copies[copy_index];
-        if !copy.changes_block(block_index, self.get_last_version(block_index)) {
+        let last_version = self.get_last_version(block_index);
+        if last_version >= version {
             return 0;
         }
-        let view = IndexView { index: self, sources: &context.clone_sources };
-        let content = view.find_content(block_index, version);
-        let entries = content.map_or(Vec::new(), |(block, source)| block.list_visible(source));
-        self.clear_block(block_index, 0, version, context);
-        if !matches!(source, CopySource::Zeros) {
-            self.append_copies(block_index, &entries, version, context);
+        let (record, mut copies) =
+            (Vec::from_iter(copy.iter_record_entries(block_index)), Vec::new());
+        if copy.replaces_block(block_index, last_version) {
+            if source != CopySource::Zeros {
+                let view = IndexView { index: self, sources: &context.clone_sources };
+                copies = view.list_visible(block_index, version, |_| true);
+            }
+            self.clear_block(block_index, 0, version, context);
+            if source != CopySource::Zeros {
+                self.append_copies(block_index, &copies, version, context);
+            }
         }
-        entries.len()
+        if !record.is_empty() {
+            self.update_block(block_index, context, |block, context| {
+                record.iter().for_each(|&entry| block.append_entry(entry, version, context));
+            });
+        }
+        copies.len() + record.len()
     }
 
     fn append_copies(

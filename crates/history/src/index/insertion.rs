@@ -26,7 +26,9 @@ pub(crate) struct PlacedRecord<'a> {
     /// The end of the last byte written, or `base_offset` if there are no runs.
     pub end: u64,
     pub written_bytes: u64,
-    entry_count: usize,
+    pub(super) entry_count: usize,
+    /// How often consecutive entries are in different blocks.
+    block_change_count: usize,
 }
 
 impl<'a> PlacedRecord<'a> {
@@ -54,8 +56,15 @@ impl<'a> PlacedRecord<'a> {
             end: ByteRange::from_offset(base_offset, length)?.end,
             written_bytes: record.runs.iter().map(|run| run.rows.count_bytes()).sum(),
             entry_count: 0,
+            block_change_count: 0,
         };
-        placed.entry_count = placed.iter_entries().take(MAX_ENTRIES_PER_RECORD + 1).count();
+        let mut previous_index = None;
+        placed.iter_entries().take(MAX_ENTRIES_PER_RECORD + 1).for_each(|(index, _)| {
+            placed.entry_count += 1;
+            placed.block_change_count += usize::from(
+                previous_index.replace(index).is_some_and(|previous| previous != index),
+            );
+        });
         if placed.entry_count > MAX_ENTRIES_PER_RECORD {
             return Err(format_error!(
                 InvalidArgument,
@@ -65,6 +74,12 @@ impl<'a> PlacedRecord<'a> {
             ));
         }
         Ok(placed)
+    }
+
+    /// Returns whether visiting its blocks would take longer than one command may.
+    pub fn needs_pending_copy(self, context: &Context) -> bool {
+        self.block_change_count * VISIT_UNITS > context.options.maintenance_budget
+            && context.has_feature_level(1)
     }
 
     /// Returns a high estimate of the budget units for analyzing and pruning the record.
@@ -87,7 +102,7 @@ impl<'a> PlacedRecord<'a> {
     }
 
     /// Counts the piece references of the entries that `accept_entry` takes into the index.
-    fn count_references(
+    pub(super) fn count_references(
         self,
         context: &mut Context,
         mut accept_entry: impl FnMut(u64, Entry) -> bool,

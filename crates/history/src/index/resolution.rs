@@ -2,12 +2,12 @@
 
 use piecelog_proto::log::PinnedVersion;
 use piecelog_proto::plan::{PlanRun, ReadPlan, RunSource};
-use piecelog_proto::{ByteRange, GroupId, StridedRange, Version};
+use piecelog_proto::{ByteRange, GroupId, StridedRange};
 use rustc_hash::FxHashMap;
 
 use super::IndexView;
 use crate::HistoryOptions;
-use crate::block::{Block, Entry, get_block_range};
+use crate::block::{Entry, get_block_range};
 use crate::pieces::PieceAddress;
 
 /// The cost of adding a run to a plan, or of finding a block, relative to skipping an entry.
@@ -47,9 +47,7 @@ impl<'a> PlanBuilder<'a> {
                 block_range.start
             } else {
                 let window = ByteRange::new(offset, block_range.end.min(end));
-                view.find_content(block_index, self.plan.version).map_or(window.end, |content| {
-                    self.add_block(content, block_range.start, window, ranges)
-                })
+                self.add_block(view, block_index, window, ranges)
             };
             self.cost += RUN_COST;
             ranges = &ranges[ranges.partition_point(|range| range.end <= offset)..];
@@ -60,19 +58,16 @@ impl<'a> PlanBuilder<'a> {
     /// Adds the runs of a prefix of `window`, and returns the end of that prefix.
     fn add_block(
         &mut self,
-        (block, version): (&Block, Version),
-        block_start: u64,
+        view: IndexView,
+        block_index: u64,
         mut window: ByteRange,
         ranges: &[ByteRange],
     ) -> u64 {
-        let mut entries = Vec::new();
-        block.iter_visible(version).for_each(|entry| {
+        let block_start = get_block_range(block_index, self.options.block_bytes).start;
+        let mut entries = view.list_visible(block_index, self.plan.version, |entry| {
             self.cost += 1;
-            if may_overlap(entry.get_rows(block_start), window, ranges) {
-                entries.push(entry);
-            }
+            may_overlap(entry.get_rows(block_start), window, ranges)
         });
-        entries.sort_by_key(|entry| entry.get_order());
         while entries.len() > self.options.max_plan_runs {
             // The plan must end here, because runs of the next window could extend into this one.
             self.cost += self.options.max_plan_runs * RUN_COST;

@@ -4,7 +4,7 @@ use piecelog_history::Command;
 use piecelog_proto::compaction::BLOCK_BYTES;
 use piecelog_proto::log::{Change, VersionSelector};
 use piecelog_proto::plan::RunSource;
-use piecelog_proto::{ByteRange, FileId, FileKey, Version};
+use piecelog_proto::{ByteRange, FileId, FileKey, StridedRange, Version};
 
 use crate::harness::*;
 
@@ -74,4 +74,19 @@ fn pending_truncations_and_restores_apply_in_order() {
     for (version, expected) in expected_pieces {
         assert_eq!(find_last_piece(&harness, FILE, version), expected, "version {version}");
     }
+}
+
+#[test]
+fn record_of_many_blocks_is_readable_before_it_reaches_them() {
+    let mut harness = Harness::default();
+    let rows =
+        StridedRange { offset: 0, length: 1, stride: BLOCK_BYTES, count: BLOCK_COUNT as u32 };
+    let record = harness.create_record(&[rows]);
+    let expected = Some((harness.lease, record.pieces[0].sequence));
+    let version = harness.commit_change(FILE, create_write(record)).unwrap().version;
+    assert!(count_blocks_of(&harness, FILE, version) < BLOCK_COUNT / 4);
+    assert_eq!(find_last_piece(&harness, FILE, version), expected);
+    harness.advance_clock(0);
+    assert_eq!(count_blocks_of(&harness, FILE, version), BLOCK_COUNT);
+    assert_eq!(find_last_piece(&harness, FILE, version), expected);
 }
