@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """Measures what the nodes of a large local cluster use: idle, under load, and after a failure.
 
+Build first: cargo build --release -p piecelog-cli -p piecelog-client --bins --examples
 Example: measure_scale.py --storage-nodes 300 --kill storage -- --rate 2000 --clients 1000
 The load is `piecelog bench forecast` with 1 KB writes to one file. Every read is verified.
 """
@@ -86,6 +87,12 @@ def measure_phase(label: str, nodes: list[Node], seconds: float) -> None:
         print("   ", *(f"{name} {rate:.1f}" for name, rate in methods if rate >= MIN_PRINTED_RATE))
 
 
+def run_probes(cluster: Cluster, file_count: int) -> None:
+    program = Path(cluster.binary).parent / "examples" / "scale_probes"
+    environment = os.environ | {"PIECELOG_CONFIG": str(cluster.directory / "client.toml")}
+    subprocess.run([program, str(file_count)], check=True, env=environment)
+
+
 def find_busiest_log_node(nodes: list[Node]) -> Node:
     return max(nodes[:LOG_NODE_COUNT], key=lambda node: sample_node(node).request_counts["Commit"])
 
@@ -94,7 +101,9 @@ def measure_load(cluster: Cluster, nodes: list[Node], arguments: argparse.Namesp
     # The first progress line follows 5 s of load, and two phases follow it.
     duration = f"{2 * arguments.phase_seconds + 7}s"
     workload = ["forecast", "--files", "1", "--write-size", "1KB", "--duration", duration]
-    command = cluster.build_client_command("bench", *workload, "--warmup=0s", *arguments.options)
+    command = cluster.build_client_command(
+        "bench", *workload, "--warmup=0s", "--read-back-duration=0s", *arguments.options
+    )
     start_time = time.time()
     with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE) as benchmark:
         assert benchmark.stderr is not None
@@ -121,10 +130,12 @@ def main() -> int:
     parser.add_argument("--binary", default="target/release/piecelog")
     parser.add_argument("--storage-nodes", type=int, default=30)
     parser.add_argument("--phase-seconds", type=int, default=5)
+    parser.add_argument("--file-count", type=int, default=0, help="files to create and list")
     parser.add_argument("--kill", choices=["storage", "leader"], default="storage")
     parser.add_argument("options", nargs="*", help="further options of `piecelog bench forecast`")
     arguments = parser.parse_args()
 
+    os.environ.setdefault("PIECELOG_NODE_THREADS", "3")
     with tempfile.TemporaryDirectory(prefix="piecelog-scale-") as directory:
         cluster = Cluster(arguments.binary, Path(directory))
         node_count = arguments.storage_nodes + LOG_NODE_COUNT
@@ -135,6 +146,7 @@ def main() -> int:
             print(f"{node_count} nodes started in {time.monotonic() - start_time:.1f} s")
             nodes = json.loads((cluster.directory / "cluster.json").read_text())["nodes"]
             measure_phase("idle", nodes, arguments.phase_seconds)
+            run_probes(cluster, arguments.file_count)
             return measure_load(cluster, nodes, arguments)
         finally:
             cluster.run_command("down")

@@ -1,5 +1,6 @@
 //! `node run`.
 
+use std::num::NonZero;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 
@@ -30,6 +31,9 @@ pub struct RunCommand {
     #[arg(long = "data-dir", value_name = "DIR", value_delimiter = ',')]
     #[arg(env = "PIECELOG_NODE_DATA_DIR")]
     data_directories: Vec<PathBuf>,
+    /// Number of threads that run requests [default: one per core]
+    #[arg(long = "threads", value_name = "N", env = "PIECELOG_NODE_THREADS")]
+    thread_count: Option<NonZero<u8>>,
     /// Override any key of the file, such as failure_domain=rack-2 or roles.log=false
     #[arg(long = "set", value_name = "KEY=VALUE", value_parser = parse_override)]
     #[arg(env = "PIECELOG_NODE_SET", hide_env_values = true, value_delimiter = ';')]
@@ -41,7 +45,8 @@ impl RunCommand {
         let path = options.config.as_ref().or(self.file.as_ref()).ok_or_else(|| {
             UsageError("`node run` needs a node configuration; `init` generates one".to_owned())
         })?;
-        let executor = Executor::start(std::thread::available_parallelism()?)?;
+        let core_count = std::thread::available_parallelism()?;
+        let executor = Executor::start(self.thread_count.map_or(core_count, Into::into))?;
         match executor.run_main(async |environment| self.run_node(environment, path).await)? {
             None => Ok(()),
             Some(failure @ NodeError::Removed) => {
