@@ -21,6 +21,11 @@ const PREFERRED_GROUP_COUNT: usize = 4;
 /// The groups that stand in for preferred ones. Without this bound, an overload would make every
 /// client connect to ever more nodes, and the handshakes would sustain the overload.
 const RESERVE_GROUP_COUNT: usize = 3;
+/// A new client uses one more preferred group whenever it has uploaded this much. That spreads the
+/// handshakes of a starting job over several seconds.
+const RAMP_BYTES_PER_GROUP: u64 = 1 << 20;
+/// The least that one upload counts toward [`RAMP_BYTES_PER_GROUP`].
+const MIN_RAMP_CHARGE_BYTES: u64 = 64 << 10;
 /// How long a node is avoided after a request to it failed or was slow.
 const SUSPICION_DURATION: Duration = Duration::from_secs(5);
 /// How often a writing client looks for new storage groups.
@@ -40,6 +45,7 @@ pub(crate) struct Placement {
     map_refresh_time: Instant,
     preferred_groups: Vec<StorageGroupId>,
     reserve_groups: Vec<StorageGroupId>,
+    uploaded_bytes: u64,
     loads: FxHashMap<StorageGroupId, GroupLoad>,
     suspicion_times: FxHashMap<NodeId, Instant>,
     /// The bytes that each node has been asked for and has not delivered.
@@ -55,6 +61,7 @@ impl Placement {
             map_refresh_time: Instant::now(),
             preferred_groups: Vec::new(),
             reserve_groups: Vec::new(),
+            uploaded_bytes: 0,
             loads: FxHashMap::default(),
             suspicion_times: FxHashMap::default(),
             pending_fetch_bytes: FxHashMap::default(),
@@ -92,6 +99,7 @@ impl Placement {
         }
         let mut candidates: SmallVec<[_; PREFERRED_GROUP_COUNT]> = self.preferred_groups[..].into();
         candidates.retain(|id| count_usable_members(id) == best_count);
+        candidates.truncate(1 + (self.uploaded_bytes / RAMP_BYTES_PER_GROUP) as usize);
         // Drawing with replacement lets a slow group be sampled again, so that it can recover.
         let choices = [*candidates.choose(&mut self.rng)?, *candidates.choose(&mut self.rng)?];
         choices.into_iter().min_by_key(|id| {
@@ -99,6 +107,10 @@ impl Placement {
                 .get(id)
                 .map(|load| (load.latency.0 * (load.upload_count + 1), load.upload_count))
         })
+    }
+
+    pub(crate) fn record_upload(&mut self, byte_count: usize) {
+        self.uploaded_bytes += MIN_RAMP_CHARGE_BYTES.max(byte_count as u64);
     }
 
     pub(crate) fn get_load(&mut self, group: StorageGroupId) -> &mut GroupLoad {
@@ -176,8 +188,7 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn a_client_that_suspects_every_node_keeps_to_a_bounded_set_of_groups() {
+    fn create_map() -> ClusterMap {
         let mut map = ClusterMap { version: 1, ..ClusterMap::default() };
         for index in 0..100 {
             let members = [0, 1, 2].map(|offset| NodeId(3 * u64::from(index) + offset));
@@ -185,6 +196,25 @@ mod tests {
             map.storage_groups
                 .insert(StorageGroupId(index), StorageGroup { current, previous: Vec::new() });
         }
+        map
+    }
+
+    #[test]
+    fn a_new_client_adds_groups_as_it_uploads_more() {
+        let (map, mut placement) = (create_map(), Placement::new(SmallRng::seed_from_u64(1)));
+        let mut groups = BTreeSet::new();
+        for (upload_count, expected) in [(15, 1), (16, 2), (200, PREFERRED_GROUP_COUNT)] {
+            for _ in 0..upload_count {
+                placement.record_upload(1);
+                groups.extend(placement.choose_group(&map, &[], false));
+            }
+            assert_eq!(groups.len(), expected);
+        }
+    }
+
+    #[test]
+    fn a_client_that_suspects_every_node_keeps_to_a_bounded_set_of_groups() {
+        let map = create_map();
         let bounded_count = PREFERRED_GROUP_COUNT + RESERVE_GROUP_COUNT;
         for (allow_any_group, expected) in [(false, bounded_count), (true, 50)] {
             let mut placement = Placement::new(SmallRng::seed_from_u64(1));

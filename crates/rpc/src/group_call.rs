@@ -83,6 +83,7 @@ impl ClusterRouter {
             deadline,
             attempts: SmallVec::new(),
             last_chosen_member: None,
+            is_leader_confirmed: false,
             was_interrupted: false,
         };
         call.run_attempts().await.map_err(|error| {
@@ -103,6 +104,9 @@ struct GroupCall<'a, R> {
     /// The unanswered attempts, at most one per node.
     attempts: SmallVec<[(NodeId, Call<R>); 1]>,
     last_chosen_member: Option<NodeId>,
+    /// Whether a member has named the recipient of an open attempt as the leader since the last
+    /// probe. The leader is then merely slow, and a new map would not help.
+    is_leader_confirmed: bool,
     was_interrupted: bool,
 }
 
@@ -144,6 +148,7 @@ impl<R: Request> GroupCall<'_, R> {
                 RpcError::Interrupted(_) => self.was_interrupted = true,
                 // Members that name each other must not cause a loop without delay.
                 RpcError::NotLeader { leader: Some(leader) } if !is_redirected => {
+                    self.is_leader_confirmed = self.has_open_attempt(leader);
                     is_redirected = self.start_attempt(leader);
                 }
                 RpcError::StaleMap => {
@@ -189,7 +194,10 @@ impl<R: Request> GroupCall<'_, R> {
     fn try_next_member(&mut self) {
         let map = self.router.get_map();
         let members = map.raft_groups.get(&self.group).map_or(&[][..], Vec::as_slice);
-        if members.is_empty() || self.start_time.elapsed() >= MAP_REFRESH_DELAY {
+        let may_be_outdated =
+            !self.is_leader_confirmed && self.start_time.elapsed() >= MAP_REFRESH_DELAY;
+        self.is_leader_confirmed = false;
+        if members.is_empty() || may_be_outdated {
             self.router.request_map_refresh(None);
         }
         let first_index = members
@@ -200,9 +208,13 @@ impl<R: Request> GroupCall<'_, R> {
         self.last_chosen_member = candidates.find(|&member| self.start_attempt(member));
     }
 
+    fn has_open_attempt(&self, node: NodeId) -> bool {
+        self.attempts.iter().any(|(recipient, _)| *recipient == node)
+    }
+
     /// Returns false if `node` has an open attempt or an unknown address.
     fn start_attempt(&mut self, node: NodeId) -> bool {
-        if self.attempts.iter().any(|(recipient, _)| *recipient == node) {
+        if self.has_open_attempt(node) {
             return false;
         }
         let Some(mut endpoint) = self.router.get_endpoint(node) else {

@@ -1,6 +1,7 @@
 //! A bounded set of connections, opened on demand.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -77,6 +78,7 @@ struct Entry {
     connection: Arc<Connection>,
     last_call_id: u64,
     open_time: Instant,
+    is_connecting: Arc<AtomicBool>,
     reconnect_delay: Duration,
     _task: Task,
 }
@@ -161,6 +163,12 @@ impl ConnectionPool {
         entries.map(|(address, _)| address.clone()).collect()
     }
 
+    /// Returns whether the handshake with `address` is in progress.
+    pub fn is_connecting(&self, address: &str) -> bool {
+        let state = self.0.state.lock();
+        state.entries.get(address).is_some_and(|entry| entry.is_connecting.load(Ordering::Relaxed))
+    }
+
     pub(crate) fn options(&self) -> &PoolOptions {
         &self.0.options
     }
@@ -203,12 +211,15 @@ impl ConnectionPool {
         let connection =
             Arc::new(Connection::new(address.clone(), self.0.options.max_queued_bytes));
         let connector = self.0.connector.clone();
-        let task =
-            self.environment().spawn(connector.run_connection(address.clone(), connection.clone()));
+        let is_connecting = Arc::new(AtomicBool::new(true));
+        let run =
+            connector.run_connection(address.clone(), connection.clone(), is_connecting.clone());
+        let task = self.environment().spawn(run);
         let entry = Entry {
             connection: connection.clone(),
             last_call_id: call_id,
             open_time: Instant::now(),
+            is_connecting,
             reconnect_delay,
             _task: task,
         };
@@ -257,9 +268,16 @@ struct Connector {
 }
 
 impl Connector {
-    async fn run_connection(self: Arc<Self>, address: Arc<str>, connection: Arc<Connection>) {
+    async fn run_connection(
+        self: Arc<Self>,
+        address: Arc<str>,
+        connection: Arc<Connection>,
+        is_connecting: Arc<AtomicBool>,
+    ) {
         // Boxing frees the large state of the TLS handshake when it ends.
-        let cause = match Box::pin(self.open_stream(&address)).await {
+        let result = Box::pin(self.open_stream(&address)).await;
+        is_connecting.store(false, Ordering::Relaxed);
+        let cause = match result {
             Ok(stream) => {
                 RpcError::Refused(connection.transfer_frames(stream).await.to_string()).into()
             }

@@ -6,6 +6,7 @@
 
 use std::future::poll_fn;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use piecelog_proto::checksum::compute_chunk_checksums;
@@ -25,6 +26,9 @@ use crate::session::Session;
 
 /// An upload fails with `NoSpace` once this many nodes have refused it for lack of space.
 const MAX_FULL_NODE_COUNT: usize = 32;
+/// A hedge waits this long for handshakes. It would otherwise add more of them when thousands of
+/// clients start together.
+const HANDSHAKE_HEDGE_DELAY: Duration = Duration::from_secs(2);
 
 /// A durable piece, which may be committed until this is dropped.
 pub(crate) struct StoredPiece {
@@ -42,6 +46,7 @@ pub(crate) async fn upload_piece(
 ) -> Result<StoredPiece> {
     let permit = session.upload_window.acquire_permit(data.len(), deadline).await?;
     let start_time = Instant::now();
+    session.placement.lock().record_upload(data.len());
     if session.placement.lock().claim_map_refresh(start_time) {
         session.router.request_map_refresh(None);
     }
@@ -106,6 +111,15 @@ struct Attempt<'a> {
 impl Attempt<'_> {
     fn count_possible_copies(&self) -> usize {
         self.acknowledgement_count + self.unanswered.len()
+    }
+
+    fn is_waiting_for_handshakes(&self, map: &ClusterMap) -> bool {
+        let pool = self.session.router.pool();
+        let endpoints = self.unanswered.iter().filter_map(|&(node, _)| map.get_endpoint(node));
+        let connecting_count =
+            endpoints.filter(|endpoint| pool.is_connecting(&endpoint.address)).count();
+        self.start_time.elapsed() < HANDSHAKE_HEDGE_DELAY
+            && self.count_possible_copies() - connecting_count < QUORUM_COUNT
     }
 }
 
@@ -233,6 +247,9 @@ impl Upload<'_> {
         let mut excluded_nodes = self.full_nodes.clone();
         excluded_nodes.extend(unanswered.map(|(node, _)| *node));
         let map = self.session.router.get_map();
+        if self.attempts.iter().any(|attempt| attempt.is_waiting_for_handshakes(&map)) {
+            return;
+        }
         let group = self.session.placement.lock().choose_group(&map, &excluded_nodes, false);
         // After a member has failed, another attempt is a retry, which needs no budget.
         if let Some(group) = group
