@@ -121,6 +121,11 @@ impl Placement {
         self.pending_fetch_bytes.entry(node).or_default()
     }
 
+    /// Returns the position of `node` in a fixed order that differs between clients.
+    pub(crate) fn rank_node(&self, node: NodeId) -> u64 {
+        compute_rank(self.seed, node.0)
+    }
+
     pub(crate) fn generate_seed(&mut self) -> u64 {
         self.rng.next_u64()
     }

@@ -12,6 +12,7 @@ use piecelog_segment::SegmentDirectory;
 use rustc_hash::FxHashMap;
 
 use crate::StoreOptions;
+use crate::readahead::Readahead;
 
 /// Only the cleaner may take the last free files, so it works even on a completely full disk.
 pub(crate) const RESERVED_FILE_COUNT: usize = 2;
@@ -37,6 +38,7 @@ pub(crate) struct Disk {
     pub options: StoreOptions,
     pub directory: SegmentDirectory,
     pub counters: DiskCounters,
+    pub readahead: Readahead,
     /// The space left for puts: the last measurement minus the puts admitted since.
     free_bytes: AtomicI64,
     file_cache: Mutex<FileCache>,
@@ -56,6 +58,7 @@ impl Disk {
             options,
             directory,
             counters: DiskCounters::default(),
+            readahead: Readahead::default(),
             free_bytes: AtomicI64::new(0),
             file_cache: Mutex::default(),
         })

@@ -18,6 +18,7 @@ mod disk;
 mod index;
 mod options;
 mod piece;
+mod readahead;
 mod reader;
 mod record;
 mod recovery;

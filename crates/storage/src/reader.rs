@@ -9,8 +9,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 
-use crate::catalog::SharedCatalog;
-use crate::disk::Disk;
+use crate::catalog::{Segment, SharedCatalog};
 use crate::index::StoredPiece;
 use crate::piece::Piece;
 use crate::record::{VerifiedChunks, decode_chunks, locate_chunks};
@@ -79,14 +78,13 @@ async fn read_segment(
     let Some(segment) = catalog.lock().segments.get(&id).cloned() else {
         return vec![Err(ReadError::Moved); reads.len()];
     };
-    let (disk, sequence) = (&segment.disk, segment.sequence);
-    let results = match read_file(disk, sequence, &reads).await {
+    let results = match read_file(&segment, &reads).await {
         Ok(results) => results,
         Err(_) => {
             // One unreadable block must not mark the other pieces as corrupt.
             let mut results = Vec::new();
             for &read in &reads {
-                let result = read_file(disk, sequence, &[read]).await;
+                let result = read_file(&segment, &[read]).await;
                 results.push(result.ok().and_then(|mut results| results.remove(0)));
             }
             results
@@ -94,7 +92,7 @@ async fn read_segment(
     };
     let mut catalog = catalog.lock();
     if !catalog.segments.contains_key(&id) {
-        disk.close_file(sequence);
+        segment.disk.close_file(segment.sequence);
         return vec![Err(ReadError::Moved); reads.len()];
     }
     let report_corruption = |(chunks, read): (Option<VerifiedChunks>, &SpanRead)| {
@@ -105,12 +103,13 @@ async fn read_segment(
 
 /// Returns `None` for each read that fails verification.
 async fn read_file(
-    disk: &Disk,
-    sequence: u64,
+    segment: &Segment,
     reads: &[&SpanRead],
 ) -> io::Result<Vec<Option<VerifiedChunks>>> {
     let ranges: Vec<_> = reads.iter().flat_map(|read| read.list_file_ranges()).collect();
-    let mut buffers = disk.open_file(sequence).await?.read_ranges(&ranges).await?.into_iter();
+    let file = segment.disk.open_file(segment.sequence).await?;
+    segment.disk.readahead.record_reads(segment, &file, reads);
+    let mut buffers = file.read_ranges(&ranges).await?.into_iter();
     Ok(reads.iter().map(|read| read.decode_buffers(&mut buffers)).collect())
 }
 

@@ -25,6 +25,9 @@ use crate::session::Session;
 
 /// A batch of this size takes no more fragments, so that a large read uses several nodes.
 const FULL_BATCH_BYTES: usize = 1 << 20;
+/// The small fragments of a fetch count as scattered from this many fragments on.
+const MIN_SCATTERED_COUNT: usize = 32;
+const MAX_SCATTERED_BYTES: u32 = 16 << 10;
 /// Beyond this size of open hedges, only requests to suspected nodes are hedged. The requests of a
 /// scan all become slow at once when it reaches uncached data.
 const MAX_HEDGED_BYTES: usize = 2 << 20;
@@ -179,11 +182,14 @@ impl<'a> Fetch<'a> {
     }
 
     /// Prefers healthy nodes, then current members, then nodes that get a batch anyway, then the
-    /// node with the fewest pending bytes.
+    /// node with the fewest pending bytes. A client takes all scattered small fragments from the
+    /// same holders, so that those which share a disk request or a cached page are read only once.
     fn choose_holder(&self, fragment_index: usize, batches: &[Batch]) -> Option<NodeId> {
         let group = self.map.storage_groups.get(&self.fragments[fragment_index].storage_group)?;
         let mut placement = self.session.placement.lock();
         let seed = placement.generate_seed();
+        let is_scattered = self.fragments.len() >= MIN_SCATTERED_COUNT
+            && self.fragments[fragment_index].span.length <= MAX_SCATTERED_BYTES;
         let memberships = iter::once(&group.current).chain(&group.previous);
         let candidates = memberships
             .flat_map(|membership| membership.members)
@@ -193,7 +199,16 @@ impl<'a> Fetch<'a> {
                 let is_current = group.current.members.contains(&node);
                 let has_batch = batches.iter().any(|batch| batch.is_open_for(node));
                 let load = Reverse(*placement.get_pending_fetch_bytes(node));
-                Some((is_healthy, is_current, has_batch, load, compute_rank(seed, node.0), node))
+                let affinity = is_scattered.then(|| placement.rank_node(node));
+                Some((
+                    is_healthy,
+                    is_current,
+                    affinity,
+                    has_batch,
+                    load,
+                    compute_rank(seed, node.0),
+                    node,
+                ))
             });
         candidates.max().map(|(.., node)| node)
     }

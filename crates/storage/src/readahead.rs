@@ -1,0 +1,74 @@
+//! Loads a whole segment once many of its small pieces are being read.
+//!
+//! A scan of a fragmented file needs thousands of pieces of a segment, in no order. Reading the
+//! segment takes about as long as a thousand small disk requests.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use piecelog_runtime::File;
+use rustc_hash::FxHashMap;
+use tokio::time::Instant;
+
+use crate::catalog::Segment;
+use crate::reader::SpanRead;
+
+const SMALL_PIECE_BYTES: u32 = 16 << 10;
+/// A segment is loaded after one read per this many of its bytes within one interval, which bounds
+/// the cost if the rest is not needed.
+const BYTES_PER_READ: u64 = 48 << 10;
+const INTERVAL: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+pub(crate) struct Readahead(Mutex<ReadCounts>);
+
+#[derive(Default)]
+struct ReadCounts {
+    start_time: Option<Instant>,
+    /// The reads of small pieces since `start_time`, by segment sequence.
+    by_segment: FxHashMap<u64, u64>,
+}
+
+impl Readahead {
+    pub fn record_reads(&self, segment: &Segment, file: &Arc<dyn File>, reads: &[&SpanRead]) {
+        let small_reads = reads.iter().filter(|read| read.piece.info.length <= SMALL_PIECE_BYTES);
+        let (read_count, length) = (small_reads.count() as u64, segment.written_bytes);
+        if read_count > 0
+            && self.0.lock().add_reads(segment.sequence, read_count, length / BYTES_PER_READ)
+        {
+            let file = file.clone();
+            let load = async move { file.load_ranges(&[(0, length as usize)]).await };
+            segment.disk.environment.spawn(load).detach();
+        }
+    }
+}
+
+impl ReadCounts {
+    /// Returns whether these reads make the count reach `threshold`.
+    fn add_reads(&mut self, sequence: u64, read_count: u64, threshold: u64) -> bool {
+        if self.start_time.is_none_or(|time| time.elapsed() >= INTERVAL) {
+            *self = Self { start_time: Some(Instant::now()), ..Self::default() };
+        }
+        let count = self.by_segment.entry(sequence).or_default();
+        *count += read_count;
+        (threshold..threshold + read_count).contains(count) && threshold > 0
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn only_frequent_reads_load_a_segment_and_only_once_per_interval() {
+        for (pause, expected_load_count) in [(Duration::ZERO, 1), (INTERVAL / 2, 0)] {
+            let (mut counts, mut load_count) = (ReadCounts::default(), 0);
+            for _ in 0..20 {
+                load_count += u32::from(counts.add_reads(1, 3, 10));
+                tokio::time::advance(pause).await;
+            }
+            assert_eq!(load_count, expected_load_count);
+        }
+    }
+}
