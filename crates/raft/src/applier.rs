@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
+use piecelog_runtime::Task;
 use piecelog_runtime::watch::read_watch;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
@@ -13,6 +14,9 @@ use crate::log::LogPosition;
 use crate::replica::SharedReplica;
 use crate::requests::{Completion, complete_all};
 use crate::{Leadership, SnapshotChunks, StateMachine};
+
+/// The commands of an entry this large are answered on another thread, while the next is applied.
+const MIN_OFFLOADED_COMPLETION_COUNT: usize = 128;
 
 pub(crate) enum ApplierJob<S: StateMachine> {
     /// `completions` has one element per command if this node proposed the entry, and else none.
@@ -34,6 +38,7 @@ pub(crate) async fn run_applier<S: StateMachine>(
     mut jobs: mpsc::UnboundedReceiver<ApplierJob<S>>,
 ) {
     let mut outputs = Vec::new();
+    let mut completion_task: Option<Task> = None;
     while let Some(job) = jobs.recv().await {
         match job {
             ApplierJob::ApplyEntry { position, commands, completions } => {
@@ -43,8 +48,15 @@ pub(crate) async fn run_applier<S: StateMachine>(
                 }
                 replica.unapplied_bytes.fetch_sub(commands.len(), Ordering::Relaxed);
                 publish_position(&replica, position);
-                for (completion, output) in completions.into_iter().zip(outputs.drain(..)) {
-                    completion.complete(Ok(output));
+                if let Some(task) = completion_task.take() {
+                    task.await;
+                }
+                if completions.len() < MIN_OFFLOADED_COMPLETION_COUNT {
+                    complete_commands(completions, outputs.drain(..));
+                } else {
+                    let outputs = std::mem::take(&mut outputs);
+                    let job = move || complete_commands(completions, outputs);
+                    completion_task = Some(replica.host.environment.run_blocking(job));
                 }
             }
             ApplierJob::CompleteReads(completions) => complete_all(completions, || Ok(())),
@@ -59,6 +71,12 @@ pub(crate) async fn run_applier<S: StateMachine>(
                 replica.host.environment.run_blocking(|| drop(old_state)).detach();
             }
         }
+    }
+}
+
+fn complete_commands<T>(completions: Vec<Completion<T>>, outputs: impl IntoIterator<Item = T>) {
+    for (completion, output) in completions.into_iter().zip(outputs) {
+        completion.complete(Ok(output));
     }
 }
 
