@@ -9,6 +9,7 @@ Example: measure_overload.py 'small --depth 256' 'headline --readers 0 --depth 2
 import argparse
 import json
 import math
+import os
 import shlex
 import subprocess
 import sys
@@ -75,10 +76,14 @@ def describe_probe(probe: Report, load: Report, seconds: int) -> list[str]:
 def start_cluster(arguments: argparse.Namespace) -> Iterator[Cluster]:
     with tempfile.TemporaryDirectory(prefix="piecelog-overload-") as directory:
         cluster = Cluster(arguments.binary, Path(directory))
+        cores = sorted(os.sched_getaffinity(0))
+        os.sched_setaffinity(0, cores[: arguments.node_cores])
         cluster.run_command("up", "--retention", "2s", *shlex.split(arguments.cluster))
         try:
+            os.sched_setaffinity(0, cores[arguments.node_cores :])
             yield cluster
         finally:
+            os.sched_setaffinity(0, cores)
             cluster.run_command("down")
 
 
@@ -107,6 +112,9 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--binary", default="target/release/piecelog")
     parser.add_argument("--cluster", default="", help="further arguments of `piecelog cluster up`")
+    parser.add_argument(
+        "--node-cores", type=int, help="cores for the nodes alone [default: shared]"
+    )
     parser.add_argument("--seconds", type=int, default=10, help="the duration of each load")
     parser.add_argument("--factor", type=float, default=2, help="the multiple of the peak rate")
     parser.add_argument("workloads", nargs="+", help="as for run_benchmarks.py")

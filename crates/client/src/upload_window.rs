@@ -11,7 +11,9 @@ use piecelog_proto::{Result, format_error};
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 
-const MIN_LIMIT_BYTES: usize = 64 << 10;
+/// Added to the size of each upload, for the work that does not depend on its size.
+const OVERHEAD_BYTES: usize = 12 << 10;
+const MIN_LIMIT_BYTES: usize = 32 << 10;
 const INITIAL_LIMIT_BYTES: usize = 4 << 20;
 /// Below the limit of a connection's send queue.
 const MAX_LIMIT_BYTES: usize = 48 << 20;
@@ -62,13 +64,14 @@ impl UploadWindow {
         byte_count: usize,
         deadline: Instant,
     ) -> Result<UploadPermit<'_>> {
+        let charge_bytes = byte_count + OVERHEAD_BYTES;
         if self.queue.try_lock().is_ok()
-            && let Some(permit) = self.try_acquire_permit(byte_count)
+            && let Some(permit) = self.try_acquire_permit(charge_bytes)
         {
             return Ok(permit);
         }
         let max_wait = (deadline - Instant::now()).mul_f64(0.9);
-        Box::pin(timeout(max_wait, self.wait_for_permit(byte_count))).await.map_err(|_| {
+        Box::pin(timeout(max_wait, self.wait_for_permit(charge_bytes))).await.map_err(|_| {
             format_error!(
                 Unavailable,
                 "a piece of {byte_count} bytes waited {max_wait:.1?} for the client's earlier \
