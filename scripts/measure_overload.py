@@ -72,6 +72,15 @@ def describe_probe(probe: Report, load: Report, seconds: int) -> list[str]:
     ]
 
 
+def assign_cores(cluster: Cluster, cores: list[int], node_core_count: int) -> None:
+    """Gives each node its own cores, and the remaining ones to this process and its children."""
+    for node in json.loads((cluster.directory / "cluster.json").read_text())["nodes"]:
+        node_cores, cores = ",".join(map(str, cores[:node_core_count])), cores[node_core_count:]
+        command = ["taskset", "--all-tasks", "--cpu-list", "--pid", node_cores, str(node["pid"])]
+        subprocess.run(command, check=True, capture_output=True)
+    os.sched_setaffinity(0, cores)
+
+
 @contextmanager
 def start_cluster(arguments: argparse.Namespace) -> Iterator[Cluster]:
     with tempfile.TemporaryDirectory(prefix="piecelog-overload-") as directory:
@@ -80,7 +89,8 @@ def start_cluster(arguments: argparse.Namespace) -> Iterator[Cluster]:
         os.sched_setaffinity(0, cores[: arguments.node_cores])
         cluster.run_command("up", "--retention", "2s", *shlex.split(arguments.cluster))
         try:
-            os.sched_setaffinity(0, cores[arguments.node_cores :])
+            if arguments.node_cores:
+                assign_cores(cluster, cores, arguments.node_cores)
             yield cluster
         finally:
             os.sched_setaffinity(0, cores)
@@ -112,9 +122,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--binary", default="target/release/piecelog")
     parser.add_argument("--cluster", default="", help="further arguments of `piecelog cluster up`")
-    parser.add_argument(
-        "--node-cores", type=int, help="cores for the nodes alone [default: shared]"
-    )
+    parser.add_argument("--node-cores", type=int, help="own cores of each node [default: shared]")
     parser.add_argument("--seconds", type=int, default=10, help="the duration of each load")
     parser.add_argument("--factor", type=float, default=2, help="the multiple of the peak rate")
     parser.add_argument("workloads", nargs="+", help="as for run_benchmarks.py")

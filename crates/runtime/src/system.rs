@@ -6,6 +6,7 @@ mod executor;
 mod file_read;
 mod file_system;
 pub(crate) mod network;
+mod run_queue;
 
 use std::sync::Arc;
 use std::time::SystemTime;

@@ -6,7 +6,6 @@
 //! timers and the blocking pool remain Tokio's. `journal/write-path.md` has the measurements.
 
 use std::cell::Cell;
-use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::num::NonZero;
 use std::sync::Arc;
@@ -22,6 +21,7 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 use tokio::runtime::{Builder, Runtime};
 
 use super::SystemPlatform;
+use super::run_queue::RunQueue;
 use crate::{AbortHandle, Environment};
 
 /// A few times the cost of waking a thread. A task that waits for longer justifies that cost.
@@ -73,7 +73,7 @@ pub(super) struct Scheduler {
 
 #[derive(Default)]
 struct State {
-    queue: VecDeque<QueuedTask>,
+    queue: RunQueue<QueuedTask>,
     /// When sockets and timers were last polled, or `None` while a worker polls them.
     last_poll_time: Option<Instant>,
     /// Present while the polling worker is blocked and has not been woken.
@@ -105,9 +105,9 @@ impl Scheduler {
     }
 
     fn queue_task(&self, runnable: Runnable<Arc<AtomicBool>>) {
-        let wake_time = Instant::now();
+        let (wake_time, is_long) = (Instant::now(), runnable.metadata().load(Relaxed));
         let mut state = self.state.lock();
-        state.queue.push_back(QueuedTask { runnable, wake_time });
+        state.queue.push_back(QueuedTask { runnable, wake_time }, is_long);
         if let Some(poller) = state.poller.take_if(|_| !IS_RUNNING_SHORT_TASK.get()) {
             drop(state);
             poller.wake();
@@ -156,21 +156,22 @@ impl Scheduler {
         if !mem::replace(&mut state.has_started_task, true) {
             self.task_started.notify_one();
         }
-        let is_work_delayed = match state.queue.front() {
-            Some(next) => was_long || next.wake_time.elapsed() > MAX_TASK_DELAY,
-            None => was_long && state.last_poll_time.is_some(),
-        };
+        let is_delayed = |task: &QueuedTask| was_long || task.wake_time.elapsed() > MAX_TASK_DELAY;
+        let is_work_delayed = state.queue.iter_oldest().any(is_delayed)
+            || (was_long && state.last_poll_time.is_some());
         if is_work_delayed {
             wake_worker(state);
         }
-        MutexGuard::unlocked(state, || {
+        let duration = MutexGuard::unlocked(state, || {
             let start_time = Instant::now();
             IS_RUNNING_SHORT_TASK.set(!was_long);
             // `block_on` provides Tokio's context, and the budget that makes a busy task yield.
             self.runtime.handle().block_on(async { runnable.run() });
             IS_RUNNING_SHORT_TASK.set(false);
-            is_long.store(start_time.elapsed() > 2 * MAX_TASK_DELAY, Relaxed);
+            start_time.elapsed()
         });
+        is_long.store(duration > MAX_TASK_DELAY, Relaxed);
+        state.queue.record_run(duration > MAX_TASK_DELAY, duration);
         state.running_task_count -= 1;
     }
 
@@ -183,8 +184,11 @@ impl Scheduler {
                 state.has_started_task = false;
             }
             MutexGuard::unlocked(&mut state, || thread::sleep(MONITOR_INTERVAL));
-            let times = [state.queue.front().map(|task| task.wake_time), state.last_poll_time];
-            if times.into_iter().flatten().any(|time| time.elapsed() > 2 * MAX_TASK_DELAY) {
+            let wake_times = state.queue.iter_oldest().map(|task| task.wake_time);
+            if wake_times
+                .chain(state.last_poll_time)
+                .any(|time| time.elapsed() > 2 * MAX_TASK_DELAY)
+            {
                 wake_worker(&mut state);
             }
         }
