@@ -27,8 +27,8 @@ from run_benchmarks import expand_workload
 
 Report = dict[str, Any]
 PROBE = (
-    "headline --files 1 --file-size 16MiB --prefill --clients 4 --processes 1 --rate 400"
-    " --write-size 4KiB --readers 0 --dashboards 4 --dashboard-rate 25 --read-size 4KiB"
+    "headline --files 1 --file-size 16MiB --prefill --clients 50 --processes 1 --rate 200"
+    " --write-size 4KiB --readers 0 --dashboards 25 --dashboard-rate 4 --read-size 4KiB"
 )
 # The probe runs alone for this long before the load, and for about twice as long after it.
 QUIET_SECONDS = 3

@@ -32,9 +32,10 @@ WORKLOADS = {
     "unaligned": f"{ONE_FILE} --write-size 47008 --offsets interleaved --clients 8 --depth 4",
     "large": f"{ONE_FILE} --write-size 1MiB --align 1MiB --offsets sequential --clients 32",
     "commit": "commit",
-    "commit-clients": "commit --clients 10000 --depth 1",
+    "commit-clients": "commit --clients 10000 --depth 1 --processes 8",
     "read": "read --offsets uniform --align 4KiB --file-size 2GiB",
-    "scan": "scan --file-size 2GiB",
+    "scan": "scan --file-size 2GiB --processes 8",
+    "scan-cold": "scan --file-size 2GiB --processes 8 --once --delay 3s",
     "step": "step",
     "step-contiguous": "step --contiguous",
 }
@@ -50,6 +51,7 @@ class Usage:
     time: float
     cpu_seconds: float
     written_bytes: float
+    read_bytes: int = 0
 
 
 def measure_usage(cluster: Cluster, process_ids: list[int]) -> Usage:
@@ -58,6 +60,8 @@ def measure_usage(cluster: Cluster, process_ids: list[int]) -> Usage:
     for process_id in process_ids:
         status = Path(f"/proc/{process_id}/stat").read_text().rpartition(")")[2].split()
         usage.cpu_seconds += (int(status[11]) + int(status[12])) / os.sysconf("SC_CLK_TCK")
+        counters = Path(f"/proc/{process_id}/io").read_text().split()
+        usage.read_bytes += int(counters[counters.index("read_bytes:") + 1])
     return usage
 
 
@@ -77,6 +81,9 @@ def run_workload(cluster: Cluster, text: str) -> str:
         with subprocess.Popen(command, stdout=output, stderr=messages) as benchmark:
             while benchmark.poll() is None:
                 samples.append(measure_usage(cluster, [node["pid"] for node in nodes]))
+                # A single scan is cold. The last eviction falls into the delay after the writes.
+                if "--once" in command and len({item.written_bytes for item in samples[-2:]}) > 1:
+                    cluster.evict_segments()
                 time.sleep(SAMPLE_INTERVAL_SECONDS)
         output.seek(0)
         messages.seek(0)
@@ -122,6 +129,8 @@ def format_result(report: dict[str, Any], samples: list[Usage]) -> str:
         f"disk {disk_rate / 2**20:.0f} MiB/s",
         *(f"{name} {value['p50']:.3g} ms" for name, value in report["phase_latency_ms"].items()),
     ]
+    if kind == "read":
+        fields.append(f"{samples[-1].read_bytes / 2**20:.0f} MiB read from disk")
     return ", ".join(fields)
 
 
