@@ -53,6 +53,12 @@ impl SegmentDirectory {
             free_files: Mutex::default(),
         };
         for number in free_numbers {
+            let path = directory.build_path(number, FREE_EXTENSION);
+            file_system
+                .open_file(&path, OpenMode::Existing)
+                .await?
+                .wait_for_direct_writer()
+                .await?;
             directory.add_to_pool(number).await?;
         }
         Ok((directory, sequences))
