@@ -156,12 +156,7 @@ impl File for LocalFile {
 
     async fn allocate_blocks(&self, length: u64) -> io::Result<()> {
         let flags = rustix::fs::FallocateFlags::empty();
-        self.run_on_file(move |file| Ok(rustix::fs::fallocate(file, flags, 0, length)?)).await?;
-        // Reading the zeros allocates their pages without disk I/O. In a virtual machine whose host
-        // supplies memory on demand, that would take a write longer than its fdatasync.
-        let mut reader = io::BufReader::with_capacity(256 << 10, self.0.clone());
-        tokio::task::spawn_blocking(move || io::copy(&mut reader, &mut io::sink()));
-        Ok(())
+        self.run_on_file(move |file| Ok(rustix::fs::fallocate(file, flags, 0, length)?)).await
     }
 
     async fn set_length(&self, length: u64) -> io::Result<()> {
