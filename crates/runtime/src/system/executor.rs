@@ -28,6 +28,10 @@ use crate::{AbortHandle, Environment};
 const MAX_TASK_DELAY: Duration = Duration::from_micros(150);
 /// A task that blocks its thread unexpectedly delays the others by about this long.
 const MONITOR_INTERVAL: Duration = Duration::from_millis(2);
+/// While events are closer together than this on average, a worker polls for the next one instead
+/// of sleeping. That costs up to one core, so it needs `MIN_BUSY_POLLING_THREAD_COUNT` threads.
+const BUSY_POLLING_TIMEOUT: Duration = Duration::from_micros(500);
+const MIN_BUSY_POLLING_THREAD_COUNT: usize = 16;
 
 thread_local! {
     /// Whether this thread runs a short task, and so is about to take the next one from the queue.
@@ -43,6 +47,7 @@ impl Executor {
             runtime: Builder::new_current_thread().enable_all().build()?,
             state: Mutex::new(State { last_poll_time: Some(Instant::now()), ..State::default() }),
             task_started: Condvar::new(),
+            allows_busy_polling: thread_count.get() >= MIN_BUSY_POLLING_THREAD_COUNT,
         });
         let spawn_thread = |name: &str, run: fn(&Scheduler)| {
             let scheduler = scheduler.clone();
@@ -69,6 +74,7 @@ pub(super) struct Scheduler {
     runtime: Runtime,
     state: Mutex<State>,
     task_started: Condvar,
+    allows_busy_polling: bool,
 }
 
 #[derive(Default)]
@@ -83,6 +89,8 @@ struct State {
     /// Whether an idle worker has been woken and has not resumed yet.
     is_worker_resuming: bool,
     running_task_count: usize,
+    /// The moving average of the time for which the polling worker waited for a task.
+    mean_idle_time: Duration,
     /// Whether a task has started since the monitor's last check.
     has_started_task: bool,
 }
@@ -137,16 +145,34 @@ impl Scheduler {
     fn poll_events(&self, state: &mut MutexGuard<'_, State>) {
         state.last_poll_time = None;
         if state.queue.is_empty() {
-            let wait_for_task = poll_fn(|context| {
-                let mut state = self.state.lock();
-                state.poller = state.queue.is_empty().then(|| context.waker().clone());
-                if state.queue.is_empty() { Poll::Pending } else { Poll::Ready(()) }
-            });
-            MutexGuard::unlocked(state, || self.runtime.block_on(wait_for_task));
+            self.wait_for_task(state);
         } else {
-            MutexGuard::unlocked(state, || self.runtime.block_on(tokio::task::yield_now()));
+            self.poll_ready_events(state);
         }
         state.last_poll_time = Some(Instant::now());
+    }
+
+    fn poll_ready_events(&self, state: &mut MutexGuard<'_, State>) {
+        MutexGuard::unlocked(state, || self.runtime.block_on(tokio::task::yield_now()));
+    }
+
+    fn wait_for_task(&self, state: &mut MutexGuard<'_, State>) {
+        let start_time = Instant::now();
+        while self.allows_busy_polling
+            && state.queue.is_empty()
+            && state.running_task_count == 0
+            && start_time.elapsed().max(state.mean_idle_time) < BUSY_POLLING_TIMEOUT
+        {
+            MutexGuard::unlocked(state, thread::yield_now);
+            self.poll_ready_events(state);
+        }
+        let task_queued = poll_fn(|context| {
+            let mut state = self.state.lock();
+            state.poller = state.queue.is_empty().then(|| context.waker().clone());
+            if state.queue.is_empty() { Poll::Pending } else { Poll::Ready(()) }
+        });
+        MutexGuard::unlocked(state, || self.runtime.block_on(task_queued));
+        state.mean_idle_time = (state.mean_idle_time * 31 + start_time.elapsed()) / 32;
     }
 
     fn run_task(&self, state: &mut MutexGuard<'_, State>, runnable: Runnable<Arc<AtomicBool>>) {
