@@ -192,7 +192,7 @@ impl AsyncFilesystem for Dispatcher {
     async fn read(
         &self,
         context: &RequestContext,
-        number: INodeNo,
+        _: INodeNo,
         handle: FileHandle,
         offset: u64,
         size: u32,
@@ -201,9 +201,6 @@ impl AsyncFilesystem for Dispatcher {
     ) -> Result<ReadResponse> {
         let open_file = self.0.files.get_item(handle)?;
         // The kernel names an owner only in direct I/O.
-        if let (None, Some(notifier)) = (owner, self.0.notifier.get()) {
-            open_file.attach_page_cache(notifier, number);
-        }
         let data =
             open_file.read_range(context.pid(), owner.is_some(), offset, size.into()).await?;
         Ok(ReadResponse::new(data))

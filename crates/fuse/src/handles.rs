@@ -66,12 +66,6 @@ impl OpenFile {
         self.get_writer().is_none()
     }
 
-    pub(crate) fn attach_page_cache(&self, notifier: &fuser::Notifier, inode: fuser::INodeNo) {
-        if let Access::Snapshot(prefetcher, _) = &self.access {
-            prefetcher.page_cache.get_or_init(|| (notifier.clone(), inode));
-        }
-    }
-
     pub(crate) fn get_writer(&self) -> Option<&Writer> {
         match &self.access {
             Access::Snapshot(..) => None,

@@ -30,7 +30,6 @@ pub struct MountOptions {
 pub(crate) struct Mount {
     pub(crate) client: Client,
     pub(crate) options: MountOptions,
-    pub(crate) notifier: std::sync::OnceLock<fuser::Notifier>,
     pub(crate) nodes: Mutex<NodeTable>,
     pub(crate) files: HandleTable<OpenFile>,
     pub(crate) listings: HandleTable<Listing>,
@@ -45,7 +44,6 @@ impl Mount {
             held_files: Arc::new(HeldFiles::new(client.clone())),
             client,
             options,
-            notifier: Default::default(),
             nodes: Mutex::new(NodeTable::new()),
             files: HandleTable::new(),
             listings: HandleTable::new(),

@@ -3,10 +3,8 @@
 //! The distance equals the bytes read sequentially so far, so at most half of the data is wasted.
 
 use std::collections::BTreeMap;
-use std::sync::OnceLock;
 
 use bytes::Bytes;
-use fuser::{INodeNo, Notifier};
 use futures::FutureExt;
 use futures::future::{Shared, try_join_all};
 use parking_lot::Mutex;
@@ -27,8 +25,6 @@ pub(crate) struct Prefetcher {
     /// Nothing beyond this offset is prefetched.
     end: u64,
     state: Mutex<State>,
-    /// The inode into whose page cache prefetched chunks are stored.
-    pub(crate) page_cache: OnceLock<(Notifier, INodeNo)>,
 }
 
 #[derive(Default)]
@@ -42,24 +38,14 @@ struct State {
 
 impl Prefetcher {
     pub(crate) fn new(snapshot: Snapshot) -> Self {
-        Self {
-            end: snapshot.size(),
-            snapshot,
-            state: Mutex::default(),
-            page_cache: OnceLock::new(),
-        }
+        Self { end: snapshot.size(), snapshot, state: Mutex::default() }
     }
 
     /// Returns a prefetcher for a reader that is known to read exactly `range`.
     pub(crate) fn for_range(snapshot: Snapshot, range: ByteRange) -> Self {
         let span = ByteRange::new(range.start, range.start);
         let state = State { span, read_bytes: range.len(), ..State::default() };
-        Self {
-            end: range.end.min(snapshot.size()),
-            snapshot,
-            state: Mutex::new(state),
-            page_cache: OnceLock::new(),
-        }
+        Self { end: range.end.min(snapshot.size()), snapshot, state: Mutex::new(state) }
     }
 
     pub(crate) async fn read_range(&self, offset: u64, length: u64) -> Result<Bytes> {
@@ -93,28 +79,15 @@ impl Prefetcher {
             state.chunks.split_off(&(range.start.saturating_sub(REORDER_BYTES) / CHUNK_BYTES));
         let first_index = range.start / CHUNK_BYTES;
         for index in first_index..self.end.min(range.end + distance).div_ceil(CHUNK_BYTES) {
-            state
-                .chunks
-                .entry(index)
-                .or_insert_with(|| self.start_chunk(index, index > first_index + 2));
+            state.chunks.entry(index).or_insert_with(|| self.start_chunk(index));
         }
         let chunks = state.chunks.range(first_index..range.end.div_ceil(CHUNK_BYTES));
         Some(chunks.map(|(_, chunk)| chunk.clone()).collect())
     }
 
-    fn start_chunk(&self, index: u64, is_beyond_readahead: bool) -> Chunk {
+    fn start_chunk(&self, index: u64) -> Chunk {
         let snapshot = self.snapshot.clone();
-        let page_cache = self.page_cache.get().filter(|_| is_beyond_readahead).cloned();
-        let read = async move {
-            let data = snapshot.read(index * CHUNK_BYTES, CHUNK_BYTES).await?;
-            if let Some((notifier, inode)) = page_cache {
-                // The reader must request the first page, which reveals its progress.
-                let (offset, tail) =
-                    (index * CHUNK_BYTES + 4096, data.slice(data.len().min(4096)..));
-                _ = tokio::task::spawn_blocking(move || notifier.store(inode, offset, &tail)).await;
-            }
-            Ok(data)
-        };
+        let read = async move { snapshot.read(index * CHUNK_BYTES, CHUNK_BYTES).await };
         Environment::from_current_runtime().spawn(read).shared()
     }
 }
