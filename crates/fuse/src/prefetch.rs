@@ -22,8 +22,6 @@ type Chunk = Shared<Task<piecelog_client::Result<Bytes>>>;
 
 pub(crate) struct Prefetcher {
     pub(crate) snapshot: Snapshot,
-    /// Nothing beyond this offset is prefetched.
-    end: u64,
     state: Mutex<State>,
 }
 
@@ -38,18 +36,11 @@ struct State {
 
 impl Prefetcher {
     pub(crate) fn new(snapshot: Snapshot) -> Self {
-        Self { end: snapshot.size(), snapshot, state: Mutex::default() }
-    }
-
-    /// Returns a prefetcher for a reader that is known to read exactly `range`.
-    pub(crate) fn for_range(snapshot: Snapshot, range: ByteRange) -> Self {
-        let span = ByteRange::new(range.start, range.start);
-        let state = State { span, read_bytes: range.len(), ..State::default() };
-        Self { end: range.end.min(snapshot.size()), snapshot, state: Mutex::new(state) }
+        Self { snapshot, state: Mutex::default() }
     }
 
     pub(crate) async fn read_range(&self, offset: u64, length: u64) -> Result<Bytes> {
-        let range = ByteRange::new(offset, self.end.min(offset + length));
+        let range = ByteRange::new(offset, self.snapshot.size().min(offset + length));
         if let Some(chunks) = self.select_chunks(range)
             && let Ok(chunks) = try_join_all(chunks).await
         {
@@ -78,7 +69,9 @@ impl Prefetcher {
         state.chunks =
             state.chunks.split_off(&(range.start.saturating_sub(REORDER_BYTES) / CHUNK_BYTES));
         let first_index = range.start / CHUNK_BYTES;
-        for index in first_index..self.end.min(range.end + distance).div_ceil(CHUNK_BYTES) {
+        for index in
+            first_index..self.snapshot.size().min(range.end + distance).div_ceil(CHUNK_BYTES)
+        {
             state.chunks.entry(index).or_insert_with(|| self.start_chunk(index));
         }
         let chunks = state.chunks.range(first_index..range.end.div_ceil(CHUNK_BYTES));
@@ -97,5 +90,9 @@ fn extract_range(mut chunks: Vec<Bytes>, range: ByteRange) -> Bytes {
     let last_index = chunks.len() - 1;
     chunks[last_index].truncate(((range.end - 1) % CHUNK_BYTES + 1) as usize);
     chunks[0] = chunks[0].slice((range.start % CHUNK_BYTES) as usize..);
-    if last_index == 0 { chunks.swap_remove(0) } else { chunks.concat().into() }
+    concatenate_chunks(chunks)
+}
+
+pub(crate) fn concatenate_chunks(mut chunks: Vec<Bytes>) -> Bytes {
+    if chunks.len() == 1 { chunks.swap_remove(0) } else { chunks.concat().into() }
 }

@@ -1,9 +1,10 @@
 //! A writable descriptor. It keeps each system call whole, although the kernel splits large ones.
 //!
-//! The parts of a call arrive one after another from its thread. Those of a read come from one
-//! pinned version. The first part of a write stores the whole call, from the caller's memory,
-//! because the kernel reports a failure of any later part as a short write of the earlier ones.
+//! The parts of a call arrive one after another from its thread. The first part performs the whole
+//! call, because the kernel reports a failure of any later part as a short transfer of the earlier
+//! ones. A write takes its data from the caller's memory, and a read keeps its data in the mount's.
 
+use std::collections::VecDeque;
 use std::pin::pin;
 
 use bytes::Bytes;
@@ -19,7 +20,7 @@ use crate::batch::{Batch, PendingVersion};
 use crate::caller_memory::CallerBuffers;
 use crate::error::{Result, convert_error};
 use crate::mount::MountOptions;
-use crate::prefetch::Prefetcher;
+use crate::prefetch::concatenate_chunks;
 use crate::system_call::{MAX_REQUEST_BYTES, SystemCall, inspect_call};
 
 /// One write request from the kernel.
@@ -40,7 +41,35 @@ pub(crate) struct Writer {
 
 struct ReadCall {
     remainder: ByteRange,
-    prefetcher: Prefetcher,
+    /// The content of `remainder`, up to the end of the file.
+    chunks: VecDeque<Bytes>,
+}
+
+impl ReadCall {
+    /// Reads `range` from the latest version.
+    async fn fetch(file: &File, range: ByteRange) -> piecelog_client::Result<Self> {
+        let chunks = if range.len() <= MAX_REQUEST_BYTES.into() {
+            [file.read(range.start, range.len()).await?.data].into()
+        } else {
+            let snapshot = file.pin(VersionSelector::Latest).await?;
+            snapshot.scan(range.start, range.len()).try_collect().await?
+        };
+        Ok(Self { remainder: range, chunks })
+    }
+
+    fn take_part(&mut self, length: u64) -> Bytes {
+        self.remainder.start += length;
+        let (mut parts, mut missing_bytes) = (Vec::new(), length as usize);
+        while missing_bytes > 0
+            && let Some(chunk) = self.chunks.front_mut()
+        {
+            let part = chunk.split_to(chunk.len().min(missing_bytes));
+            missing_bytes -= part.len();
+            parts.push(part);
+            self.chunks.pop_front_if(|chunk| chunk.is_empty());
+        }
+        concatenate_chunks(parts)
+    }
 }
 
 impl Writer {
@@ -80,16 +109,11 @@ impl Writer {
             None => {
                 self.commit_batch().await?;
                 let byte_count = self.describe_call(thread_id, offset, length).await?.byte_count;
-                if byte_count == length {
-                    return Ok(file.read(offset, length).await.map_err(convert_error)?.data);
-                }
-                let snapshot = file.pin(VersionSelector::Latest).await.map_err(convert_error)?;
-                let remainder = ByteRange::new(offset, offset + byte_count);
-                ReadCall { remainder, prefetcher: Prefetcher::for_range(snapshot, remainder) }
+                let range = ByteRange::new(offset, offset + byte_count);
+                ReadCall::fetch(file, range).await.map_err(convert_error)?
             }
         };
-        let data = call.prefetcher.read_range(offset, length).await?;
-        call.remainder.start += length;
+        let data = call.take_part(length);
         if data.len() as u64 == length && !call.remainder.is_empty() {
             self.reads.lock().insert(thread_id, call);
         }

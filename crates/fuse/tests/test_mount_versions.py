@@ -5,6 +5,7 @@ import fcntl
 import mmap
 import os
 import random
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -209,3 +210,18 @@ def test_termination_commits_batches_and_unmounts_a_busy_mount(start_mount, file
     assert file.read() == (1, b"pending")
     with pytest.raises(OSError):
         os.close(descriptor)
+
+
+def test_outage_does_not_shorten_a_read_of_the_latest_version(start_mount, private_cluster):
+    path = start_mount("--timeout", "10s", cluster=private_cluster).path / "grid"
+    data, buffer = b"a" * (128 * MIB), bytearray(128 * MIB)
+    path.write_bytes(data)
+    with path.open("r+b", buffering=0) as stream, ThreadPoolExecutor() as executor:
+        read = executor.submit(stream.readinto, buffer)
+        while not buffer[0] and not read.done():
+            time.sleep(0.001)
+        for index in range(3):
+            private_cluster.kill_node(index)
+        byte_count = read.result()
+        private_cluster.start()
+    assert byte_count == len(data) and buffer == data
