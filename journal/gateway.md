@@ -27,6 +27,8 @@ The root group now records the version per URL, for all clients together. A rang
 | Expire old entries | A paused reader looks new again. |
 | Refuse new URLs once the table is full | In a durable table that would last forever. A Bloom filter of all URLs makes eviction safe instead. |
 
+The connection of a `HEAD`, and any aiohttp client at its address, at first kept getting the superseded version. That made a later, unrelated range stale (P3), such as that of fsspec's `cat_file`. Only an open fsspec file gets it now, which `Accept-Encoding: identity` identifies.
+
 A URL costs at most two log entries in its lifetime, and each request to it one quorum check. Immutable URLs do not involve the root group.
 
 netCDF-C cannot send a header. Basic authentication would have let it use URLs without a version, which would then mix after a reconnection. It was left out, so netCDF-C can use only signed URLs, which are always immutable.

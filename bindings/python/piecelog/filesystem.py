@@ -53,9 +53,12 @@ class PiecelogFileSystem(AbstractFileSystem):
     def info(self, path: str, **options: Any) -> dict[str, Any]:
         path = self._strip_protocol(path)
         try:
-            file = self.client.open(path)
-            status = file.stat()
-            return _describe_file(file, status.version, status.size)
+            while True:
+                file = self.client.open(path)
+                # A rename may replace the file between both calls.
+                with suppress(FileNotFoundError):
+                    status = file.stat()
+                    return _describe_file(file, status.version, status.size)
         except IsADirectoryError:
             return {"name": path, "type": "directory", "size": 0}
         except NotADirectoryError as error:
@@ -192,10 +195,13 @@ class PiecelogFileSystem(AbstractFileSystem):
         **options: Any,
     ) -> None:
         """Unlike the base method, check and create the path atomically in mode "create"."""
-        if mode == "create" and os.path.isfile(lpath) and not self._intrans:
-            self.client.create(self._strip_protocol(rpath))
-            mode = "overwrite"
-        super().put_file(lpath, rpath, callback, mode, **options)
+        if mode != "create" or not os.path.isfile(lpath):
+            super().put_file(lpath, rpath, callback, mode, **options)
+            return
+        callback.set_size(os.path.getsize(lpath))
+        with open(lpath, "rb") as source, self.open(rpath, "xb", **options) as writer:
+            while chunk := source.read(self.blocksize):
+                callback.relative_update(writer.write(chunk))
 
     def open(
         self,
@@ -284,23 +290,20 @@ class TransactionWriter(AbstractBufferedFile):
     """A seekable stream that `close` commits. An exception in a `with` block discards it."""
 
     loc: int
+    version: int | None = None
+    """The committed version, or `None` before the commit."""
 
     def __init__(self, fs: PiecelogFileSystem, path: str, mode: str, **options: Any) -> None:
         if mode not in ("wb", "xb", "ab"):
             raise NotImplementedError(f"mode {mode!r} must be 'rb', 'wb', 'xb' or 'ab'")
-        # In `fs.transaction`, a new path must not exist before the commit.
+        # A new path must not exist before the commit.
         self._temporary_path = None
-        if not options.get("autocommit", True) and not fs.exists(path):
+        if not fs.exists(path):
             self._temporary_path = f"{fs._parent(path)}/.{uuid.uuid4()}.partial"
         file = fs.client.create(self._temporary_path or path, exist_ok=mode != "xb")
         self.transaction = file.begin_transaction("append" if mode == "ab" else "replace")
         self.size = 0
         super().__init__(fs, path, mode, **options)
-
-    @property
-    def version(self) -> int | None:
-        """The committed version, or `None` before the commit."""
-        return self.transaction.version
 
     def write(self, data: Buffer) -> int:
         if self.closed:
@@ -324,10 +327,27 @@ class TransactionWriter(AbstractBufferedFile):
         return position
 
     def commit(self) -> None:
-        self.transaction.commit()
-        if self._temporary_path:
-            self.fs.client.rename(self._temporary_path, self.path, replace=self.mode == "wb")
+        try:
+            self.version = self.transaction.commit()
+            if self._temporary_path:
+                self._publish_file(self._temporary_path)
+        finally:
+            if self._temporary_path:
+                with suppress(piecelog.Error):
+                    self.discard()
+
+    def _publish_file(self, temporary_path: str) -> None:
+        try:
+            self.fs.client.rename(temporary_path, self.path)
             self._temporary_path = None
+        except FileExistsError:
+            # Another writer has created the path meanwhile. Its versions and tags must stay.
+            with (
+                self.fs.client.pin(temporary_path) as snapshot,
+                TransactionWriter(self.fs, self.path, self.mode) as writer,
+            ):
+                writer.writelines(snapshot.scan())
+            self.version = writer.version
 
     def discard(self) -> None:
         self.transaction.abort()

@@ -60,9 +60,9 @@ impl Client {
 
     /// Pin `PATH@SELECTOR`, or the latest version of `PATH`.
     fn pin(this: Py<Self>, py: Python<'_>, path: &str) -> PyResult<Snapshot> {
-        let (handle, selector) =
-            run_detached(py, || this.get().handle.open_versioned(path, false))?;
-        Snapshot::acquire(py, Py::new(py, File::new(this, path, handle))?, selector)
+        let snapshot = run_detached(py, || this.get().handle.pin(path))?;
+        let file = Py::new(py, File::new(this, path, snapshot.file().clone()))?;
+        Ok(Snapshot::new(file, snapshot))
     }
 
     /// Describe the latest version of a file.

@@ -32,8 +32,12 @@ impl Snapshot {
         selector: VersionSelector,
     ) -> PyResult<Self> {
         let handle = run_detached(py, || file.get().handle.pin(selector))?;
+        Ok(Self::new(file, handle))
+    }
+
+    pub(crate) fn new(file: Py<File>, handle: blocking::Snapshot) -> Self {
         let (version, size) = (handle.version().0, handle.size());
-        Ok(Self { handle: Mutex::new(Some(handle)), file, version, size })
+        Self { handle: Mutex::new(Some(handle)), file, version, size }
     }
 
     fn get_handle(&self) -> PyResult<blocking::Snapshot> {

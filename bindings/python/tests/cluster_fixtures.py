@@ -4,8 +4,10 @@ import json
 import os
 import signal
 import subprocess
+import threading
 import time
 import uuid
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -84,6 +86,27 @@ def directory():
 @pytest.fixture
 def file(client, directory):
     return client.create(f"{directory}/grid")
+
+
+@pytest.fixture
+def republished_path(client, directory):
+    """A path that a rename continually replaces with a new file of the same content."""
+
+    def publish_file():
+        client.create(f"{path}.new").write(0, b"content")
+        client.rename(f"{path}.new", path, replace=True)
+
+    def publish_until_stopped():
+        while not stop.is_set():
+            publish_file()
+
+    path, stop = f"{directory}/published", threading.Event()
+    publish_file()
+    with ThreadPoolExecutor() as executor:
+        publisher = executor.submit(publish_until_stopped)
+        yield path
+        stop.set()
+        publisher.result()
 
 
 @pytest.fixture(scope="session")

@@ -116,12 +116,12 @@ def test_transaction_creates_its_paths_only_when_it_commits(fs, directory):
 def test_only_one_of_two_exclusive_writers_succeeds(fs, directory, tmp_path):
     class CompetingWriter(fsspec.Callback):
         def set_size(self, size):
-            with pytest.raises(FileExistsError):
-                fs.pipe_file(f"{directory}/grid", b"second", mode="create")
+            fs.pipe_file(f"{directory}/grid", b"first", mode="create")
 
-    (tmp_path / "grid").write_bytes(b"first")
-    fs.put_file(tmp_path / "grid", f"{directory}/grid", CompetingWriter(), mode="create")
-    assert fs.cat_file(f"{directory}/grid") == b"first"
+    (tmp_path / "grid").write_bytes(b"second")
+    with pytest.raises(FileExistsError):
+        fs.put_file(tmp_path / "grid", f"{directory}/grid", CompetingWriter(), mode="create")
+    assert fs.cat(f"{directory}/*") == {f"{directory}/grid": b"first"}
 
 
 def test_move_onto_itself_keeps_the_file(fs, file, directory):
@@ -193,3 +193,27 @@ def test_dask_workers_read_one_version_during_overwrites(cluster, file):
             stop_event.set()
             writer.result()
     assert np.unique(values).tolist() == [dataset.step]
+
+
+def test_aborted_write_leaves_no_new_path(fs, directory):
+    with pytest.raises(KeyError), fs.open(f"{directory}/new", "wb") as writer:
+        writer.write(b"partial")
+        assert not fs.exists(writer.path)
+        raise KeyError
+    assert fs.ls(directory) == []
+
+
+@pytest.mark.parametrize(("mode", "expected"), [("wb", b"second"), ("ab", b"first second")])
+def test_concurrent_writers_of_a_new_path_keep_both_versions(fs, directory, mode, expected):
+    path = f"{directory}/new"
+    with fs.open(path, mode) as writer:
+        writer.write(b"second")
+        fs.pipe_file(path, b"first ")
+    assert (writer.version, fs.cat_file(path), fs.cat_file(f"{path}@1")) == (2, expected, b"first ")
+    assert fs.ls(directory, detail=False) == [path]
+
+
+def test_replaced_path_always_exists(fs, republished_path):
+    for _ in range(200):
+        assert fs.info(republished_path)["size"] == fs.client.stat(republished_path).size == 7
+        assert fs.cat_file(republished_path) == b"content"

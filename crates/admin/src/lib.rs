@@ -23,5 +23,6 @@ pub use operations::{
 };
 pub use path_status::{
     FileSummary, PathKind, PathStatus, describe_path, get_path_status, list_directory,
+    summarize_version,
 };
 pub use versions::{TagSummary, VersionEvent, list_tag_summaries};

@@ -4,7 +4,7 @@ use std::fmt;
 
 use futures::{StreamExt, TryStreamExt};
 use piecelog_client::{
-    Client, DirectoryEntry, EntryKind, ErrorKind, File, FileKey, FileStatus, Result, Version,
+    Client, DirectoryEntry, EntryKind, ErrorKind, FileKey, FileStatus, Result, Version,
     VersionSelector,
 };
 use piecelog_proto::path::StorePath;
@@ -77,29 +77,34 @@ impl FileSummary {
 
 /// Describes a directory, a file or `PATH@SELECTOR`.
 pub async fn get_path_status(client: &Client, path: &str) -> Result<PathStatus> {
-    describe_path(path, client.open_versioned(path, false).await).await
+    let summarize = |key, selector| summarize_version(client, key, selector);
+    describe_path(path, client.run_on_version(path, false, summarize).await)
 }
 
-/// Describes `path`, given the result of opening it as a file.
-pub async fn describe_path(
-    path: &str,
-    opened: Result<(File, VersionSelector)>,
-) -> Result<PathStatus> {
-    let (file, selector) = match opened {
+/// Describes `path`, given the result of summarizing it as a file.
+pub fn describe_path(path: &str, summary: Result<FileSummary>) -> Result<PathStatus> {
+    match summary {
         Err(error) if error.kind == ErrorKind::IsADirectory => {
-            return Ok(PathStatus::new(path, PathKind::Directory, None));
+            Ok(PathStatus::new(path, PathKind::Directory, None))
         }
-        result => result?,
-    };
+        summary => Ok(PathStatus::new(path, PathKind::File, Some(summary?))),
+    }
+}
+
+pub async fn summarize_version(
+    client: &Client,
+    key: FileKey,
+    selector: VersionSelector,
+) -> Result<FileSummary> {
     let snapshot = match selector {
         VersionSelector::Latest => None,
-        selector => Some(file.open_unpinned(selector, false).await?),
+        selector => Some(client.attach_file(key, 0).open_unpinned(selector, false).await?),
     };
-    let mut summary = FileSummary::new(file.key(), file.stat().await?);
+    let mut summary = FileSummary::new(key, client.stat_key(key).await?);
     if let Some(snapshot) = snapshot {
         (summary.version, summary.size) = (snapshot.version(), snapshot.size());
     }
-    Ok(PathStatus::new(path, PathKind::File, Some(summary)))
+    Ok(summary)
 }
 
 /// Lists the entries of a directory by name, or `path` itself if it is a file.
@@ -131,14 +136,17 @@ async fn describe_entry(
     entry: DirectoryEntry,
     include_summary: bool,
 ) -> Result<Option<PathStatus>> {
-    let (kind, summary) = match entry.kind {
-        EntryKind::Directory => (PathKind::Directory, None),
-        EntryKind::File(_) if !include_summary => (PathKind::File, None),
-        EntryKind::File(key) => match client.stat_key(key).await {
-            Err(error) if error.kind == ErrorKind::NotFound => return Ok(None),
-            result => (PathKind::File, Some(FileSummary::new(key, result?))),
-        },
-    };
     let path = format!("{}/{}", directory.as_str().trim_end_matches('/'), entry.name);
-    Ok(Some(PathStatus::new(&path, kind, summary)))
+    let status = match entry.kind {
+        EntryKind::Directory => Ok(PathStatus::new(&path, PathKind::Directory, None)),
+        EntryKind::File(_) if !include_summary => Ok(PathStatus::new(&path, PathKind::File, None)),
+        EntryKind::File(key) => {
+            let summarize = |key| summarize_version(client, key, VersionSelector::Latest);
+            describe_path(&path, client.retry_while_replaced(&path, key, summarize).await)
+        }
+    };
+    match status {
+        Err(error) if error.kind == ErrorKind::NotFound => Ok(None),
+        status => status.map(Some),
+    }
 }

@@ -16,7 +16,7 @@ use tokio::time::Instant;
 
 use crate::lease::classify_failed_change;
 use crate::session::Session;
-use crate::{ClientOptions, File, parse_selector};
+use crate::{ClientOptions, File, Snapshot};
 
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -84,11 +84,16 @@ impl Client {
         if !exist_ok {
             return Ok(self.attach_file(key, 0));
         }
-        self.open_key(key).await.map_err(|error| match error.kind {
-            ErrorKind::Unavailable => {
-                format_error!(OutcomeUnknown, "{path:?} exists but could not be opened: {error}")
+        self.retry_while_replaced(path, key, |key| self.open_key(key)).await.map_err(|error| {
+            match error.kind {
+                ErrorKind::Unavailable => {
+                    format_error!(
+                        OutcomeUnknown,
+                        "{path:?} exists but could not be opened: {error}"
+                    )
+                }
+                _ => error,
             }
-            _ => error,
         })
     }
 
@@ -116,16 +121,15 @@ impl Client {
         path: &str,
         allow_stale: bool,
     ) -> Result<(File, VersionSelector)> {
-        let parts = path.rsplit_once('@').filter(|(_, selector)| !selector.contains('/'));
-        match (self.open_path(path, allow_stale).await, parts) {
-            (Err(error), Some((path, selector)))
-                if matches!(error.kind, ErrorKind::NotFound | ErrorKind::InvalidArgument) =>
-            {
-                let selector = parse_selector(selector)?;
-                Ok((self.open_path(path, allow_stale).await?, selector))
-            }
-            (result, _) => Ok((result?, VersionSelector::Latest)),
-        }
+        let open =
+            |key, selector| async move { Ok((self.open_file(key, allow_stale).await?, selector)) };
+        self.run_on_version(path, allow_stale, open).await
+    }
+
+    /// Pins `PATH@SELECTOR`, or the latest version of `PATH`.
+    pub async fn pin(&self, path: &str) -> Result<Snapshot> {
+        let pin = |key, selector| async move { self.open_key(key).await?.pin(selector).await };
+        self.run_on_version(path, false, pin).await
     }
 
     pub async fn lookup(&self, path: &str) -> Result<EntryKind> {
@@ -133,7 +137,7 @@ impl Client {
     }
 
     pub async fn stat(&self, path: &str) -> Result<FileStatus> {
-        self.stat_key(get_file_key(path, self.lookup_entry(path, false).await?)?).await
+        self.run_on_path(path, false, |key| self.stat_key(key)).await
     }
 
     pub async fn stat_key(&self, key: FileKey) -> Result<FileStatus> {
@@ -192,8 +196,7 @@ impl Client {
     }
 
     async fn open_path(&self, path: &str, allow_stale: bool) -> Result<File> {
-        let key = get_file_key(path, self.lookup_entry(path, allow_stale).await?)?;
-        self.open_file(key, allow_stale).await
+        self.run_on_path(path, allow_stale, |key| self.open_file(key, allow_stale)).await
     }
 
     async fn open_file(&self, key: FileKey, allow_stale: bool) -> Result<File> {

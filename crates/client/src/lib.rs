@@ -14,6 +14,7 @@ mod hedge;
 mod lease;
 mod locks;
 mod options;
+mod path_resolution;
 mod placement;
 mod publication;
 mod read;

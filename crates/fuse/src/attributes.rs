@@ -56,7 +56,10 @@ impl Mount {
                 (file.fetch_status().await?, SNAPSHOT_ATTRIBUTE_TTL)
             }
             Some(file) => (file.fetch_status().await?, Duration::ZERO),
-            None => (self.fetch_status(&node).await.map_err(request_new_lookup)?, Duration::ZERO),
+            None => {
+                let status = self.fetch_status(&node).await;
+                (status.map_err(|error| self.request_new_lookup(&node, error))?, Duration::ZERO)
+            }
         };
         if node.entry.kind == EntryKind::Directory {
             node.entry = self.confirm_path(&node).await?;
@@ -163,11 +166,6 @@ impl Mount {
         let entry = self.client.lookup_entry(&node.path, false).await.map_err(convert_error)?;
         if entry.kind == node.entry.kind { Ok(entry) } else { Err(Errno::ESTALE) }
     }
-}
-
-/// A file that was replaced just after its lookup gives `ESTALE`, upon which the kernel retries.
-pub(crate) fn request_new_lookup(number: Errno) -> Errno {
-    if number == Errno::ENOENT { Errno::ESTALE } else { number }
 }
 
 /// Returns the `st_ino` and the type of an entry. A directory has no ID, so its path is hashed.

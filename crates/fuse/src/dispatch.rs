@@ -17,7 +17,7 @@ use piecelog_client::ByteRange;
 use piecelog_proto::log::locks::LockKind;
 use piecelog_proto::namespace::NamespaceChange;
 
-use crate::attributes::{VersionStatus, request_new_lookup};
+use crate::attributes::VersionStatus;
 use crate::error::Result;
 use crate::locks::{LockRequest, WHOLE_FILE};
 use crate::mount::Mount;
@@ -184,7 +184,7 @@ impl AsyncFilesystem for Dispatcher {
         _kill_suid_gid: bool,
     ) -> Result<OpenResponse> {
         let mut node = self.0.get_node(number)?;
-        let response = self.0.open_node(&mut node, flags).await.map_err(request_new_lookup)?;
+        let response = self.0.open_node(&mut node, flags).await?;
         self.0.nodes.lock().get_node(number)?.open_file = node.open_file;
         Ok(response)
     }

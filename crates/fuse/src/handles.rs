@@ -126,6 +126,10 @@ impl Mount {
         node: &mut Node,
         flags: OpenFlags,
     ) -> Result<OpenResponse> {
+        self.open_file(node, flags).await.map_err(|error| self.request_new_lookup(node, error))
+    }
+
+    async fn open_file(&self, node: &mut Node, flags: OpenFlags) -> Result<OpenResponse> {
         let key = node.get_file_key()?;
         let is_read_only =
             flags.acc_mode() == OpenAccMode::O_RDONLY && flags.0 & libc::O_TRUNC == 0;

@@ -15,6 +15,7 @@ mod error;
 mod handles;
 mod holds;
 mod locks;
+mod lookup_retries;
 mod mount;
 mod namespace;
 mod nodes;

@@ -10,6 +10,7 @@ use piecelog_client::Client;
 use crate::handles::{HandleTable, OpenFile};
 use crate::holds::HeldFiles;
 use crate::locks::LockTable;
+use crate::lookup_retries::RetriedPaths;
 use crate::namespace::Listing;
 use crate::nodes::NodeTable;
 
@@ -35,6 +36,7 @@ pub(crate) struct Mount {
     pub(crate) listings: HandleTable<Listing>,
     pub(crate) locks: LockTable,
     pub(crate) held_files: Arc<HeldFiles>,
+    pub(crate) retried_paths: RetriedPaths,
     pub(crate) space_cache: tokio::sync::Mutex<Option<(Instant, SpaceStatus)>>,
 }
 
@@ -48,6 +50,7 @@ impl Mount {
             files: HandleTable::new(),
             listings: HandleTable::new(),
             locks: LockTable::default(),
+            retried_paths: RetriedPaths::default(),
             space_cache: tokio::sync::Mutex::default(),
         }
     }

@@ -37,6 +37,7 @@ impl Mount {
     pub(crate) async fn look_up_path(&self, path: &str) -> Result<EntryResponse> {
         let mut node = self.find_node(path).await?;
         loop {
+            self.hold_if_retried(&node).await?;
             match self.fetch_status(&node).await {
                 // A rename may have replaced the file since the path was resolved.
                 Err(Errno::ENOENT | Errno::EINVAL) => {}

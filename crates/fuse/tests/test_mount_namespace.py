@@ -134,3 +134,9 @@ def test_missing_mount_point_is_named(cluster, tmp_path):
     result = subprocess.run(command, capture_output=True, text=True, check=False)
     assert result.returncode == 1
     assert "absent" in result.stderr
+
+
+def test_replaced_path_always_exists(start_mount, republished_path):
+    path = start_mount().path / republished_path[1:]
+    for _ in range(300):
+        assert (path.stat().st_size, path.read_bytes()) == (7, b"content")

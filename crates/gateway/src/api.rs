@@ -13,6 +13,7 @@ use futures::{StreamExt, TryStreamExt};
 use headers::{HeaderMapExt, Host};
 use piecelog_admin::{
     ClusterStatus, DataUsage, PathStatus, TagSummary, VersionEvent, collect_data_usage,
+    describe_path, list_tag_summaries, summarize_version,
 };
 use piecelog_client::{Version, VersionSelector, VersionSummary};
 use piecelog_proto::compaction::BLOCK_BYTES;
@@ -62,8 +63,8 @@ pub(crate) async fn get_path_status(
     State(state): State<SharedState>,
     request: FileRequest,
 ) -> HttpResult<Json<PathStatus>> {
-    let opened = request.open_file(&state.client).await.map(|file| (file, request.selector));
-    Ok(Json(piecelog_admin::describe_path(&request.path, opened).await?))
+    let summarize = |key| summarize_version(&state.client, key, request.selector.clone());
+    Ok(Json(describe_path(&request.path, request.run_on_file(&state.client, summarize).await)?))
 }
 
 #[derive(Deserialize)]
@@ -82,15 +83,20 @@ pub(crate) async fn list_versions(
         let message = format!("count {count} exceeds the limit {MAX_PAGE_ITEMS}");
         return Err(HttpError::from_bad_request(message));
     }
-    let file = request.open_file(&state.client).await?;
-    Ok(Json(file.list_versions(before.map(Version), count).await?))
+    let client = &state.client;
+    let list = |key| async move {
+        client.attach_file(key, 0).list_versions(before.map(Version), count).await
+    };
+    Ok(Json(request.run_on_file(client, list).await?))
 }
 
 pub(crate) async fn list_tags(
     State(state): State<SharedState>,
     request: FileRequest,
 ) -> HttpResult<Json<Vec<TagSummary>>> {
-    Ok(Json(piecelog_admin::list_tag_summaries(&request.open_file(&state.client).await?).await?))
+    let client = &state.client;
+    let list = |key| async move { list_tag_summaries(&client.attach_file(key, 0)).await };
+    Ok(Json(request.run_on_file(client, list).await?))
 }
 
 /// The fragment counts of evenly spaced blocks of one version.
@@ -108,7 +114,9 @@ pub(crate) async fn sample_fragments(
     State(state): State<SharedState>,
     request: FileRequest,
 ) -> HttpResult<Json<FragmentMap>> {
-    let snapshot = request.open_file(&state.client).await?.pin(request.selector).await?;
+    let (client, selector) = (&state.client, &request.selector);
+    let pin = |key| async move { client.attach_file(key, 0).pin(selector.clone()).await };
+    let snapshot = request.run_on_file(client, pin).await?;
     let stride_bytes =
         snapshot.size().div_ceil(MAX_SAMPLED_BLOCK_COUNT * BLOCK_BYTES).max(1) * BLOCK_BYTES;
     let fragment_counts = futures::stream::iter(0..snapshot.size().div_ceil(stride_bytes))

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use piecelog_client::{Client, Result, Snapshot};
+use piecelog_client::{Client, File, Result, Snapshot, VersionSelector};
 use piecelog_proto::format_error;
 use piecelog_proto::gateway::VersionKey;
 use tokio::time::Instant;
@@ -47,10 +47,19 @@ impl PinTable {
         {
             return Ok(pinned);
         }
-        let file = request.open_file(client).await?;
+        let pin = |key| self.pin_selected(client.attach_file(key, 0), &request.selector, duration);
+        request.run_on_file(client, pin).await
+    }
+
+    async fn pin_selected(
+        &self,
+        file: File,
+        selector: &VersionSelector,
+        duration: Duration,
+    ) -> Result<(VersionKey, Snapshot)> {
         let get_key =
             |snapshot: &Snapshot| VersionKey { file: file.key(), version: snapshot.version() };
-        let key = get_key(&file.open_unpinned(request.selector.clone(), false).await?);
+        let key = get_key(&file.open_unpinned(selector.clone(), false).await?);
         if let Some(pinned) = self.find_pin(key, duration) {
             return Ok(pinned);
         }
@@ -58,7 +67,7 @@ impl PinTable {
         let duration = duration + self.pin_duration.mul_f64(RENEWAL_INTERVAL_FRACTION);
         let expiry_time = Instant::now() + duration;
         // The version of `key` may have expired by now, so the selector is resolved again.
-        let snapshot = file.pin_for(request.selector.clone(), duration).await?;
+        let snapshot = file.pin_for(selector.clone(), duration).await?;
         let key = get_key(&snapshot);
         let mut pins = self.pins.lock();
         let pin = pins.entry(key).or_insert(Pin { snapshot, expiry_time });

@@ -42,8 +42,6 @@ pub struct GatewayOptions {
 
 /// An extension of every request.
 pub(crate) struct Connection {
-    /// Unique within the process, unlike `peer`.
-    pub(crate) number: u64,
     pub(crate) peer: SocketAddr,
     pub(crate) scheme: &'static str,
     pub(crate) is_authenticated: AtomicBool,
@@ -102,12 +100,11 @@ impl Gateway {
     async fn accept_connections(&self) {
         let router = build_router(self.state.clone());
         let mut recent = VecDeque::new();
-        for number in 0.. {
+        loop {
             match self.listener.accept().await {
                 Ok((stream, peer)) => {
                     let (scheme, is_authenticated) = (self.get_scheme(), false.into());
-                    let connection =
-                        Arc::new(Connection { number, peer, scheme, is_authenticated });
+                    let connection = Arc::new(Connection { peer, scheme, is_authenticated });
                     let service = AddExtension::new(router.clone(), connection.clone());
                     recent.push_back((connection, self.spawn_connection(stream, service)));
                 }

@@ -25,31 +25,13 @@ use crate::state::GatewayState;
 
 const MAX_OPENED_URL_COUNT: usize = 1 << 18;
 
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Sender {
-    Connection(u64),
-    /// fsspec spreads the requests of one handle over a connection pool.
-    Fsspec(IpAddr),
-}
-
-impl Sender {
-    fn new(connection: &Connection, headers: &HeaderMap) -> Self {
-        match headers.typed_get::<UserAgent>() {
-            Some(agent) if agent.as_str().contains("aiohttp/") => {
-                Self::Fsspec(connection.peer.ip())
-            }
-            _ => Self::Connection(connection.number),
-        }
-    }
-}
-
-/// The URL digests and senders of `HEAD` requests. A superseded version is correct for a reader that
+/// The URL digests and addresses of `HEAD` requests. A superseded version is correct for a reader that
 /// has opened its URL, and stale for any other. A missing entry can only cause an error.
 #[derive(Default)]
-pub(crate) struct OpenedUrls(Mutex<BTreeSet<(u128, Sender)>>);
+pub(crate) struct OpenedUrls(Mutex<BTreeSet<(u128, IpAddr)>>);
 
 impl OpenedUrls {
-    fn insert(&self, entry: (u128, Sender)) {
+    fn insert(&self, entry: (u128, IpAddr)) {
         let mut entries = self.0.lock();
         if entries.len() >= MAX_OPENED_URL_COUNT {
             // Digests are uniform, so this evicts a random URL.
@@ -60,7 +42,7 @@ impl OpenedUrls {
         entries.insert(entry);
     }
 
-    fn contains(&self, entry: (u128, Sender)) -> bool {
+    fn contains(&self, entry: (u128, IpAddr)) -> bool {
         self.0.lock().contains(&entry)
     }
 }
@@ -76,13 +58,16 @@ pub(crate) async fn select_version(
     let (url_digest, could_mix) = (compute_url_digest(file), could_mix_versions(request));
     let record = RecordServedVersion { url_digest, version: current, only_if_first: could_mix };
     let only_version = record_served_version(&state.client, &record).await?;
-    let opened_url = (url_digest, Sender::new(connection, &request.headers));
-    if request.method == Method::HEAD && only_version.is_some() {
+    let opened_url = (url_digest, connection.peer.ip());
+    let is_handle = is_fsspec_handle(&request.headers);
+    if is_handle && request.method == Method::HEAD && only_version.is_some() {
         state.opened_urls.insert(opened_url);
     }
     match only_version {
         _ if !could_mix => Ok(current),
-        Some(key) if key == current || state.opened_urls.contains(opened_url) => Ok(key),
+        Some(key) if key == current || (is_handle && state.opened_urls.contains(opened_url)) => {
+            Ok(key)
+        }
         _ => Err(HttpError::new(
             StatusCode::CONFLICT,
             format!(
@@ -106,6 +91,13 @@ fn could_mix_versions(request: &Parts) -> bool {
     let has_validator = headers.typed_get::<IfMatch>().is_some_and(|header| !header.is_any())
         || headers.typed_get::<IfRange>().is_some();
     request.method == Method::GET && headers.contains_key(header::RANGE) && !has_validator
+}
+
+/// An open file of fsspec asks for the identity encoding. Its `cat_file` does not, and is a new read
+/// that must not get a superseded version (P3).
+fn is_fsspec_handle(headers: &HeaderMap) -> bool {
+    headers.typed_get::<UserAgent>().is_some_and(|agent| agent.as_str().contains("aiohttp/"))
+        && headers.get(header::ACCEPT_ENCODING).is_some_and(|encoding| encoding == "identity")
 }
 
 async fn record_served_version(

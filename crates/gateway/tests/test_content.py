@@ -70,17 +70,18 @@ def test_conditional_requests(gateway, file, path):
     assert [get_status(headers) for headers in conditions] == [200, 412, 200]
 
 
-def test_connection_keeps_the_version_of_its_head(gateway, file, path):
+def test_range_after_a_head_is_neither_stale_nor_mixed(gateway, file, path):
     url, first_bytes = f"{gateway.url}/files{path}", {"Range": "bytes=0-2"}
     file.write(0, b"old")
     with requests.Session() as session:
         session.headers.update(gateway.headers)
-        session.head(url, allow_redirects=True)
+        old_url = session.head(url, allow_redirects=True).url
         file.write(0, b"new")
-        assert session.get(url, headers=first_bytes).text == "old"
-        immutable_url = session.head(url, allow_redirects=True).url
         assert session.get(url, headers=first_bytes).status_code == 409
-        assert session.get(immutable_url, headers=first_bytes).text == "new"
+        new_url = session.head(url, allow_redirects=True).url
+        assert session.get(url, headers=first_bytes).status_code == 409
+        assert session.get(old_url, headers=first_bytes).text == "old"
+        assert session.get(new_url, headers=first_bytes).text == "new"
 
 
 @pytest.mark.parametrize(
@@ -151,3 +152,9 @@ def test_errors_name_their_cause(gateway, directory, path):
         assert response.status_code == expected_status, url
         assert expected_message in response.json()["error"]
     assert gateway.send_request(f"/files{path}", method="PUT").status_code == 405
+
+
+def test_replaced_path_always_exists(gateway, republished_path):
+    for _ in range(100):
+        assert gateway.send_request(f"/files{republished_path}").text == "content"
+        assert gateway.get_json(f"/api/stat{republished_path}")["size"] == 7

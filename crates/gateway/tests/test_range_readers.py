@@ -81,3 +81,13 @@ def test_fsspec_gets_an_error_instead_of_mixed_versions(gateway, file, path):
         file_system.open(url).close()
         with pytest.raises(aiohttp.ClientResponseError, match="409"):
             reader.read(3)
+
+
+def test_new_fsspec_read_gets_no_superseded_version(gateway, file, path):
+    file_system = fsspec.filesystem("http", headers=gateway.headers)
+    url = f"{gateway.url}/files{path}"
+    file.write(0, b"old content")
+    file_system.open(url).close()
+    file.write(0, b"NEW CONTENT")
+    with pytest.raises(aiohttp.ClientResponseError, match="409"):
+        file_system.cat_file(url, 0, 3)

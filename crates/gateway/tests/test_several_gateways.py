@@ -92,6 +92,14 @@ def test_urls_stay_readable_after_a_restart(gateway, restart_gateway, file, path
     assert not file.list_tags()
 
 
+def test_signed_url_outlives_its_file(gateway, restart_gateway, client, file, path):
+    file.write(0, b"data")
+    signed_url = gateway.get_json(f"/api/sign{path}")["url"]
+    client.remove(path)
+    restart_gateway()
+    assert requests.get(signed_url).text == "data"
+
+
 def test_urls_are_remembered_across_a_cluster_restart(private_cluster, start_gateway):
     def write_file(content):
         with piecelog.connect(private_cluster.config) as client:

@@ -261,7 +261,6 @@ impl File {
     pub fn delete_content(&mut self, context: &mut Context) {
         self.is_deleted = true;
         self.remove_all_tags();
-        self.remove_all_timed_pins();
         let error = format_error!(NotFound, "the file was deleted");
         self.fail_collective_tags(&error, context);
         self.locks.fail_waits(&error.into(), &mut context.leases);

@@ -90,11 +90,7 @@ impl LogState {
             Command::RemoveTag(request) => return self.remove_tag(&request),
             Command::SetLock(request) => return self.set_lock(&request),
             Command::SetRetention(request) => return self.set_retention(&request),
-            Command::AddTimedPin(request) => {
-                let pinned =
-                    self.update_file(request.file.id, |file, _| file.add_timed_pin(&request));
-                return Ok(Output::Pinned(pinned?));
-            }
+            Command::AddTimedPin(request) => return self.add_timed_pin(&request),
         }
         Ok(Output::Done)
     }

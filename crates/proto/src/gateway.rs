@@ -24,7 +24,7 @@ pub struct VersionKey {
     pub version: Version,
 }
 
-/// Makes a log group retain a version for at least `duration`, unless its file is removed.
+/// Makes a log group retain a version for at least `duration`, even if its file is removed.
 /// It needs no lease, and a repetition only adds another pin.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AddTimedPin {

@@ -34,8 +34,10 @@ struct SourceVersion {
 
 impl SourceVersion {
     async fn open_snapshot(&self, client: &Client) -> Result<Snapshot> {
-        let (file, selector) = client.open_versioned(&self.path, self.allow_stale).await?;
-        Ok(file.open_snapshot(selector, self.allow_stale).await?)
+        let open = |key, selector| async move {
+            client.attach_file(key, 0).open_snapshot(selector, self.allow_stale).await
+        };
+        Ok(client.run_on_version(&self.path, self.allow_stale, open).await?)
     }
 
     /// Returns the last component of the path, including any selector.

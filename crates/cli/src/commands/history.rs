@@ -90,8 +90,8 @@ pub struct CloneCommand {
 
 impl CloneCommand {
     pub async fn run(self, client: &Client, options: &GlobalOptions) -> Result<()> {
-        let (file, selector) = client.open_versioned(&self.source, false).await?;
-        file.clone_to(&self.target, selector).await?;
+        let source = client.pin(&self.source).await?;
+        source.file().clone_to(&self.target, VersionSelector::Number(source.version())).await?;
         options.print_change(&json!({ "source": self.source, "target": self.target }), "");
         Ok(())
     }

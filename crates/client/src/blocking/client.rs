@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use piecelog_proto::format_error;
 
-use super::File;
 use super::executor::{Executor, InterruptCheck};
 use super::process_local::ProcessLocal;
+use super::{File, Snapshot};
 use crate::{
     ClientOptions, ClusterAccess, DirectoryEntry, EntryKind, FileKey, FileStatus, Result,
     VersionSelector, describe_current_process,
@@ -115,6 +115,12 @@ impl Client {
         let (file, selector) =
             self.run_operation(async |client| client.open_versioned(path, allow_stale).await)?;
         Ok((File::new(self.clone(), file), selector))
+    }
+
+    /// See [`crate::Client::pin`].
+    pub fn pin(&self, path: &str) -> Result<Snapshot> {
+        let snapshot = self.run_operation(async |client| client.pin(path).await)?;
+        Ok(Snapshot::new(File::new(self.clone(), snapshot.file().clone()), snapshot))
     }
 
     /// Runs `operation` on the asynchronous client, and blocks until it ends.

@@ -17,6 +17,10 @@ impl Snapshot {
         Self { file, handle: Arc::new(ProcessLocal::new(handle)) }
     }
 
+    pub fn file(&self) -> &File {
+        &self.file
+    }
+
     pub fn version(&self) -> Version {
         self.handle.get_original().version()
     }

@@ -22,7 +22,7 @@ impl File {
     }
 
     /// Returns a snapshot whose version stays readable for at least `duration`, even after this
-    /// client has ended, unless the file is removed.
+    /// client has ended or the file has been removed.
     pub async fn pin_for(&self, selector: VersionSelector, duration: Duration) -> Result<Snapshot> {
         let request = AddTimedPin { file: self.key, selector, duration };
         let deadline = self.session.compute_deadline();

@@ -45,15 +45,6 @@ impl File {
         }
     }
 
-    pub(super) fn remove_all_timed_pins(&mut self) {
-        for entry in &self.timers.clone() {
-            if let (_, Timer::Pin { version, .. }) = *entry {
-                self.timers.remove(entry);
-                self.release_hold(version);
-            }
-        }
-    }
-
     /// Transfers one hold of `version` to a timer. Equal timers share one hold.
     fn insert_pin_timer(
         &mut self,

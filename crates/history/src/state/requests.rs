@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use piecelog_proto::gateway::AddTimedPin;
 use piecelog_proto::log::locks::SetLock;
 use piecelog_proto::log::{AcquirePin, Commit, CommitImage, RequestHeader};
 use piecelog_proto::publication::{
@@ -159,6 +160,14 @@ impl LogState {
             state.context.totals.pin_count += 1;
             Ok(StoredResult::Holding(Resource::Pin { file, pinned }))
         })
+    }
+
+    /// It needs no lease, because a repetition is harmless.
+    pub(super) fn add_timed_pin(&mut self, request: &AddTimedPin) -> Response {
+        self.get_readable_file(request.file.id, &request.selector)?;
+        let pinned =
+            self.update_stored_file(request.file.id, |file, _| file.add_timed_pin(request));
+        Ok(Output::Pinned(pinned.expect("a readable file is stored")?))
     }
 
     pub(super) fn add_tag(&mut self, request: &AddTag) -> Response {

@@ -90,13 +90,16 @@ fn longest_timed_pin_retains_its_version() {
 }
 
 #[test]
-fn removing_a_file_ends_its_timed_pins() {
+fn timed_pin_outlives_its_file() {
     let mut harness = Harness::default();
     let piece = harness.write_range(0, 10);
     harness.apply(create_timed_pin(1, MAX_PIN_DURATION)).unwrap();
     harness.end_lease(harness.lease);
     harness.delete_file(FILE.id);
-    harness.expire_history();
+    harness.advance_clock(0);
+    harness.advance_clock(DAY_MS);
+    assert_eq!(harness.get_piece_state(piece), PieceState::Live);
+    harness.advance_clock(MAX_PIN_DURATION.as_millis() as u64);
     assert_eq!(harness.get_piece_state(piece), PieceState::Dead);
 }
 

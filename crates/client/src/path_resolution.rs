@@ -1,0 +1,63 @@
+//! Runs an operation on the file at a path, although a rename may replace that file at any time.
+//!
+//! The root group resolves the path, and a log group serves the operation. If the file is removed
+//! between both, `NotFound` says nothing about the path, which may have existed throughout.
+
+use piecelog_proto::log::VersionSelector;
+use piecelog_proto::{ErrorKind, FileKey, Result};
+
+use crate::client::get_file_key;
+use crate::{Client, parse_selector};
+
+impl Client {
+    /// Runs `operation` on the file at `path`, and again whenever that file has been replaced.
+    pub async fn run_on_path<T, F: Future<Output = Result<T>>>(
+        &self,
+        path: &str,
+        allow_stale: bool,
+        operation: impl Fn(FileKey) -> F,
+    ) -> Result<T> {
+        let key = get_file_key(path, self.lookup_entry(path, allow_stale).await?)?;
+        self.retry_while_replaced(path, key, operation).await
+    }
+
+    /// Like [`Self::run_on_path`], for `PATH` or `PATH@SELECTOR`. A file whose own name matches
+    /// takes precedence.
+    pub async fn run_on_version<T, F: Future<Output = Result<T>>>(
+        &self,
+        path: &str,
+        allow_stale: bool,
+        operation: impl Fn(FileKey, VersionSelector) -> F,
+    ) -> Result<T> {
+        let parts = path.rsplit_once('@').filter(|(_, selector)| !selector.contains('/'));
+        let run_on_latest = |key| operation(key, VersionSelector::Latest);
+        match (self.run_on_path(path, allow_stale, run_on_latest).await, parts) {
+            (Err(error), Some((path, selector)))
+                if matches!(error.kind, ErrorKind::NotFound | ErrorKind::InvalidArgument) =>
+            {
+                let selector = parse_selector(selector)?;
+                self.run_on_path(path, allow_stale, |key| operation(key, selector.clone())).await
+            }
+            (result, _) => result,
+        }
+    }
+
+    /// Like [`Self::run_on_path`], for a `path` that was already resolved to `key`.
+    pub async fn retry_while_replaced<T, F: Future<Output = Result<T>>>(
+        &self,
+        path: &str,
+        mut key: FileKey,
+        operation: impl Fn(FileKey) -> F,
+    ) -> Result<T> {
+        loop {
+            let error = match operation(key).await {
+                Err(error) if error.kind == ErrorKind::NotFound => error,
+                result => return result,
+            };
+            let current_key = get_file_key(path, self.lookup_entry(path, false).await?)?;
+            if std::mem::replace(&mut key, current_key) == current_key {
+                return Err(error);
+            }
+        }
+    }
+}
