@@ -275,7 +275,7 @@ impl AsyncFilesystem for Dispatcher {
 
     async fn release(
         &self,
-        _: INodeNo,
+        number: INodeNo,
         handle: FileHandle,
         _: OpenFlags,
         _: Option<LockOwner>,
@@ -284,6 +284,9 @@ impl AsyncFilesystem for Dispatcher {
         let open_file = self.0.files.remove_item(handle)?;
         let result = open_file.commit_batch().await;
         self.0.release_locks(open_file.file.key(), |request| request.handle == handle).await;
+        if Arc::into_inner(open_file).is_some_and(|file| file.is_snapshot()) {
+            self.0.free_page_cache(number);
+        }
         result
     }
 

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use fuser::asynchronous::OpenResponse;
-use fuser::{Errno, FileHandle, FopenFlags, OpenAccMode, OpenFlags};
+use fuser::{Errno, FileHandle, FopenFlags, INodeNo, OpenAccMode, OpenFlags};
 use futures::TryStreamExt;
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -163,6 +163,15 @@ impl Mount {
         let direct_flags = FopenFlags::FOPEN_DIRECT_IO | FopenFlags::FOPEN_PARALLEL_DIRECT_WRITES;
         let open_flags = if is_cached { FopenFlags::empty() } else { direct_flags };
         Ok(OpenResponse::new(self.files.insert_item(file), open_flags))
+    }
+
+    /// No later open uses the pages of a closed node, and the next lookup of its path would
+    /// otherwise wait while the kernel frees them.
+    pub(crate) fn free_page_cache(&self, number: INodeNo) {
+        let is_closed = self.get_node(number).is_ok_and(|node| node.open_file.strong_count() == 0);
+        if let Some(notifier) = self.notifier.get().filter(|_| is_closed).cloned() {
+            tokio::task::spawn_blocking(move || notifier.inval_inode(number, 0, 0));
+        }
     }
 
     /// Copies `range` of `source` to `offset` of `target` as one version, and returns its length.

@@ -1,8 +1,9 @@
 //! The options and the state of a mount.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
+use fuser::Notifier;
 use parking_lot::Mutex;
 use piecelog_admin::SpaceStatus;
 use piecelog_client::Client;
@@ -31,6 +32,7 @@ pub struct MountOptions {
 pub(crate) struct Mount {
     pub(crate) client: Client,
     pub(crate) options: MountOptions,
+    pub(crate) notifier: OnceLock<Notifier>,
     pub(crate) nodes: Mutex<NodeTable>,
     pub(crate) files: HandleTable<OpenFile>,
     pub(crate) listings: HandleTable<Listing>,
@@ -46,6 +48,7 @@ impl Mount {
             held_files: Arc::new(HeldFiles::new(client.clone())),
             client,
             options,
+            notifier: OnceLock::new(),
             nodes: Mutex::new(NodeTable::new()),
             files: HandleTable::new(),
             listings: HandleTable::new(),

@@ -33,6 +33,7 @@ pub async fn serve_mount(
     let path = directory.to_owned();
     let mut session =
         spawn_blocking(move || Session::new(adapter, path, &build_config(options))).await??;
+    mount.notifier.get_or_init(|| session.notifier());
     let mut unmounter = session.unmount_callable();
     let requests = spawn_blocking(|| session.run());
     tracing::info!(?directory, "mounted");
