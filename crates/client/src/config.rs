@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::{env, fs};
 
 use piecelog_proto::{Result, format_error};
-use piecelog_rpc::ClusterAccess;
+use piecelog_rpc::{ClusterAccess, parse_private_toml};
 
 /// The name of the client configuration in the directory of a cluster.
 pub const CONFIG_FILE_NAME: &str = "client.toml";
@@ -37,18 +37,8 @@ pub fn load_config(path: Option<&Path>) -> Result<ClusterAccess> {
              `piecelog cluster up`, or set {CONFIG_VARIABLE}"
         )
     })?;
-    parse_config(&text).map_err(|reason| {
+    parse_private_toml(&text).map_err(|reason| {
         format_error!(InvalidArgument, "invalid client configuration {path:?}: {reason}")
-    })
-}
-
-/// The error names the key but does not quote its line, which may hold the token.
-fn parse_config(text: &str) -> Result<ClusterAccess, String> {
-    let text = text.replace("\r\n", "\n");
-    toml::from_str(&text).map_err(|mut error: toml::de::Error| {
-        let line_number = text[..error.span().unwrap_or_default().start].matches('\n').count() + 1;
-        error.set_input(None);
-        format!("line {line_number}: {}", error.to_string().trim_end().replace('\n', " "))
     })
 }
 
@@ -63,6 +53,10 @@ mod tests {
     const CONFIG: &str = "cluster_id = 7\nseeds = [\"127.0.0.1:7400\"]\ntoken = \"secret\"\n\
                           ca_certificate = \"\"\"\nfirst\nsecond\n\"\"\"\n";
 
+    fn parse_config(text: &str) -> Result<ClusterAccess> {
+        parse_private_toml(text)
+    }
+
     #[test]
     fn line_endings_and_a_byte_order_mark_change_nothing() {
         let text = format!("\u{feff}{}", CONFIG.replace('\n', "\r\n"));
@@ -76,7 +70,7 @@ mod tests {
             ("token", "tokn", "tokn"),
             ("token =", "token", "line 3"),
         ] {
-            let message = parse_config(&CONFIG.replace(old, new)).unwrap_err();
+            let message = parse_config(&CONFIG.replace(old, new)).unwrap_err().message;
             assert!(message.contains(key) && !message.contains("secret"), "{message}");
         }
     }

@@ -3,8 +3,9 @@
 use std::io::Write;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, ensure};
 use piecelog_client::CONFIG_FILE_NAME;
+use piecelog_rpc::parse_private_toml;
 use piecelog_server::{ClusterConfigs, NodeConfig};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -58,7 +59,7 @@ pub fn read_node_configs(directory: &Path) -> Result<Vec<NodeConfig>> {
 /// Reads a file with secrets. An error does not quote its content.
 pub fn read_private_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
     let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {path:?}"))?;
-    toml::from_str(&text).map_err(|error| anyhow!("cannot parse {path:?}: {}", error.message()))
+    parse_private_toml(&text).with_context(|| format!("cannot parse {path:?}"))
 }
 
 pub fn write_private_toml(path: &Path, value: &impl Serialize) -> Result<()> {

@@ -13,7 +13,7 @@ use piecelog_proto::cluster::{
 };
 use piecelog_proto::limits::MAX_NAME_BYTES;
 use piecelog_proto::{Result, format_error};
-use piecelog_rpc::{ClusterAccess, NodeCertificate};
+use piecelog_rpc::{ClusterAccess, NodeCertificate, parse_private_toml};
 use serde::{Deserialize, Serialize, Serializer};
 
 const MAX_LOG_GROUP_COUNT: u16 = 1024;
@@ -169,11 +169,7 @@ impl NodeConfig {
     ///
     /// Errors never quote the text, because it contains secrets.
     pub fn from_toml_with_overrides(text: &str, overrides: &[(String, String)]) -> Result<Self> {
-        let mut table: toml::Table = text.parse().map_err(|error: toml::de::Error| {
-            let offset = error.span().map_or(0, |span| span.start);
-            let line_number = text.bytes().take(offset).filter(|&byte| byte == b'\n').count() + 1;
-            format_error!(InvalidArgument, "line {line_number}: {}", error.message())
-        })?;
+        let mut table: toml::Table = parse_private_toml(text)?;
         for (key, value) in overrides {
             set_value(&mut table, key, parse_value(key, value))?;
         }
