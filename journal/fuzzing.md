@@ -25,3 +25,7 @@ machine.
 At first, `snapshots` also replayed the log. That failed an invariant assertion within 200 inputs,
 on a snapshot that was well-formed but contradicted itself. Validating every invariant while loading
 would duplicate the state machine, so the target now stops after parsing.
+
+Loading later gained `validate_snapshot`. Its test flips every bit of a small snapshot and replays
+commands. One assertion remains reachable: an entry's `visible_bytes` below what later entries leave
+visible. Checking that would repeat the overlap analysis of the whole index at each start.

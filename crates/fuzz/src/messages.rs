@@ -96,6 +96,7 @@ pub fn apply_commands(recording: &Recording, mut input: &[u8]) -> Result<()> {
     }
     let mut restored = LogState::new(group, HistoryOptions::default());
     state.create_snapshot().try_for_each(|chunk| restored.restore_chunk(&chunk))?;
+    assert_eq!(restored.validate_snapshot(), Ok(()));
     let ranges = [ByteRange { start: 0, end: MAX_FILE_BYTES }];
     restored.resolve_read(file, &VersionSelector::Latest, &ranges)?;
     restored.apply(Command::DeleteFiles { files: file..=file })?;

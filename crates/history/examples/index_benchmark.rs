@@ -182,8 +182,10 @@ impl Benchmark {
         let mut restored = LogState::new(FILE.group, HistoryOptions::default());
         let restore_chunk = |chunk: Vec<u8>| restored.restore_chunk(&chunk).unwrap();
         let decoding = measure_time(|| chunks.into_iter().for_each(restore_chunk)).1;
+        let validation = measure_time(|| restored.validate_snapshot().unwrap()).1;
         println!(
-            "snapshot: {size}, capture {capture:.1?}, encode {encoding:.1?}, load {decoding:.1?}"
+            "snapshot: {size}, capture {capture:.1?}, encode {encoding:.1?}, load {decoding:.1?}, \
+             validate {validation:.1?}"
         );
     }
 

@@ -31,7 +31,7 @@ use crate::versions::VersionLog;
 const RELEASE_UNITS: usize = 16;
 
 /// Totals over the data entries that may be visible at the latest version.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Usage {
     pub run_count: u32,
     pub image_run_count: u32,
@@ -87,13 +87,39 @@ impl Block {
         self.entries.len() + self.archive.entry_count + self.pruned_writes.len()
     }
 
-    /// Checks the counters of a block from a snapshot against its entries.
+    /// Checks the counters of a block from a snapshot that its summary is computed from.
     pub fn has_valid_counts(&self) -> bool {
         let Usage { run_count, image_run_count, image_piece_count, .. } = self.usage;
         let write_run_count = run_count.checked_sub(image_run_count);
         write_run_count.and_then(|count| count.checked_add(image_piece_count)).is_some()
             && self.analyzed_count <= self.entries.len()
             && self.archive.has_valid_count()
+    }
+
+    /// Checks the entries of a restored block, and reports each of them to `on_entry`.
+    pub fn has_valid_entries(&self, block_bytes: u32, mut on_entry: impl FnMut(&Entry)) -> bool {
+        let mut check_entry = |entry: &Entry| {
+            on_entry(entry);
+            entry.is_within_block(block_bytes) && entry.version <= self.last_version
+        };
+        let mut usage =
+            Usage { image_piece_count: self.usage.image_piece_count, ..Usage::default() };
+        let mut first_new_version = None;
+        for (index, mut entry) in self.entries.iter().enumerate() {
+            let visible_bytes = entry.visible_bytes;
+            if !check_entry(&entry) || !(1..=entry.count_bytes()).contains(&visible_bytes) {
+                return false;
+            }
+            usage.add_entry(&mut entry);
+            if entry.get_piece().is_some() {
+                usage.visible_bytes -= u64::from(entry.visible_bytes - visible_bytes);
+            }
+            if index == self.analyzed_count {
+                first_new_version = Some(entry.version);
+            }
+        }
+        (usage, first_new_version) == (self.usage, self.first_new_version)
+            && self.archive.iter().all(|hidden| check_entry(&hidden.entry))
     }
 
     /// Returns the version of the oldest entry that may be visible at the latest version.

@@ -75,6 +75,14 @@ impl<T: Copy> ChunkedQueue<T> {
         std::mem::take(&mut self.chunks)
     }
 
+    /// Returns whether the chunks of a restored queue hold exactly its indexes.
+    pub fn has_valid_chunks(&self) -> bool {
+        let Range { start, end } = self.indexes;
+        let lengths = self.chunks.iter().map(|chunk| chunk.len() as u64);
+        let chunk_starts = (start - start % CHUNK_LENGTH..end).step_by(CHUNK_LENGTH as usize);
+        start <= end && lengths.eq(chunk_starts.map(|index| (end - index).min(CHUNK_LENGTH)))
+    }
+
     pub fn restore_chunk(&mut self, chunk: Arc<Vec<T>>) {
         self.chunks.push_back(chunk);
     }

@@ -268,6 +268,29 @@ impl File {
         self.versions.raise_floor(self.versions.get_latest(), context);
     }
 
+    /// Iterates over the version of each tag and timed pin.
+    pub fn iter_own_holds(&self) -> impl Iterator<Item = Version> {
+        let pinned = self.timers.iter().filter_map(|(_, timer)| match timer {
+            Timer::Pin { version, .. } => Some(*version),
+            _ => None,
+        });
+        self.tags.iter_versions().chain(pinned)
+    }
+
+    /// Returns whether each timer of a restored file ends with its tag.
+    pub fn has_valid_timers(&self) -> bool {
+        self.timers.iter().all(|(deadline_ms, timer)| match timer {
+            Timer::Tag(name) => self.tags.has_timer(name, *deadline_ms),
+            Timer::CollectiveTag(name) => (self.collective_tags.get(name))
+                .is_some_and(|attempt| [0, attempt.deadline_ms].contains(deadline_ms)),
+            Timer::Pin { .. } => true,
+        })
+    }
+
+    pub fn get_last_activity_ms(&self) -> u64 {
+        self.versions.last_commit_ms.max(self.backlog_start_ms.unwrap_or(0))
+    }
+
     pub fn is_removable(&self) -> bool {
         self.is_deleted
             && self.index.blocks.is_empty()

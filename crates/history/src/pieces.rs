@@ -38,7 +38,7 @@ impl PieceAddress {
 pub(crate) struct LivePiece {
     length: u32,
     /// The reference count: the number of index entries that refer to the piece.
-    entry_count: u64,
+    pub entry_count: u64,
     /// The total length of those entries. Like `length`, it only serves statistics, because two
     /// records may state different lengths for one piece.
     referenced_bytes: u64,

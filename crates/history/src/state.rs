@@ -8,6 +8,7 @@ mod requests;
 mod snapshot;
 mod space;
 mod statistics;
+mod validation;
 
 use std::ops::RangeInclusive;
 

@@ -3,6 +3,7 @@
 //! Every version from the *floor* to the latest is retained. A *hold*, which is a pin or a tag,
 //! retains one version, also below the floor. A version that is not retained never becomes so.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -133,6 +134,20 @@ impl VersionLog {
         context.totals.commit_count += u64::from(kind != ChangeKind::Create);
         context.totals.ingested_bytes = context.totals.ingested_bytes.saturating_add(written_bytes);
         context.totals.last_commit_ms = context.clock.now_ms;
+    }
+
+    /// Checks a restored log against itself and against the number of holders of each version.
+    pub fn is_consistent(&self, hold_counts: BTreeMap<Version, u64>) -> bool {
+        let indexes = self.infos.get_indexes();
+        let timestamps =
+            self.timestamps.get_indexes().filter_map(|index| self.timestamps.get(index));
+        let stamped = timestamps.map(|timestamp| timestamp.version);
+        let mut versions = stamped.chain(self.pending_timestamp.map(|(version, _)| version));
+        !indexes.is_empty()
+            && self.infos.has_valid_chunks()
+            && self.timestamps.has_valid_chunks()
+            && versions.all(|version| version.0 < indexes.end)
+            && self.holds.iter().map(|(&version, hold)| (version, hold.count)).eq(hold_counts)
     }
 
     pub fn has_holds(&self) -> bool {

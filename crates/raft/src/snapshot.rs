@@ -193,11 +193,9 @@ impl SnapshotDirectory {
                 io::Error::other(format!("cannot decode the chunk before offset {offset}: {error}"))
             })?;
         }
-        let finish = move || {
-            state.finish_restore();
-            state
-        };
-        let state = self.environment.run_blocking(finish).await;
+        let validate = move || state.validate_snapshot().map(|()| state);
+        let state = (self.environment.run_blocking(validate).await)
+            .map_err(|cause| io::Error::other(format!("the snapshot is inconsistent: {cause}")))?;
         Ok((SnapshotFile { metadata, length: offset, file }, state))
     }
 

@@ -26,6 +26,8 @@ pub trait StateMachine: Send + Sync + 'static {
     /// Adds the next chunk of a snapshot to a newly created state.
     fn restore_chunk(&mut self, chunk: &[u8]) -> Result<(), DecodeError>;
 
-    /// Runs after the last chunk has been restored.
-    fn finish_restore(&mut self) {}
+    /// Runs after the last chunk has been restored, and describes a contradiction between them.
+    fn validate_snapshot(&self) -> Result<(), String> {
+        Ok(())
+    }
 }

@@ -93,7 +93,8 @@ impl Block {
 
     fn overwrite_bytes(&mut self, owner: usize, byte_count: u32, overwriting: &Entry) {
         let entry = &mut self.entries.unpack_items()[owner];
-        entry.visible_bytes -= byte_count;
+        entry.visible_bytes =
+            entry.visible_bytes.checked_sub(byte_count).expect("visible_bytes is an upper bound");
         if entry.get_piece().is_some() {
             self.usage.visible_bytes -= u64::from(byte_count);
             if entry.visible_bytes == 0 {

@@ -79,6 +79,13 @@ impl Entry {
         self.start + (self.row_count - 1) * self.stride + self.length
     }
 
+    pub fn is_within_block(&self, block_bytes: u32) -> bool {
+        let last_row_offset = u64::from(self.row_count.wrapping_sub(1)) * u64::from(self.stride);
+        (1..=self.stride).contains(&self.length)
+            && last_row_offset + u64::from(self.start) + u64::from(self.length)
+                <= block_bytes.into()
+    }
+
     /// Returns the rows as file offsets.
     pub fn get_rows(&self, block_start: u64) -> StridedRange {
         StridedRange {

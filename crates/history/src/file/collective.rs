@@ -25,7 +25,7 @@ pub(super) struct CollectiveTag {
     requests: OrdMap<u32, SequenceKey>,
     /// The shortest timeout that has not started yet.
     pending_timeout: Duration,
-    deadline_ms: u64,
+    pub(super) deadline_ms: u64,
 }
 
 impl CollectiveTag {

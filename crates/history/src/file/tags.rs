@@ -50,6 +50,14 @@ impl TagTable {
         Ok(tags.find(|(_, name)| pattern.matches(name)).map(|&(version, _)| version))
     }
 
+    pub(super) fn iter_versions(&self) -> impl Iterator<Item = Version> {
+        self.by_name.values().map(|tag| tag.version)
+    }
+
+    pub(super) fn has_timer(&self, name: &str, deadline_ms: u64) -> bool {
+        self.by_name.get(name).is_some_and(|tag| tag.timer_ms == Some(deadline_ms))
+    }
+
     pub fn list_names(&self, version: Version) -> Vec<String> {
         let tags =
             self.by_version.range((version, Arc::default())..(version.next(), Arc::default()));

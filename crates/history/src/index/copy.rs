@@ -36,8 +36,8 @@ pub(crate) enum CopySource {
 /// Gives `version` the content of `source`, overlaid with `record`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct PendingCopy {
-    pub(super) source: CopySource,
-    pub(super) version: Version,
+    pub source: CopySource,
+    pub version: Version,
     /// The blocks that maintenance has yet to visit. Those with a write from `version` are complete.
     pub(super) blocks: Range<u64>,
     /// `(block index, entry)`, sorted by block index. Their piece references have been counted.
@@ -56,7 +56,7 @@ impl PendingCopy {
         self.blocks.contains(&block_index) && (first_replaced..self.version).contains(&last_version)
     }
 
-    fn get_record_from(&self, min_index: u64) -> &[(u64, Entry)] {
+    pub fn get_record_from(&self, min_index: u64) -> &[(u64, Entry)] {
         let min_index = min_index.max(self.blocks.start);
         &self.record[self.record.partition_point(|&(index, _)| index < min_index)..]
     }
@@ -201,7 +201,7 @@ impl BlockIndex {
         writes
     }
 
-    pub(super) fn get_last_version(&self, block_index: u64) -> Version {
+    pub fn get_last_version(&self, block_index: u64) -> Version {
         self.blocks.get(block_index).map_or(Version(0), |block| block.last_version)
     }
 

@@ -38,6 +38,21 @@ impl PieceSet {
         decode_liveness(word.map_or(0, |word| word >> shift))
     }
 
+    /// Iterates over the live sequences of a restored set. An invalid one gives `None`.
+    pub fn iter_live(&self) -> impl Iterator<Item = Option<(Sequence, Liveness)>> {
+        let words = self.words.iter().map(|(&index, &word)| (index, word, index < self.last_index));
+        words.chain([(self.last_index, self.last_word, true)]).flat_map(
+            |(index, word, is_valid)| {
+                let fields =
+                    (0..PIECES_PER_WORD).map(move |offset| (offset, word >> (offset * 2) & 0b11));
+                fields.filter(|&(_, bits)| bits != 0).map(move |(offset, bits)| {
+                    let sequence = Sequence(index.checked_mul(PIECES_PER_WORD)? + offset);
+                    (is_valid && bits != 0b11).then(|| (sequence, decode_liveness(bits)))
+                })
+            },
+        )
+    }
+
     /// Returns the previous liveness.
     pub fn replace_liveness(&mut self, sequence: Sequence, liveness: Liveness) -> Liveness {
         let (index, shift) = locate_bits(sequence);

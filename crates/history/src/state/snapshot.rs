@@ -108,6 +108,9 @@ impl LogState {
                 self.busy_files = header.busy_files;
             }
             Item::Timer(timer) => self.timers.extend([timer]),
+            Item::Lease((id, _)) if context.leases.by_id.get(id).is_some() => {
+                return Err(DecodeError::DeserializeBadEncoding);
+            }
             Item::Lease((id, lease)) => _ = context.leases.by_id.insert(id, lease),
             Item::Piece(piece) => context.pieces.extend([piece]),
             Item::DeathQueue(queue) => context.deaths.queues.extend([queue]),

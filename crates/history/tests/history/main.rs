@@ -12,3 +12,4 @@ mod properties;
 mod publication;
 mod retention;
 mod scale;
+mod snapshots;

@@ -38,4 +38,8 @@ impl StateMachine for LogMachine {
     fn restore_chunk(&mut self, chunk: &[u8]) -> Result<(), DecodeError> {
         self.0.restore_chunk(chunk)
     }
+
+    fn validate_snapshot(&self) -> Result<(), String> {
+        self.0.validate_snapshot()
+    }
 }

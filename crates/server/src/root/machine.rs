@@ -6,7 +6,7 @@ use piecelog_proto::codec::{self, DecodeError};
 use piecelog_proto::gateway::{RecordServedVersion, VersionKey};
 use piecelog_proto::membership::TokenInfo;
 use piecelog_proto::repair::StorageCommand;
-use piecelog_proto::{Epoch, RpcError};
+use piecelog_proto::{Epoch, GroupId, RpcError};
 use piecelog_raft::{SnapshotChunks, StateMachine};
 use serde::{Deserialize, Serialize};
 
@@ -159,6 +159,17 @@ impl StateMachine for RootMachine {
         }
         Ok(())
     }
+
+    fn validate_snapshot(&self) -> Result<(), String> {
+        let map = &self.membership.map;
+        if !self.namespace.tree.inodes.contains_key(&EntryKey::default()) {
+            return Err("the root directory is missing".into());
+        }
+        if !map.raft_groups.contains_key(&GroupId::ROOT) || map.list_log_groups().next().is_none() {
+            return Err(format!("the map has only the Raft groups {:?}", map.raft_groups.keys()));
+        }
+        Ok(())
+    }
 }
 
 #[cfg(test)]
@@ -189,7 +200,10 @@ mod tests {
         let (expected, chunks) = (machine.clone(), machine.create_snapshot());
         machine.apply(RootCommand::RevokeTokens { name: "admin".into() }).unwrap();
         let chunks: Vec<_> = chunks.collect();
-        chunks.iter().for_each(|chunk| restored.restore_chunk(chunk).unwrap());
+        restored.restore_chunk(&chunks[0]).unwrap();
+        assert_eq!(restored.validate_snapshot(), Err("the root directory is missing".into()));
+        chunks[1..].iter().for_each(|chunk| restored.restore_chunk(chunk).unwrap());
+        assert_eq!(restored.validate_snapshot(), Ok(()));
         assert_eq!(chunks.len(), 5);
         assert!(restored == expected && restored != machine);
     }

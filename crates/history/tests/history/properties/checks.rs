@@ -100,8 +100,10 @@ impl Scenario {
         if let Some(snapshot) = self.snapshot.take() {
             let mut restored = LogState::new(GROUP, self.options.clone());
             snapshot.for_each(|chunk| restored.restore_chunk(&chunk).unwrap());
+            restored.validate_snapshot().unwrap();
             for (command, response) in self.harness.trace.take().unwrap() {
                 assert_eq!(restored.apply(command), response);
+                restored.validate_snapshot().unwrap();
             }
             assert!(restored.create_snapshot().eq(self.harness.state.create_snapshot()));
             let [actual, expected] = [&restored, &self.harness.state].map(|state| {

@@ -1,0 +1,164 @@
+//! Checks that the parts of a restored snapshot agree, as far as later commands assert it.
+
+use std::collections::BTreeMap;
+
+use piecelog_proto::limits::MAX_FILE_BYTES;
+use piecelog_proto::{FileId, Version};
+
+use super::{LogState, Timer};
+use crate::MAX_FEATURE_LEVEL;
+use crate::block::Entry;
+use crate::file::File;
+use crate::index::CopySource;
+use crate::leases::{Liveness, Resource, StoredResult};
+use crate::pieces::SequenceKey;
+
+macro_rules! ensure {
+    ($condition:expr, $($message:tt)+) => {
+        if !$condition {
+            return Err(format!($($message)+));
+        }
+    };
+}
+
+/// What the files contain, and what the rest of the state says that they contain.
+#[derive(Debug, Default, PartialEq)]
+struct Counts {
+    block_count: u64,
+    entry_count: u64,
+    version_count: u64,
+    /// The sum of a hash of each piece reference, which compares two multisets in constant memory.
+    reference_digest: u64,
+}
+
+impl Counts {
+    fn add_references(&mut self, (lease, sequence): SequenceKey, count: u64) {
+        const MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
+        let hash = (lease.0.wrapping_mul(MULTIPLIER) ^ sequence.0).wrapping_mul(MULTIPLIER);
+        let term = (hash ^ hash >> 32).wrapping_mul(count);
+        self.reference_digest = self.reference_digest.wrapping_add(term);
+    }
+
+    fn add_entry(&mut self, entry: &Entry) {
+        if let Some(piece) = entry.get_piece() {
+            self.add_references(piece.key, 1);
+        }
+    }
+}
+
+impl LogState {
+    /// Describes the first contradiction in a state whose chunks have all been restored.
+    pub fn validate_snapshot(&self) -> Result<(), String> {
+        let (context, totals) = (&self.context, self.context.totals);
+        let level = context.feature_level;
+        ensure!(level <= MAX_FEATURE_LEVEL, "feature level {level} exceeds {MAX_FEATURE_LEVEL}");
+        ensure!(totals.last_commit_ms <= context.clock.now_ms, "a commit is ahead of the clock");
+        for (group, queue) in &context.deaths.queues {
+            ensure!(queue.has_valid_chunks(), "the death queue of group {group} is malformed");
+        }
+        for &(deadline_ms, timer) in &self.timers {
+            if let Timer::MaintainFile(id) = timer {
+                let maintenance_ms = self.files.get(&id).and_then(|file| file.maintenance_ms);
+                ensure!(maintenance_ms == Some(deadline_ms), "file {id} has an unknown timer");
+            }
+        }
+        let (mut holds, mut actual) = (self.count_holds()?, Counts::default());
+        for (&id, file) in &self.files {
+            self.validate_file(file, holds.remove(&id).unwrap_or_default(), &mut actual)
+                .map_err(|cause| format!("file {id}: {cause}"))?;
+        }
+        ensure!(holds.is_empty(), "the held files {:?} do not exist", holds.keys());
+        let expected = self.compute_expected_counts()?;
+        ensure!(actual == expected, "the files have {actual:?}; expected {expected:?}");
+        Ok(())
+    }
+
+    fn count_holds(&self) -> Result<BTreeMap<FileId, BTreeMap<Version, u64>>, String> {
+        let mut holds = BTreeMap::<_, BTreeMap<_, u64>>::new();
+        let mut add_hold =
+            |id, version| *holds.entry(id).or_default().entry(version).or_default() += 1;
+        let (mut pin_count, expected) = (0, self.context.totals.pin_count);
+        for result in self.context.leases.iter().flat_map(|(_, lease)| lease.results.values()) {
+            if let StoredResult::Holding(Resource::Pin { file, pinned }) = result {
+                add_hold(*file, pinned.version);
+                pin_count += 1;
+            }
+        }
+        ensure!(pin_count == expected, "the leases have {pin_count} pins; expected {expected}");
+        for (&id, file) in &self.files {
+            file.iter_own_holds().for_each(|version| add_hold(id, version));
+            for copy in &file.index.pending_copies {
+                match copy.source {
+                    CopySource::Restore(version) => add_hold(id, version),
+                    CopySource::Clone(source, version) => add_hold(source, version),
+                    CopySource::Zeros | CopySource::Previous => {}
+                }
+            }
+        }
+        Ok(holds)
+    }
+
+    fn validate_file(
+        &self,
+        file: &File,
+        hold_counts: BTreeMap<Version, u64>,
+        counts: &mut Counts,
+    ) -> Result<(), String> {
+        let (now_ms, block_bytes) = (self.context.clock.now_ms, self.context.options.block_bytes);
+        ensure!(file.versions.is_consistent(hold_counts), "its versions or holds are malformed");
+        ensure!(file.has_valid_timers(), "a timer has no tag");
+        ensure!(file.get_last_activity_ms() <= now_ms, "a change is ahead of the clock");
+        let (latest, max_index) =
+            (file.versions.get_latest(), MAX_FILE_BYTES / u64::from(block_bytes));
+        counts.version_count += latest.0 - file.versions.get_floor().0 + 1;
+        for (index, block) in file.index.blocks.iter_from(0) {
+            let is_valid = index <= max_index
+                && block.last_version <= latest
+                && block.last_write_ms <= now_ms
+                && block.has_valid_entries(block_bytes, |entry| counts.add_entry(entry));
+            ensure!(is_valid, "block {index} is malformed");
+            counts.block_count += 1;
+            counts.entry_count += block.count_entries() as u64;
+        }
+        for copy in &file.index.pending_copies {
+            let is_valid = copy.get_record_from(0).iter().all(|(index, entry)| {
+                if file.index.get_last_version(*index) < copy.version {
+                    counts.add_entry(entry);
+                }
+                *index <= max_index && entry.is_within_block(block_bytes)
+            });
+            let version = copy.version;
+            ensure!(is_valid && version <= latest, "the copy of version {version} is malformed");
+        }
+        Ok(())
+    }
+
+    fn compute_expected_counts(&self) -> Result<Counts, String> {
+        let (context, totals) = (&self.context, self.context.totals);
+        let mut counts = Counts {
+            block_count: totals.block_count,
+            entry_count: totals.entry_count,
+            version_count: totals.version_count,
+            reference_digest: 0,
+        };
+        // Both are in ascending order.
+        let mut counted_pieces = context.pieces.iter();
+        let (mut piece_count, expected) = (0, totals.piece_count);
+        for (id, lease) in context.leases.iter() {
+            ensure!(id <= context.leases.last_id, "lease {id} has not been allocated");
+            for piece in lease.pieces.iter_live() {
+                let describe_failure = || format!("the live pieces of lease {id} are malformed");
+                let (sequence, liveness) = piece.ok_or_else(describe_failure)?;
+                let mut entry_count = 1;
+                if liveness == Liveness::Counted {
+                    let counted = counted_pieces.next().filter(|(key, _)| **key == (id, sequence));
+                    entry_count = counted.ok_or_else(describe_failure)?.1.entry_count;
+                }
+                counts.add_references((id, sequence), entry_count);
+                piece_count += 1;
+            }
+        }
+        ensure!(piece_count == expected, "{piece_count} pieces are live; expected {expected}");
+        Ok(counts)
+    }
+}

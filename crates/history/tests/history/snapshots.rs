@@ -1,0 +1,81 @@
+//! Snapshots that decode but contradict themselves.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::time::Duration;
+
+use piecelog_history::{Command, HistoryOptions, LogState};
+use piecelog_proto::log::{Change, VersionSelector};
+use piecelog_proto::publication::NewTag;
+use piecelog_proto::{ByteRange, FileId, Version};
+
+use crate::harness::*;
+
+const FILE_RANGE: ByteRange = ByteRange { start: 0, end: 640 };
+
+fn create_options() -> HistoryOptions {
+    HistoryOptions { block_bytes: 64, maintenance_budget: 100, ..HistoryOptions::default() }
+}
+
+/// Returns a snapshot with most kinds of items, and later commands that release all of them.
+fn record_history() -> (Vec<u8>, Vec<Command>) {
+    let mut harness = Harness::new(create_options());
+    harness.write_range(0, FILE_RANGE.end);
+    harness.acquire_pin(FILE, Version(1)).unwrap();
+    (0..12).for_each(|index| _ = harness.write_range(index % 10 * 5, 7));
+    let tag = NewTag { ttl: Some(Duration::from_secs(5)), ..create_tag("step") };
+    harness.add_tag(FILE, tag, Version(13)).unwrap();
+    harness.expire_history();
+    let (source, version, target) = (FILE.id, Version(13), FileId(2));
+    harness.apply(Command::CloneFile { source, version, target, retention: RETENTION }).unwrap();
+    harness.write_range(100, 500);
+    let snapshot = harness.state.create_snapshot().flatten().collect();
+
+    harness.trace = Some(Vec::new());
+    harness.write_range(3, 70);
+    let selector = VersionSelector::Number(Version(1));
+    harness.commit_change(FILE, Change::Restore { selector, fence: false }).unwrap();
+    harness.advance_clock(10_000);
+    harness.end_lease(harness.lease);
+    harness.open_lease();
+    [source, target].into_iter().for_each(|file| harness.delete_file(file));
+    harness.expire_history();
+    assert_eq!(harness.state.get_status().index_bytes, 0);
+    (snapshot, harness.trace.unwrap().into_iter().map(|(command, _)| command).collect())
+}
+
+/// Returns whether `snapshot` was accepted.
+fn restore_and_replay(snapshot: &[u8], commands: &[Command]) -> bool {
+    let mut state = LogState::new(GROUP, create_options());
+    if state.restore_chunk(snapshot).is_err() || state.validate_snapshot().is_err() {
+        return false;
+    }
+    for command in commands {
+        _ = state.resolve_read(FILE.id, &VersionSelector::Latest, &[FILE_RANGE]);
+        _ = (state.get_status(), state.list_fragmented_blocks(None, 100));
+        _ = state.apply(command.clone());
+    }
+    true
+}
+
+#[test]
+fn a_modified_snapshot_is_rejected_or_causes_no_panic() {
+    let (snapshot, commands) = record_history();
+    assert!(restore_and_replay(&snapshot, &commands));
+    let mut failures = Vec::new();
+    for offset in 0..snapshot.len() {
+        for bit in 0..8 {
+            let mut modified = snapshot.clone();
+            modified[offset] ^= 1 << bit;
+            let result =
+                catch_unwind(AssertUnwindSafe(|| restore_and_replay(&modified, &commands)));
+            // Only a repetition of the overlap analysis could check this bound while loading.
+            let is_failure = result.is_err_and(|payload| {
+                payload
+                    .downcast_ref::<String>()
+                    .is_none_or(|text| !text.starts_with("visible_bytes"))
+            });
+            failures.extend(is_failure.then_some((offset, bit)));
+        }
+    }
+    assert!(failures.is_empty(), "{} flipped bits caused panics: {failures:?}", failures.len());
+}
