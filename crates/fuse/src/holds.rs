@@ -56,7 +56,7 @@ impl HeldFiles {
     /// Repeats the holds before they expire, and releases those of closed files. It never returns.
     pub(crate) async fn renew_holds(&self) {
         loop {
-            let renewal_interval = self.client.router().get_map().settings.lease_timeout / 4;
+            let renewal_interval = self.client.router().poll_lease_timeout() / 4;
             tokio::time::sleep(RELEASE_DELAY.min(renewal_interval)).await;
             let mut report = self.last_report.lock().await;
             let is_due = report.time.is_none_or(|time| time.elapsed() >= renewal_interval);

@@ -37,6 +37,9 @@ struct Shared {
     leaders: RwLock<FxHashMap<GroupId, NodeId>>,
     relays: ChosenRelays,
     last_refresh_time: Mutex<Option<Instant>>,
+    last_poll_time: Mutex<Instant>,
+    /// A longer lease timeout that has been replaced, and when.
+    replaced_lease_timeout: Mutex<Option<(Duration, Instant)>>,
 }
 
 impl ClusterRouter {
@@ -49,6 +52,8 @@ impl ClusterRouter {
             leaders: RwLock::default(),
             relays: ChosenRelays::default(),
             last_refresh_time: Mutex::default(),
+            last_poll_time: Mutex::new(Instant::now()),
+            replaced_lease_timeout: Mutex::default(),
         }))
     }
 
@@ -73,10 +78,44 @@ impl ClusterRouter {
         self.0.map.send_if_modified(|current| {
             let is_newer = map.version > current.version;
             if is_newer {
+                let timeout = current.settings.lease_timeout;
+                if current.version > 0 && map.settings.lease_timeout < timeout {
+                    let timeout = timeout.max(self.get_replaced_lease_timeout());
+                    *self.0.replaced_lease_timeout.lock() = Some((timeout, Instant::now()));
+                }
                 *current = map;
             }
             is_newer
         })
+    }
+
+    /// Returns the lease timeout by which a client renews. Called regularly, it refreshes the map
+    /// twice per timeout.
+    pub fn poll_lease_timeout(&self) -> Duration {
+        let timeout = self.get_map().settings.lease_timeout;
+        let mut last_poll_time = self.0.last_poll_time.lock();
+        if last_poll_time.elapsed() >= timeout / 2 {
+            *last_poll_time = Instant::now();
+            let addresses = self.0.pool.list_connected_addresses();
+            let address = addresses.get(self.choose_index(addresses.len())).cloned();
+            self.request_map_refresh(
+                address.map(|address| Endpoint { node: None, address }).as_ref(),
+            );
+        }
+        timeout
+    }
+
+    /// Returns the lease timeout that a node enforces. A lower one applies only once clients have
+    /// had time to poll it.
+    pub fn get_enforced_lease_timeout(&self) -> Duration {
+        self.get_map().settings.lease_timeout.max(self.get_replaced_lease_timeout())
+    }
+
+    fn get_replaced_lease_timeout(&self) -> Duration {
+        match *self.0.replaced_lease_timeout.lock() {
+            Some((timeout, time)) if time.elapsed() / 2 < timeout => timeout,
+            _ => Duration::ZERO,
+        }
     }
 
     /// Returns the member of `group` that answered last.

@@ -34,7 +34,6 @@ struct State {
 
 struct Entry {
     lease: Arc<Lease>,
-    timeout: Duration,
     _renewal_task: Task,
 }
 
@@ -80,8 +79,9 @@ impl LeaseTable {
         if state.is_closed {
             return Err(format_error!(InvalidArgument, "the client is closed"));
         }
+        let timeout = self.router.get_map().settings.lease_timeout;
         Ok(match state.entries.get(&group).filter(|entry| !entry.lease.is_ended()) {
-            Some(entry) if entry.lease.state.lock().renewal_time.elapsed() < entry.timeout => {
+            Some(entry) if entry.lease.state.lock().renewal_time.elapsed() < timeout => {
                 LeaseLookup::Fresh(entry.lease.clone())
             }
             Some(entry) => LeaseLookup::Overdue(entry.lease.clone()),
@@ -111,20 +111,20 @@ impl LeaseTable {
         let request = OpenLease { group, client: self.options.name.clone() };
         let id = self.router.call_group(group, &request, deadline).await?;
         let lease = Arc::new(Lease::new(self.router.clone(), group, id));
-        let timeout = self.router.get_map().settings.lease_timeout;
-        let renewals = renew_until_ended(lease.clone(), timeout, self.options.settlement_delay);
+        let renewals = renew_until_ended(lease.clone(), self.options.settlement_delay);
         let task = self.router.pool().environment().spawn(renewals);
-        let entry = Entry { lease: lease.clone(), timeout, _renewal_task: task };
+        let entry = Entry { lease: lease.clone(), _renewal_task: task };
         self.state.lock().entries.insert(group, entry);
         Ok(lease)
     }
 }
 
 /// Sends a renewal whenever no other request has renewed the lease or carried its settlements.
-async fn renew_until_ended(lease: Arc<Lease>, timeout: Duration, settlement_delay: Duration) {
-    let renewal_interval = timeout / 4;
-    let tick = settlement_delay.min(renewal_interval / 2).max(MIN_RENEWAL_TICK);
+async fn renew_until_ended(lease: Arc<Lease>, settlement_delay: Duration) {
     while !lease.is_ended() {
+        let timeout = lease.router.poll_lease_timeout();
+        let renewal_interval = timeout / 4;
+        let tick = settlement_delay.min(renewal_interval / 2).max(MIN_RENEWAL_TICK);
         tokio::time::sleep(tick).await;
         let is_due = {
             let state = lease.state.lock();

@@ -147,7 +147,7 @@ impl LogGroup {
 
     async fn expire_leases(&self, term: u64) {
         loop {
-            let timeout = self.get_settings().lease_timeout;
+            let timeout = self.context.cluster_router.get_enforced_lease_timeout();
             let interval = (timeout / 8).clamp(CLOCK_POLL_INTERVAL, MAX_LEASE_SCAN_INTERVAL);
             let expired = self.update_leader_state(|leader| leader.scan_leases(timeout, interval));
             for leases in expired.unwrap_or_default().chunks(MAX_LEASES_PER_COMMAND) {

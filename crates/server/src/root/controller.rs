@@ -62,7 +62,8 @@ impl<'a> Controller<'a> {
         idle_times.retain(|_, idle_time| *idle_time > replacement_timeout);
         self.update_placement(idle_times.into_keys().collect()).await?;
         self.drop_departed_nodes().await?;
-        self.expire_holders(map.settings.lease_timeout).await
+        let lease_timeout = self.service.context.cluster_router.get_enforced_lease_timeout();
+        self.expire_holders(lease_timeout.max(map.settings.lease_timeout)).await
     }
 
     async fn update_liveness(

@@ -6,8 +6,11 @@ use piecelog_client::{Client, File};
 use piecelog_proto::log::locks::{Lock, LockKind, LockMode, SetLock};
 use piecelog_proto::log::space::GetSpaceReport;
 use piecelog_proto::log::{AcquirePin, OpenLease, RenewLease, RequestHeader, VersionSelector};
+use piecelog_proto::membership::SetClusterSettings;
 use piecelog_proto::publication::{NewTag, RemoveTag};
-use piecelog_proto::{ByteRange, ErrorKind, LeaseId, Request, RpcError, Sequence, Version};
+use piecelog_proto::{
+    ByteRange, ErrorKind, GroupId, LeaseId, Request, RpcError, Sequence, Version,
+};
 use tokio::time::{Instant, sleep};
 
 use crate::fixture::{MAX_LEASE_COUNT, TestCluster, run_cluster};
@@ -64,6 +67,24 @@ fn lease_expires_only_after_a_whole_timeout_under_one_leader() {
         }
         sleep(Duration::from_secs(12)).await;
         assert_eq!(renew_lease(client, &file, lease).await, Err(RpcError::LeaseEnded));
+    });
+}
+
+#[test]
+fn lowered_lease_timeout_ends_only_the_leases_of_silent_clients() {
+    run_cluster(3, async |cluster, client| {
+        let file = client.create("/file", false).await.unwrap().bind_lease().await.unwrap();
+        let mut settings = client.router().get_map().settings;
+        settings.lease_timeout = Duration::from_secs(1);
+        let (administrator, request) =
+            (cluster.connect_client().await, SetClusterSettings { settings });
+        let deadline = Instant::now() + MOST_OF_LEASE_TIMEOUT;
+        administrator.router().call_group(GroupId::ROOT, &request, deadline).await.unwrap();
+        sleep(Duration::from_secs(25)).await;
+        let silent_lease = open_lease(client, &file).await;
+        sleep(Duration::from_secs(2)).await;
+        assert_eq!(renew_lease(client, &file, silent_lease).await, Err(RpcError::LeaseEnded));
+        assert_eq!(renew_lease(client, &file, file.get_bound_lease_id().unwrap()).await, Ok(()));
     });
 }
 
