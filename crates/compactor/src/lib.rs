@@ -6,6 +6,7 @@
 //! and a repeated or abandoned task only wastes work.
 
 mod activity;
+mod delta;
 mod ranking;
 mod scheduler;
 mod survey;
