@@ -6,7 +6,6 @@
 //! and a repeated or abandoned task only wastes work.
 
 mod activity;
-mod delta;
 mod ranking;
 mod scheduler;
 mod survey;

@@ -5,7 +5,6 @@ use std::time::Duration;
 use piecelog_history::{BlockStatistics, FileStatistics};
 use piecelog_proto::Version;
 
-use crate::delta::DeltaEstimate;
 use crate::{BlockKey, SchedulerOptions};
 
 const IDLE_SPACE_RATIO: f64 = 1.1;
@@ -20,8 +19,6 @@ pub(crate) struct Candidate {
     pub cost_bytes: u64,
     /// The blocks of an idle file are compacted without a budget.
     pub is_idle: bool,
-    /// The block gets a packed delta instead of an image.
-    pub is_delta: bool,
 }
 
 /// What is known of a block besides its statistics.
@@ -30,7 +27,6 @@ pub(crate) struct BlockContext<'a> {
     /// `None` if the block has no recent image.
     pub image_age: Option<Duration>,
     pub read_count: u32,
-    pub delta: Option<DeltaEstimate>,
     pub is_idle: bool,
     /// The bytes that an image of the oldest version that an idle file retains would replace.
     pub replaceable_base_bytes: u64,
@@ -51,20 +47,7 @@ pub(crate) fn rate_block(
     let is_due =
         if is_idle { lacks_base_image || !is_fully_compacted(block) } else { score >= 1.0 };
     let block = (block.file, block.block_index);
-    let image = is_due.then_some(Candidate { block, score, cost_bytes, is_idle, is_delta: false });
-    let delta = context.delta.filter(|_| !is_idle).map(|delta| {
-        let cost_bytes = delta.byte_count + options.fetch_cost_bytes;
-        let saved_bytes = delta.write_count * options.fetch_cost_bytes;
-        let score = saved_bytes as f64 * compute_read_weight(&context) / cost_bytes as f64;
-        Candidate { block, score, cost_bytes, is_idle, is_delta: true }
-    });
-    delta.filter(|delta| delta.score > score).or(image)
-}
-
-/// For a fixed budget, the mean read cost is lowest if a block is rewritten at a frequency
-/// proportional to the square root of its read rate.
-fn compute_read_weight(context: &BlockContext) -> f64 {
-    (1.0 + f64::from(context.read_count)).sqrt()
+    is_due.then_some(Candidate { block, score, cost_bytes, is_idle })
 }
 
 fn compute_read_benefit(
@@ -72,14 +55,14 @@ fn compute_read_benefit(
     context: &BlockContext,
     options: &SchedulerOptions,
 ) -> f64 {
-    // The runs of deltas need no fetches of their own, but are resolved and hide fetched bytes.
-    let has_deltas = block.image_piece_count > 2;
-    let fetch_count = if has_deltas { block.run_count } else { block.piece_count };
-    let saved_bytes = u64::from(fetch_count.saturating_sub(1)) * options.fetch_cost_bytes;
+    let saved_bytes = u64::from(block.piece_count.saturating_sub(1)) * options.fetch_cost_bytes;
+    // For a fixed budget, the mean read cost is lowest if a block is rewritten at a frequency
+    // proportional to the square root of its read rate.
+    let read_weight = (1.0 + f64::from(context.read_count)).sqrt();
     // A block that became fragmented again quickly will also lose its next image quickly.
     let lifetime_share =
         context.image_age.map_or(1.0, |age| age.div_duration_f64(options.image_lifetime).min(1.0));
-    saved_bytes as f64 * compute_read_weight(context) * lifetime_share
+    saved_bytes as f64 * read_weight * lifetime_share
 }
 
 /// Returns the hidden bytes of the block, times how long an image would keep their space free.

@@ -16,7 +16,6 @@ use tokio::time::Instant;
 
 use crate::BlockKey;
 use crate::activity::Activity;
-use crate::delta::{estimate_delta, list_delta_ranges};
 use crate::ranking::{BlockContext, Candidate, rate_block};
 use crate::survey::Survey;
 
@@ -44,8 +43,6 @@ pub struct SchedulerOptions {
     pub space_weight: f64,
     /// The benefit to readers is reduced in proportion while its image is younger than this.
     pub image_lifetime: Duration,
-    /// A block gets a packed delta once it has this many small writes.
-    pub min_delta_write_count: u64,
     /// A file without a commit for this long is compacted fully.
     pub idle_delay: Duration,
     /// The blocks of a failed or unreported task are assigned again after this time.
@@ -62,7 +59,6 @@ impl Default for SchedulerOptions {
             fetch_cost_bytes: 8 << 10,
             space_weight: 1.5,
             image_lifetime: Duration::from_secs(10),
-            min_delta_write_count: 32,
             idle_delay: Duration::from_secs(10),
             task_timeout: Duration::from_secs(15),
         }
@@ -135,14 +131,13 @@ impl Scheduler {
                 state.budget_bytes.min(MAX_SAVED_BLOCK_COUNT * self.options.block_bytes);
         }
         let expiry_time = Instant::now() + self.options.task_timeout;
-        for candidate in &blocks {
+        for &block in &blocks {
             let assignment = Assignment { worker: Some(request.worker), expiry_time };
-            state.assignments.insert(candidate.block, assignment);
+            state.assignments.insert(block, assignment);
         }
-        blocks.sort_unstable_by_key(|candidate| (candidate.is_delta, candidate.block));
-        let get_task_key = |candidate: &Candidate| (candidate.is_delta, candidate.block.0);
-        let tasks = blocks.chunk_by(|left, right| get_task_key(left) == get_task_key(right));
-        tasks.map(|blocks| self.build_task(log, request.group, blocks)).collect()
+        blocks.sort_unstable();
+        let files = blocks.chunk_by(|left, right| left.0 == right.0);
+        files.map(|blocks| self.build_task(log, request.group, blocks)).collect()
     }
 
     fn credit_budget(&self, state: &mut SchedulerState, log: &LogState) {
@@ -182,7 +177,6 @@ impl Scheduler {
             file,
             image_age: activity.get_image_age(key),
             read_count: activity.get_read_count(key),
-            delta: estimate_delta(log, block, &self.options),
             is_idle,
             replaceable_base_bytes: replaceable_base_bytes.unwrap_or(0),
         };
@@ -195,14 +189,13 @@ impl Scheduler {
         state: &mut SchedulerState,
         log: &LogState,
         max_count: usize,
-    ) -> Vec<Candidate> {
+    ) -> Vec<BlockKey> {
         let (mut blocks, mut deferred) = (Vec::new(), Vec::new());
         // Images that are uploaded together delay the writes behind them, so a worker takes one
         // block at a time unless the budget has accumulated.
         let saved_bytes = MAX_SAVED_BLOCK_COUNT * self.options.block_bytes;
-        let quota_count = (state.budget_bytes / saved_bytes).max(1).min(max_count as u64);
-        let (mut quota_bytes, mut image_count) = (quota_count * self.options.block_bytes, 0);
-        while image_count < max_count
+        let mut quota_bytes = self.options.block_bytes * (state.budget_bytes / saved_bytes).max(1);
+        while blocks.len() < max_count
             && let Some(known) = state.candidates.pop()
         {
             // Cheaper blocks must not spend the budget for which a better one waits.
@@ -218,30 +211,25 @@ impl Scheduler {
                 let cost_bytes = if current.is_idle { 0 } else { current.cost_bytes };
                 state.budget_bytes = state.budget_bytes.saturating_sub(cost_bytes);
                 quota_bytes = quota_bytes.saturating_sub(cost_bytes);
-                if !current.is_delta {
-                    self.activity.lock().record_image(current.block);
-                    image_count += 1;
-                }
-                blocks.push(current);
+                self.activity.lock().record_image(current.block);
+                blocks.push(current.block);
             }
         }
         state.candidates.extend(deferred.into_iter().rev());
         blocks
     }
 
-    /// Returns one task for `blocks`, which are ascending, of one kind and in one file.
-    fn build_task(&self, log: &LogState, group: GroupId, blocks: &[Candidate]) -> CompactionTask {
-        let (id, block_bytes) = (blocks[0].block.0, self.options.block_bytes);
-        let list_ranges = |&Candidate { block, is_delta, .. }| match is_delta {
-            true => list_delta_ranges(log, block, &self.options),
-            false => vec![ByteRange::new(block.1 * block_bytes, (block.1 + 1) * block_bytes)],
-        };
+    /// Returns one task for `blocks`, which are ascending and belong to one file.
+    fn build_task(&self, log: &LogState, group: GroupId, blocks: &[BlockKey]) -> CompactionTask {
+        let (id, block_bytes) = (blocks[0].0, self.options.block_bytes);
+        let get_range =
+            |&(_, index): &BlockKey| ByteRange::new(index * block_bytes, (index + 1) * block_bytes);
         let idle_file = log.get_file_statistics(id).filter(|file| self.is_idle(file.idle_ms));
         let base_version = (blocks.iter())
-            .find_map(|next| find_base_version(&idle_file?, &get_statistics(log, next.block)?));
+            .find_map(|&block| find_base_version(&idle_file?, &get_statistics(log, block)?));
         CompactionTask {
             file: FileKey { group, id },
-            ranges: blocks.iter().flat_map(list_ranges).collect(),
+            ranges: blocks.iter().map(get_range).collect(),
             base_version,
         }
     }

@@ -171,11 +171,6 @@ impl Block {
         entries.chain(self.archive.iter_newer(version))
     }
 
-    /// Iterates over the entries that follow the last image and may be visible.
-    pub fn iter_recent_writes(&self) -> impl Iterator<Item = Entry> {
-        self.entries.iter_suffix(|entry| !entry.is_image())
-    }
-
     /// Iterates over the versions at which each hidden data entry may be visible, and its size.
     pub fn iter_hidden_data(&self) -> impl Iterator<Item = (Range<Version>, u64)> {
         let data = self.archive.iter().filter(|hidden| hidden.entry.get_piece().is_some());

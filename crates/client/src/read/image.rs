@@ -47,11 +47,7 @@ impl Snapshot {
         }
         let (record, pieces) =
             builder.finish_record(self.file().session.compute_deadline()).await?;
-        // Clearing is needed only for holes, and would double the index entries of a packed delta.
-        let range_bytes: u64 = ranges.iter().map(|range| range.len()).sum();
-        let is_packed =
-            ranges.len() > record.pieces.len() && range_bytes == count_piece_bytes(&record);
-        self.send_image(if is_packed { &[] } else { ranges }, record.clone(), &pieces).await?;
+        self.send_image(ranges, record.clone(), &pieces).await?;
         match base {
             Some(base) => base.commit_base_image(ranges, self, record, &pieces).await,
             None => Ok(count_piece_bytes(&record)),

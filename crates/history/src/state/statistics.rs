@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::{Bound, Range};
 
 use piecelog_proto::log::{FileActivity, LogGroupStatus};
-use piecelog_proto::{ByteRange, FileId, Version};
+use piecelog_proto::{FileId, Version};
 use serde::{Deserialize, Serialize};
 
 use super::LogState;
@@ -158,19 +158,6 @@ impl LogState {
         let rewind_count = block.count_hidden_after(block.find_last_write(version)?);
         (rewind_count <= self.context.options.max_rewind_entries)
             .then(|| list_runs().map(|entry| u64::from(entry.count_bytes())).sum())
-    }
-
-    /// Iterates over the ranges of the contiguous writes that follow the last image of a block.
-    pub fn iter_recent_writes(
-        &self,
-        file: FileId,
-        block_index: u64,
-    ) -> impl Iterator<Item = ByteRange> {
-        let block_start = block_index * u64::from(self.context.options.block_bytes);
-        let block = self.get_file(file).ok().and_then(|file| file.index.blocks.get(block_index));
-        (block.into_iter().flat_map(|block| block.iter_recent_writes()))
-            .filter_map(move |entry| entry.get_piece().map(|_| entry.get_rows(block_start)))
-            .filter_map(|rows| (rows.count == 1).then(|| rows.get_bounds()))
     }
 
     pub fn get_file_statistics(&self, file: FileId) -> Option<FileStatistics> {
