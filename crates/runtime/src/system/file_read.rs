@@ -9,6 +9,7 @@ use bytes::{Bytes, BytesMut};
 use rustix::buffer::spare_capacity;
 use rustix::fs::{Advice, fadvise};
 use rustix::io::{ReadWriteFlags, retry_on_intr};
+use tokio::sync::Semaphore;
 
 use super::file_system::run_system_call;
 
@@ -20,6 +21,11 @@ const MAX_INLINE_READ_BYTES: usize = 256 << 10;
 const MAX_PREFETCH_GAP_BYTES: u64 = 16 << 10;
 /// One byte in this many is read to find out whether a range is cached.
 const PROBE_INTERVAL_BYTES: usize = 128 << 10;
+const MAX_READ_THREAD_COUNT: usize = 32;
+
+/// Limits the threads that reads occupy. Tokio's pool uses its threads in turn, so under load it
+/// keeps every thread of its largest burst, and each accumulates about 1 MB of allocator pages.
+static READ_PERMITS: Semaphore = Semaphore::const_new(MAX_READ_THREAD_COUNT);
 
 pub(super) async fn read_ranges(
     file: &Arc<fs::File>,
@@ -34,8 +40,8 @@ pub(super) async fn read_ranges(
     }
     if results.len() < ranges.len() {
         let (file, remaining) = (file.clone(), ranges[results.len()..].to_vec());
-        // The allocator keeps pages of every size class for each thread that has used it. With
-        // hundreds of blocking threads that is gigabytes, so they must not allocate the buffers.
+        // The allocator keeps pages of every size class for each thread that has used it,
+        // about 9 MB if the blocking threads allocate the buffers.
         let buffers: Vec<_> = remaining.iter().map(|range| Vec::with_capacity(range.1)).collect();
         let read_remaining = move || -> io::Result<Vec<Bytes>> {
             if remaining.len() > 1 {
@@ -44,7 +50,7 @@ pub(super) async fn read_ranges(
             let reads = remaining.into_iter().zip(buffers);
             reads.map(|(range, buffer)| read_range(&file, range, buffer)).collect()
         };
-        results.extend(run_system_call(read_remaining).await?);
+        results.extend(run_read(read_remaining).await?);
     }
     Ok(results)
 }
@@ -54,7 +60,7 @@ pub(super) async fn load_ranges(file: &Arc<fs::File>, ranges: &[(u64, usize)]) -
         return Ok(());
     }
     let (file, ranges) = (file.clone(), ranges.to_vec());
-    run_system_call(move || {
+    run_read(move || {
         prefetch_ranges(&file, &ranges);
         list_probe_offsets(&ranges)
             .try_for_each(|offset| read_range(&file, (offset, 1), Vec::with_capacity(1)).map(drop))
@@ -64,6 +70,17 @@ pub(super) async fn load_ranges(file: &Arc<fs::File>, ranges: &[(u64, usize)]) -
 
 pub(super) fn disable_readahead(file: &fs::File) {
     let _ = fadvise(file, 0, None, Advice::Random);
+}
+
+async fn run_read<T: Send + 'static>(
+    read: impl FnOnce() -> io::Result<T> + Send + 'static,
+) -> io::Result<T> {
+    let permit = READ_PERMITS.acquire().await.expect("the semaphore is never closed");
+    run_system_call(move || {
+        let _permit = permit;
+        read()
+    })
+    .await
 }
 
 fn list_probe_offsets(ranges: &[(u64, usize)]) -> impl Iterator<Item = u64> {
@@ -111,4 +128,25 @@ fn read_range(
     }
     buffer.truncate(length);
     Ok(buffer.into())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+    use std::thread;
+    use std::time::Duration;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_burst_of_reads_starts_few_threads() {
+        let read_slowly = || {
+            thread::sleep(Duration::from_millis(20));
+            Ok(format!("{:?}", thread::current().id()))
+        };
+        let reads = (0..512).map(|_| run_read(read_slowly));
+        let threads = futures::future::try_join_all(reads).await.expect("the reads succeed");
+        // A thread releases its permit shortly before it is idle, so a few more may start.
+        assert!(BTreeSet::from_iter(threads).len() <= 4 * MAX_READ_THREAD_COUNT);
+    }
 }
