@@ -72,18 +72,25 @@ impl Window {
         })
     }
 
+    /// Returns the content as consecutive parts, each a number of zeros followed by data.
+    fn list_parts(&self) -> impl Iterator<Item = (usize, Bytes)> {
+        let (mut extents, mut ranges) = (self.list_extents().peekable(), self.ranges.iter());
+        let mut remaining = ByteRange::new(0, 0);
+        iter::from_fn(move || {
+            if remaining.is_empty() {
+                remaining = *ranges.next()?;
+            }
+            let extent = extents.next_if(|(offset, _)| *offset < remaining.end);
+            let (offset, data) = extent.unwrap_or((remaining.end, Bytes::new()));
+            let zero_count = (offset - remaining.start) as usize;
+            remaining.start = offset + data.len() as u64;
+            Some((zero_count, data))
+        })
+    }
+
     /// Writes the content to `output`, which must have room for it.
     pub(crate) fn copy_content(&self, output: &mut impl BufMut) {
-        let mut extents = self.list_extents().peekable();
-        for range in &self.ranges {
-            let mut position = range.start;
-            while let Some((offset, data)) = extents.next_if(|(offset, _)| *offset < range.end) {
-                output.put_bytes(0, (offset - position) as usize);
-                output.put_slice(&data);
-                position = offset + data.len() as u64;
-            }
-            output.put_bytes(0, (range.end - position) as usize);
-        }
+        copy_parts(self.list_parts(), output);
     }
 
     /// Returns the content as one buffer.
@@ -100,15 +107,36 @@ impl Window {
         }
     }
 
-    /// Returns the content as a few consecutive buffers.
-    pub(crate) fn into_chunks(self) -> Vec<Bytes> {
+    /// Returns the content as consecutive buffers. Small extents are copied only when their buffer
+    /// is requested, so that it is still in the CPU's cache when the consumer reads it.
+    pub(crate) fn into_chunks(self) -> impl Iterator<Item = Bytes> + Send {
         let extents = &self.layout.extents;
         let data_bytes: usize = extents.iter().map(|extent| extent.range.len() as usize).sum();
-        if data_bytes == self.count_bytes() && data_bytes >= extents.len() * MIN_CHUNK_BYTES {
-            self.list_extents().map(|(_, data)| data).collect()
-        } else {
-            vec![self.into_bytes()]
-        }
+        let has_large_extents =
+            data_bytes == self.count_bytes() && data_bytes >= extents.len() * MIN_CHUNK_BYTES;
+        let mut parts = Vec::from_iter(self.list_parts()).into_iter();
+        iter::from_fn(move || {
+            if has_large_extents {
+                return parts.next().map(|(_, data)| data);
+            }
+            let (mut part_count, mut byte_count) = (0, 0);
+            while byte_count < 2 * MIN_CHUNK_BYTES
+                && let Some((zero_count, data)) = parts.as_slice().get(part_count)
+            {
+                byte_count += zero_count + data.len();
+                part_count += 1;
+            }
+            let mut chunk = Vec::with_capacity(byte_count);
+            copy_parts(parts.by_ref().take(part_count), &mut chunk);
+            (part_count > 0).then(|| chunk.into())
+        })
+    }
+}
+
+fn copy_parts(parts: impl Iterator<Item = (usize, Bytes)>, output: &mut impl BufMut) {
+    for (zero_count, data) in parts {
+        output.put_bytes(0, zero_count);
+        output.put_slice(&data);
     }
 }
 
@@ -143,5 +171,25 @@ mod tests {
             was_resolved_again: false,
         };
         assert_eq!(window.into_bytes(), &b"\0ab\0c\0"[..]);
+    }
+
+    #[test]
+    fn small_extents_are_copied_into_several_chunks() {
+        let data = Bytes::from_iter((0..1_000_000_u32).map(|index| (index % 251) as u8));
+        let mut expected = vec![0; data.len()];
+        let extents = (0..1000).map(|index| {
+            let (start, end) = (index * 1000 + 1, index * 1000 + 900);
+            expected[start..end].copy_from_slice(&data[start..end]);
+            let range = ByteRange::new(start as u64, end as u64);
+            Extent { range, piece: build_location(1), piece_offset: start as u32 }
+        });
+        let window = Window {
+            ranges: [ByteRange::new(0, data.len() as u64)].into(),
+            layout: FragmentLayout::new(extents.collect(), 4096),
+            fragment_data: vec![data.slice(1..)],
+            was_resolved_again: false,
+        };
+        let chunks = Vec::from_iter(window.into_chunks());
+        assert!(chunks.len() == 4 && chunks.concat() == expected);
     }
 }
