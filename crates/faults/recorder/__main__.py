@@ -16,6 +16,7 @@ from history import History, ServerClock, read_monotonic_us
 from http_actor import HttpActor
 from lock_actor import LockActor
 from mount_actor import MountActor
+from publisher import run_publisher
 from python_actor import PythonActor
 
 import piecelog
@@ -82,7 +83,10 @@ def main() -> None:
     workload = Workload(history, arguments.directory, files, arguments.mean_pause_seconds)
     threading.excepthook = exit_after_exception
     for interface in arguments.interfaces:
-        for actor in create_actors(interface, workload, arguments):
+        actors = create_actors(interface, workload, arguments)
+        if interface != "http":
+            threading.Thread(target=run_publisher, args=[actors[0]], daemon=True).start()
+        for actor in actors:
             threading.Thread(target=actor.run_actions, daemon=True).start()
     print(flush=True)
     sys.stdin.read()

@@ -7,7 +7,7 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass, field
 
-from history import History, Json, Operation
+from history import History, Json, Operation, describe_stat
 from payload import generate_payload
 
 WHOLE_FILE_BYTES = 1 << 30
@@ -85,6 +85,8 @@ class Workload:
     mean_pause_seconds: float
     # The path that an actor of this process has last tried to create, rename or remove.
     recent_path: str | None = None
+    # The path that the publisher of each interface replaces.
+    published_paths: dict[str, str] = field(default_factory=dict)
 
 
 class Actor(ABC):
@@ -180,3 +182,8 @@ class Actor(ABC):
                     operation.set_reply(0)
                 else:
                     operation.set_error("NotFound", "the path is not listed")
+
+    def record_published_size(self, get_size: Callable[[str], int]) -> None:
+        for path in list(self.workload.published_paths.values()):
+            with self.record_call(path, describe_stat("latest")) as operation:
+                operation.set_reply(get_size(path))

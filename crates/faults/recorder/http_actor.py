@@ -65,6 +65,7 @@ class HttpActor(Actor):
             self.list_versions: 1,
             self.receive_event: 1,
             self.look_up_name: 1,
+            self.stat_published_files: 2,
         }
 
     def classify_error(self, error: Exception, call: Json) -> str:
@@ -203,6 +204,16 @@ class HttpActor(Actor):
             if "version" not in (event := json.loads(line.removeprefix(b"data:"))):
                 raise ConnectionError(f"the event stream ended with {event}")
             operation.set_reply(event["version"], size=event["latest_size"])
+
+    def stat_published_files(self, _: SharedFile) -> None:
+        """A redirect is not followed, because its URL ends with the file that it names."""
+        gateway = self.choose_gateway()
+
+        def get_size(path: str) -> int:
+            self.resolve_target(gateway, f"/files{path}")
+            return int(json.loads(self.send_request(gateway, f"/api/stat{path}").body)["size"])
+
+        self.record_published_size(get_size)
 
     def look_up_name(self, _: SharedFile) -> None:
         gateway = self.choose_gateway()

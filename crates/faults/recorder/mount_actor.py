@@ -54,6 +54,7 @@ class MountActor(Actor):
             self.stat_file: 4,
             self.read_range: 8,
             self.read_snapshot: 3,
+            self.stat_published_files: 3,
             self.change_name: 1,
             self.look_up_name: 2,
             self.use_unlinked_file: 0.5,
@@ -178,6 +179,19 @@ class MountActor(Actor):
                 start, end = offsets[index : index + 2]
                 chunks[index] = read_bytes(descriptor, start, end - start)
             operation.set_reply(version, b"".join(chunks), size=os.fstat(descriptor).st_size)
+
+    def store_file(self, path: str, data: bytes) -> None:
+        with open_descriptor(self.get_local_path(path), os.O_CREAT | os.O_WRONLY) as descriptor:
+            write_once(descriptor, data, 0)
+
+    def stat_published_files(self, _: SharedFile) -> None:
+        def get_size(path: str) -> int:
+            if random.random() < 0.5:
+                return os.stat(self.get_local_path(path)).st_size
+            with open_descriptor(self.get_local_path(path), os.O_RDONLY) as descriptor:
+                return os.fstat(descriptor).st_size
+
+        self.record_published_size(get_size)
 
     def change_name(self, _: SharedFile) -> Task:
         resolve = self.get_local_path

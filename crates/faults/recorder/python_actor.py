@@ -59,6 +59,7 @@ class PythonActor(Actor):
             self.read_stream: 2,
             self.read_ranges: 2,
             self.change_tag: 2,
+            self.stat_published_files: 3,
             self.change_name: 1,
             self.look_up_name: 2,
         }
@@ -241,9 +242,26 @@ class PythonActor(Actor):
             with self.record_call(file.path, {"remove_tag": {"name": tags[0][0]}}) as operation:
                 operation.set_reply(handle.remove_tag(tags[0][0]))
 
+    def store_file(self, path: str, data: bytes) -> None:
+        self.file_system.client.create(path, exist_ok=True).write(0, data)
+
+    def rename_path(self, path: str, target: str) -> None:
+        self.file_system.mv(path, target)
+
+    def stat_published_files(self, _: SharedFile) -> None:
+        self.record_published_size(
+            random.choice(
+                [
+                    self.file_system.size,
+                    lambda path: self.file_system.client.stat(path).size,
+                    lambda path: self.file_system.open(path).size,
+                ]
+            )
+        )
+
     def change_name(self, _: SharedFile) -> Task:
         client = self.file_system.client
-        return self.record_name_changes(client.create, self.file_system.mv, client.remove)
+        return self.record_name_changes(client.create, self.rename_path, client.remove)
 
     def look_up_name(self, _: SharedFile) -> None:
         def is_listed(path: str) -> bool:
