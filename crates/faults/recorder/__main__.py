@@ -65,7 +65,8 @@ def create_actors(interface: str, workload: Workload, arguments: argparse.Namesp
         classes = [MountActor] * 4 + [LockActor] * 2
         return [create(workload, arguments.mount, arguments.lease_timeout_us) for create in classes]
     config = tomllib.loads(Path(os.environ["PIECELOG_CONFIG"]).read_text())
-    return [HttpActor(workload, arguments.gateway, config["token"]) for _ in range(3)]
+    writers = [PythonActor(workload, arguments.timeout_seconds) for _ in range(3)]
+    return [HttpActor(workload, arguments.gateway, config["token"], writer) for writer in writers]
 
 
 def exit_after_exception(details: threading.ExceptHookArgs) -> None:

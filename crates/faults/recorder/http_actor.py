@@ -8,8 +8,11 @@ from email.message import Message
 from pathlib import Path
 from urllib.parse import urlencode, urlsplit
 
-from actor import WHOLE_FILE_BYTES, Actions, Actor, SharedFile, Task, Workload, generate_id
+from actor import WHOLE_FILE_BYTES, Actions, Actor, SharedFile, Task, Workload
 from history import Json, describe_pin, describe_read, describe_selector, describe_stat
+from python_actor import PythonActor
+
+import piecelog
 
 SOCKET_TIMEOUT_SECONDS = 15
 # fsspec, netCDF-C, and clients that the gateway does not know.
@@ -47,10 +50,13 @@ class Response:
 
 class HttpActor(Actor):
     interface = "http"
-    error_types = (OSError, http.client.HTTPException, StatusError)
+    error_types = (OSError, http.client.HTTPException, StatusError, piecelog.Error)
 
-    def __init__(self, workload: Workload, url_paths: list[Path], token: str) -> None:
+    def __init__(
+        self, workload: Workload, url_paths: list[Path], token: str, writer: PythonActor
+    ) -> None:
         super().__init__(workload)
+        self.writer = writer
         self.url_paths = url_paths
         self.authorization = {"Authorization": f"Bearer {token}"}
         self.connections: dict[str, http.client.HTTPConnection] = {}
@@ -149,9 +155,21 @@ class HttpActor(Actor):
             pin = describe_pin(version, operation.start_us)
             self.record_read(file, pin, self.choose_gateway(), target)
 
-    def read_unversioned_ranges(self, file: SharedFile) -> Task:
-        """A reader that keeps no redirect must get its first version or an error."""
-        target = format_target(f"/files{file.path}", reader=generate_id())
+    def read_unversioned_ranges(self, _: SharedFile) -> Task:
+        """A reader that keeps no redirect must get its first version or an error.
+
+        The file is new, because a URL that has served several versions refuses all such ranges.
+        """
+        file = SharedFile(self.generate_path(), 0, max_offset=100, max_write_bytes=1000)
+        self.writer.file_system.client.create(file.path)
+        try:
+            self.writer.write_range(file)
+            yield from self.read_ranges_between_writes(file)
+        finally:
+            self.writer.remove_file(file)
+
+    def read_ranges_between_writes(self, file: SharedFile) -> Task:
+        target = f"/files{file.path}"
         gateway, user_agent = self.choose_gateway(), random.choice(USER_AGENTS)
         if random.random() < 0.3:
             version = self.record_read(file, "latest", gateway, target, user_agent)
@@ -161,6 +179,8 @@ class HttpActor(Actor):
                 operation.set_reply(version := response.version, size=response.size)
         for _ in range(3):
             yield
+            if random.random() < 0.5:
+                self.writer.write_range(file)
             selector = describe_selector(version)
             self.record_read(file, selector, self.choose_gateway(), target, user_agent)
 
@@ -206,7 +226,7 @@ class HttpActor(Actor):
             operation.set_reply(event["version"], size=event["latest_size"])
 
     def stat_published_files(self, _: SharedFile) -> None:
-        """A redirect is not followed, because its URL ends with the file that it names."""
+        """A redirect is not followed, because a pause of the gateway may outlast its pin."""
         gateway = self.choose_gateway()
 
         def get_size(path: str) -> int:

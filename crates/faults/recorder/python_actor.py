@@ -242,6 +242,12 @@ class PythonActor(Actor):
             with self.record_call(file.path, {"remove_tag": {"name": tags[0][0]}}) as operation:
                 operation.set_reply(handle.remove_tag(tags[0][0]))
 
+    def remove_file(self, file: SharedFile) -> None:
+        self.handles.pop(file, None)
+        with self.record_call(file.path, "remove") as operation:
+            self.file_system.client.remove(file.path)
+            operation.set_reply(0)
+
     def store_file(self, path: str, data: bytes) -> None:
         self.file_system.client.create(path, exist_ok=True).write(0, data)
 
