@@ -3,7 +3,6 @@
 //! A range is merged only into the run just before it, and never overlaps that run, so the runs
 //! keep the order in which a later range wins an overlap.
 
-use std::collections::VecDeque;
 use std::mem;
 
 use bytes::{Bytes, BytesMut};
@@ -12,11 +11,10 @@ use piecelog_proto::record::Run;
 use piecelog_proto::{ByteRange, Result, StridedRange, format_error};
 use smallvec::SmallVec;
 
-use super::range::{WriteData, WriteRange};
+use super::range::WriteRange;
 
 /// From this piece on, pieces have the maximum size, so that one version can exceed 1 TiB.
 const FIRST_LARGE_PIECE_INDEX: u32 = 1 << 16;
-const MAX_REUSABLE_COPY_COUNT: usize = 32;
 
 pub(crate) struct PiecePacker {
     piece_bytes: usize,
@@ -24,19 +22,11 @@ pub(crate) struct PiecePacker {
     /// The content so far of the piece at `piece_index`.
     piece: Bytes,
     runs: SmallVec<[Run; 1]>,
-    /// Recent pieces that were copied from borrowed data, oldest first.
-    copies: VecDeque<Bytes>,
 }
 
 impl PiecePacker {
     pub(crate) fn new(piece_bytes: usize) -> Self {
-        Self {
-            piece_bytes,
-            piece_index: 0,
-            piece: Bytes::new(),
-            runs: SmallVec::new(),
-            copies: VecDeque::new(),
-        }
+        Self { piece_bytes, piece_index: 0, piece: Bytes::new(), runs: SmallVec::new() }
     }
 
     /// Packs `range.data` from `position` on, and advances `position`. Returns a complete piece,
@@ -53,11 +43,7 @@ impl PiecePacker {
             self.add_run(rows)?;
             let span = *position..*position + rows.count_bytes() as usize;
             *position = span.end;
-            if let WriteData::Borrowed(data) = range.data
-                && span.len() == self.piece_bytes
-            {
-                self.piece = self.copy_piece(&data[span]);
-            } else if self.piece.is_empty() {
+            if self.piece.is_empty() {
                 self.piece = range.data.share_range(span);
             } else {
                 let mut buffer = BytesMut::from(mem::take(&mut self.piece));
@@ -66,16 +52,6 @@ impl PiecePacker {
             }
         }
         Ok(None)
-    }
-
-    /// Reuses the buffer of an uploaded piece, because new memory costs a page fault per 4 KiB.
-    fn copy_piece(&mut self, data: &[u8]) -> Bytes {
-        let is_full = self.copies.len() == MAX_REUSABLE_COPY_COUNT;
-        let oldest = self.copies.pop_front_if(|copy| is_full || copy.is_unique());
-        let mut buffer = oldest.and_then(|copy| copy.try_into_mut().ok()).unwrap_or_default();
-        buffer.clear();
-        buffer.extend_from_slice(data);
-        self.copies.push_back_mut(buffer.freeze()).clone()
     }
 
     /// Completes the current piece, unless it is empty.
