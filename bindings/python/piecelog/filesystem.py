@@ -8,6 +8,7 @@ from __future__ import annotations
 
 import io
 import os
+import re
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
@@ -27,6 +28,7 @@ if TYPE_CHECKING:
     from typing_extensions import Buffer
 
 _STAT_THREAD_COUNT = 16
+_TEMPORARY_NAME = re.compile(r"\.[0-9a-f-]{36}\.partial")
 
 
 class PiecelogFileSystem(AbstractFileSystem):
@@ -94,7 +96,7 @@ class PiecelogFileSystem(AbstractFileSystem):
     def ls(self, path: str, detail: bool = True, **options: Any) -> list[Any]:
         path = self._strip_protocol(path)
         try:
-            paths = [f"{path.rstrip('/')}/{entry.name}" for entry in self.client.list(path)]
+            paths = self._list_paths(path, temporary=False)
         except (NotADirectoryError, FileNotFoundError):
             paths = [self.info(path)["name"]]
         if not detail:
@@ -120,7 +122,14 @@ class PiecelogFileSystem(AbstractFileSystem):
         self.rm_file(path)
 
     def rm_file(self, path: str) -> None:
-        self.client.remove(self._strip_protocol(path))
+        path = self._strip_protocol(path)
+        try:
+            self.client.remove(path)
+        except piecelog.DirectoryNotEmptyError:
+            if self._list_paths(path, temporary=False):
+                raise
+            for remaining_path in [*self._list_paths(path, temporary=True), path]:
+                self.client.remove(remaining_path)
 
     def cp_file(self, path1: str, path2: str, **options: Any) -> None:
         """Clone the source without copying data, or write a new version of an existing target."""
@@ -229,6 +238,14 @@ class PiecelogFileSystem(AbstractFileSystem):
         if mode == "rb":
             return SnapshotReader(self, self.client.pin(path), **options)
         return TransactionWriter(self, path, mode, **options)
+
+    def _list_paths(self, directory: str, temporary: bool) -> list[str]:
+        """List either the temporary files of unfinished writes, or all other entries."""
+        return [
+            f"{directory.rstrip('/')}/{entry.name}"
+            for entry in self.client.list(directory)
+            if bool(_TEMPORARY_NAME.fullmatch(entry.name)) == temporary
+        ]
 
     def _find_info(self, path: str) -> dict[str, Any] | None:
         with suppress(

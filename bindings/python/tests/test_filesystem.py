@@ -198,9 +198,17 @@ def test_dask_workers_read_one_version_during_overwrites(cluster, file):
 def test_aborted_write_leaves_no_new_path(fs, directory):
     with pytest.raises(KeyError), fs.open(f"{directory}/new", "wb") as writer:
         writer.write(b"partial")
-        assert not fs.exists(writer.path)
+        assert fs.ls(directory) == []
         raise KeyError
-    assert fs.ls(directory) == []
+    assert fs.client.list(directory) == []
+
+
+def test_unfinished_write_does_not_prevent_removing_its_directory(fs, directory):
+    writer = fs.open(f"{directory}/new", "wb")
+    fs.rm(directory, recursive=True)
+    with pytest.raises(FileNotFoundError):
+        writer.close()
+    assert not fs.exists(directory)
 
 
 @pytest.mark.parametrize(("mode", "expected"), [("wb", b"second"), ("ab", b"first second")])
@@ -210,7 +218,7 @@ def test_concurrent_writers_of_a_new_path_keep_both_versions(fs, directory, mode
         writer.write(b"second")
         fs.pipe_file(path, b"first ")
     assert (writer.version, fs.cat_file(path), fs.cat_file(f"{path}@1")) == (2, expected, b"first ")
-    assert fs.ls(directory, detail=False) == [path]
+    assert len(fs.client.list(directory)) == 1
 
 
 def test_replaced_path_always_exists(fs, republished_path):
