@@ -32,6 +32,12 @@ The slow large reads looked like a cost of this design. That guess was wrong: se
   may still be queued, and a C caller may then free its buffer. Waiting for the third would let a
   paused node stall the write. A 64 MiB write took 94 ms from Python with the copy, and 93 ms from
   Rust without it.
+- **Reusing the buffers of those copies gained nothing** ("Reuse the buffers of copied pieces",
+  reverted). Over nine alternating rounds on a shared machine, a 64 MiB write took a median of 116 ms
+  from Rust, 114 ms from C, and 111 ms from C with reuse, with a spread of 90 to 142 ms. Page faults
+  did not fall. Raising glibc's `MALLOC_TRIM_THRESHOLD_` and `MALLOC_MMAP_THRESHOLD_` did help: 100
+  against 119 ms to write, and 34 against 50 ms to read (five rounds). The library does not set them,
+  because they apply to the whole program and keep its freed memory resident.
 - **A forked child leaks what it inherited.** Dropping it would close the parent's leases. Tokio's
   `parking_lot` feature is off, because that crate's global table points at parked threads, which
   the child does not have. This came from reasoning, not from an observed hang.

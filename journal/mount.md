@@ -29,6 +29,20 @@ applies to the whole mount, so it also permits writable shared mappings, whose w
 other writers' bytes in the same page. Refusing the writeback would lose the data instead. The mount
 keeps the slower reads, and such a mapping fails at once.
 
+In a profile of the reader, copying took 15 parts, adding pages to the cache 39, and freeing the pages
+of the *previous* open 14, inside the next `open`. MB/s in calls of 256 MiB, median of five
+alternating rounds on a shared machine:
+
+| Design | With | Without | Decision |
+|---|---|---|---|
+| Free the pages of a closed snapshot in the background | 1,084 | 986 | Kept. With 16 MiB calls: 1,069 against 812 |
+| Kernel readahead of 4 or 16 MiB instead of 1 | 885, 926 | 926 | No gain |
+| Readahead from 1 or 4 other threads (`posix_fadvise`) | 872, 966 | 1,084 | No gain |
+| `O_DIRECT` | 1,122 | 1,084 | Left to the caller |
+| `FUSE_NOTIFY_STORE` from parallel threads | None | | The reader and a storing thread both waited for page locks forever, in the first run. Reverted: "Store prefetched chunks in the page cache of the reader" |
+
+Requests above 1 MiB need the machine-wide setting `fs.fuse.max_pages_limit`, and were not tried.
+
 ## Whole calls
 
 `/proc/TID/syscall` gives the length of a call. Where it cannot be read:
@@ -44,7 +58,8 @@ keeps the slower reads, and such a mapping fails at once.
 At first, each part was uploaded as it arrived, and the last one committed. But the kernel reports a
 failure of a later part as a short write of the earlier ones (`fuse_direct_io`), so `write` claimed
 2 MiB of which nothing was stored. The first part now stores the whole call from the caller's memory
-(`process_vm_readv`), and the later parts are only acknowledged.
+(`process_vm_readv`), and the later parts are only acknowledged. Reads of the latest version had the
+same fault, and the next read then continued in another version, so their first part fetches everything.
 
 ## Sizes that the kernel does not refresh
 
