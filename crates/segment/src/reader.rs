@@ -65,10 +65,6 @@ impl SegmentReader {
         self.file_length
     }
 
-    pub fn is_sealed(&self) -> bool {
-        self.header.footer_offset.is_some()
-    }
-
     /// Returns `None` if the segment is not sealed or its footer is corrupt.
     pub async fn read_footer(&self) -> io::Result<Option<Bytes>> {
         let Some(offset) = self.header.footer_offset else { return Ok(None) };
