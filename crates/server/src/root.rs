@@ -4,6 +4,7 @@
 
 mod administration;
 mod controller;
+mod gateway_requests;
 mod idle_timers;
 mod intents;
 mod machine;
@@ -87,6 +88,7 @@ impl RootService {
     pub(crate) fn register(self: &Arc<Self>, router: &mut Router) {
         self.register_path_requests(router);
         self.register_administration(router);
+        router.add_async_handler(self, Self::record_served_version);
     }
 
     pub(crate) fn set_replica(&self, replica: Option<Replica<RootMachine>>) {

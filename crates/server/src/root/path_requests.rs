@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use piecelog_proto::gateway::{RecordServedVersion, VersionKey};
 use piecelog_proto::namespace::{
     ChangeNamespace, DirectoryPage, Entry, FindPaths, GetNamespaceRevision, HoldFiles,
     ListDirectory, LookupPath, MAX_FIND_FILES, MAX_HELD_FILES,
@@ -28,7 +27,6 @@ impl RootService {
         router.add_async_handler(self, Self::get_revision);
         router.add_async_handler(self, Self::change_namespace);
         router.add_async_handler(self, Self::hold_files);
-        router.add_async_handler(self, Self::record_served_version);
     }
 
     async fn look_up_path(self: Arc<Self>, request: LookupPath) -> Result<Entry, RpcError> {
@@ -124,20 +122,6 @@ impl RootService {
             self.execute_command(RootCommand::Namespace(command)).await?;
         }
         Ok(())
-    }
-
-    async fn record_served_version(
-        self: Arc<Self>,
-        request: RecordServedVersion,
-    ) -> Result<Option<VersionKey>, RpcError> {
-        let response = self.query_latest(|state| state.served_urls.find_response(&request)).await?;
-        if let Some(response) = response {
-            return Ok(response);
-        }
-        match self.execute_command(RootCommand::RecordServedVersion(request)).await? {
-            RootOutput::OnlyServedVersion(version) => Ok(version),
-            output => unreachable!("a served version has the output {output:?}"),
-        }
     }
 
     fn read_namespace<T>(&self, query: impl FnOnce(&Namespace) -> T) -> Result<T, RpcError> {
