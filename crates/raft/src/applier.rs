@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
-use piecelog_runtime::Task;
+use piecelog_runtime::Environment;
 use piecelog_runtime::watch::read_watch;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
@@ -15,8 +15,8 @@ use crate::replica::SharedReplica;
 use crate::requests::{Completion, complete_all};
 use crate::{Leadership, SnapshotChunks, StateMachine};
 
-/// The commands of an entry this large are answered on another thread, while the next is applied.
-const MIN_OFFLOADED_COMPLETION_COUNT: usize = 128;
+/// Other tasks answer the commands of a large entry, because that costs more than applying them.
+const COMPLETIONS_PER_TASK: usize = 32;
 
 pub(crate) enum ApplierJob<S: StateMachine> {
     /// `completions` has one element per command if this node proposed the entry, and else none.
@@ -38,7 +38,6 @@ pub(crate) async fn run_applier<S: StateMachine>(
     mut jobs: mpsc::UnboundedReceiver<ApplierJob<S>>,
 ) {
     let mut outputs = Vec::new();
-    let mut completion_task: Option<Task> = None;
     while let Some(job) = jobs.recv().await {
         match job {
             ApplierJob::ApplyEntry { position, commands, completions } => {
@@ -48,16 +47,8 @@ pub(crate) async fn run_applier<S: StateMachine>(
                 }
                 replica.unapplied_bytes.fetch_sub(commands.len(), Ordering::Relaxed);
                 publish_position(&replica, position);
-                if let Some(task) = completion_task.take() {
-                    task.await;
-                }
-                if completions.len() < MIN_OFFLOADED_COMPLETION_COUNT {
-                    complete_commands(completions, outputs.drain(..));
-                } else {
-                    let outputs = std::mem::take(&mut outputs);
-                    let job = move || complete_commands(completions, outputs);
-                    completion_task = Some(replica.host.environment.run_blocking(job));
-                }
+                let results = completions.into_iter().zip(outputs.drain(..));
+                complete_commands(&replica.host.environment, results);
             }
             ApplierJob::CompleteReads(completions) => complete_all(completions, || Ok(())),
             ApplierJob::CaptureSnapshot(sender) => {
@@ -74,10 +65,16 @@ pub(crate) async fn run_applier<S: StateMachine>(
     }
 }
 
-fn complete_commands<T>(completions: Vec<Completion<T>>, outputs: impl IntoIterator<Item = T>) {
-    for (completion, output) in completions.into_iter().zip(outputs) {
-        completion.complete(Ok(output));
+fn complete_commands<T: Send + 'static>(
+    environment: &Environment,
+    mut results: impl ExactSizeIterator<Item = (Completion<T>, T)>,
+) {
+    let complete = |(completion, output): (Completion<T>, T)| completion.complete(Ok(output));
+    while results.len() >= COMPLETIONS_PER_TASK {
+        let chunk: Vec<_> = results.by_ref().take(COMPLETIONS_PER_TASK).collect();
+        environment.spawn(async move { chunk.into_iter().for_each(complete) }).detach();
     }
+    results.for_each(complete);
 }
 
 fn apply_commands<S: StateMachine>(
