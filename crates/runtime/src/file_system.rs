@@ -11,6 +11,8 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 
+use crate::DiskReadLimit;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum OpenMode {
     /// Fails with `NotFound` if the file does not exist.
@@ -73,8 +75,8 @@ pub trait File: Send + Sync {
         Ok(())
     }
 
-    /// Makes reads through this handle fetch only the requested ranges from the disk.
-    fn disable_readahead(&self) {}
+    /// Makes reads through this handle fetch only the requested ranges, within `limit`.
+    fn set_read_limit(&self, _limit: &DiskReadLimit) {}
 
     /// Returns `None` unless this is a file of the operating system.
     fn get_descriptor(&self) -> Option<BorrowedFd<'_>> {

@@ -18,5 +18,6 @@ pub use file_range::{DataSource, FileRange};
 pub use file_system::{DiskSpace, File, FileMetadata, FileSystem, OpenMode};
 pub use network::{Listener, Network, Stream};
 pub use system::Executor;
+pub use system::file_read::DiskReadLimit;
 pub use system::network::{poll_send_file, set_read_threshold};
 pub use task::{AbortHandle, Task};

@@ -3,7 +3,7 @@
 
 mod direct_write;
 mod executor;
-mod file_read;
+pub(crate) mod file_read;
 mod file_system;
 pub(crate) mod network;
 mod run_queue;

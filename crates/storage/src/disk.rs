@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicI64, AtomicU64};
 use std::{fmt, io};
 
 use parking_lot::Mutex;
-use piecelog_runtime::{DiskSpace, Environment, File};
+use piecelog_runtime::{DiskReadLimit, DiskSpace, Environment, File};
 use piecelog_segment::SegmentDirectory;
 use rustc_hash::FxHashMap;
 
@@ -42,6 +42,7 @@ pub(crate) struct Disk {
     /// The space left for puts: the last measurement minus the puts admitted since.
     free_bytes: AtomicI64,
     file_cache: Mutex<FileCache>,
+    read_limit: DiskReadLimit,
 }
 
 impl Disk {
@@ -55,6 +56,7 @@ impl Disk {
         options.segment_bytes = options.segment_bytes.min(capacity_bytes / MIN_SEGMENTS_PER_DISK);
         Ok(Self {
             environment: environment.clone(),
+            read_limit: DiskReadLimit::new(options.max_disk_read_bytes),
             options,
             directory,
             counters: DiskCounters::default(),
@@ -96,8 +98,9 @@ impl Disk {
             return Ok(file.clone());
         }
         let file = self.directory.open_segment_file(sequence).await?;
-        // The neighbors of a piece belong to other ranges, or are read from other replicas.
-        file.disable_readahead();
+        // This also disables readahead: the neighbors of a piece belong to other ranges, or are
+        // read from other replicas.
+        file.set_read_limit(&self.read_limit);
         let mut cache = self.file_cache.lock();
         if cache.files.insert(sequence, file.clone()).is_none() {
             cache.insertion_order.push_back(sequence);

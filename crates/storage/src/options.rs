@@ -29,6 +29,8 @@ pub struct StoreOptions {
     pub idle_window: Duration,
     /// The interval at which free space is measured and segments are considered for cleaning.
     pub maintenance_interval: Duration,
+    /// Further uncached reads wait while the disk is reading this many bytes.
+    pub max_disk_read_bytes: u32,
     /// The most segment files that are kept open for reading.
     pub max_open_file_count: usize,
 }
@@ -48,6 +50,7 @@ impl Default for StoreOptions {
             idle_garbage_ratio: 0.05,
             idle_window: Duration::from_secs(5),
             maintenance_interval: Duration::from_millis(250),
+            max_disk_read_bytes: 3 << 20,
             max_open_file_count: 2048,
         }
     }

@@ -3,6 +3,7 @@
 //! A scan of a fragmented file needs thousands of pieces of a segment, in no order. Reading the
 //! segment takes about as long as a thousand small disk requests.
 
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,6 +20,7 @@ const SMALL_PIECE_BYTES: u32 = 16 << 10;
 /// the cost if the rest is not needed.
 const BYTES_PER_READ: u64 = 48 << 10;
 const INTERVAL: Duration = Duration::from_millis(500);
+const LOAD_STEP_BYTES: usize = 2 << 20;
 
 #[derive(Default)]
 pub(crate) struct Readahead(Mutex<ReadCounts>);
@@ -37,11 +39,16 @@ impl Readahead {
         if read_count > 0
             && self.0.lock().add_reads(segment.sequence, read_count, length / BYTES_PER_READ)
         {
-            let file = file.clone();
-            let load = async move { file.load_ranges(&[(0, length as usize)]).await };
-            segment.disk.environment.spawn(load).detach();
+            segment.disk.environment.spawn(load_segment(file.clone(), length)).detach();
         }
     }
+}
+
+async fn load_segment(file: Arc<dyn File>, length: u64) -> io::Result<()> {
+    for offset in (0..length).step_by(LOAD_STEP_BYTES) {
+        file.load_ranges(&[(offset, LOAD_STEP_BYTES.min((length - offset) as usize))]).await?;
+    }
+    Ok(())
 }
 
 impl ReadCounts {

@@ -9,7 +9,7 @@ use bytes::{Bytes, BytesMut};
 use rustix::buffer::spare_capacity;
 use rustix::fs::{Advice, fadvise};
 use rustix::io::{ReadWriteFlags, retry_on_intr};
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 use super::file_system::run_system_call;
 
@@ -27,8 +27,30 @@ const MAX_READ_THREAD_COUNT: usize = 32;
 /// keeps every thread of its largest burst, and each accumulates about 1 MB of allocator pages.
 static READ_PERMITS: Semaphore = Semaphore::const_new(MAX_READ_THREAD_COUNT);
 
+/// Bounds the reads in the queue of one disk, behind which its writes and flushes wait.
+#[derive(Clone)]
+pub struct DiskReadLimit {
+    max_bytes: u32,
+    permits: Arc<Semaphore>,
+}
+
+impl DiskReadLimit {
+    pub fn new(max_bytes: u32) -> Self {
+        Self { max_bytes, permits: Arc::new(Semaphore::new(max_bytes as usize)) }
+    }
+}
+
+async fn acquire_permit<'a>(
+    limit: Option<&'a DiskReadLimit>,
+    ranges: &[(u64, usize)],
+) -> Option<SemaphorePermit<'a>> {
+    let cost: u64 = ranges.iter().map(|range| range.1 as u64 + MAX_PREFETCH_GAP_BYTES).sum();
+    limit?.permits.acquire_many(cost.min(limit?.max_bytes.into()) as u32).await.ok()
+}
+
 pub(super) async fn read_ranges(
     file: &Arc<fs::File>,
+    limit: Option<&DiskReadLimit>,
     ranges: &[(u64, usize)],
 ) -> io::Result<Vec<Bytes>> {
     let mut results = Vec::with_capacity(ranges.len());
@@ -40,6 +62,7 @@ pub(super) async fn read_ranges(
     }
     if results.len() < ranges.len() {
         let (file, remaining) = (file.clone(), ranges[results.len()..].to_vec());
+        let _permit = acquire_permit(limit, &remaining).await;
         // The allocator keeps pages of every size class for each thread that has used it,
         // about 9 MB if the blocking threads allocate the buffers.
         let buffers: Vec<_> = remaining.iter().map(|range| Vec::with_capacity(range.1)).collect();
@@ -55,10 +78,15 @@ pub(super) async fn read_ranges(
     Ok(results)
 }
 
-pub(super) async fn load_ranges(file: &Arc<fs::File>, ranges: &[(u64, usize)]) -> io::Result<()> {
+pub(super) async fn load_ranges(
+    file: &Arc<fs::File>,
+    limit: Option<&DiskReadLimit>,
+    ranges: &[(u64, usize)],
+) -> io::Result<()> {
     if list_probe_offsets(ranges).all(|offset| read_cached_bytes(file, offset, &mut [0])) {
         return Ok(());
     }
+    let _permit = acquire_permit(limit, ranges).await;
     let (file, ranges) = (file.clone(), ranges.to_vec());
     run_read(move || {
         prefetch_ranges(&file, &ranges);

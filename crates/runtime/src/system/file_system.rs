@@ -5,14 +5,14 @@ use std::io::{self, IoSlice};
 use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use rustix::io::retry_on_intr;
 
 use super::direct_write::{DirectWriter, WriteRing};
-use super::file_read;
+use super::file_read::{self, DiskReadLimit};
 use crate::{DiskSpace, File, FileMetadata, FileSystem, OpenMode};
 
 pub(super) async fn run_system_call<T: Send + 'static>(
@@ -42,7 +42,11 @@ impl FileSystem for LocalFileSystem {
         let mut options = fs::OpenOptions::new();
         options.read(true).write(true).create(mode == OpenMode::Create).mode(0o600);
         let file = run_on_path(path, move |path| options.open(path)).await?;
-        Ok(Arc::new(LocalFile(Arc::new(file), self.ring.clone().map(DirectWriter::new))))
+        Ok(Arc::new(LocalFile {
+            file: Arc::new(file),
+            direct_writer: self.ring.clone().map(DirectWriter::new),
+            read_limit: OnceLock::new(),
+        }))
     }
 
     async fn rename_file(&self, source: &Path, target: &Path) -> io::Result<()> {
@@ -97,14 +101,18 @@ fn sync_path(path: &Path) -> io::Result<()> {
     fs::File::open(path)?.sync_all()
 }
 
-struct LocalFile(Arc<fs::File>, Option<DirectWriter>);
+struct LocalFile {
+    file: Arc<fs::File>,
+    direct_writer: Option<DirectWriter>,
+    read_limit: OnceLock<DiskReadLimit>,
+}
 
 impl LocalFile {
     async fn run_on_file<T: Send + 'static>(
         &self,
         call: impl FnOnce(&fs::File) -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
-        let file = self.0.clone();
+        let file = self.file.clone();
         run_system_call(move || call(&file)).await
     }
 }
@@ -112,19 +120,20 @@ impl LocalFile {
 #[async_trait]
 impl File for LocalFile {
     async fn read_ranges(&self, ranges: &[(u64, usize)]) -> io::Result<Vec<Bytes>> {
-        file_read::read_ranges(&self.0, ranges).await
+        file_read::read_ranges(&self.file, self.read_limit.get(), ranges).await
     }
 
     async fn load_ranges(&self, ranges: &[(u64, usize)]) -> io::Result<()> {
-        file_read::load_ranges(&self.0, ranges).await
+        file_read::load_ranges(&self.file, self.read_limit.get(), ranges).await
     }
 
-    fn disable_readahead(&self) {
-        file_read::disable_readahead(&self.0);
+    fn set_read_limit(&self, limit: &DiskReadLimit) {
+        self.read_limit.get_or_init(|| limit.clone());
+        file_read::disable_readahead(&self.file);
     }
 
     fn get_descriptor(&self) -> Option<BorrowedFd<'_>> {
-        Some(self.0.as_fd())
+        Some(self.file.as_fd())
     }
 
     async fn write_at(&self, offset: u64, buffers: Vec<Bytes>) -> io::Result<()> {
@@ -144,8 +153,8 @@ impl File for LocalFile {
     }
 
     async fn write_direct_at(&self, offset: u64, buffers: Vec<Bytes>) -> io::Result<()> {
-        match &self.1 {
-            Some(writer) if writer.try_write(&self.0, offset, &buffers).await? => Ok(()),
+        match &self.direct_writer {
+            Some(writer) if writer.try_write(&self.file, offset, &buffers).await? => Ok(()),
             _ => self.write_and_sync_at(offset, buffers).await,
         }
     }
@@ -170,7 +179,7 @@ impl File for LocalFile {
     }
 
     fn try_lock(&self) -> io::Result<()> {
-        Ok(self.0.try_lock()?)
+        Ok(self.file.try_lock()?)
     }
 }
 
