@@ -5,7 +5,7 @@
 //! both polls for I/O and runs the tasks, and others join it while the queue has a delay. Sockets,
 //! timers and the blocking pool remain Tokio's. `journal/write-path.md` has the measurements.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::future::poll_fn;
 use std::num::NonZero;
 use std::sync::Arc;
@@ -13,7 +13,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Poll, Waker};
 use std::time::{Duration, Instant};
-use std::{io, mem, thread};
+use std::{io, iter, mem, thread};
 
 use async_task::Runnable;
 use futures::future::{BoxFuture, abortable};
@@ -32,8 +32,13 @@ const MONITOR_INTERVAL: Duration = Duration::from_millis(2);
 /// of sleeping. That costs up to one core, so it needs `MIN_BUSY_POLLING_THREAD_COUNT` threads.
 const BUSY_POLLING_TIMEOUT: Duration = Duration::from_micros(500);
 const MIN_BUSY_POLLING_THREAD_COUNT: usize = 16;
+/// Under a backlog, a worker takes or queues this many tasks at a time. The lock of the queue would
+/// otherwise limit a node to a few hundred thousand tasks a second.
+const MAX_BATCH_TASK_COUNT: usize = 16;
 
 thread_local! {
+    /// Present while this thread collects the tasks that it wakes, to queue them together.
+    static WOKEN_TASKS: RefCell<Option<Vec<QueuedTask>>> = const { RefCell::new(None) };
     /// Whether this thread runs a short task, and so is about to take the next one from the queue.
     static IS_RUNNING_SHORT_TASK: Cell<bool> = const { Cell::new(false) };
 }
@@ -98,7 +103,30 @@ struct State {
 struct QueuedTask {
     /// Its metadata says whether the task's last run was long.
     runnable: Runnable<Arc<AtomicBool>>,
+    was_long: bool,
     wake_time: Instant,
+}
+
+impl QueuedTask {
+    /// Returns whether the run was long, and its duration.
+    fn run(self, runtime: &Runtime) -> (bool, Duration) {
+        let (is_long, start_time) = (self.runnable.metadata().clone(), Instant::now());
+        IS_RUNNING_SHORT_TASK.set(!self.was_long);
+        // `block_on` provides Tokio's context, and the budget that makes a busy task yield.
+        runtime.handle().block_on(async { self.runnable.run() });
+        IS_RUNNING_SHORT_TASK.set(false);
+        let duration = start_time.elapsed();
+        is_long.store(duration > MAX_TASK_DELAY, Relaxed);
+        (duration > MAX_TASK_DELAY, duration)
+    }
+}
+
+impl State {
+    fn push_tasks(&mut self, tasks: impl IntoIterator<Item = QueuedTask>) {
+        for task @ QueuedTask { was_long, .. } in tasks {
+            self.queue.push_back(task, was_long);
+        }
+    }
 }
 
 impl Scheduler {
@@ -113,9 +141,19 @@ impl Scheduler {
     }
 
     fn queue_task(&self, runnable: Runnable<Arc<AtomicBool>>) {
-        let (wake_time, is_long) = (Instant::now(), runnable.metadata().load(Relaxed));
+        let was_long = runnable.metadata().load(Relaxed);
+        let mut task = Some(QueuedTask { runnable, was_long, wake_time: Instant::now() });
+        let mut earlier_tasks = Vec::new();
+        let _ = WOKEN_TASKS.try_with(|tasks| match &mut *tasks.borrow_mut() {
+            Some(tasks) if tasks.len() < MAX_BATCH_TASK_COUNT => tasks.extend(task.take()),
+            Some(tasks) => earlier_tasks.append(tasks),
+            None => {}
+        });
+        if task.is_none() {
+            return;
+        }
         let mut state = self.state.lock();
-        state.queue.push_back(QueuedTask { runnable, wake_time }, is_long);
+        state.push_tasks(earlier_tasks.into_iter().chain(task));
         if let Some(poller) = state.poller.take_if(|_| !IS_RUNNING_SHORT_TASK.get()) {
             drop(state);
             poller.wake();
@@ -132,7 +170,7 @@ impl Scheduler {
                 self.poll_events(&mut state);
             }
             if let Some(task) = state.queue.pop_front() {
-                self.run_task(&mut state, task.runnable);
+                self.run_tasks(&mut state, task);
             } else if state.last_poll_time.is_none() {
                 state.idle_workers.push(is_needed.clone());
                 is_needed.wait(&mut state);
@@ -144,16 +182,17 @@ impl Scheduler {
     /// Polls sockets and timers, and blocks until a task is queued.
     fn poll_events(&self, state: &mut MutexGuard<'_, State>) {
         state.last_poll_time = None;
+        if !state.queue.is_empty() || state.running_task_count > 1 {
+            self.poll_ready_events(state);
+        }
         if state.queue.is_empty() {
             self.wait_for_task(state);
-        } else {
-            self.poll_ready_events(state);
         }
         state.last_poll_time = Some(Instant::now());
     }
 
     fn poll_ready_events(&self, state: &mut MutexGuard<'_, State>) {
-        MutexGuard::unlocked(state, || self.runtime.block_on(tokio::task::yield_now()));
+        collect_woken_tasks(state, || self.runtime.block_on(tokio::task::yield_now()));
     }
 
     fn wait_for_task(&self, state: &mut MutexGuard<'_, State>) {
@@ -175,9 +214,9 @@ impl Scheduler {
         state.mean_idle_time = (state.mean_idle_time * 31 + start_time.elapsed()) / 32;
     }
 
-    fn run_task(&self, state: &mut MutexGuard<'_, State>, runnable: Runnable<Arc<AtomicBool>>) {
-        let is_long = runnable.metadata().clone();
-        let was_long = is_long.load(Relaxed);
+    /// Runs `task`, and this worker's share of any backlog of short tasks.
+    fn run_tasks(&self, state: &mut MutexGuard<'_, State>, task: QueuedTask) {
+        let was_long = task.was_long;
         state.running_task_count += 1;
         if !mem::replace(&mut state.has_started_task, true) {
             self.task_started.notify_one();
@@ -188,16 +227,18 @@ impl Scheduler {
         if is_work_delayed {
             wake_worker(state);
         }
-        let duration = MutexGuard::unlocked(state, || {
-            let start_time = Instant::now();
-            IS_RUNNING_SHORT_TASK.set(!was_long);
-            // `block_on` provides Tokio's context, and the budget that makes a busy task yield.
-            self.runtime.handle().block_on(async { runnable.run() });
-            IS_RUNNING_SHORT_TASK.set(false);
-            start_time.elapsed()
-        });
-        is_long.store(duration > MAX_TASK_DELAY, Relaxed);
-        state.queue.record_run(duration > MAX_TASK_DELAY, duration);
+        let share_count = state.queue.count_short_tasks() / (state.running_task_count + 3);
+        if was_long || share_count < 2 {
+            let (is_long, duration) = MutexGuard::unlocked(state, || task.run(&self.runtime));
+            state.queue.record_run(is_long, duration);
+        } else {
+            let others = state.queue.drain_short_tasks(share_count.min(MAX_BATCH_TASK_COUNT));
+            let tasks = Vec::from_iter(iter::once(task).chain(others));
+            let runs = tasks.into_iter().map(|task| task.run(&self.runtime));
+            for (is_long, duration) in collect_woken_tasks(state, || Vec::from_iter(runs)) {
+                state.queue.record_run(is_long, duration);
+            }
+        }
         state.running_task_count -= 1;
     }
 
@@ -219,6 +260,14 @@ impl Scheduler {
             }
         }
     }
+}
+
+/// Runs `job` without the lock, and queues the tasks that it wakes in batches.
+fn collect_woken_tasks<T>(state: &mut MutexGuard<'_, State>, job: impl FnOnce() -> T) -> T {
+    WOKEN_TASKS.set(Some(Vec::new()));
+    let output = MutexGuard::unlocked(state, job);
+    state.push_tasks(WOKEN_TASKS.take().unwrap_or_default());
+    output
 }
 
 fn wake_worker(state: &mut MutexGuard<'_, State>) {
@@ -263,6 +312,20 @@ mod tests {
                 let tasks =
                     (0..50).map(|byte| environment.spawn(transfer_byte(environment.clone(), byte)));
                 assert!(join_all(tasks).await.into_iter().map(Result::unwrap).eq(0..50));
+            });
+        }
+    }
+
+    #[test]
+    fn every_task_of_a_backlog_runs() {
+        for thread_count in [1, 4] {
+            run_test(thread_count, async |environment| {
+                let sum_in_tasks = async |environment: Environment| {
+                    let tasks = (0..50).map(|value| environment.spawn(async move { value }));
+                    join_all(tasks).await.iter().sum::<u32>()
+                };
+                let tasks = (0..500).map(|_| environment.spawn(sum_in_tasks(environment.clone())));
+                assert_eq!(join_all(tasks).await, [1225; 500]);
             });
         }
     }

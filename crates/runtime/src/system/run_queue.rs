@@ -39,6 +39,14 @@ impl<T> RunQueue<T> {
         }
     }
 
+    pub(super) fn count_short_tasks(&self) -> usize {
+        self.short_tasks.len()
+    }
+
+    pub(super) fn drain_short_tasks(&mut self, count: usize) -> impl Iterator<Item = T> {
+        self.short_tasks.drain(..count)
+    }
+
     /// Iterates over the oldest task of each class.
     pub(super) fn iter_oldest(&self) -> impl Iterator<Item = &T> {
         self.short_tasks.front().into_iter().chain(self.long_tasks.front())
