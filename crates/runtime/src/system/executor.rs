@@ -28,6 +28,8 @@ use crate::{AbortHandle, Environment};
 const MAX_TASK_DELAY: Duration = Duration::from_micros(150);
 /// A task that blocks its thread unexpectedly delays the others by about this long.
 const MONITOR_INTERVAL: Duration = Duration::from_millis(2);
+/// A busy pool never shrinks, and each of its threads holds about 1 MB. Reads take at most 32.
+const MAX_BLOCKING_THREAD_COUNT: usize = 56;
 /// While events are closer together than this on average, a worker polls for the next one instead
 /// of sleeping. That costs up to one core, so it needs `MIN_BUSY_POLLING_THREAD_COUNT` threads.
 const BUSY_POLLING_TIMEOUT: Duration = Duration::from_micros(500);
@@ -49,7 +51,10 @@ pub struct Executor(Arc<Scheduler>);
 impl Executor {
     pub fn start(thread_count: NonZero<usize>) -> io::Result<Self> {
         let scheduler = Arc::new(Scheduler {
-            runtime: Builder::new_current_thread().enable_all().build()?,
+            runtime: Builder::new_current_thread()
+                .max_blocking_threads(MAX_BLOCKING_THREAD_COUNT)
+                .enable_all()
+                .build()?,
             state: Mutex::new(State { last_poll_time: Some(Instant::now()), ..State::default() }),
             task_started: Condvar::new(),
             allows_busy_polling: thread_count.get() >= MIN_BUSY_POLLING_THREAD_COUNT,
