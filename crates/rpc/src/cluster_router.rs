@@ -35,6 +35,8 @@ struct Shared {
     seeds: Vec<Arc<str>>,
     map: watch::Sender<Arc<ClusterMap>>,
     leaders: RwLock<FxHashMap<GroupId, NodeId>>,
+    /// The time until which the leader of a group counts as overloaded.
+    overload_end_times: RwLock<FxHashMap<GroupId, Instant>>,
     relays: ChosenRelays,
     last_refresh_time: Mutex<Option<Instant>>,
     last_poll_time: Mutex<Instant>,
@@ -50,6 +52,7 @@ impl ClusterRouter {
             seeds: seeds.iter().map(|seed| seed.as_str().into()).collect(),
             map: watch::Sender::default(),
             leaders: RwLock::default(),
+            overload_end_times: RwLock::default(),
             relays: ChosenRelays::default(),
             last_refresh_time: Mutex::default(),
             last_poll_time: Mutex::new(Instant::now()),
@@ -131,6 +134,14 @@ impl ClusterRouter {
         if self.get_presumed_leader(group) != Some(leader) {
             self.0.leaders.write().insert(group, leader);
         }
+    }
+
+    pub(crate) fn record_overload(&self, group: GroupId, duration: Duration) {
+        self.0.overload_end_times.write().insert(group, Instant::now() + duration);
+    }
+
+    pub(crate) fn is_overloaded(&self, group: GroupId) -> bool {
+        self.0.overload_end_times.read().get(&group).is_some_and(|&time| Instant::now() < time)
     }
 
     /// Obtains a map from the seeds. Fails before `deadline` only if every seed rejects the

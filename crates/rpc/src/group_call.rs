@@ -19,6 +19,9 @@ const MIN_PROBE_DELAY: Duration = Duration::from_millis(120);
 /// The least delay before the next attempt when none is open.
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(2);
 const MAX_DELAY: Duration = Duration::from_secs(1);
+/// A leader that answers the first attempt this late is overloaded. Frequent probes would add to the
+/// load, so for as long again a call sends none before [`MAX_DELAY`].
+const OVERLOAD_LATENCY: Duration = Duration::from_millis(500);
 /// A call that has taken this long suspects that the members of the group have changed.
 const MAP_REFRESH_DELAY: Duration = Duration::from_secs(1);
 
@@ -115,6 +118,7 @@ impl<R: Request> GroupCall<'_, R> {
         let mut last_error = None;
         let mut is_redirected = false;
         self.try_presumed_leader();
+        let first_recipient = self.attempts.first().map(|&(node, _)| node);
         loop {
             let wake_time = self.deadline.min(Instant::now() + self.compute_delay());
             let Ok((node, result)) =
@@ -124,6 +128,9 @@ impl<R: Request> GroupCall<'_, R> {
                     return Err(last_error.unwrap_or_else(|| {
                         RpcError::Refused(format!("no member of group {} answered", self.group))
                     }));
+                }
+                if self.is_probe_premature() {
+                    continue;
                 }
                 is_redirected = false;
                 if self.change_failed_route() {
@@ -137,6 +144,12 @@ impl<R: Request> GroupCall<'_, R> {
             let error = match result {
                 Ok(response) => {
                     self.router.set_presumed_leader(self.group, node);
+                    let latency = self.start_time.elapsed();
+                    let is_long_poll = self.min_probe_delay == MAX_DELAY;
+                    let is_first_attempt = first_recipient == Some(node) && !self.was_interrupted;
+                    if latency >= OVERLOAD_LATENCY && is_first_attempt && !is_long_poll {
+                        self.router.record_overload(self.group, latency);
+                    }
                     return Ok(response);
                 }
                 Err(error) => error,
@@ -158,6 +171,12 @@ impl<R: Request> GroupCall<'_, R> {
             }
             last_error = Some(error);
         }
+    }
+
+    fn is_probe_premature(&self) -> bool {
+        !self.attempts.is_empty()
+            && self.start_time.elapsed() < MAX_DELAY
+            && self.router.is_overloaded(self.group)
     }
 
     fn abandon_attempts(&mut self) {
