@@ -107,6 +107,7 @@ impl PieceStore {
                     indexes.push(index);
                     reads.push(read);
                 }
+                tokio::task::consume_budget().await;
             }
             for (index, result) in indexes.into_iter().zip(read_spans(&self.catalog, &reads).await)
             {

@@ -55,10 +55,14 @@ pub(super) async fn read_ranges(
 ) -> io::Result<Vec<Bytes>> {
     let mut results = Vec::with_capacity(ranges.len());
     if ranges.iter().map(|(_, length)| length).sum::<usize>() <= MAX_INLINE_READ_BYTES {
-        results.extend(ranges.iter().map_while(|&(offset, length)| {
+        for &(offset, length) in ranges {
             let mut buffer = BytesMut::zeroed(length);
-            read_cached_bytes(file, offset, &mut buffer).then(|| buffer.freeze())
-        }));
+            if !read_cached_bytes(file, offset, &mut buffer) {
+                break;
+            }
+            results.push(buffer.freeze());
+            tokio::task::consume_budget().await;
+        }
     }
     if results.len() < ranges.len() {
         let (file, remaining) = (file.clone(), ranges[results.len()..].to_vec());

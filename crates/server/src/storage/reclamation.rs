@@ -17,6 +17,8 @@ use super::node::{QUERY_TIMEOUT, StorageNode};
 
 /// A piece that was reported unsettled is asked about once in this many rounds.
 const UNSETTLED_ROUND_COUNT: u64 = 4;
+/// Uploads and commits run between the steps, instead of waiting for the thread or the index lock.
+const DELETES_PER_STEP: usize = 64;
 
 /// Runs one reclaimer for each log group.
 pub async fn reclaim_pieces(node: Arc<StorageNode>) {
@@ -112,7 +114,7 @@ impl Reclaimer {
         let has_more = pages.iter().any(|page| page.pieces.len() >= MAX_PIECES_PER_QUERY);
         for ((storage_group, _), page) in request.cursors.into_iter().zip(pages) {
             let create_id = |(lease, sequence)| PieceId { group: request.group, lease, sequence };
-            self.node.store.delete_pieces(page.pieces.into_iter().map(create_id));
+            self.delete_pieces(page.pieces.into_iter().map(create_id).collect()).await;
             self.death_cursors.insert(storage_group, page.next_cursor);
             if page.has_gap {
                 self.begin_scan(storage_group);
@@ -132,12 +134,19 @@ impl Reclaimer {
                 let entries = pieces.iter().zip(&states);
                 entries.filter_map(move |(&piece, &state)| (state == expected).then_some(piece))
             };
-            self.node.store.delete_pieces(select_pieces(PieceState::Dead));
+            self.delete_pieces(select_pieces(PieceState::Dead).collect()).await;
             self.unsettled_pieces.extend(select_pieces(PieceState::Unsettled));
             self.due_pieces.truncate(self.due_pieces.len() - pieces.len());
         }
         self.due_pieces.shrink_to_fit();
         Ok(())
+    }
+
+    async fn delete_pieces(&self, pieces: Vec<PieceId>) {
+        for pieces in pieces.chunks(DELETES_PER_STEP) {
+            self.node.store.delete_pieces(pieces.iter().copied());
+            tokio::task::yield_now().await;
+        }
     }
 
     fn begin_scan(&mut self, storage_group: StorageGroupId) {

@@ -210,12 +210,12 @@ impl Synchronizer {
         peer: NodeId,
         mut pieces: Vec<PieceId>,
     ) -> Result<usize, RpcError> {
-        self.retain_missing_pieces(peer, &mut pieces);
+        self.retain_missing_pieces(peer, &mut pieces).await;
         let mut pieces = self.exclude_dead_pieces(pieces).await;
         let mut corrupt_count = 0;
         loop {
             let release = self.claim_released.notified();
-            self.retain_missing_pieces(peer, &mut pieces);
+            self.retain_missing_pieces(peer, &mut pieces).await;
             if pieces.is_empty() {
                 return Ok(corrupt_count);
             }
@@ -230,8 +230,11 @@ impl Synchronizer {
         }
     }
 
-    fn retain_missing_pieces(&self, peer: NodeId, pieces: &mut Vec<PieceId>) {
-        pieces.retain(|&piece| self.node.store.get_piece_info(piece).is_none());
+    async fn retain_missing_pieces(&self, peer: NodeId, pieces: &mut Vec<PieceId>) {
+        for piece in std::mem::take(pieces) {
+            pieces.extend(self.node.store.get_piece_info(piece).is_none().then_some(piece));
+            tokio::task::consume_budget().await;
+        }
         self.peers[&peer].lock().missing_count = pieces.len();
     }
 
