@@ -96,14 +96,12 @@ impl Writers {
             return completion(Err(error.into()));
         }
         let info = piece.compute_info();
-        let mut admission = self.admission.lock();
-        let result = match admission.admit_piece(info, &self.catalog) {
-            Ok(Some(queue)) => return drop(queue.sender.send(Job::Put(piece, completion))),
-            Ok(None) => Ok(()),
-            Err(error) => Err(error),
-        };
-        drop(admission);
-        completion(result);
+        // Sending may wake a thread, which takes too long to do under the lock.
+        let admission_result = self.admission.lock().admit_piece(info, &self.catalog);
+        match admission_result {
+            Ok(Some(sender)) => drop(sender.send(Job::Put(piece, completion))),
+            result => completion(result.map(drop)),
+        }
     }
 
     pub fn flush(&self) -> impl Future<Output = ()> + use<> {
@@ -123,7 +121,7 @@ impl Admission {
         &mut self,
         info: PieceInfo,
         catalog: &SharedCatalog,
-    ) -> Result<Option<&Queue>, RpcError> {
+    ) -> Result<Option<mpsc::UnboundedSender<Job>>, RpcError> {
         let id = info.id;
         let (stored_info, is_corrupt) = {
             let catalog = catalog.lock();
@@ -145,7 +143,7 @@ impl Admission {
         queue.queued_bytes += stored_bytes;
         queue.disk.consume_free_bytes(stored_bytes);
         self.pending_pieces.entry(id).or_insert((info, 0)).1 += 1;
-        Ok(Some(queue))
+        Ok(Some(queue.sender.clone()))
     }
 
     fn release_piece(&mut self, queue_index: usize, piece: &Piece) {
