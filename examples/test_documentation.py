@@ -1,0 +1,42 @@
+"""The introductory examples run as written, and the links between pages resolve."""
+
+import re
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+ROOT = Path(__file__).parents[1]
+
+
+def find_example(page, prefix):
+    blocks = re.findall(r"^```\w*\n(.*?)^```", (ROOT / page).read_text(), re.DOTALL | re.MULTILINE)
+    return next(block for block in blocks if block.startswith(prefix))
+
+
+def list_anchors(page):
+    headings = re.findall(r"^#+ (.*)", page.read_text(), re.MULTILINE)
+    return [re.sub(r"[^\w -]", "", heading).lower().replace(" ", "-") for heading in headings]
+
+
+def test_shell_example(private_cluster):
+    command = ["sh", "-ec", find_example("README.md", "piecelog create")]
+    output = subprocess.check_output(command, env=private_cluster.get_environment(), text=True)
+    assert output.endswith("1\n2\nfirst draft\n")
+
+
+@pytest.mark.parametrize("page", ["README.md", "docs/python.md"])
+def test_python_example(private_cluster, page):
+    script = find_example(page, "import ") + "assert snapshot.version == version == 1"
+    subprocess.run(
+        [sys.executable, "-c", script], env=private_cluster.get_environment(), check=True
+    )
+
+
+def test_links_resolve():
+    for page in [*ROOT.glob("*.md"), *ROOT.glob("docs/**/*.md"), *ROOT.glob("journal/*.md")]:
+        for path, anchor in re.findall(r"\]\(([^):#]*)(?:#([^)]*))?\)", page.read_text()):
+            target = page.parent / path if path else page
+            assert target.exists(), (page, path)
+            assert not anchor or anchor in list_anchors(target), (page, path, anchor)
