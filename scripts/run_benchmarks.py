@@ -10,14 +10,12 @@ import json
 import os
 import re
 import shlex
-import statistics
 import subprocess
 import sys
 import tempfile
 import time
 import urllib.request
 from dataclasses import dataclass
-from itertools import pairwise
 from pathlib import Path
 from typing import Any
 
@@ -26,10 +24,10 @@ from measure_steady_state import Cluster
 ONE_FILE = "forecast --files 1 --file-size 2GiB --hot-share 1 --readers 0 --orphan-rate 0 --rate 0"
 WORKLOADS = {
     "headline": "forecast --clients 256",
-    "small": f"{ONE_FILE} --write-size 4KiB --align 4KiB --clients 16 --depth 16",
-    "small-open": f"{ONE_FILE} --write-size 4KiB --align 4KiB --clients 256 --rate 65000",
+    "small": f"{ONE_FILE} --write-size 4KiB --align 4KiB --clients 8 --depth 44 --processes 8",
+    "small-open": f"{ONE_FILE} --write-size 4KiB --align 4KiB --processes 8 --rate 30000",
     "single": f"{ONE_FILE} --write-size 4KiB --align 4KiB --clients 1 --processes 1",
-    "unaligned": f"{ONE_FILE} --write-size 47008 --offsets interleaved --clients 8 --depth 4",
+    "unaligned": f"{ONE_FILE} --write-size 47008 --offsets interleaved --clients 8 --depth 6",
     "large": f"{ONE_FILE} --write-size 1MiB --align 1MiB --offsets sequential --clients 32",
     "commit": "commit",
     "commit-clients": "commit --clients 10000 --depth 1 --processes 8",
@@ -39,6 +37,7 @@ WORKLOADS = {
     "step": "step",
     "step-contiguous": "step --contiguous",
 }
+PUT_MIB = 1024
 SAMPLE_INTERVAL_SECONDS = 0.5
 # Lets the deletion of the previous cluster's files finish.
 SETTLING_SECONDS = 1
@@ -56,7 +55,7 @@ class Usage:
 
 def measure_usage(cluster: Cluster, process_ids: list[int]) -> Usage:
     written_bytes = cluster.collect_sample(0)["written_bytes"] * len(process_ids)
-    usage = Usage(time.monotonic(), 0, written_bytes)
+    usage = Usage(time.time(), 0, written_bytes)
     for process_id in process_ids:
         status = Path(f"/proc/{process_id}/stat").read_text().rpartition(")")[2].split()
         usage.cpu_seconds += (int(status[11]) + int(status[12])) / os.sysconf("SC_CLK_TCK")
@@ -92,6 +91,18 @@ def run_workload(cluster: Cluster, text: str) -> str:
         return format_result(json.load(output), samples) + format_server_latency(nodes)
 
 
+def run_put(cluster: Cluster) -> str:
+    """Uploads a cached local file with the `put` command."""
+    with tempfile.NamedTemporaryFile() as file:
+        file.writelines(os.urandom(2**20) for _ in range(PUT_MIB))
+        file.flush()
+        os.fsync(file)
+        start_time = time.monotonic()
+        command = cluster.build_client_command("put", file.name, "/put")
+        subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+        return f"{PUT_MIB / (time.monotonic() - start_time):.0f} MiB/s"
+
+
 def format_server_latency(nodes: list[dict[str, Any]]) -> str:
     """Returns the mean time in which the nodes answered each stage of a write."""
     metrics = ""
@@ -113,12 +124,12 @@ def format_server_latency(nodes: list[dict[str, Any]]) -> str:
 def format_result(report: dict[str, Any], samples: list[Usage]) -> str:
     kind = "write" if report["write_count"] else "read"
     rate, latency = report[f"{kind}s_per_second"], report[f"{kind}_latency_ms"]
-    # The measurement is the longest phase of a run, so the medians describe it.
+    start_time = report["start_unix_ms"] / 1000
+    end_time = start_time + report["duration_seconds"]
+    measured = [sample for sample in samples if start_time <= sample.time <= end_time]
+    start, *_, end = measured if len(measured) > 1 else samples
     core_count, disk_rate = (
-        statistics.median(
-            (getattr(end, counter) - getattr(start, counter)) / (end.time - start.time)
-            for start, end in pairwise(samples)
-        )
+        (getattr(end, counter) - getattr(start, counter)) / (end.time - start.time)
         for counter in ["cpu_seconds", "written_bytes"]
     )
     fields = [
@@ -139,7 +150,7 @@ def main() -> None:
     parser.add_argument("--binary", default="target/release/piecelog")
     parser.add_argument("--cluster", default="", help="further arguments of `piecelog cluster up`")
     parser.add_argument("--retention", default="2s", help="short, so that the data fits the disk")
-    parser.add_argument("workloads", nargs="+", help=", ".join(WORKLOADS))
+    parser.add_argument("workloads", nargs="+", help=", ".join([*WORKLOADS, "put"]))
     arguments = parser.parse_args()
     for text in arguments.workloads:
         with tempfile.TemporaryDirectory(prefix="piecelog-benchmark-") as directory:
@@ -148,7 +159,8 @@ def main() -> None:
             cluster.run_command("up", *options)
             try:
                 time.sleep(SETTLING_SECONDS)
-                print(f"{text}: {run_workload(cluster, text)}", flush=True)
+                result = run_put(cluster) if text == "put" else run_workload(cluster, text)
+                print(f"{text}: {result}", flush=True)
             finally:
                 cluster.run_command("down")
 
