@@ -4,11 +4,14 @@
 //! backlog therefore waits in the clients that cause it. There it needs no memory on nodes, causes
 //! no retries or hedges, and does not delay other clients.
 
+use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use piecelog_proto::{Result, format_error};
-use tokio::sync::Notify;
+use smallvec::SmallVec;
+use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout};
 
 /// Added to the size of each upload, for the work that does not depend on its size.
@@ -19,16 +22,12 @@ const INITIAL_LIMIT_BYTES: usize = 4 << 20;
 const MAX_LIMIT_BYTES: usize = 48 << 20;
 /// The limit shrinks when an upload takes this much longer than the fastest one.
 const MAX_QUEUEING_DELAY: Duration = Duration::from_millis(50);
-/// One more upload starts whenever none has ended for this long, because those in flight may be
+/// One more upload starts whenever none has started for this long, because those in flight may be
 /// waiting for an unavailable group.
 const STALL_TIMEOUT: Duration = Duration::from_millis(500);
 
-pub(crate) struct UploadWindow {
-    state: Mutex<State>,
-    /// Orders the waiting uploads. Only its holder waits for `upload_ended`.
-    queue: tokio::sync::Mutex<()>,
-    upload_ended: Notify,
-}
+#[derive(Clone)]
+pub(crate) struct UploadWindow(Arc<Mutex<State>>);
 
 struct State {
     /// An upload of any size may start while fewer bytes are in flight.
@@ -37,11 +36,14 @@ struct State {
     min_latency: Duration,
     /// Uploads that started before this time do not reflect the current limit.
     decrease_time: Instant,
+    /// The charge of each waiting upload, and the receiver of its permit.
+    waiters: VecDeque<(usize, oneshot::Sender<UploadPermit>)>,
+    last_start_time: Instant,
 }
 
 /// Counts as in flight until it is dropped.
-pub(crate) struct UploadPermit<'a> {
-    window: &'a UploadWindow,
+pub(crate) struct UploadPermit {
+    window: UploadWindow,
     byte_count: usize,
     start_time: Instant,
 }
@@ -53,8 +55,10 @@ impl UploadWindow {
             in_flight_bytes: 0,
             min_latency: Duration::MAX,
             decrease_time: Instant::now(),
+            waiters: VecDeque::new(),
+            last_start_time: Instant::now(),
         };
-        Self { state: Mutex::new(state), queue: Default::default(), upload_ended: Notify::new() }
+        Self(Arc::new(Mutex::new(state)))
     }
 
     /// Fails shortly before `deadline`. In a lasting overload, every upload would otherwise start
@@ -63,11 +67,9 @@ impl UploadWindow {
         &self,
         byte_count: usize,
         deadline: Instant,
-    ) -> Result<UploadPermit<'_>> {
+    ) -> Result<UploadPermit> {
         let charge_bytes = byte_count + OVERHEAD_BYTES;
-        if self.queue.try_lock().is_ok()
-            && let Some(permit) = self.try_acquire_permit(charge_bytes)
-        {
+        if let Some(permit) = self.try_acquire_permit(charge_bytes) {
             return Ok(permit);
         }
         let max_wait = (deadline - Instant::now()).mul_f64(0.9);
@@ -80,36 +82,57 @@ impl UploadWindow {
         })
     }
 
-    async fn wait_for_permit(&self, byte_count: usize) -> UploadPermit<'_> {
-        let _queue_guard = self.queue.lock().await;
+    async fn wait_for_permit(&self, byte_count: usize) -> UploadPermit {
+        let (sender, mut receiver) = oneshot::channel();
+        self.0.lock().waiters.push_back((byte_count, sender));
         loop {
-            if let Some(permit) = self.try_acquire_permit(byte_count) {
-                return permit;
-            }
-            if timeout(STALL_TIMEOUT, self.upload_ended.notified()).await.is_err() {
-                return self.create_permit(&mut self.state.lock(), byte_count);
+            self.admit_waiters(self.0.lock());
+            if let Ok(permit) = timeout(STALL_TIMEOUT, &mut receiver).await {
+                return permit.expect("a waiter is removed only with a permit");
             }
         }
     }
 
-    fn try_acquire_permit(&self, byte_count: usize) -> Option<UploadPermit<'_>> {
-        let mut state = self.state.lock();
-        (state.in_flight_bytes < state.limit_bytes)
+    /// Admits all waiters that fit at once, so that their requests share system calls.
+    fn admit_waiters(&self, mut state: MutexGuard<'_, State>) {
+        let mut admitted = SmallVec::<[_; 4]>::new();
+        while !state.waiters.is_empty()
+            && (state.has_capacity() || state.last_start_time.elapsed() >= STALL_TIMEOUT)
+            && let Some((byte_count, sender)) = state.waiters.pop_front()
+        {
+            if !sender.is_closed() {
+                admitted.push((sender, self.create_permit(&mut state, byte_count)));
+            }
+        }
+        drop(state);
+        admitted.into_iter().for_each(|(sender, permit)| drop(sender.send(permit)));
+    }
+
+    fn try_acquire_permit(&self, byte_count: usize) -> Option<UploadPermit> {
+        let mut state = self.0.lock();
+        (state.waiters.is_empty() && state.has_capacity())
             .then(|| self.create_permit(&mut state, byte_count))
     }
 
-    fn create_permit(&self, state: &mut State, byte_count: usize) -> UploadPermit<'_> {
+    fn create_permit(&self, state: &mut State, byte_count: usize) -> UploadPermit {
         state.in_flight_bytes += byte_count;
-        UploadPermit { window: self, byte_count, start_time: Instant::now() }
+        state.last_start_time = Instant::now();
+        UploadPermit { window: self.clone(), byte_count, start_time: state.last_start_time }
     }
 }
 
-impl UploadPermit<'_> {
+impl State {
+    fn has_capacity(&self) -> bool {
+        self.in_flight_bytes < self.limit_bytes
+    }
+}
+
+impl UploadPermit {
     /// Adjusts the limit to the latency of the upload.
     pub(crate) fn record_success(self) {
         let now = Instant::now();
         let latency = now - self.start_time;
-        let mut state = self.window.state.lock();
+        let mut state = self.window.0.lock();
         state.min_latency = state.min_latency.min(latency);
         if self.start_time < state.decrease_time {
             return;
@@ -128,15 +151,17 @@ impl UploadPermit<'_> {
     }
 }
 
-impl Drop for UploadPermit<'_> {
+impl Drop for UploadPermit {
     fn drop(&mut self) {
-        self.window.state.lock().in_flight_bytes -= self.byte_count;
-        self.window.upload_ended.notify_one();
+        let mut state = self.window.0.lock();
+        state.in_flight_bytes -= self.byte_count;
+        self.window.admit_waiters(state);
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use futures::FutureExt;
     use futures::future::join_all;
     use piecelog_proto::ErrorKind;
     use tokio::time::sleep_until;
@@ -174,6 +199,16 @@ mod tests {
             assert!(utilization > 0.95, "{utilization} at {round_trip:?}");
             assert!(max_delay < (MAX_QUEUEING_DELAY + round_trip) * 3 / 2, "{max_delay:?}");
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn waiters_are_admitted_without_waiting_for_each_other_to_run() {
+        let (window, deadline) = (UploadWindow::new(), Instant::now() + STALL_TIMEOUT);
+        let permit = window.acquire_permit(INITIAL_LIMIT_BYTES, deadline).await.unwrap();
+        let mut waiters = [1, 2].map(|length| Box::pin(window.acquire_permit(length, deadline)));
+        assert!(waiters.iter_mut().all(|waiter| waiter.now_or_never().is_none()));
+        drop(permit);
+        assert!(waiters.iter_mut().rev().all(|waiter| waiter.now_or_never().is_some()));
     }
 
     #[tokio::test(start_paused = true)]
