@@ -18,6 +18,7 @@ use piecelog_proto::{NodeId, Request, RpcError, codec};
 use piecelog_runtime::Stream;
 use rustc_hash::FxHashMap;
 use tokio::io::AsyncRead;
+use tokio::runtime::{Handle, RuntimeFlavor};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, Sleep};
 
@@ -33,7 +34,7 @@ const KEEPALIVE_TICK: Duration = Duration::from_secs(2);
 const IDLE_TICK_COUNT: u32 = 15;
 /// A connection fails after this many silent ticks that follow a sent frame.
 const TIMEOUT_TICK_COUNT: u32 = 5;
-/// After a response of this size, its caller runs first, while the data is in the CPU cache.
+/// On a single thread, the caller of a response this large runs next, while it is in the CPU cache.
 const LARGE_PAYLOAD_BYTES: usize = 256 << 10;
 
 type Response = Result<InboundFrame, RpcError>;
@@ -164,7 +165,7 @@ impl Connection {
             let frame = read_frame(&mut reader, MAX_FRAME_BYTES).await?;
             let is_large = frame.payload.len() >= LARGE_PAYLOAD_BYTES;
             self.deliver_response(frame);
-            if is_large {
+            if is_large && Handle::current().runtime_flavor() == RuntimeFlavor::CurrentThread {
                 tokio::task::yield_now().await;
             }
         }

@@ -86,8 +86,9 @@ impl SharedStream {
         Ok(())
     }
 
-    /// Yields after each part, so that a scan does not delay the requests of other connections.
+    /// Yields regularly, so that a scan does not delay the requests of other connections.
     async fn write_file_range(&self, mut range: FileRange) -> io::Result<()> {
+        let mut bytes_since_yield = 0;
         while range.length > 0 {
             let send = poll_fn(|context| match get_plain_socket(&**self.stream.lock()) {
                 Some(socket) => poll_send_file(socket, &range, context),
@@ -99,7 +100,11 @@ impl SharedStream {
             };
             range.offset += byte_count as u64;
             range.length -= byte_count;
-            tokio::task::yield_now().await;
+            bytes_since_yield += byte_count;
+            if bytes_since_yield >= 2 * COPY_BUFFER_BYTES || range.length == 0 {
+                bytes_since_yield = 0;
+                tokio::task::yield_now().await;
+            }
         }
         Ok(())
     }
