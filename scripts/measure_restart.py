@@ -91,6 +91,13 @@ def measure_replacement(cluster: Cluster) -> None:
     )
 
 
+def wait_for_pruning(cluster: Cluster) -> None:
+    sizes: list[int] = []
+    while len(sizes) < 8 or sizes[-1] != sizes[-8]:
+        sizes.append(query_cluster(cluster, "status")["space"]["retained_bytes"])
+        time.sleep(1)
+
+
 def measure_cluster(cluster: Cluster, write_count: int) -> None:
     fill_index(cluster, str(write_count))
     for _ in range(RESTART_COUNT):
@@ -98,7 +105,7 @@ def measure_cluster(cluster: Cluster, write_count: int) -> None:
         measure_restart("fragmented", cluster)
     measure_replacement(cluster)
     fill_index(cluster)
-    time.sleep(10)
+    wait_for_pruning(cluster)
     measure_restart("compacted", cluster)
 
 

@@ -247,6 +247,7 @@ fn a_bare_majority_resumes_once_the_status_is_fully_redundant_after_a_partition(
             file.append("data".into()).await.unwrap();
             sleep(Duration::from_millis(100)).await;
         }
+        assert!(!collect_cluster_status(client).await.is_fully_redundant());
         set_link_blocked(false);
         while !collect_cluster_status(client).await.is_fully_redundant() {
             sleep(Duration::from_millis(1)).await;

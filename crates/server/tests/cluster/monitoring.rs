@@ -8,10 +8,11 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::fixture::{TestCluster, run_cluster, wait_until_resolved};
 
-async fn fetch_page(cluster: &TestCluster, path: &str) -> String {
-    let mut stream = cluster.environment.network().connect("server-0.test:7001").await.unwrap();
+pub async fn fetch_page(cluster: &TestCluster, index: usize, path: &str) -> String {
+    let address = cluster.configs.nodes[index].metrics_address.as_ref().unwrap();
+    let mut stream = cluster.environment.network().connect(address).await.unwrap();
     stream
-        .write_all(format!("GET {path} HTTP/1.1\r\nHost: server-0.test\r\n\r\n").as_bytes())
+        .write_all(format!("GET {path} HTTP/1.1\r\nHost: {address}\r\n\r\n").as_bytes())
         .await
         .unwrap();
     stream.flush().await.unwrap();
@@ -30,7 +31,7 @@ fn metrics_count_uploads_and_cover_the_alert_rules() {
     run_cluster(3, async |cluster, client| {
         let file = client.create("/file", false).await.unwrap();
         let count_uploaded_bytes = async || {
-            let page = fetch_page(cluster, "/metrics").await;
+            let page = fetch_page(cluster, 0, "/metrics").await;
             let name = r#"piecelog_request_payload_bytes_total{method="UploadPiece"} "#;
             page.lines().find_map(|line| line.strip_prefix(name)?.parse::<u64>().ok()).unwrap()
         };
@@ -38,7 +39,7 @@ fn metrics_count_uploads_and_cover_the_alert_rules() {
         file.write(0, vec![1; 5000].into()).await.unwrap();
         assert_eq!(count_uploaded_bytes().await, initial_bytes + 5000);
 
-        let page = fetch_page(cluster, "/metrics").await;
+        let page = fetch_page(cluster, 0, "/metrics").await;
         let expected = list_metric_names(include_str!("../../../../deploy/alerts.yml"));
         assert!(!expected.is_empty());
         assert!(page.contains(r#"le="+Inf""#), "histogram_quantile needs an unbounded bucket");
@@ -49,16 +50,16 @@ fn metrics_count_uploads_and_cover_the_alert_rules() {
 #[test]
 fn a_node_without_a_majority_is_live_but_not_ready() {
     run_cluster(3, async |cluster, _| {
-        assert!(fetch_page(cluster, "/health/ready").await.starts_with("HTTP/1.1 200"));
-        assert!(fetch_page(cluster, "/other").await.starts_with("HTTP/1.1 404"));
+        assert!(fetch_page(cluster, 0, "/health/ready").await.starts_with("HTTP/1.1 200"));
+        assert!(fetch_page(cluster, 0, "/other").await.starts_with("HTTP/1.1 404"));
         (1..3).for_each(|index| cluster.cut_power(index));
         wait_until_resolved(async || {
-            let page = fetch_page(cluster, "/health/ready").await;
+            let page = fetch_page(cluster, 0, "/health/ready").await;
             let is_expected = page.starts_with("HTTP/1.1 503") && page.contains("has no leader");
             (!is_expected).then_some(page)
         })
         .await;
-        assert!(fetch_page(cluster, "/health/live").await.starts_with("HTTP/1.1 200"));
+        assert!(fetch_page(cluster, 0, "/health/live").await.starts_with("HTTP/1.1 200"));
         cluster.start_nodes(1..3).await;
     });
 }

@@ -2,64 +2,112 @@
 
 use std::time::Duration;
 
+use futures::future::join_all;
+use piecelog_client::File;
 use piecelog_proto::cluster::NodeRoles;
 use tokio::time::{Instant, sleep};
 
-use crate::fixture::{create_spec, run_unstarted};
+use crate::fixture::{TestCluster, create_spec, run_unstarted};
+use crate::monitoring::fetch_page;
 
 const LOG_NODE_COUNT: usize = 6;
-const IDLE_SECONDS: u64 = 5;
+const PHASE_SECONDS: usize = 5;
+const RECORD_BYTES: usize = 100;
 
-/// Prints the cost of starting a cluster and of replacing one node, and returns the bytes per
-/// second that each node of the idle cluster causes.
-fn measure_traffic(node_count: usize) -> u64 {
+/// Runs `phase` and prints its cost. Returns the bytes sent per node.
+async fn measure_phase(
+    name: &str,
+    cluster: &mut TestCluster,
+    phase: impl AsyncFnOnce(&mut TestCluster),
+) -> u64 {
+    let node_count = cluster.machines.len();
+    let (start_time, start_bytes) = (Instant::now(), cluster.simulation.network.count_sent_bytes());
+    phase(cluster).await;
+    let sent_bytes =
+        (cluster.simulation.network.count_sent_bytes() - start_bytes) / node_count as u64;
+    let duration = start_time.elapsed();
+    let pages =
+        (LOG_NODE_COUNT + 1..node_count).map(|index| fetch_page(cluster, index, "/metrics"));
+    let pages = join_all(pages).await;
+    let lines = pages.iter().flat_map(|page| page.lines());
+    let counts =
+        lines.filter_map(|line| line.strip_prefix("piecelog_connections ")?.parse::<usize>().ok());
+    let connection_count = counts.sum::<usize>() / pages.len();
+    println!(
+        "{node_count} nodes, {name}: {duration:.1?}; per node {sent_bytes} bytes, {connection_count} connections"
+    );
+    sent_bytes
+}
+
+/// Each client writes its record once a second. The last versions are then read and verified.
+async fn write_records(files: &[File], first_value: usize) {
+    let create_record = |index, second| vec![(first_value + index + second) as u8; RECORD_BYTES];
+    let writers = files.iter().enumerate().map(async |(index, file)| {
+        sleep(Duration::from_secs(1) * index as u32 / files.len() as u32).await;
+        for second in 1..=PHASE_SECONDS {
+            file.write((index * RECORD_BYTES) as u64, create_record(index, second).into())
+                .await
+                .unwrap();
+            sleep(Duration::from_secs((second < PHASE_SECONDS).into())).await;
+        }
+    });
+    join_all(writers).await;
+    let expected = (0..files.len()).flat_map(|index| create_record(index, PHASE_SECONDS));
+    assert!(files[0].read(0, u64::MAX).await.unwrap().data.into_iter().eq(expected));
+}
+
+/// Returns the bytes per node of the phases that must not grow, with as many clients as nodes.
+fn measure_traffic(node_count: usize) -> Vec<u64> {
     let mut spec = create_spec(node_count);
     for (index, node) in spec.nodes.iter_mut().enumerate() {
         node.roles = NodeRoles { log: index < LOG_NODE_COUNT, storage: index >= LOG_NODE_COUNT };
     }
-    let mut idle_rate = 0;
+    let (mut costs, mut files) = (Vec::new(), Vec::new());
+    let wait_for_phase = async || sleep(Duration::from_secs(PHASE_SECONDS as u64)).await;
     run_unstarted(1, spec, async |cluster| {
-        let network = cluster.simulation.network.clone();
-        let (mut start_time, mut start_bytes) = (Instant::now(), 0);
-        let mut finish_phase = |name: &str| {
-            let bytes_per_node = (network.count_sent_bytes() - start_bytes) / node_count as u64;
-            println!(
-                "{node_count} nodes, {name}: {:.1?}, {bytes_per_node} bytes per node",
-                start_time.elapsed()
-            );
-            (start_time, start_bytes) = (Instant::now(), network.count_sent_bytes());
-            bytes_per_node
+        let start_nodes = async |cluster: &mut TestCluster| {
+            cluster.start_nodes((0..node_count).rev()).await;
+            cluster.wait_until_ready().await;
         };
-        cluster.start_nodes((0..node_count).rev()).await;
+        measure_phase("start", cluster, start_nodes).await;
+        wait_for_phase().await;
         cluster.wait_until_ready().await;
-        finish_phase("start");
-        sleep(Duration::from_secs(IDLE_SECONDS)).await;
-        cluster.wait_until_ready().await;
-        finish_phase("rebalancing");
-        sleep(Duration::from_secs(IDLE_SECONDS)).await;
-        idle_rate = finish_phase("idle") / IDLE_SECONDS;
+        costs.push(measure_phase("idle", cluster, async |_| wait_for_phase().await).await);
 
-        let old_id = cluster.get_node_id(LOG_NODE_COUNT);
-        cluster.wipe_node(LOG_NODE_COUNT);
-        cluster.start_nodes([LOG_NODE_COUNT]).await;
-        cluster.wait_for_map(|map| !map.nodes.contains_key(&old_id)).await;
-        finish_phase("replacement");
+        let start_clients = async |cluster: &mut TestCluster| {
+            let open_file =
+                async |_| cluster.connect_client().await.create("/file", true).await.unwrap();
+            files = join_all((0..node_count).map(open_file)).await;
+        };
+        measure_phase("start of the clients", cluster, start_clients).await;
+        costs.push(measure_phase("load", cluster, async |_| write_records(&files, 0).await).await);
+
+        let replace_node = async |cluster: &mut TestCluster| {
+            let old_id = cluster.get_node_id(LOG_NODE_COUNT);
+            cluster.wipe_node(LOG_NODE_COUNT);
+            cluster.start_nodes([LOG_NODE_COUNT]).await;
+            write_records(&files, 100).await;
+            assert!(!cluster.get_map().nodes.contains_key(&old_id));
+        };
+        costs.push(measure_phase("load and a replacement", cluster, replace_node).await);
     });
-    idle_rate
+    costs
 }
 
 fn assert_linear_growth(small_count: usize, large_count: usize) {
-    let (small_rate, large_rate) = (measure_traffic(small_count), measure_traffic(large_count));
-    assert!(large_rate < small_rate * 3 / 2, "{small_rate} bytes per node grew to {large_rate}");
+    for (small, large) in measure_traffic(small_count).into_iter().zip(measure_traffic(large_count))
+    {
+        assert!(large < small * 3 / 2, "{small} bytes per node grew to {large}");
+    }
 }
 
 #[test]
-fn idle_traffic_per_node_is_constant_up_to_100_nodes() {
+fn traffic_per_node_is_constant_up_to_100_nodes() {
     assert_linear_growth(30, 100);
 }
 
 #[test]
-#[ignore = "takes minutes; it reproduces the figures in journal/cluster-map.md"]
-fn idle_traffic_per_node_is_constant_up_to_1000_nodes() {
+#[ignore = "takes minutes; it reproduces the figures in docs/scale.md"]
+fn traffic_per_node_is_constant_up_to_1000_nodes() {
     assert_linear_growth(300, 1000);
 }
