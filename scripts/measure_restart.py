@@ -12,6 +12,8 @@ import signal
 import subprocess
 import tempfile
 import time
+import tomllib
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -35,9 +37,19 @@ def query_cluster(cluster: Cluster, *arguments: str) -> Any:
     return json.loads(subprocess.run(command, check=False, stdout=subprocess.PIPE).stdout)
 
 
+def write_node_access(cluster: Cluster) -> Path:
+    """Writes a client configuration with the node token, which commits of images require."""
+    text = (cluster.directory / "client.toml").read_text()
+    node_config = tomllib.loads(Path(list_log_nodes(cluster)[0]["config_file"]).read_text())
+    path = cluster.directory / "node-access.toml"
+    path.touch(0o600)
+    path.write_text(text.replace(tomllib.loads(text)["token"], node_config["cluster"]["token"]))
+    return path
+
+
 def fill_index(cluster: Cluster, *arguments: str) -> None:
     program = Path(cluster.binary).parent / "examples" / "fill_index"
-    environment = os.environ | {"PIECELOG_CONFIG": str(cluster.directory / "client.toml")}
+    environment = os.environ | {"PIECELOG_CONFIG": str(write_node_access(cluster))}
     subprocess.run([program, PATH, *arguments], check=True, env=environment)
 
 
@@ -67,9 +79,11 @@ def measure_restart(label: str, cluster: Cluster) -> None:
     sizes = describe_sizes(nodes[0])
     kill_nodes(nodes)
     start_time = time.monotonic()
-    cluster.run_command("up")
-    version = query_cluster(cluster, "stat", PATH)["version"]
-    seconds = time.monotonic() - start_time
+    with ThreadPoolExecutor() as executor:
+        start = executor.submit(cluster.run_command, "up")
+        version = query_cluster(cluster, "stat", PATH)["version"]
+        seconds = time.monotonic() - start_time
+        start.result()
     assert version == expected["version"], f"version {version} differs from {expected}"
     print(f"{label}: version {version}, {sizes}, restart {seconds:.1f} s")
 
@@ -101,7 +115,9 @@ def wait_for_pruning(cluster: Cluster) -> None:
 def measure_cluster(cluster: Cluster, write_count: int) -> None:
     fill_index(cluster, str(write_count))
     for _ in range(RESTART_COUNT):
+        start_time = time.monotonic()
         fill_index(cluster, str(ROUND_WRITE_COUNT))
+        print(f"{ROUND_WRITE_COUNT / (time.monotonic() - start_time):.0f} commits/s")
         measure_restart("fragmented", cluster)
     measure_replacement(cluster)
     fill_index(cluster)
@@ -121,7 +137,6 @@ def main() -> None:
     with tempfile.TemporaryDirectory(prefix="piecelog-restart-") as directory:
         cluster = Cluster(arguments.binary, arguments.directory or Path(directory))
         try:
-            # At ten times the target rate, this retains as many versions as the default.
             cluster.run_command(
                 "up", "--nodes=6", f"--log-nodes={LOG_NODE_COUNT}", "--retention=6s"
             )

@@ -26,6 +26,7 @@ from measure_steady_state import Cluster
 
 Node = dict[str, Any]
 LOG_NODE_COUNT = 3
+SAMPLED_STORAGE_NODE_COUNT = 27
 REQUEST_COUNTER = re.compile(r'^piecelog_requests_total\{method="(\w+)"\} (\d+)$', re.MULTILINE)
 # Omits the methods that a node serves less often than this, per second.
 MIN_PRINTED_RATE = 0.1
@@ -145,6 +146,7 @@ def main() -> int:
             cluster.run_command("up", *options, "--retention=2s", "--history-size=0")
             print(f"{node_count} nodes started in {time.monotonic() - start_time:.1f} s")
             nodes = json.loads((cluster.directory / "cluster.json").read_text())["nodes"]
+            del nodes[LOG_NODE_COUNT:-SAMPLED_STORAGE_NODE_COUNT]
             measure_phase("idle", nodes, arguments.phase_seconds)
             run_probes(cluster, arguments.file_count)
             return measure_load(cluster, nodes, arguments)

@@ -29,6 +29,8 @@ use crate::versions::VersionLog;
 
 /// The cost of releasing a piece reference, in budget units.
 const RELEASE_UNITS: usize = 16;
+/// The cost of unpacking an entry and packing it again.
+const PACK_UNITS: usize = 2;
 
 /// Totals over the data entries that may be visible at the latest version.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -98,7 +100,9 @@ impl Block {
 
     /// Checks the entries of a restored block, and reports each of them to `on_entry`.
     pub fn has_valid_entries(&self, block_bytes: u32, mut on_entry: impl FnMut(&Entry)) -> bool {
+        let mut entry_count = 0;
         let mut check_entry = |entry: &Entry| {
+            entry_count += 1;
             on_entry(entry);
             entry.is_within_block(block_bytes) && entry.version <= self.last_version
         };
@@ -120,6 +124,7 @@ impl Block {
         }
         (usage, first_new_version) == (self.usage, self.first_new_version)
             && self.archive.iter().all(|hidden| check_entry(&hidden.entry))
+            && entry_count == self.entries.len() + self.archive.entry_count
     }
 
     /// Returns the version of the oldest entry that may be visible at the latest version.
@@ -149,14 +154,13 @@ impl Block {
 
     /// Adds an entry of the latest version. The caller has counted its piece reference.
     pub fn append_entry(&mut self, mut entry: Entry, version: Version, context: &Context) {
-        let entries = self.entries.unpack_items();
-        let previous = entries.last().filter(|_| self.last_version == version);
+        let previous = (self.last_version == version).then(|| self.entries.last()).flatten();
         (entry.version, entry.rank) = (version, previous.map_or(0, |previous| previous.rank + 1));
         self.usage.add_entry(&mut entry);
         self.is_analysis_forced |= entry.count_bytes() == context.options.block_bytes;
         (self.last_version, self.last_write_ms) = (version, context.clock.now_ms);
         self.first_new_version.get_or_insert(version);
-        entries.push(entry);
+        self.entries.push(entry);
     }
 
     /// Iterates, in no particular order, over a superset of the entries visible at `version`.
@@ -221,6 +225,11 @@ impl Block {
         let floor = versions.get_floor();
         if self.first_new_version.is_some_and(|version| version <= floor) {
             self.analyze_entries(context);
+            // The block has had too few writes for an analysis during a whole retention window.
+            if context.is_index_large() && self.first_new_version.is_none() {
+                self.entries.pack_items();
+                context.budget.consume_units(self.entries.len() * PACK_UNITS);
+            }
         }
         let oldest_hold = versions.find_hold(Version(0)..floor).unwrap_or(floor);
         let is_write_after_hold = |entry: &Entry| entry.version > oldest_hold && !entry.is_image();

@@ -103,6 +103,11 @@ impl Context {
         self.feature_level >= level
     }
 
+    /// Returns whether blocks that are rarely written should be packed.
+    pub fn is_index_large(&self) -> bool {
+        self.totals.entry_count > self.options.max_unpacked_entries && self.has_feature_level(1)
+    }
+
     /// Removes the first timer if it is due and the budget is not exhausted.
     pub fn pop_due_timer<T: Clone + Ord>(&mut self, timers: &mut OrdSet<(u64, T)>) -> Option<T> {
         if self.budget.is_exhausted() || timers.get_min()?.0 > self.clock.now_ms {

@@ -19,6 +19,8 @@ pub struct HistoryOptions {
     pub max_settled_ranges: usize,
     /// Writes fail with `NoSpace` while the estimated memory of the group exceeds this.
     pub max_index_bytes: u64,
+    /// A group with more entries also packs its fragmented blocks, which slows their reads.
+    pub max_unpacked_entries: u64,
     /// The most recent deaths that the queues of all storage groups together keep.
     pub death_queue_length: u64,
     /// The work of one `AdvanceClock` command, in units of about 25 ns. More than 32.
@@ -42,6 +44,7 @@ impl Default for HistoryOptions {
             max_results_per_lease: 1 << 18,
             max_settled_ranges: 1 << 20,
             max_index_bytes: 16 << 30,
+            max_unpacked_entries: 1 << 23,
             death_queue_length: 1 << 20,
             maintenance_budget: 8192,
             max_analysis_rows: 65_536,

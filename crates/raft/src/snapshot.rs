@@ -113,15 +113,14 @@ impl SnapshotDirectory {
     ) -> io::Result<SnapshotFile> {
         let file = self.create_partial_file(group).await?;
         let frame_bytes = self.frame_bytes;
-        let mut remaining: Option<SnapshotChunks> =
-            Some(Box::new([metadata.encode_header()].into_iter().chain(chunks)));
+        let start_encoding =
+            |chunks| self.environment.run_blocking(move || encode_next_frames(chunks, frame_bytes));
+        let mut encoding =
+            Some(start_encoding(Box::new([metadata.encode_header()].into_iter().chain(chunks))));
         let mut length = 0;
-        while let Some(chunks) = remaining {
-            let frames;
-            (frames, remaining) = self
-                .environment
-                .run_blocking(move || encode_next_frames(chunks, frame_bytes))
-                .await;
+        while let Some(task) = encoding {
+            let (frames, remaining) = task.await;
+            encoding = remaining.map(start_encoding);
             file.write_and_sync_at(length, vec![frames.clone()]).await?;
             length += frames.len() as u64;
         }
@@ -186,11 +185,17 @@ impl SnapshotDirectory {
             let message = format!("{:?} is malformed", metadata.membership);
             return Err(io::Error::new(io::ErrorKind::InvalidData, message));
         }
-        while let Some(chunk) = read_chunk(&*file, &mut offset).await? {
-            let restore = move || state.restore_chunk(&chunk).map(|()| state);
+        let mut next_chunk = read_chunk(&*file, &mut offset).await?;
+        while let Some(chunk) = next_chunk {
+            let restore =
+                self.environment.run_blocking(move || state.restore_chunk(&chunk).map(|()| state));
+            let end_offset = offset;
+            next_chunk = read_chunk(&*file, &mut offset).await?;
             // The checksum matches, so a copy from a peer would be rejected too.
-            state = self.environment.run_blocking(restore).await.map_err(|error| {
-                io::Error::other(format!("cannot decode the chunk before offset {offset}: {error}"))
+            state = restore.await.map_err(|error| {
+                io::Error::other(format!(
+                    "cannot decode the chunk before offset {end_offset}: {error}"
+                ))
             })?;
         }
         let validate = move || state.validate_snapshot().map(|()| state);

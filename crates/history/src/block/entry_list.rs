@@ -1,5 +1,5 @@
-//! A list of entries that can be *packed*: encoded as differences, in a tenth to a third of the
-//! memory. Reads decode it as they iterate, and a change unpacks it.
+//! A list of entries whose prefix can be *packed*: encoded as differences, in a tenth to a third of
+//! the memory. Reads decode it as they iterate, and any change but an append unpacks it.
 //!
 //! Packing is not replicated state. It affects no result, so replicas may differ in it.
 
@@ -7,7 +7,6 @@ use std::fmt;
 use std::marker::PhantomData;
 
 use bytes::Bytes;
-use either::Either;
 use piecelog_proto::{LeaseId, Sequence, StorageGroupId, Version};
 use serde::de::{DeserializeOwned, Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -18,6 +17,9 @@ use super::Entry;
 const MIN_PACKED_LENGTH: usize = 8;
 /// In a snapshot, a packed list has this in place of the length of an unpacked one.
 const PACKED_MARKER: usize = u32::MAX as usize;
+
+/// An upper bound of the size of one packed item.
+const MAX_ITEM_BYTES: usize = 96;
 
 /// An entry and its additional fields.
 pub(super) trait ListItem: Copy + Serialize + DeserializeOwned {
@@ -110,60 +112,70 @@ impl Delta {
 }
 
 #[derive(Clone, Debug)]
-pub(super) enum EntryList<T> {
-    Unpacked(Vec<T>),
-    Packed { len: u32, bytes: Bytes },
+pub(super) struct EntryList<T> {
+    packed_count: u32,
+    packed_bytes: Bytes,
+    /// The items after the packed ones.
+    items: Vec<T>,
 }
 
 impl<T> Default for EntryList<T> {
     fn default() -> Self {
-        Self::Unpacked(Vec::new())
+        Self { packed_count: 0, packed_bytes: Bytes::new(), items: Vec::new() }
     }
 }
 
 impl<T: ListItem> EntryList<T> {
     pub fn len(&self) -> usize {
-        match self {
-            Self::Unpacked(items) => items.len(),
-            Self::Packed { len, .. } => *len as usize,
-        }
+        self.packed_count as usize + self.items.len()
     }
 
     pub fn first(&self) -> Option<T> {
         self.iter().next()
     }
 
+    pub fn last(&self) -> Option<T> {
+        self.items.last().copied().or_else(|| self.iter_packed().last())
+    }
+
+    pub fn push(&mut self, item: T) {
+        self.items.push(item);
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = T> {
-        match self {
-            Self::Unpacked(items) => Either::Left(items.iter().copied()),
-            Self::Packed { len, bytes } => Either::Right(decode_items(bytes, *len)),
-        }
+        self.iter_packed().chain(self.items.iter().copied())
     }
 
     /// Iterates, in no particular order, over the items that satisfy `is_in_suffix`.
-    pub fn iter_suffix(&self, is_in_suffix: impl Fn(&T) -> bool) -> impl Iterator<Item = T> {
-        match self {
-            Self::Unpacked(items) => {
-                Either::Left(items.iter().rev().copied().take_while(is_in_suffix))
-            }
-            Self::Packed { .. } => Either::Right(self.iter().filter(is_in_suffix)),
-        }
+    pub fn iter_suffix(&self, is_in_suffix: impl Fn(&T) -> bool + Copy) -> impl Iterator<Item = T> {
+        let items = self.items.iter().rev().copied().take_while(is_in_suffix);
+        items.chain(self.iter_packed().filter(is_in_suffix))
+    }
+
+    /// Ends early if the bytes are malformed, which the validation of a snapshot detects.
+    fn iter_packed(&self) -> impl Iterator<Item = T> {
+        let mut decoder = postcard::Deserializer::from_bytes(&self.packed_bytes);
+        let mut entry = Entry::default();
+        (0..self.packed_count).map_while(move |_| {
+            let (delta, extra): (Delta, _) = Deserialize::deserialize(&mut decoder).ok()?;
+            entry = delta.apply_to(&entry);
+            Some(T::from_parts(entry, extra))
+        })
     }
 
     #[inline]
     pub fn unpack_items(&mut self) -> &mut Vec<T> {
-        if let Self::Packed { .. } = self {
+        if self.packed_count > 0 {
             *self = self.to_unpacked();
         }
-        let Self::Unpacked(items) = self else { unreachable!("the list has been unpacked") };
-        items
+        &mut self.items
     }
 
-    #[cold]
+    #[inline(never)]
     fn to_unpacked(&self) -> Self {
-        let mut items = Vec::with_capacity(self.len() + self.len() / 8);
+        let mut items = Vec::with_capacity(self.len());
         self.iter().for_each(|item| items.push(item));
-        Self::Unpacked(items)
+        Self { items, ..Self::default() }
     }
 
     pub fn pack_items(&mut self) {
@@ -172,38 +184,36 @@ impl<T: ListItem> EntryList<T> {
         }
     }
 
-    /// Returns `None` if the list is packed already or too short.
+    /// Returns `None` if the list is entirely packed or too short.
     pub fn to_packed(&self) -> Option<Self> {
-        let Self::Unpacked(items) = self else { return None };
-        (items.len() >= MIN_PACKED_LENGTH).then(|| {
-            let (mut bytes, mut previous) =
-                (Vec::with_capacity(24 * items.len()), Entry::default());
-            for (entry, extra) in items.iter().map(|item| item.into_parts()) {
-                let item = (Delta::new(&previous, entry), extra);
-                bytes = postcard::to_extend(&item, bytes).expect("an entry is serializable");
-                previous = entry;
+        if self.items.is_empty() || self.len() < MIN_PACKED_LENGTH {
+            return None;
+        }
+        let mut previous =
+            self.iter_packed().last().map_or_else(Entry::default, |item| item.into_parts().0);
+        let (mut bytes, mut length) = (self.packed_bytes.to_vec(), self.packed_bytes.len());
+        for (entry, extra) in self.items.iter().map(|item| item.into_parts()) {
+            if bytes.len() < length + MAX_ITEM_BYTES {
+                bytes.resize(length + MAX_ITEM_BYTES + 16 * self.items.len(), 0);
             }
-            Self::Packed { len: items.len() as u32, bytes: Bytes::copy_from_slice(&bytes) }
-        })
+            let encoded =
+                postcard::to_slice(&(Delta::new(&previous, entry), extra), &mut bytes[length..]);
+            length += encoded.expect("an item has at most MAX_ITEM_BYTES").len();
+            previous = entry;
+        }
+        let packed_bytes = Bytes::copy_from_slice(&bytes[..length]);
+        Some(Self { packed_count: self.len() as u32, packed_bytes, items: Vec::new() })
     }
-}
-
-fn decode_items<T: ListItem>(bytes: &[u8], len: u32) -> impl Iterator<Item = T> {
-    let (mut decoder, mut entry) = (postcard::Deserializer::from_bytes(bytes), Entry::default());
-    (0..len).map(move |_| {
-        let (delta, extra): (Delta, _) =
-            Deserialize::deserialize(&mut decoder).expect("a packed list has `len` items");
-        entry = delta.apply_to(&entry);
-        T::from_parts(entry, extra)
-    })
 }
 
 impl<T: ListItem> Serialize for EntryList<T> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        match self {
-            Self::Unpacked(items) => items.serialize(serializer),
-            Self::Packed { len, bytes } => (PACKED_MARKER, len, bytes).serialize(serializer),
+        if self.packed_count == 0 {
+            return self.items.serialize(serializer);
         }
+        let packed = self.to_packed();
+        let list = packed.as_ref().unwrap_or(self);
+        (PACKED_MARKER, list.packed_count, &list.packed_bytes).serialize(serializer)
     }
 }
 
@@ -229,14 +239,13 @@ impl<'de, T: ListItem> Visitor<'de> for ListVisitor<T> {
             let mut items: Vec<T> =
                 (0..len).map(|_| read_field(&mut fields)).collect::<Result<_, _>>()?;
             items.shrink_to_fit();
-            return Ok(EntryList::Unpacked(items));
+            return Ok(EntryList { items, ..EntryList::default() });
         }
-        let (len, bytes): (u32, Bytes) = read_field(&mut fields)?;
-        let mut decoder = postcard::Deserializer::from_bytes(&bytes);
-        for _ in 0..len {
-            <(Delta, T::Extra)>::deserialize(&mut decoder).map_err(A::Error::custom)?;
+        let (packed_count, packed_bytes) = read_field(&mut fields)?;
+        if (packed_count as usize) < MIN_PACKED_LENGTH {
+            return Err(A::Error::invalid_length(packed_count as usize, &self));
         }
-        Ok(EntryList::Packed { len, bytes })
+        Ok(EntryList { packed_count, packed_bytes, items: Vec::new() })
     }
 }
 

@@ -56,6 +56,7 @@ impl Scenario {
             block_bytes: 1 << rng.random_range(3..10),
             maintenance_budget: *[33, 200, 16_384].choose(&mut rng).unwrap(),
             max_plan_runs: *[1, 6, 8192].choose(&mut rng).unwrap(),
+            max_unpacked_entries: seed % 3 * 100,
             ..HistoryOptions::default()
         };
         if profile == Profile::LowLimits {

@@ -238,8 +238,9 @@ fn open_files_stay_usable_without_the_root_group() {
 fn a_bare_majority_resumes_once_the_status_is_fully_redundant_after_a_partition() {
     run_cluster(3, async |cluster, client| {
         let set_link_blocked = |is_blocked| {
-            cluster.simulation.network.set_link_blocked("node0", "node1", is_blocked);
-            cluster.simulation.network.set_link_blocked("node1", "node0", is_blocked);
+            let [first, second] = [0, 1].map(|index| cluster.machines[index].host());
+            cluster.simulation.network.set_link_blocked(first, second, is_blocked);
+            cluster.simulation.network.set_link_blocked(second, first, is_blocked);
         };
         let file = client.create("/file", false).await.unwrap();
         set_link_blocked(true);
