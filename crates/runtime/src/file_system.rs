@@ -95,12 +95,6 @@ pub trait File: Send + Sync {
         self.write_and_sync_at(offset, buffers).await
     }
 
-    /// Like [`File::write_and_sync_at`], but passes the data to the disk in small steps. That is
-    /// slower, and keeps the disk's queue short for other writers.
-    async fn write_in_steps_at(&self, offset: u64, buffers: Vec<Bytes>) -> io::Result<()> {
-        self.write_and_sync_at(offset, buffers).await
-    }
-
     /// Waits until any handle that has used [`File::write_direct_at`] is closed and its writes have
     /// ended. That can be later than the end of its process.
     async fn wait_for_direct_writer(&self) -> io::Result<()> {

@@ -18,8 +18,6 @@ pub enum Durability {
     Synced,
     /// Like `Synced`, but faster for a small batch, which may not be in the page cache afterwards.
     Direct,
-    /// Like `Synced`, but a large batch takes longer, and delays other writers of the disk less.
-    Stepwise,
     /// The batch becomes durable with the next synced one.
     Buffered,
 }
@@ -95,7 +93,6 @@ impl SegmentWriter {
             Durability::Direct if self.synced_offset == header.offset => {
                 self.file.write_direct_at(header.offset, buffers).await?;
             }
-            Durability::Stepwise => self.file.write_in_steps_at(header.offset, buffers).await?,
             _ => self.file.write_and_sync_at(header.offset, buffers).await?,
         }
         self.has_failed = false;

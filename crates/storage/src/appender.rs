@@ -59,8 +59,6 @@ impl OpenSegment {
 
 pub(crate) struct Appender {
     pub disk: Arc<Disk>,
-    /// How a batch is written unless it is one of many small ones.
-    pub durability: Durability,
     catalog: SharedCatalog,
     /// `None` for the cleaner, which creates segments on demand and may use the reserved files.
     spare_segment: Option<SpareSegment>,
@@ -74,14 +72,7 @@ impl Appender {
         catalog: SharedCatalog,
         spare_segment: Option<SpareSegment>,
     ) -> Self {
-        Self {
-            disk,
-            durability: Durability::Synced,
-            catalog,
-            spare_segment,
-            segment: None,
-            sealing_task: None,
-        }
+        Self { disk, catalog, spare_segment, segment: None, sealing_task: None }
     }
 
     /// Durably writes a prefix of `pieces` that is not empty. The caller must add the result to
@@ -117,7 +108,7 @@ impl Appender {
         segment.small_batch_count =
             if data_bytes > SMALL_BATCH_BYTES { 0 } else { segment.small_batch_count + 1 };
         let durability = if segment.small_batch_count < MIN_SMALL_BATCH_COUNT {
-            self.durability
+            Durability::Synced
         } else {
             self.extend_with_zeros(segment, data_bytes).await?;
             Durability::Direct

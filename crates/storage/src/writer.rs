@@ -9,7 +9,6 @@ use std::{io, iter};
 use parking_lot::Mutex;
 use piecelog_proto::{PieceId, RpcError, format_error};
 use piecelog_runtime::Task;
-use piecelog_segment::Durability;
 use rustc_hash::FxHashMap;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
@@ -147,20 +146,6 @@ impl Admission {
         Ok(Some(queue.sender.clone()))
     }
 
-    /// Large pieces are written in steps while small ones use the disk, unless they have a backlog.
-    fn select_durability(&self, queue_index: usize) -> Durability {
-        let Queue { disk, kind, queued_bytes, .. } = &self.queues[queue_index];
-        let has_small_pieces = |queue: &Queue| {
-            queue.kind == QueueKind::SmallPieces
-                && queue.queued_bytes > 0
-                && Arc::ptr_eq(&queue.disk, disk)
-        };
-        let is_stepwise = *kind == QueueKind::LargePieces
-            && *queued_bytes < 2 * disk.options.overflow_bytes
-            && self.queues.iter().any(has_small_pieces);
-        if is_stepwise { Durability::Stepwise } else { Durability::Synced }
-    }
-
     fn release_piece(&mut self, queue_index: usize, piece: &Piece) {
         self.queues[queue_index].queued_bytes -= compute_stored_bytes(piece.data.len() as u32);
         let (info, put_count) = self.pending_pieces.remove(&piece.id).expect("it was admitted");
@@ -235,7 +220,6 @@ impl Writer {
 
     /// Makes a prefix of `pieces` durable and visible, and returns its length.
     async fn commit_batch(&mut self, pieces: &[Piece]) -> io::Result<usize> {
-        self.appender.durability = self.admission.lock().select_durability(self.queue_index);
         let stored_pieces = self.appender.append_batch(pieces).await?;
         let byte_count = stored_pieces.iter().map(|piece| u64::from(piece.info.length)).sum();
         self.appender.disk.counters.put_bytes.fetch_add(byte_count, Relaxed);

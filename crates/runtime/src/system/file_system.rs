@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::io::{self, IoSlice};
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
+use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::Path;
 use std::sync::{Arc, OnceLock};
@@ -14,8 +14,6 @@ use rustix::io::retry_on_intr;
 use super::direct_write::{DirectWriter, WriteRing};
 use super::file_read::{self, DiskReadLimit};
 use crate::{DiskSpace, File, FileMetadata, FileSystem, OpenMode};
-
-const WRITE_STEP_BYTES: u64 = 256 << 10;
 
 pub(super) async fn run_system_call<T: Send + 'static>(
     call: impl FnOnce() -> io::Result<T> + Send + 'static,
@@ -161,14 +159,6 @@ impl File for LocalFile {
         }
     }
 
-    async fn write_in_steps_at(&self, offset: u64, buffers: Vec<Bytes>) -> io::Result<()> {
-        self.run_on_file(move |file| {
-            write_in_steps(file, offset, buffers)?;
-            file.sync_data()
-        })
-        .await
-    }
-
     async fn wait_for_direct_writer(&self) -> io::Result<()> {
         self.run_on_file(|file| file.lock_shared().and_then(|()| file.unlock())).await
     }
@@ -191,35 +181,6 @@ impl File for LocalFile {
     fn try_lock(&self) -> io::Result<()> {
         Ok(self.file.try_lock()?)
     }
-}
-
-/// Waits until the disk has received each step before it writes the next.
-fn write_in_steps(file: &fs::File, mut offset: u64, buffers: Vec<Bytes>) -> io::Result<()> {
-    let (mut step, mut end_offset) = (Vec::new(), offset);
-    for mut buffer in buffers {
-        while !buffer.is_empty() {
-            let length =
-                buffer.len().min((WRITE_STEP_BYTES - end_offset % WRITE_STEP_BYTES) as usize);
-            step.push(buffer.split_to(length));
-            end_offset += length as u64;
-            if end_offset.is_multiple_of(WRITE_STEP_BYTES) {
-                write_buffers(file, offset, &std::mem::take(&mut step))?;
-                write_back_range(file, offset, end_offset - offset)?;
-                offset = end_offset;
-            }
-        }
-    }
-    write_buffers(file, offset, &step)
-}
-
-/// Sends a range to the disk without making it durable. A later fdatasync does not report its error
-/// again.
-fn write_back_range(file: &fs::File, offset: u64, length: u64) -> io::Result<()> {
-    let flags = libc::SYNC_FILE_RANGE_WRITE | libc::SYNC_FILE_RANGE_WAIT_AFTER;
-    // SAFETY: The descriptor is open, and the call takes no pointer.
-    let result =
-        unsafe { libc::sync_file_range(file.as_raw_fd(), offset as _, length as _, flags) };
-    if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
 }
 
 fn write_buffers(file: &fs::File, mut offset: u64, buffers: &[Bytes]) -> io::Result<()> {
