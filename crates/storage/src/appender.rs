@@ -108,7 +108,7 @@ impl Appender {
         segment.small_batch_count =
             if data_bytes > SMALL_BATCH_BYTES { 0 } else { segment.small_batch_count + 1 };
         let durability = if segment.small_batch_count < MIN_SMALL_BATCH_COUNT {
-            Durability::Direct
+            Durability::Synced
         } else {
             self.extend_with_zeros(segment, data_bytes).await?;
             Durability::Direct
