@@ -32,5 +32,6 @@ Zeros double the bytes written into new files, so they start only after eight co
 most 16 KiB. A first version reacted to any small batch, and failed the test of write amplification. Their
 effect on throughput was not measured.
 
-Even without any thread handoff inside a node, the write takes more than 1.2 ms. Reaching the target needs
-fewer steps in sequence, not a faster runtime.
+Even without any thread handoff inside a node, the write took more than 1.2 ms, which suggested that the
+target needs fewer steps in sequence. That was wrong too: the remaining wakeups were in the kernel, and
+`write-path.md` removes them.

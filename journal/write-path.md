@@ -1,0 +1,81 @@
+# The write path under load
+
+## Problem
+
+Three nodes on one disk made 33,000 writes of 4 KiB a second at a p99 of 14 ms, for 180 µs of CPU each,
+and one write at a time took 1.5 ms. On tmpfs the same build reached only 71,000/s and 0.95 ms, so both
+the disk and the software had to get cheaper.
+
+Unless stated, figures are single runs of 3 to 6 s of `scripts/run_benchmarks.py` on 20 cores of an idle
+32-core AMD EPYC VM, with the variants behind environment variables in one binary. Repeated runs differ by
+about 5% in rate and 15% in p99, and machines by more, so compare only within a row.
+`docs/performance.md` has the alternating runs of all changes together.
+
+## Roofline
+
+The virtual disk serves one request at a time. Median µs per durable write, on a shared machine, with
+three writers of the given size and three of 4 KiB, each on its own file:
+
+| | 4 KiB | 64 KiB | 256 KiB | 1 MiB |
+|---|---|---|---|---|
+| Written blocks, buffered and fdatasync | 420 | 591 | 742 | 1,904 |
+| Written blocks, `O_DIRECT` and fdatasync | 370 | 662 | 768 | 1,611 |
+| Written blocks, `O_DIRECT` and `O_DSYNC` | 363 | | 796 | |
+| Growing file, buffered | | 1,239 | 1,451 | 3,216 |
+| Growing file, `O_DIRECT` | | 1,093 | 1,415 | 2,522 |
+
+The 4 KiB writers took almost as long as the large ones on written blocks. One writer alone took 125 to
+158 µs, and three 272 to 321 µs. Traces of the scheduler and the block layer showed two more costs:
+
+- **Waking a thread** costs the waker 25 µs and takes 50 to 80 µs. A write caused dozens of wakeups, four
+  of them in sequence for each fdatasync on the blocking pool.
+- **Growing files** needed 1.7 metadata writes per fdatasync, each a further round trip to the disk.
+
+## What was kept
+
+| Change | Workload | Without | With |
+|---|---|---|---|
+| An executor that wakes a thread only when tasks wait | `small`, 256 in flight | 33,600/s, p99 14.0 ms, 6.1 cores | 36,700/s, 10.2 ms, 5.7 cores |
+| | `single`, with io_uring | 1.26 ms | 1.16 ms |
+| `O_DIRECT` with `RWF_DSYNC` through io_uring, for the log and runs of small batches | `single` | 1.49 ms | 1.26 ms |
+| | `small` | 36,700/s | 39,500/s |
+| Both | `large` | 503 MiB/s, 6.1 cores | 682 MiB/s, 3.6 cores |
+| `fallocate` for new segments | `small` | 33,300/s | 40,500/s |
+| | `unaligned` | 5,770/s | 5,730/s |
+| Overflow writers from 4 MiB instead of 512 KiB | `unaligned`, recycled files | 7,560/s, 4.0 cores | 8,250/s, 2.8 cores |
+| Busy polling for up to 500 µs | `single` | 1.23 ms, 1.0 cores | 0.82 ms, 3.0 cores |
+| | `small`, 384 in flight | 53,000/s, 4.5 cores | 53,500/s, 4.4 cores |
+
+- The earlier trial of `O_DIRECT` (`baseline.md`) gained nothing because it still blocked a pool thread:
+  1.46 against 1.51 ms. Buffered writes through io_uring go to a kernel thread, and gained 6% on a shared
+  machine. Only the combination removes the wakeups.
+- A direct write can outlive a killed process, so recovery waits for a lock that the write's file holds.
+  The first version did that only for segments. A review found that zeros for a free file need it too.
+- Busy polling costs up to a core per node, so it needs 16 threads and frequent events. 100 µs gave 1.04 ms.
+- The overflow limit is 2 MiB, because one writer is too few while page allocation is slow (see below).
+- With fewer threads awake, a long task delays all others. Bulk deletes, comparisons and reads of many
+  fragments now yield: the time in reclamation steps above 0.7 ms fell from 560 to 80 ms in a 9 s run on a
+  shared machine. Its effect on the p99 was within the noise there.
+
+## What was rejected
+
+| Design | Result |
+|---|---|
+| Direct writes for all batches ("Write all piece batches up to 1 MiB directly") | 7% more `unaligned` writes and a 7 to 13% lower headline median at first, but up to 9% fewer `small` ones. Once compaction and cleaning read from the disk, the headline median at 5,000/s rose from 3.4 to 17 ms within 30 s. New data would also be cold for readers. |
+| One thread per node | `single` 1.10 against 1.16 ms, and 117 against 178 µs per write with Tokio's scheduler, but a node is limited to one core. The executor behaves like it under light load. A thread per core with its own shard of the store was not built: it multiplies the writers of one disk, as in the next row. |
+| Overlapping batches, as three writers from 128 KiB | 37,800 against 39,500/s, with 15% more CPU. Each further request slows all others on this disk. |
+| 2 or 16 Raft entries in flight instead of 4 | 50,200 and 51,900 against 48,800 to 53,000/s. |
+| "Allocate the pages of a new segment in the background" | 42,900 and 45,300 against 45,000 and 38,600/s while pages were slow to allocate, and otherwise a p99 about 2 ms higher for medium writes. |
+| "Write large pieces in steps while small ones use the disk" | Alternating every 2 s at 20,000 small writes/s on a shared machine, the median p99 was 14.7 against 18.3 ms with 128 KiB steps, but 7.9 against 6.9 ms with 256 KiB. |
+| CUBIC instead of BBR; no huge pages or no purging in the allocator; a quarter of the pruning budget | Within the noise. |
+
+Compaction was suspected of causing the tail of `small`. Without it the rate rises by 3 to 9%, and the p99
+stays the same.
+
+## Effects of the virtual machine
+
+- The host supplies memory on first use, at about 4.6 ms per MB. While the page cache grows into such
+  memory, `pwritev` takes longer than fdatasync: `small` made 38,800/s as the first run on a new machine,
+  and 49,700/s as the second.
+- With four files of 1 GiB, the headline workload at 5,000/s occupies about 20 GB. After 25 s the disk's
+  throughput fell from 900 to between 500 and 700 MiB/s on two machines, and writes queued for seconds.
