@@ -18,18 +18,17 @@ updates a second.
 
 ## Figures
 
-Simulated, with virtual time, 6 log nodes, no TLS and no client load. Bytes are all traffic between
-nodes, divided by the number of nodes.
+`docs/scale.md` has the traffic of 30 to 1,000 nodes. The start is quadratic in total, once, because
+every node must learn the whole map. So must every client: 12,000 of them fetch 2 GB from a cluster
+of 1,000 nodes. Partial maps for clients would remove that, and have not been built.
 
-```sh
-cargo test -p piecelog-server --test cluster scale:: -- --include-ignored --nocapture
-```
+With 300 node processes, a storage node had 430 descriptors under a light load. Each node ran a
+compaction worker, which fetches from all others. At most 256 nodes now run one. A limit of 32 would
+concentrate 400 MB/s of compaction on machines that can spare about 10 MB/s each.
 
-| Nodes | Start until all are ready | Bytes for the start | Idle bytes per second | Bytes while one node is replaced |
-|---|---|---|---|---|
-| 30 | 2.0 s | 62,000 | 3,570 | 11,900 in 1.6 s |
-| 100 | 2.4 s | 71,000 | 2,630 | 8,600 in 1.4 s |
-| 300 | 4.0 s | 172,000 | 2,430 | 5,200 in 0.7 s |
-| 1,000 | 9.2 s | 593,000 | 2,330 | 5,100 in 1.1 s |
+A benchmark against 1,000 nodes had once not finished. We suspected the map, but no request rate grows
+faster than the node count. An idle node takes 0.012 to 0.02 cores on these VMs. On 16 cores the
+cluster did not become ready within 60 s, and on 32 it did so in 8 s and served writes at a p99 of 7 ms.
 
-The start is quadratic in total, once, because every node must learn the whole map.
+12,000 clients took 30 s to start on 16 cores. Half of that was P-384 again, this time as the first
+key exchange group of the TLS provider. With X25519 they took 9 to 10 s.

@@ -86,7 +86,7 @@ Two defects of the proxy first looked like defects of the cluster:
 |---|---|---|
 | A leader with 400 ms of added delay kept its leadership, and writes took up to 1.66 s | Separate machines, at be15c8f | It hands leadership over |
 | A kill of all nodes 1.4 s after a wiped node rejoined left a bare majority waiting, although the status was healthy. The new node had not stored its peer's disk generation yet | `piecelog-faults run`, fault 25 of seed 13, at 4fc54a0 | Generations are stored at once, and count toward readiness |
-| The status was healthy 24 ms after a link between two nodes had been cut for 8.5 s. After a kill of all nodes, those two rightly waited for the third | `piecelog-faults run --disk-size 2GiB`, fault 36 of seed 12, at 3857bbd | Open: readiness ignores a voter that is silent to the node but runs |
+| The status was healthy 24 ms after a link between two nodes had been cut for 8.5 s. After a kill of all nodes, those two rightly waited for the third | `piecelog-faults run --disk-size 2GiB`, fault 36 of seed 12, at 3857bbd | Full redundancy requires every voter to know the generations of the others. Readiness still ignores a silent voter |
 | A restarted local node found its port taken, on machines whose ephemeral ports start at 16384 | `piecelog-faults run` | Local clusters use lower ports |
 
 ## Thirty minutes on separate machines
@@ -115,7 +115,10 @@ subtracted one straight line per clock, and so is 20 times as strict between clo
 clock compare exactly in both.
 
 The longest writes came when one machine lost power for 22 s within a second of another's
-replacement, and was then paused for 10 s. The groups with both had to wait.
+replacement, and was then paused for 10 s. The groups with both had no majority. In the simulator, we
+cut the second machine's power at 100 ms steps after the empty one started. Writes stalled only while
+the empty node was not yet a voter, which took 0.4 to 0.6 s, and resumed within 0.9 s of the second
+machine's return. Until then the survivor cannot know what the other two had committed.
 
 A second run, at 174ad25 with the same settings, measured the clock offsets directly, by a UDP exchange
 every 10 s. That gave 151 ms and 25.6 µs per second for the first machine, which continues the first
