@@ -32,18 +32,25 @@ impl CallerBuffers {
         self.buffers.iter().map(|buffer| buffer.len as u64).fold(0, u64::saturating_add)
     }
 
-    /// Reads exactly the next `length` bytes.
-    pub(crate) async fn read_bytes(&mut self, length: usize) -> io::Result<Vec<u8>> {
+    pub(crate) fn skip_bytes(&mut self, length: usize) {
+        self.take_prefix(length);
+    }
+
+    /// Starts to read exactly the next `length` bytes.
+    pub(crate) fn read_bytes(
+        &mut self,
+        length: usize,
+    ) -> impl Future<Output = io::Result<Vec<u8>>> + use<> {
         let (thread_id, sources) = (Pid::from_raw(self.thread_id as i32), self.take_prefix(length));
         // The read can wait for a page fault, which this process may have to serve.
-        spawn_blocking(move || {
+        let task = spawn_blocking(move || {
             let mut data = vec![0; length];
             if process_vm_readv(thread_id, &mut [IoSliceMut::new(&mut data)], &sources)? < length {
                 return Err(io::Error::from_raw_os_error(libc::EFAULT));
             }
             Ok(data)
-        })
-        .await?
+        });
+        async { task.await? }
     }
 
     fn take_prefix(&mut self, mut length: usize) -> Vec<RemoteIoVec> {

@@ -10,7 +10,7 @@ use std::pin::pin;
 use bytes::Bytes;
 use fuser::Errno;
 use futures::future::OptionFuture;
-use futures::{Stream, TryStreamExt, stream};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use piecelog_client::{ByteRange, File, TransactionMode, VersionSelector, WriteRange};
 use rustc_hash::FxHashMap;
@@ -22,6 +22,11 @@ use crate::error::{Result, convert_error};
 use crate::mount::MountOptions;
 use crate::prefetch::concatenate_chunks;
 use crate::system_call::{MAX_REQUEST_BYTES, SystemCall, inspect_call};
+
+/// The number of chunks of one call that are copied from the caller's memory at a time.
+const MAX_CONCURRENT_COPIES: usize = 4;
+/// This much of the first request is compared with the caller's memory.
+const OVERLAP_BYTES: usize = 4096;
 
 /// One write request from the kernel.
 pub(crate) struct WritePart {
@@ -163,7 +168,7 @@ impl Writer {
             ByteRange::from_offset(part.offset, call.byte_count).map_err(|_| Errno::EFBIG)?;
         let is_append = part.is_append || call.is_append;
         let mode = if is_append { TransactionMode::Append } else { TransactionMode::Write };
-        let mut chunks = pin!(read_call_data(call.buffers, range, part.data));
+        let mut chunks = pin!(read_call_data(call.buffers, range, part.data).await?);
         if let Some(batch) = &self.batch {
             let chunks = chunks.try_collect().await?;
             batch.lock().await.add_call(file, mode, chunks).await?;
@@ -185,21 +190,19 @@ impl Writer {
 }
 
 /// Streams the offset and the data of each chunk of a call that writes `range`.
-fn read_call_data(
-    buffers: CallerBuffers,
+async fn read_call_data(
+    mut buffers: CallerBuffers,
     range: ByteRange,
     first_part: Bytes,
-) -> impl Stream<Item = Result<(u64, Bytes)>> {
-    let state = (buffers, range, first_part);
-    stream::try_unfold(state, async |(mut buffers, range, known_prefix)| {
-        if range.is_empty() {
-            return Ok(None);
-        }
-        let length = range.len().min(MAX_REQUEST_BYTES.into());
-        let data = complete_chunk(&mut buffers, known_prefix, length as usize).await?;
-        let remainder = ByteRange::new(range.start + length, range.end);
-        Ok(Some(((range.start, data), (buffers, remainder, Bytes::new()))))
-    })
+) -> Result<impl Stream<Item = Result<(u64, Bytes)>>> {
+    let get_length = move |offset: u64| (range.end - offset).min(MAX_REQUEST_BYTES.into()) as usize;
+    let first_chunk = complete_chunk(&mut buffers, first_part, get_length(range.start)).await?;
+    let offsets = (range.start..range.end).step_by(MAX_REQUEST_BYTES as usize).skip(1);
+    let reads = stream::iter(offsets).map(move |offset| {
+        let read = buffers.read_bytes(get_length(offset));
+        async move { Ok((offset, read.await?.into())) }
+    });
+    Ok(stream::iter([Ok((range.start, first_chunk))]).chain(reads.buffered(MAX_CONCURRENT_COPIES)))
 }
 
 /// Returns the next `length` bytes of `buffers`, of which the kernel has sent `known_prefix`.
@@ -211,10 +214,13 @@ async fn complete_chunk(
     if buffers.count_bytes() <= known_prefix.len() as u64 {
         return Ok(known_prefix);
     }
-    let data = buffers.read_bytes(length).await?;
-    if !data.starts_with(&known_prefix) {
+    let (skipped, overlap) =
+        known_prefix.split_at(known_prefix.len().saturating_sub(OVERLAP_BYTES));
+    buffers.skip_bytes(skipped.len());
+    let data = buffers.read_bytes(length - skipped.len()).await?;
+    if !data.starts_with(overlap) {
         tracing::error!("refusing a write whose buffer differs from its first request");
         return Err(Errno::EIO);
     }
-    Ok(data.into())
+    Ok([skipped, &data].concat().into())
 }

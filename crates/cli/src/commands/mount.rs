@@ -4,11 +4,14 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use clap::Args;
-use piecelog_client::{Client, Environment, load_config};
+use piecelog_client::{Client, ClientOptions, Environment, load_config};
 use piecelog_fuse::{MountOptions, serve_mount};
 
 use crate::arguments::GlobalOptions;
 use crate::process::{listen_for_termination, run_service};
+
+/// One mount serves a whole machine, so a write may buffer more than in a client library.
+const MAX_CONCURRENT_UPLOADS: usize = 48;
 
 #[derive(Args)]
 pub struct MountCommand {
@@ -38,7 +41,11 @@ impl MountCommand {
         let access = load_config(options.config.as_deref())?;
         run_service(async {
             let environment = Environment::from_current_runtime();
-            let client = Client::connect(environment, access, options.get_client_options()).await?;
+            let client_options = ClientOptions {
+                max_concurrent_uploads: MAX_CONCURRENT_UPLOADS,
+                ..options.get_client_options()
+            };
+            let client = Client::connect(environment, access, client_options).await?;
             let termination = listen_for_termination()?;
             let result = serve_mount(client.clone(), &directory, mount_options, termination).await;
             client.close().await;
