@@ -21,7 +21,7 @@ versions.
 | Read: native, mount | 611, 885 | 925, 793 | 1,865, 871 |
 | Write: native, mount | 228, 202 | 483, 514 | 705, 669 |
 
-Very large reads reach only 47% of the native client. The reading thread is saturated by page cache
+Very large reads at first reached only 47% of the native client. The reading thread is saturated by page cache
 work: on a shared machine, `dd` got 1.0-1.2 GB/s, and 1.5-1.8 GB/s with `O_DIRECT`.
 
 Direct I/O for all readers needs `FUSE_DIRECT_IO_ALLOW_MMAP` to keep `mmap` working. That flag
@@ -37,7 +37,7 @@ alternating rounds on a shared machine:
 |---|---|---|---|
 | Free the pages of a closed snapshot in the background | 1,084 | 986 | Kept. With 16 MiB calls: 1,069 against 812 |
 | Kernel readahead of 4 or 16 MiB instead of 1 | 885, 926 | 926 | No gain |
-| Readahead from 1 or 4 other threads (`posix_fadvise`) | 872, 966 | 1,084 | No gain |
+| Readahead from two helper threads, on a duplicate of the caller's descriptor | 2,581, 2,127, 1,884 | 1,547, 1,526, 1,282 | Kept. A first trial under heavy load showed no gain, and nearly ended the idea |
 | `O_DIRECT` | 1,122 | 1,084 | Left to the caller |
 | `FUSE_NOTIFY_STORE` from parallel threads | None | | The reader and a storing thread both waited for page locks forever, in the first run. Reverted: "Store prefetched chunks in the page cache of the reader" |
 
@@ -60,6 +60,15 @@ failure of a later part as a short write of the earlier ones (`fuse_direct_io`),
 2 MiB of which nothing was stored. The first part now stores the whole call from the caller's memory
 (`process_vm_readv`), and the later parts are only acknowledged. Reads of the latest version had the
 same fault, and the next read then continued in another version, so their first part fetches everything.
+
+The kernel still copies the later parts of a write, now after the commit, at about 0.6 ms per MiB. That
+is the remaining gap to the native client. MB/s, median of five alternating rounds:
+
+| Change | Call | Before | After |
+|---|---|---|---|
+| Compare 4 KiB of the first part with the caller's memory, instead of reading it again | 1 MiB | 137 | 178 |
+| Copy four chunks at a time | 256 MiB | 487 | 449 (no gain by itself) |
+| Then upload 48 pieces at a time instead of 16, two runs | 256 MiB | 396, 496 | 423, 522 |
 
 ## Sizes that the kernel does not refresh
 

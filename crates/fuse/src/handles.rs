@@ -19,6 +19,7 @@ use crate::error::{Result, convert_error};
 use crate::holds::Hold;
 use crate::mount::Mount;
 use crate::nodes::Node;
+use crate::parallel_readahead::ParallelReadahead;
 use crate::prefetch::Prefetcher;
 use crate::system_call::is_splicing;
 use crate::writer::Writer;
@@ -53,6 +54,7 @@ pub(crate) struct OpenFile {
     /// The last lease that was known, at the time of the open, to have ended with locks held.
     pub(crate) last_lost_lease: Option<LeaseId>,
     access: Access,
+    readahead: ParallelReadahead,
     _hold: Hold,
 }
 
@@ -98,7 +100,15 @@ impl OpenFile {
         length: u64,
     ) -> Result<Bytes> {
         match &self.access {
-            Access::Snapshot(prefetcher, _) => prefetcher.read_range(offset, length).await,
+            Access::Snapshot(prefetcher, _) if is_direct => {
+                prefetcher.read_range(offset, length).await
+            }
+            Access::Snapshot(prefetcher, _) => {
+                let range = ByteRange::new(offset, offset + length);
+                self.readahead
+                    .serve_request(thread_id, range, prefetcher.read_range(offset, length))
+                    .await
+            }
             Access::Latest(writer) if is_direct => {
                 writer.read_part(&self.file, thread_id, offset, length).await
             }
@@ -154,7 +164,13 @@ impl Mount {
             (file, Access::Latest(Box::new(Writer::new(self.options))))
         };
         let last_lost_lease = self.locks.find_last_lost_lease(key);
-        let file = Arc::new(OpenFile { file, last_lost_lease, access, _hold: hold });
+        let file = Arc::new(OpenFile {
+            file,
+            last_lost_lease,
+            access,
+            readahead: ParallelReadahead::default(),
+            _hold: hold,
+        });
         node.open_file = Arc::downgrade(first_open.as_ref().unwrap_or(&file));
 
         // Direct I/O also makes the kernel refuse shared mappings. Writing back their whole pages

@@ -19,6 +19,7 @@ mod lookup_retries;
 mod mount;
 mod namespace;
 mod nodes;
+mod parallel_readahead;
 mod prefetch;
 mod session;
 mod system_call;

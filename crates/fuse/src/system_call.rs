@@ -4,6 +4,7 @@
 //! none as the last. The calling thread is blocked meanwhile, so `/proc/TID/syscall` shows its
 //! arguments. Reading that file needs the permission to trace the thread.
 
+use std::os::fd::RawFd;
 use std::time::Duration;
 use std::{fs, io};
 
@@ -78,9 +79,19 @@ pub(crate) async fn is_splicing(thread_id: u32) -> bool {
     read_arguments(thread_id).await.is_ok_and(|(number, _)| SPLICE_CALLS.contains(&number))
 }
 
+/// Returns the descriptor and the length if `thread_id` is blocked in `read` or `pread` right now.
+pub(crate) fn find_blocked_read(thread_id: u32) -> Option<(RawFd, u64)> {
+    let (number, [descriptor, _, length, ..]) = parse_arguments(&read_call_line(thread_id).ok()?)?;
+    matches!(number, libc::SYS_read | libc::SYS_pread64).then_some((descriptor as RawFd, length))
+}
+
+fn read_call_line(thread_id: u32) -> io::Result<String> {
+    fs::read_to_string(format!("/proc/{thread_id}/syscall"))
+}
+
 async fn read_arguments(thread_id: u32) -> io::Result<(libc::c_long, [u64; 6])> {
     for poll_index in 0..MAX_POLL_COUNT {
-        let line = fs::read_to_string(format!("/proc/{thread_id}/syscall"))?;
+        let line = read_call_line(thread_id)?;
         if !line.starts_with("running") {
             return parse_arguments(&line)
                 .ok_or_else(|| io::Error::other("the caller is in no system call"));

@@ -1,15 +1,19 @@
 """Each write call is one version, and each reader sees one version."""
 
+import contextlib
 import errno
 import fcntl
 import mmap
 import os
 import random
+import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import numpy as np
 import pytest
+from cluster_fixtures import wait_until
 
 MIB = 1 << 20
 WITHOUT_PTRACE = ["setpriv", "--bounding-set=-sys_ptrace"]
@@ -225,3 +229,32 @@ def test_outage_does_not_shorten_a_read_of_the_latest_version(start_mount, priva
         byte_count = read.result()
         private_cluster.start()
     assert byte_count == len(data) and buffer == data
+
+
+def test_very_large_read_of_a_snapshot_returns_its_version(path, file):
+    data = random.Random(1).randbytes(80 * MIB + 3)
+    file.write(0, data)
+    with path.open("rb", buffering=0) as stream:
+        file.truncate(0)
+        assert os.pread(stream.fileno(), 40 * MIB, 30 * MIB + 1) == data[30 * MIB + 1 :][: 40 * MIB]
+        assert stream.read(100 * MIB) == data
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only the readahead of root uses helper threads")
+def test_killed_mount_exits_during_a_very_large_read(cluster, file, tmp_path):
+    def is_holding_the_file():
+        with contextlib.suppress(OSError):
+            descriptors = Path(f"/proc/{mount.pid}/task").glob("*/fd/*")
+            return any("grid" in os.readlink(descriptor) for descriptor in descriptors)
+
+    file.truncate(1 << 40)
+    mount = subprocess.Popen(["piecelog", "mount", tmp_path], env=cluster.get_environment())
+    try:
+        wait_until(tmp_path.is_mount)
+        reader = subprocess.Popen(["dd", f"if={tmp_path}{file.path}", "of=/dev/null", "bs=256M"])
+        wait_until(is_holding_the_file)
+        mount.kill()
+        assert mount.wait(60) != 0 and reader.wait(60) != 0
+    finally:
+        mount.kill()
+        subprocess.run(["umount", "--force", "--lazy", tmp_path], check=True)

@@ -1,0 +1,100 @@
+//! Fills the page cache for a very large read from other threads.
+//!
+//! The kernel allocates cache pages on the reading thread, which takes longer than copying from
+//! them. Helper threads therefore request readahead on a duplicate of the caller's descriptor. This
+//! is only a hint, so every failure is ignored.
+
+use std::num::NonZeroU64;
+use std::os::fd::{OwnedFd, RawFd};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+use std::{io, thread};
+
+use parking_lot::Mutex;
+use piecelog_client::ByteRange;
+use rustix::fs::{Advice, fadvise};
+use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
+
+use crate::system_call::{MAX_REQUEST_BYTES, find_blocked_read};
+
+const STEP_BYTES: u64 = MAX_REQUEST_BYTES as u64;
+const MIN_CALL_BYTES: u64 = 32 << 20;
+const MAX_CALL_BYTES: u64 = 2 << 30;
+/// The helpers begin this far ahead, so that the reader does not overtake them at once.
+const INITIAL_DISTANCE_BYTES: u64 = 4 << 20;
+const MAX_PENDING_REQUEST_COUNT: usize = 48;
+const POLL_INTERVAL: Duration = Duration::from_millis(1);
+
+/// The state of one open file.
+#[derive(Default)]
+pub(crate) struct ParallelReadahead {
+    /// The range of the last call for which helpers were started.
+    call_range: Mutex<ByteRange>,
+    /// Each unanswered request holds a reference.
+    pending_requests: Arc<()>,
+}
+
+impl ParallelReadahead {
+    /// Runs `read`, which serves a request of `thread_id` for `range` of the page cache.
+    pub(crate) async fn serve_request<T>(
+        &self,
+        thread_id: u32,
+        range: ByteRange,
+        read: impl Future<Output = T>,
+    ) -> T {
+        let pending_requests = self.pending_requests.clone();
+        let result = read.await;
+        let mut call_range = self.call_range.lock();
+        if range.len() == STEP_BYTES
+            && !(call_range.start..call_range.end).contains(&range.start)
+            && let Some((descriptor, length @ MIN_CALL_BYTES..)) = find_blocked_read(thread_id)
+        {
+            *call_range = ByteRange::new(range.start, range.start + length.min(MAX_CALL_BYTES));
+            let range = ByteRange::new(range.start + INITIAL_DISTANCE_BYTES, call_range.end);
+            let _ = thread::Builder::new().spawn(move || {
+                let file = duplicate_descriptor(thread_id, descriptor)?;
+                request_readahead(&file, range, &pending_requests)
+            });
+        }
+        result
+    }
+}
+
+/// Closing the duplicate waits for this process to answer, even after SIGKILL. The calling thread
+/// therefore gets a descriptor table without `/dev/fuse`, so that the connection can still end.
+fn duplicate_descriptor(thread_id: u32, descriptor: RawFd) -> io::Result<OwnedFd> {
+    // SAFETY: Only this new thread loses descriptors, and it uses none but the standard streams.
+    if unsafe { libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_UNSHARE) } != 0
+    {
+        return Err(io::Error::last_os_error());
+    }
+    let thread = Pid::from_raw(thread_id as i32).ok_or(io::ErrorKind::NotFound)?;
+    // Before Linux 6.9, this works only for the main thread of a process.
+    let thread = pidfd_open(thread, PidfdFlags::empty())
+        .or_else(|_| pidfd_open(thread, PidfdFlags::from_bits_retain(libc::PIDFD_THREAD)))?;
+    Ok(pidfd_getfd(thread, descriptor, PidfdGetfdFlags::empty())?)
+}
+
+/// Uses this thread and one more.
+fn request_readahead(
+    file: &OwnedFd,
+    range: ByteRange,
+    pending_requests: &Arc<()>,
+) -> io::Result<()> {
+    let next_offset = AtomicU64::new(range.start);
+    let request_steps = || loop {
+        while Arc::strong_count(pending_requests) > MAX_PENDING_REQUEST_COUNT {
+            thread::sleep(POLL_INTERVAL);
+        }
+        let offset = next_offset.fetch_add(STEP_BYTES, Ordering::Relaxed);
+        if offset >= range.end {
+            return Ok(());
+        }
+        fadvise(file, offset, NonZeroU64::new(STEP_BYTES), Advice::WillNeed)?;
+    };
+    thread::scope(|scope| {
+        thread::Builder::new().spawn_scoped(scope, request_steps)?;
+        request_steps()
+    })
+}
