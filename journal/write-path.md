@@ -67,6 +67,7 @@ The 4 KiB writers took almost as long as the large ones on written blocks. One w
 | 2 or 16 Raft entries in flight instead of 4 | 50,200 and 51,900 against 48,800 to 53,000/s. |
 | "Allocate the pages of a new segment in the background" | 42,900 and 45,300 against 45,000 and 38,600/s while pages were slow to allocate, and otherwise a p99 about 2 ms higher for medium writes. |
 | "Write large pieces in steps while small ones use the disk" | Alternating every 2 s at 20,000 small writes/s on a shared machine, the median p99 was 14.7 against 18.3 ms with 128 KiB steps, but 7.9 against 6.9 ms with 256 KiB. |
+| "Use overflow writers sooner after a slow batch" | 3,760 to 5,890 against 3,560 to 5,840 `unaligned` writes/s in four runs each, on a shared machine while pages were slow to allocate. |
 | CUBIC instead of BBR; no huge pages or no purging in the allocator; a quarter of the pruning budget | Within the noise. |
 
 Compaction was suspected of causing the tail of `small`. Without it the rate rises by 3 to 9%, and the p99

@@ -22,10 +22,6 @@ use crate::record::compute_stored_bytes;
 const MAX_JOBS_PER_BATCH: usize = 4096;
 /// After a write error, other disks are preferred for this long.
 const FAILURE_PENALTY: Duration = Duration::from_secs(5);
-/// A slower batch suggests that allocating cache pages limits the writer, which overflow writers
-/// can do in parallel. The bytes in its queue then count `SLOW_LOAD_FACTOR` times.
-const SLOW_BATCH_DURATION: Duration = Duration::from_millis(3);
-const SLOW_LOAD_FACTOR: u64 = 8;
 
 pub(crate) type Completion = Box<dyn FnOnce(Result<(), RpcError>) + Send>;
 
@@ -46,8 +42,6 @@ struct Queue {
     kind: QueueKind,
     sender: mpsc::UnboundedSender<Job>,
     queued_bytes: u64,
-    /// Whether the last batch took longer than `SLOW_BATCH_DURATION`.
-    is_slow: bool,
     failure_time: Option<Instant>,
 }
 
@@ -83,7 +77,6 @@ impl Writers {
                     kind,
                     sender,
                     queued_bytes: 0,
-                    is_slow: false,
                     failure_time: None,
                 });
                 let writer = Writer {
@@ -171,8 +164,7 @@ fn select_queue(queues: &mut [Queue], stored_bytes: u64) -> Result<&mut Queue, R
     };
     let queue = queues.iter_mut().filter(is_eligible).min_by_key(|queue| {
         let has_failed = queue.failure_time.is_some_and(|time| time.elapsed() < FAILURE_PENALTY);
-        let load_factor = if queue.is_slow { SLOW_LOAD_FACTOR } else { 1 };
-        let load_level = queue.queued_bytes * load_factor / queue.disk.options.overflow_bytes;
+        let load_level = queue.queued_bytes / queue.disk.options.overflow_bytes;
         let is_overflow = queue.kind == QueueKind::Overflow;
         (
             has_failed,
@@ -213,10 +205,9 @@ impl Writer {
                 }
             }
             while !pieces.is_empty() {
-                let start_time = Instant::now();
                 let result = self.commit_batch(&pieces).await;
                 let piece_count = *result.as_ref().unwrap_or(&pieces.len());
-                self.release_pieces(&pieces[..piece_count], start_time.elapsed());
+                self.release_pieces(&pieces[..piece_count]);
                 let result = result.map(drop).map_err(|error| self.record_failure(&error));
                 completions.drain(..piece_count).for_each(|complete| complete(result.clone()));
                 pieces.drain(..piece_count);
@@ -237,9 +228,8 @@ impl Writer {
         Ok(stored_pieces.len())
     }
 
-    fn release_pieces(&self, pieces: &[Piece], batch_duration: Duration) {
+    fn release_pieces(&self, pieces: &[Piece]) {
         let mut admission = self.admission.lock();
-        admission.queues[self.queue_index].is_slow = batch_duration > SLOW_BATCH_DURATION;
         pieces.iter().for_each(|piece| admission.release_piece(self.queue_index, piece));
     }
 
