@@ -48,27 +48,41 @@ impl Cleaner {
         let Disk { options, counters, .. } = &*self.disk;
         let sample_count = options.idle_window.div_duration_f64(options.maintenance_interval);
         let mut put_byte_samples = VecDeque::from(vec![0; sample_count as usize]);
+        let mut segment_byte_samples = VecDeque::from(vec![0; 2 * sample_count as usize]);
         loop {
             sleep(options.maintenance_interval).await;
             let put_bytes = counters.put_bytes.load(Relaxed);
             put_byte_samples.push_back(put_bytes);
             let recent_bytes = put_bytes - put_byte_samples.pop_front().unwrap_or(0);
             self.is_idle.store(recent_bytes < options.segment_bytes / 2, Relaxed);
-            if let Err(error) = self.manage_space(recent_bytes).await {
+            if let Err(error) = self.manage_space(recent_bytes, &mut segment_byte_samples).await {
                 tracing::warn!(disk = %self.disk, %error, "failed to manage free segment files");
             }
         }
     }
 
     /// Recycles empty segments, and keeps free files in proportion to the rate of puts.
-    async fn manage_space(&self, recent_put_bytes: u64) -> io::Result<()> {
+    /// `segment_byte_samples` holds the recent total lengths of the segments.
+    async fn manage_space(
+        &self,
+        recent_put_bytes: u64,
+        segment_byte_samples: &mut VecDeque<u64>,
+    ) -> io::Result<()> {
         let Disk { options, directory, .. } = &*self.disk;
         for id in select_empty_segments(&list_segments(&self.catalog, &self.disk)) {
             self.discard_segment(id).await?;
         }
         let used_bytes = count_used_bytes(&self.catalog, &self.disk);
         let is_file_system_full = self.disk.measure_free_space(used_bytes).await?;
-        let surplus_bytes = if is_file_system_full { 0 } else { recent_put_bytes / 4 };
+        // Segments empty in bursts. A busy disk keeps the files that it has recently needed, because
+        // deleting a file and writing a new one both delay fsyncs.
+        let segment_bytes = used_bytes.saturating_sub(directory.count_free_bytes());
+        segment_byte_samples.pop_front();
+        segment_byte_samples.push_back(segment_bytes);
+        let peak_bytes = segment_byte_samples.iter().max().filter(|_| !self.is_idle.load(Relaxed));
+        let freed_bytes = peak_bytes.map_or(0, |peak_bytes| peak_bytes - segment_bytes);
+        let surplus_bytes =
+            if is_file_system_full { 0 } else { freed_bytes.max(recent_put_bytes / 4) };
         let surplus_count = surplus_bytes.div_ceil(options.segment_bytes) as usize;
         directory.trim_pool(RESERVED_FILE_COUNT + surplus_count).await?;
         // A store with few segments gains nothing from cleaning, so it needs no reserve.

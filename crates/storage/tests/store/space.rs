@@ -55,6 +55,25 @@ fn usage_and_write_amplification_stay_bounded_under_random_overwrites() {
 }
 
 #[test]
+fn a_busy_store_keeps_freed_files_for_two_idle_windows() {
+    let mut setup = Setup::default();
+    setup.options.idle_window = Duration::from_secs(2);
+    setup.run(1, async |mut fixture| {
+        assert_eq!(fixture.put_pieces(0..3000).await, []);
+        let peak_bytes = fixture.store.get_statistics().used_bytes;
+        let mut has_shrunk = Vec::new();
+        for round in 0..24 {
+            let first_number = 3000 + round * 20;
+            assert_eq!(fixture.put_pieces(first_number..first_number + 20).await, []);
+            fixture.delete_pieces(|_| round >= 8);
+            tokio::time::sleep(Duration::from_millis(500)).await;
+            has_shrunk.push(fixture.store.get_statistics().used_bytes < peak_bytes / 2);
+        }
+        assert!(!has_shrunk[13] && has_shrunk[23], "{has_shrunk:?}");
+    });
+}
+
+#[test]
 fn a_full_disk_refuses_puts_until_pieces_are_deleted() {
     let capacity_bytes = 16 << 20;
     let faults = DiskFaults { capacity_bytes, ..DiskFaults::default() };
