@@ -29,7 +29,29 @@ reasons: every overwrite longer than 4 KiB splits the fetch of the image or delt
 reader transfers the hidden bytes of all layers. Deltas wrote less and had the better cold p99, but
 missed the scan target, and need a second mechanism. Images with 5 KiB per commit were chosen.
 
-Cold scans remain slow with either design: each small fragment is a disk read on a blocking thread.
+### Second attempt, for cold scans
+
+With parallel cold reads, a fragmented scan reached 41 to 44% of an unfragmented one. That is the
+disk's limit: it reads 1 MiB in 0.78 ms and does about 105,000 small reads a second, so 110 fragments
+per MiB permit 43%. Only fewer fragments help. In "Pack small writes into deltas between images", the
+leader lists the ranges of the small writes, and the worker images only those, which needs no new
+message. `fragment --file-size 512MiB --rate 5000 --offsets uniform`, 16 shared cores, one run each:
+
+| Design, budget per commit | Fragments per MiB | Cold scan | Cached scan |
+|---|---|---|---|
+| Images, 5 KiB | 110 | 381 MB/s, 44% | 784 MB/s, 62% |
+| Deltas after 32 writes, 5 KiB | 41 | 507 MB/s, 50% | 845 MB/s, 61% |
+| Images, 15 KiB | 47 | 529 MB/s, 51% | |
+| Deltas after 16 writes, 10 KiB | 25 | 558 MB/s, 60% | |
+
+No variant reaches 70%, because a reader also transfers the hidden bytes of every layer. Deltas
+double the index entries of the retention window, and help only if pieces that are seconds old have
+left the page cache. "Remove packed deltas again" removed them. Its message blames them for the cached
+rate, wrongly: that had fallen with either design, since unfragmented scans had become faster.
+
+The cached scan was limited by its one client thread, which spent 28% in `memmove`. It assembled eight
+4 MiB windows ahead of the consumer. Assembling 256 KiB on demand keeps the copy in the CPU's cache,
+and gave 81% against 62% and 73% in two runs before.
 
 ## Ranking
 
@@ -38,6 +60,46 @@ saved, per byte written. Under skewed traffic, that favors blocks which are over
 second. Scaling the score by the age of the block's last image cut the bytes written in the headline
 workload from 2.29 to 2.13. The budget per byte fell from 0.25 to 0.2 in the same step, and that per
 commit rose, which leaves the total unchanged for that workload.
+
+### Space
+
+The rule "a block stores 2.5 times its visible bytes" also favored hot blocks, which reach that
+ratio again at once, while cold blocks kept their garbage for many minutes. The benefit is now the
+hidden bytes times the age of the oldest visible run, which needs no memory on the leader.
+
+A throwaway model ran the real index and scheduler with modeled segments: headline sizes, 2,000
+writes/s, four 256 MiB files, 10 s retention. It was within 6% of the real runs. Each cell is bytes
+written per user byte, and peak disk per retained byte.
+
+| Policy | Skewed | Uniform |
+|---|---|---|
+| Ratio 2.5 | 2.06, 2.41 | 1.91, 2.36 |
+| Ratio 1.5, budget 0.5 per byte | 2.62, 2.22 | 2.17, 2.30 |
+| Hidden bytes times age, budget 0.5 | 1.89, 2.10 | 1.90, 2.61 |
+| The same, budget 0.2, no savings (chosen) | 1.89, 2.08 | 1.88, 2.36 |
+| Images of the oldest retained version, budget 0.3 | 2.02, 1.81 | 1.99, 2.04 |
+
+- In the third row, uniformly written blocks all became due together, and the saved budget compacted
+  them in periodic bursts. The budget is therefore capped at 16 MiB while no block is due.
+- Images of the oldest version free their inputs at once, but leave 40 to 50% more fragments.
+- Four victim policies, with or without a separate segment for large survivors, were within 0.04.
+- With 2 s retention and no history, no setting met both targets for uniform offsets; the closest was
+  2.15, 2.49. That would need the reclamation of parts of pieces.
+- Earlier figures divided by 1.87 GB of retained bytes. That omitted what the history size retains of
+  the three cooler files, and the right figure was 2.19 GB. The script now measures it.
+
+### Write latency
+
+`fragment` had a write p99 of 524 ms. Its measurement follows a closed loop, after which up to 512 MiB
+of saved budget and an unthrottled cleaner kept the disk saturated: a repetition wrote 780 MB/s for
+33 MB/s of user data, and up to 36 MiB of images were queued ahead of an fsync. A worker now takes one
+block at a time, and the cleaner has a [pace](piece-store.md#cleaning-policy). Write p99 in ms with
+both, in three alternating runs on 32 idle cores:
+
+| | Before | After | Without background work |
+|---|---|---|---|
+| Headline, 2,000/s | 8.5, 9.0, 10.2 | 7.5, 8.1, 8.8 | 7.8, 7.0, 8.1 |
+| 64 B to 8 KiB, 20,000/s, in which the cleaner was idle | 14.7, 18.3, 19.6 | 12.7, 14.4, 14.3 | 9.4, 10.5, 10.1 |
 
 ## Idle files and their history
 
@@ -48,5 +110,6 @@ the newer one wherever 256-byte chunks are equal. Comparing bytes, not piece IDs
 other images lie between the two versions.
 
 The first version still kept 11.6 MB for a 4 MiB file in the test. Blocks that were imaged just
-before the file became idle looked finished and never got the older image. The leader now remembers
-them. A new leader does not, which wastes space until that history expires.
+before the file became idle looked finished and never got the older image. The leader then remembered
+them, but a new leader did not, and only 8,192 fit. It now asks the index whether writes are still
+visible at the older version.
