@@ -67,6 +67,56 @@ Other promises reduce to the same calls:
 | Offset bounds from periodic exchanges | Sound, but each call needs both a local and a global interval. Not built. |
 | Asking one time server before and after each call | Chosen. It needs no change to the checker, and costs two round trips per call |
 
+## The promises, and what checks each
+
+R, P, M and H are the Rust client, Python with fsspec, the mount and HTTP. A letter means that the recorded
+history of that interface is checked against the promise while nodes fail.
+
+| Promise | Stated in | Checked |
+|---|---|---|
+| P1: an acknowledged write survives the loss of one node per group, and any power loss | README, guarantees | R P M |
+| P2: one order of dense versions; a read is exactly one version, with its size and holes | README, guarantees | R P M H |
+| P3: reads, opens and stats of the latest version are current | Guarantees, mount | R P M H |
+| P3: a stale read never goes behind its own client | Guarantees | R P |
+| P4: an unacknowledged write appears whole, at most once, or not at all | Guarantees | R P M |
+| P4: any other error, an abort or a discarded stream applies nothing | Guarantees, Python | R P; M for `ESTALE` and `ENOSPC` |
+| P5: a minority refuses writes and reads of the latest version | Guarantees | R P M H |
+| Vectored, strided and transactional writes are one version, and a later range wins | Python, Rust | R P |
+| Appends never interleave | Python, mount | R P M |
+| A buffer may be reused when its call returns | Python | P |
+| Versions last for the retention window and the history size; expiry is permanent | Versions | R P M H |
+| A pin lasts for its lease, past the removal of its file, and through pickling | Versions, Python | R P |
+| A tag names one version until its removal or TTL | Versions | R P M H |
+| Collective tags, clones, diffs and per-file retention | Versions | R |
+| Restores and conditional writes | Versions | R P, against the writes of R P M |
+| Fencing | Versions | R P M |
+| Watches, events and logs report existing versions in order | Versions, gateway | R H |
+| Creating, renaming and removing take effect at one instant | Guarantees | R P M, seen by all four |
+| A rename replaces its target in one step | Guarantees | P M, seen by P M H |
+| An fsspec reader, and `cat_ranges`, are one version; a writer is one version | Python | P |
+| A system call of any size is one version | Mount | M, up to 8 MiB and 600 buffers |
+| A read-only open is one version, with `fstat` and `mmap`; `NAME@SELECTOR` and `NAME@` | Mount | M |
+| `fcntl` locks and `flock` exclude other machines, and an expired holder cannot write | Mount | M |
+| An unlinked file stays usable | Mount | M |
+| Immutable and signed URLs last, at any gateway; ranges, `ETag` and 304 are right | Gateway | H |
+| A range reader of a mutable URL never gets a second version | Gateway | H |
+| A majority serves writes, and redundancy returns by itself | Guarantees, repair | The fault runner's probes, `status` and `fsck` |
+| Compaction and cleaning change no version; full disks lose nothing | Compaction | All four |
+| Dead pieces are reclaimed | Repair | The simulator |
+| A failed storage node or leader delays writes by under 100 ms or 1 s | README | `piecelog-faults stall` |
+
+Only ordinary tests, without a history under faults, cover C and Fortran, the CLI's exit codes, `fork`,
+`--batch-writes`, tag patterns with several matches, directory renames, the order of lock waits, tokens and
+TLS, the limits, and recovery from the loss of a majority. The other speed figures belong to the benchmarks.
+
+**Does the check detect wrong answers?** `test_interfaces.py` changes one reply, repeats one read late and adds one
+lost write in a real history, for each interface. `crates/faults/planted-bugs.toml` has ten bugs in the interfaces'
+own code. An eleventh was not detected and is off the list: a gateway that resolves the latest version at any
+replica. It answers wrongly only if that replica lags and the gateway has already pinned its version.
+
+A fix can also disable a check. When the gateway began to ignore unknown query parameters, the range readers' URLs
+were no longer new, which leaves them only 409. Each now has a file of its own, and a planted bug guards that.
+
 ## Partitions between real processes
 
 Network namespaces drop real packets, but need privileges that a test container often lacks. The fault
@@ -88,6 +138,9 @@ Two defects of the proxy first looked like defects of the cluster:
 | A kill of all nodes 1.4 s after a wiped node rejoined left a bare majority waiting, although the status was healthy. The new node had not stored its peer's disk generation yet | `piecelog-faults run`, fault 25 of seed 13, at 4fc54a0 | Generations are stored at once, and count toward readiness |
 | The status was healthy 24 ms after a link between two nodes had been cut for 8.5 s. After a kill of all nodes, those two rightly waited for the third | `piecelog-faults run --disk-size 2GiB`, fault 36 of seed 12, at 3857bbd | Full redundancy requires every voter to know the generations of the others. Readiness still ignores a silent voter |
 | A restarted local node found its port taken, on machines whose ephemeral ports start at 16384 | `piecelog-faults run` | Local clusters use lower ports |
+| A range reader got a second version from another gateway: 35 violations in 30 s. The fault was known | `run --interfaces`, at 0789b3b | The cluster records what each URL has served |
+| While renames replaced a file, 2% to 16% of the opens, pins and stats of its path failed as not found, in every interface | `run --interfaces`, without any fault | Operations on a path repeat the lookup |
+| A large read through the mount that failed after its first request returned a short count. The next read continued in a later version | Deciding how to record a short read, then pausing all nodes during one | The mount fetches the whole call first |
 
 ## Thirty minutes on separate machines
 
