@@ -32,3 +32,17 @@ cluster did not become ready within 60 s, and on 32 it did so in 8 s and served 
 
 12,000 clients took 30 s to start on 16 cores. Half of that was P-384 again, this time as the first
 key exchange group of the TLS provider. With X25519 they took 9 to 10 s.
+
+At 50,000 writes/s they need 200,000 requests a second that nothing can batch. The profile is flat, at
+about 100 µs per request for both sides. On 16 cores the cluster managed 12,000 writes/s. On 32:
+
+| Congestion control | Client processes | Offered | Achieved | p50 |
+|---|---|---|---|---|
+| BBR | 16 | 50,000 | 38,900 and 41,400 | 5.3 and 3.7 s |
+| Reno, while the host withheld a third of the CPU | 16 | 50,000 | 20,700 and 28,900 | 7.8 and 5.4 s |
+| Reno | 12 | 50,000 | 46,600 | 1.8 s |
+| Reno | 32 | 50,000 | 49,400 | 0.33 s |
+| Reno | 16 | 40,000 | 40,000 | 0.32 s |
+
+The runs of 40,000 and more fell behind in seconds 3 to 6, probably while the clients opened their
+remaining connections.

@@ -63,10 +63,62 @@ After 50 million random writes into a 200 GB file, and then an image of every bl
 | 40 KB, which fill the file | 1.0 GiB | 100 MiB | 639 MiB | 0.3 s | 3.5 + 6.4 µs |
 | 4 KiB, which leave a third as holes | 3.5 GiB | 2.4 GiB | 3.8 GiB | 3.3 s | 3.2 + 2.0 µs |
 
-The index sizes are the state's own estimates. The second file stays large because images preserve holes, so each block
-keeps about 90 runs, and because the history size keeps the inputs of about a quarter of the images. Cloning it took 8 s
-and restoring it 14 s, against 0.4 to 0.6 s for a dense compacted file. Sharing blocks between files would remove that
-stall, and has not been built. In the first file, a profile of pruning showed mostly cache misses in the leases' bitmaps.
+The index sizes are the state's own estimates. The second file stayed large because images preserve holes, so each block
+keeps about 90 runs, and because the history size keeps the inputs of about a quarter of the images. In the first file, a
+profile of pruning showed mostly cache misses in the leases' bitmaps.
+
+### Packed entries
+
+An entry described by its predecessor takes about 5 bytes in an image and 15 for a write, instead of 56. Single runs with
+4 KiB writes on a busy machine; the last two columns are from `scripts/measure_restart.py`, before compaction:
+
+| Design | Snapshot before, after compaction | Pruning per commit | Node memory | Restart until all have caught up |
+|---|---|---|---|---|
+| Unpacked | 969, 818 MiB | 2.3 µs | | |
+| Snapshots and compacted blocks are packed; any write unpacks | 735, 403 MiB | 2.8 µs | 8.8 to 9.6 GB | 11.3 to 15.1 s |
+| Writes append to a packed prefix; large indexes pack cold blocks; snapshot I/O overlaps encoding | the same | 6.0 µs | 1.6 GB | 7.9 to 12.8 s |
+
+The second design looked sufficient in the benchmark, which takes no snapshot while it commits. In a node, each first write
+during a snapshot copied the block's vector at its exact size, and the append then doubled it. The third design pays for
+unpacking and packing at each analysis, so it starts at 8 million entries. With link-time optimization and less load, its
+pruning took 2.4 µs. In a 2 GiB file, three alternating runs gave 0.86 to 0.99 µs per commit before and 0.88 to 1.10 after,
+and 21 to 24 µs against 23 to 25 for resolving a block.
+
+After compaction the benchmark process has 1.5 GiB with 4 KiB or 64 B writes, and 1.1 GiB with 40 KB writes, where the
+index is estimated at 87 MiB. The allocator probably cannot return the partly used pages.
+
+The size of commands says little about their replay time, so a snapshot is now also due after 2.5 s of applying. At full
+load, the replay still covers the time in which the next snapshot is being written.
+
+### Pending copies
+
+Clone, restore, truncation and records of many blocks each visited all of their blocks in one command.
+
+| Option | Verdict |
+|---|---|
+| The clone shares a frozen copy of the source's blocks | Not built. An image in the source releases pieces that the frozen blocks name |
+| The version appears when a background copy ends | Not built. One log entry per step would take a dense clone past 1 s |
+| The version appears at once; reads follow the pending copy, and a write completes its block first | Chosen |
+
+| Time of the command, 200 GB file | Before | After |
+|---|---|---|
+| Dense: clone, truncation, restore | 416 to 436, 123 to 161, 427 to 560 ms | 0.7 to 0.9, 0.6, 0.9 to 1.1 ms |
+| Dense: 262,144 runs all over the file | 175 to 203 ms | 16 to 63 ms |
+| Dense: 262,144 runs in 256 blocks | 21 to 24 ms | 21 to 26 ms |
+| With holes, one run on a busy machine: clone, truncation, restore | 13.5, 9.3, 31.9 s | 0.4, 1.4, 0.3 ms |
+
+The dense rows are from three and two alternating runs. A profile of the remaining time of a large record showed mostly
+page faults for its 16 MB of entries.
+
+A deferred clone may copy an image where an immediate one copied that image's inputs. Replaying an old log in the new way
+could thus keep pieces that are already reclaimed. Hence the feature level, and a test that level 0 still gives the
+snapshot checksums of the first release.
+
+### Growth over time
+
+Active leases and settled ranges had no limit, and now have one. We read the other structures for growth: results,
+deaths, timers, tombstones, holds and tokens are bounded or follow the live data. An ended lease stays while one of its
+pieces is live, and is not in the memory estimate. The root keeps the ID of every node that has ever left.
 
 ## Time
 

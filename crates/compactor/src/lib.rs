@@ -1,7 +1,7 @@
 //! Compaction, which rewrites fragmented blocks as images.
 //!
 //! The leader of each log group runs a [`Scheduler`], which ranks blocks and spends a byte budget.
-//! Each storage node runs a worker, which takes tasks from the schedulers and performs them as an
+//! A storage node may run a worker, which takes tasks from the schedulers and performs them as an
 //! ordinary client. An image changes no content, so neither has state that must survive a crash,
 //! and a repeated or abandoned task only wastes work.
 
