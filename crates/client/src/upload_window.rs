@@ -15,8 +15,9 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout};
 
 /// Added to the size of each upload, for the work that does not depend on its size.
-const OVERHEAD_BYTES: usize = 12 << 10;
-const MIN_LIMIT_BYTES: usize = 32 << 10;
+const OVERHEAD_BYTES: usize = 1 << 10;
+/// Lets 16 small uploads share system calls. With fewer, an overloaded node completes less work.
+const MIN_LIMIT_BYTES: usize = 80 << 10;
 const INITIAL_LIMIT_BYTES: usize = 4 << 20;
 /// Below the limit of a connection's send queue.
 const MAX_LIMIT_BYTES: usize = 48 << 20;
