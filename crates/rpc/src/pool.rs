@@ -163,7 +163,8 @@ impl ConnectionPool {
         entries.map(|(address, _)| address.clone()).collect()
     }
 
-    /// Returns whether the handshake with `address` is in progress.
+    /// Returns whether the first handshake with `address` is in progress. One that follows a
+    /// failed connection does not count.
     pub fn is_connecting(&self, address: &str) -> bool {
         let state = self.0.state.lock();
         state.entries.get(address).is_some_and(|entry| entry.is_connecting.load(Ordering::Relaxed))
@@ -205,13 +206,14 @@ impl ConnectionPool {
             entry.last_call_id = call_id;
             return (entry.connection.clone(), call_id);
         }
-        let reconnect_delay = self.compute_reconnect_delay(state.entries.remove(address));
+        let failed_entry = state.entries.remove(address);
+        let is_connecting = Arc::new(AtomicBool::new(failed_entry.is_none()));
+        let reconnect_delay = self.compute_reconnect_delay(failed_entry);
         state
             .close_idle_connections(self.0.options.max_connection_count.saturating_sub(1), call_id);
         let connection =
             Arc::new(Connection::new(address.clone(), self.0.options.max_queued_bytes));
         let connector = self.0.connector.clone();
-        let is_connecting = Arc::new(AtomicBool::new(true));
         let run =
             connector.run_connection(address.clone(), connection.clone(), is_connecting.clone());
         let task = self.environment().spawn(run);
