@@ -13,7 +13,7 @@ use piecelog_history::{Command, HistoryOptions, LogState, MAX_FEATURE_LEVEL};
 use piecelog_proto::cluster::RetentionPolicy;
 use piecelog_proto::compaction::BLOCK_BYTES;
 use piecelog_proto::log::{
-    Change, Commit, CommitImage, FileStatus, RequestHeader, VersionSelector,
+    AcquirePin, Change, Commit, CommitImage, FileStatus, RequestHeader, VersionSelector,
 };
 use piecelog_proto::record::{Record, Run, UploadedPiece};
 use piecelog_proto::{
@@ -53,6 +53,9 @@ struct Arguments {
     /// Offsets are a uniform fraction of the file raised to this power.
     #[arg(long, default_value_t = 1)]
     skew: i32,
+    /// Compact one block per this many commits, and time the release of a pin of a middle version.
+    #[arg(long)]
+    image_interval: Option<u64>,
 }
 
 struct Benchmark {
@@ -137,15 +140,28 @@ impl Benchmark {
         }
     }
 
+    fn time_writes(&mut self, count: u64) -> Duration {
+        let create_write = |record| Change::Write { record, if_unchanged_since: None };
+        let batch: Vec<_> = (0..count).map(|_| self.create_commit(create_write)).collect();
+        let apply = |command| _ = self.state.apply(command).unwrap();
+        measure_time(|| batch.into_iter().for_each(apply)).1
+    }
+
     fn measure_commits(&mut self) {
         let batch_length = self.arguments.rate * CLOCK_INTERVAL_MS / 1000;
         let mut commit_duration = Duration::ZERO;
-        for _ in 0..self.arguments.commit_count / batch_length {
-            let create_write = |record| Change::Write { record, if_unchanged_since: None };
-            let batch: Vec<_> =
-                (0..batch_length).map(|_| self.create_commit(create_write)).collect();
-            let apply = |command| _ = self.state.apply(command).unwrap();
-            commit_duration += measure_time(|| batch.into_iter().for_each(apply)).1;
+        let batch_count = self.arguments.commit_count / batch_length;
+        for batch_index in 0..batch_count {
+            if let Some(image_interval) = self.arguments.image_interval {
+                if batch_index == batch_count / 2 {
+                    self.pin_latest_version();
+                }
+                for _ in 0..batch_length / image_interval {
+                    let start = self.choose_offset() / BLOCK_BYTES * BLOCK_BYTES;
+                    self.commit_image(start);
+                }
+            }
+            commit_duration += self.time_writes(batch_length);
             self.advance_clock(CLOCK_INTERVAL_MS);
         }
         let commit_count = self.get_status().version.0 as u32;
@@ -200,14 +216,42 @@ impl Benchmark {
         extents.into_iter().map(|extent| ByteRange::new(extent.start, extent.end).into()).collect()
     }
 
-    fn measure_compaction(&mut self) {
+    fn get_pin_lease(&self) -> LeaseId {
+        LeaseId(self.arguments.lease_count as u64 + 1)
+    }
+
+    fn pin_latest_version(&mut self) {
+        self.time_command(Command::OpenLease { client: String::new() });
+        let (lease, settled) = (self.get_pin_lease(), Default::default());
+        let header = RequestHeader { lease, sequence: Sequence(0), settled };
+        let selector = VersionSelector::Latest;
+        self.time_command(Command::AcquirePin(AcquirePin { header, file: FILE, selector }));
+    }
+
+    /// An open snapshot makes every change a copy.
+    fn measure_pin_release(&mut self) {
+        let _snapshot = self.state.create_snapshot();
+        self.time_command(Command::EndLeases { leases: vec![self.get_pin_lease()] });
+        println!("commit after a pin release: {:.2?}", self.time_writes(10_000) / 10_000);
+        self.advance_clock(1000);
+        print_distribution("  its clock commands", std::mem::take(&mut self.clock_durations));
+    }
+
+    fn commit_image(&mut self, start: u64) -> Duration {
         let FileStatus { version, size, .. } = self.get_status();
-        let durations = (0..size).step_by(BLOCK_BYTES as usize).map(|start| {
-            let range = ByteRange::new(start, size.min(start + BLOCK_BYTES));
-            let (header, record) = self.create_request(&self.list_extents(range));
-            let image = CommitImage { header, file: FILE, version, cleared: vec![range], record };
+        let range = ByteRange::new(start.min(size), size.min(start + BLOCK_BYTES));
+        if range.is_empty() {
+            return Duration::ZERO;
+        }
+        let (header, record) = self.create_request(&self.list_extents(range));
+        let image = CommitImage { header, file: FILE, version, cleared: vec![range], record };
+        self.time_command(Command::CommitImage(image))
+    }
+
+    fn measure_compaction(&mut self) {
+        let durations = (0..self.get_status().size).step_by(BLOCK_BYTES as usize).map(|start| {
             self.advance_clock(1);
-            self.time_command(Command::CommitImage(image))
+            self.commit_image(start)
         });
         print_distribution("image of one block", durations.collect());
         self.advance_clock(self.arguments.retention_seconds * 1000);
@@ -263,6 +307,9 @@ fn print_distribution(label: &str, mut durations: Vec<Duration>) {
 fn main() {
     let mut benchmark = Benchmark::new(Arguments::parse());
     benchmark.measure_commits();
+    if benchmark.arguments.image_interval.is_some() {
+        benchmark.measure_pin_release();
+    }
     benchmark.measure_reads();
     benchmark.print_memory();
     benchmark.measure_snapshot();

@@ -15,7 +15,8 @@ use serde::{Deserialize, Serialize};
 /// The highest feature level that this build supports. Commands that were logged at one level must
 /// have the same effect in every later build, because replicas and restarts replay them.
 ///
-/// Level 1 has pending copies, packed entries and the limit of settled ranges.
+/// Level 1 has pending copies, packed entries and the limit of settled ranges, and its commits do
+/// not prune for released holds.
 pub const MAX_FEATURE_LEVEL: u32 = 1;
 
 /// The output of a command is [`Output::Done`] unless its variant states another.

@@ -208,7 +208,11 @@ impl File {
         let (end, written_bytes) =
             record.map_or((0, 0), |record| (record.end, record.written_bytes));
         self.versions.push_version(kind, min_size.max(end), written_bytes, context);
-        self.index.prune_blocks(&self.versions, context);
+        if context.has_feature_level(1) {
+            self.index.prune_due_blocks(&self.versions, context);
+        } else {
+            self.index.prune_blocks(&self.versions, context);
+        }
         Ok(CommitResult { version, previous_size, fence_count: self.fence_count })
     }
 

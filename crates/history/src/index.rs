@@ -164,6 +164,17 @@ impl BlockIndex {
         }
     }
 
+    /// The part of [`Self::prune_blocks`] that a commit does. A released hold may leave work in every
+    /// block, which would multiply the cost of each commit for seconds.
+    pub fn prune_due_blocks(&mut self, versions: &VersionLog, context: &mut Context) {
+        while !context.budget.is_exhausted()
+            && let Some(block_index) = self.find_due_block(versions.get_floor())
+        {
+            self.prune_block(block_index, None, versions, context);
+            context.budget.consume_units(VISIT_UNITS);
+        }
+    }
+
     fn find_due_block(&self, floor: Version) -> Option<u64> {
         let &(due_version, block_index) = self.due_blocks.get_min()?;
         (due_version <= floor).then_some(block_index)

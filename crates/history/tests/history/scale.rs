@@ -39,6 +39,21 @@ fn sparse_file_costs_only_its_written_blocks() {
 }
 
 #[test]
+fn commits_leave_the_pruning_of_a_released_pin_to_clock_commands() {
+    let mut harness = Harness::default();
+    let piece = harness.write_range(0, 10);
+    let pin = harness.acquire_pin(FILE, Version(1)).unwrap();
+    harness.write_range(0, 10);
+    harness.expire_history();
+    harness.settle_sequence(piece);
+    harness.settle_sequence(pin);
+    harness.write_range(BLOCK_BYTES, 10);
+    assert_eq!(harness.get_piece_state(piece), PieceState::Live);
+    harness.advance_clock(0);
+    assert_eq!(harness.get_piece_state(piece), PieceState::Dead);
+}
+
+#[test]
 fn sizes_and_ranges_beyond_the_limits_are_rejected() {
     let mut harness = Harness::default();
     harness.commit_change(FILE, Change::Truncate { size: MAX_FILE_BYTES }).unwrap();
