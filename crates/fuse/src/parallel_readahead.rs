@@ -6,8 +6,8 @@
 
 use std::num::NonZeroU64;
 use std::os::fd::{OwnedFd, RawFd};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
 use std::{io, thread};
 
@@ -15,12 +15,12 @@ use parking_lot::Mutex;
 use piecelog_client::ByteRange;
 use rustix::fs::{Advice, fadvise};
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
+use tokio::task::spawn_blocking;
 
 use crate::system_call::{MAX_REQUEST_BYTES, find_blocked_read};
 
 const STEP_BYTES: u64 = MAX_REQUEST_BYTES as u64;
 const MIN_CALL_BYTES: u64 = 32 << 20;
-const MAX_CALL_BYTES: u64 = 2 << 30;
 /// The helpers begin this far ahead, so that the reader does not overtake them at once.
 const INITIAL_DISTANCE_BYTES: u64 = 4 << 20;
 const MAX_PENDING_REQUEST_COUNT: usize = 48;
@@ -45,19 +45,32 @@ impl ParallelReadahead {
     ) -> T {
         let pending_requests = self.pending_requests.clone();
         let result = read.await;
-        let mut call_range = self.call_range.lock();
-        if range.len() == STEP_BYTES
-            && !(call_range.start..call_range.end).contains(&range.start)
-            && let Some((descriptor, length @ MIN_CALL_BYTES..)) = find_blocked_read(thread_id)
-        {
-            *call_range = ByteRange::new(range.start, range.start + length.min(MAX_CALL_BYTES));
-            let range = ByteRange::new(range.start + INITIAL_DISTANCE_BYTES, call_range.end);
+        if let Some((descriptor, remainder)) = self.find_new_call(thread_id, range) {
+            let (duplicated_sender, duplicated) = mpsc::channel();
             let _ = thread::Builder::new().spawn(move || {
-                let file = duplicate_descriptor(thread_id, descriptor)?;
-                request_readahead(&file, range, &pending_requests)
+                let file = duplicate_descriptor(thread_id, descriptor);
+                let _ = duplicated_sender.send(());
+                request_readahead(&file?, remainder, &pending_requests)
             });
+            // Until it has the response, the caller cannot reuse the descriptor for another file.
+            // The helper cannot wake a task, because it has lost the descriptors of the runtime.
+            let _ = spawn_blocking(move || duplicated.recv()).await;
         }
         result
+    }
+
+    /// Returns the descriptor and the remainder of a very large call that waits for `range`, once.
+    fn find_new_call(&self, thread_id: u32, range: ByteRange) -> Option<(RawFd, ByteRange)> {
+        let contains_request = |call: ByteRange| (call.start..call.end).contains(&range.start);
+        let mut last_call = self.call_range.lock();
+        if range.len() < STEP_BYTES || contains_request(*last_call) {
+            return None;
+        }
+        let (descriptor, call) = find_blocked_read(thread_id, MIN_CALL_BYTES)
+            .filter(|&(_, call)| contains_request(call))?;
+        *last_call = call;
+        let start = call.end.min(range.start + INITIAL_DISTANCE_BYTES);
+        Some((descriptor, ByteRange::new(start, call.end)))
     }
 }
 

@@ -8,6 +8,7 @@ use std::os::fd::RawFd;
 use std::time::Duration;
 use std::{fs, io};
 
+use piecelog_client::ByteRange;
 use tokio::task::yield_now;
 
 use crate::caller_memory::{CallerBuffers, read_words};
@@ -65,8 +66,7 @@ pub(crate) async fn inspect_call(
         _ if SPLICE_CALLS.contains(&number) => return Ok(SystemCall::from_request(length)),
         _ => return Err(io::Error::other(format!("the caller is in system call {number}"))),
     };
-    // Linux shortens every longer call to `MAX_RW_COUNT`.
-    let byte_count = buffers.count_bytes().min((1 << 31) - rustix::param::page_size() as u64);
+    let byte_count = clamp_call_length(buffers.count_bytes());
     if byte_count < length {
         return Err(io::Error::other(format!("the caller transfers only {byte_count} bytes")));
     }
@@ -79,10 +79,28 @@ pub(crate) async fn is_splicing(thread_id: u32) -> bool {
     read_arguments(thread_id).await.is_ok_and(|(number, _)| SPLICE_CALLS.contains(&number))
 }
 
-/// Returns the descriptor and the length if `thread_id` is blocked in `read` or `pread` right now.
-pub(crate) fn find_blocked_read(thread_id: u32) -> Option<(RawFd, u64)> {
-    let (number, [descriptor, _, length, ..]) = parse_arguments(&read_call_line(thread_id).ok()?)?;
-    matches!(number, libc::SYS_read | libc::SYS_pread64).then_some((descriptor as RawFd, length))
+/// Returns the descriptor and the file range if `thread_id` is right now blocked in a `read` or
+/// `pread` of at least `min_bytes` from a read-only descriptor.
+pub(crate) fn find_blocked_read(thread_id: u32, min_bytes: u64) -> Option<(RawFd, ByteRange)> {
+    let (number, [descriptor, _, length, offset, ..]) =
+        parse_arguments(&read_call_line(thread_id).ok()?)?;
+    if !matches!(number, libc::SYS_read | libc::SYS_pread64) || length < min_bytes {
+        return None;
+    }
+    let info = fs::read_to_string(format!("/proc/{thread_id}/fdinfo/{descriptor}")).ok()?;
+    let parse_field = |name, radix| {
+        let value = info.lines().find_map(|line| line.strip_prefix(name))?;
+        u64::from_str_radix(value.trim(), radix).ok()
+    };
+    let offset = if number == libc::SYS_read { parse_field("pos:", 10)? } else { offset };
+    let range = ByteRange::from_offset(offset, clamp_call_length(length)).ok()?;
+    let is_read_only = parse_field("flags:", 8)? as i32 & libc::O_ACCMODE == libc::O_RDONLY;
+    is_read_only.then_some((descriptor as RawFd, range))
+}
+
+/// Linux shortens every longer call to `MAX_RW_COUNT`.
+fn clamp_call_length(length: u64) -> u64 {
+    length.min((1 << 31) - rustix::param::page_size() as u64)
 }
 
 fn read_call_line(thread_id: u32) -> io::Result<String> {
