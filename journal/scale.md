@@ -1,6 +1,7 @@
 # Scaling to 12,000 clients
 
-`docs/scale.md` describes the machines. Every figure is from one run. Runs 1 to 3, the throughput
+Runs 1 to 9 had 3 log, 20 storage and 80 client VMs, as `docs/scale.md` describes them.
+Every figure is from one run. Runs 1 to 3, the throughput
 series, the dense file and the 300 and 1,000 nodes used a build from just before "Relay commits
 through storage nodes in large clusters". The change column gives the later builds.
 
@@ -42,10 +43,9 @@ Three mechanisms multiplied the handshakes, each as a reaction to slowness:
 - A starting client asked one more seed every 50 ms, so in run 1 a storage node had about one
   connection per client. The delays now grow.
 - A client that suspected its preferred groups moved through all others, and held over 30
-  connections in run 5. It now has three reserve groups. **This came after run 9, and has only a unit
-  test.**
+  connections in run 5. It now has three reserve groups.
 - A call that has taken 3 s leaves the relays. In runs 5 and 7, all 12,000 clients therefore ended
-  up connected to the leader. This remains.
+  up connected to the leader. A call now tries four relays first.
 
 The pool also closed idle connections beyond 32 at once, which would have cost a scan of 190 nodes a
 handshake for most fetches. We changed that before measuring.
@@ -67,21 +67,55 @@ In run 9, disk usage was still growing after 300 s. The files started sparse and
 a version for 100 s, which may explain it, but the run does not show that. The median latency also
 stayed twice as high after the leader was paused.
 
+## Rehearsals
+
+These builds used relays from 16 nodes on. The files were prefilled, and each run had a power loss of a
+storage machine and a partition of the hot file's leader. None had an error or a mismatch.
+
+| Run | Change | Size | p50, p99 in ms | Floor p99 | Leader stall |
+|---|---|---|---|---|---|
+| 10 | probes stay frequent after a relay change | a tenth, 330 s | 20, 53 | 18 | 578 and 745 ms |
+| 11 | earlier space compaction, gradual handshakes, 3-core storage | a quarter, 240 s | 19, 45 | 27 | 689 ms |
+| 12 | the executor, direct WAL writes, X25519 | a tenth, 70 s | 19, 49 | | 558 ms |
+
+**A deadlock.** Run 10 had an election without a fault, and the old leader never took the group back.
+Its log had no message, but its WAL grew. `Driver::publish_status` borrowed a watch channel in a struct
+literal and borrowed it again in a later field; with the applier waiting to write in between, both
+stopped. The single-threaded simulator cannot show this.
+
+**Disks.** Run 10 filled 138 of 150 GB with an empty compaction backlog: cold blocks crept toward 2.5
+times their visible bytes while the budget was unused. `compaction.md` has the new ranking. The other
+half of the growth is each reader's pin, so usage is a sawtooth with the period of a scan. The full run
+therefore got 12 GiB per node instead of 7, and scans short enough for three periods.
+
+**Three writes of 1.2 to 1.9 s** in runs 10 and 12 began 5 to 10 s into a partition. With fewer than 32
+storage nodes, log nodes are relays too, and the delays fit a change to the cut-off one.
+
+**Wrong guesses.** We suspected BBR's pacing for the higher median after a failover; the pacing rates
+were gigabits. A group with two members just waits for the slower follower. Allowing 2, 4 or 64 open
+relay batches and 2, 4 or 16 uncommitted entries gave medians of 15 to 20 ms, and the default gave 15
+and 18 in the same series, so nothing changed. A repetition of the throughput series failed because our
+script stopped each cluster before its records were collected.
+
 ## The full-size run
 
-It was not run: it can be paid for only once, and run 6 missed the latency targets. The runs above
-used about 150 core-hours. Before it, repeat runs 6 and 7 on the current build, and run 9 for long
-enough to see flat disk usage. Then:
+`docs/performance.md` has the method and results. It took 580 core-hours, 225 of them for the start of
+the VMs. Before it, set the clocks (they were up to 100 ms apart, and drifted by -23 to 10 ms) and measure
+the floor while nothing else runs. Each client stored its record with `piecelog put`, and `bench merge`
+needed 7.5 minutes for the 1.6 GB on one log machine.
 
-1. Start 6 log machines with 8 cores, 190 storage machines with 2, and 800 clients with 1. That is
-   20 core-hours a minute, including about 11 minutes of start-up.
-2. Create the configurations with `piecelog init --retention 30s`, one `--node` per machine, and start
-   the nodes with a limit of 20,000 descriptors.
-3. Synchronize the client clocks, and measure the latency floor.
-4. Run the tenth-size command with `--rate 50000 --clients 12000 --file-size 50GB --warmup 60s
-   --duration 600s --machine-count 800`. The copies exceed the disks' capacity after 270 s.
-5. Have each client `piecelog put` its record, and run `bench merge` on a log machine.
-   `scripts/plot_benchmark.py` plots the result.
-
-After the measurement, every writer process opens a new client and reads from many storage nodes.
-In run 6 that saturated the storage machines for 15 s.
+- **The stall at 343 s** had no fault, but coincided with the release of the hot file's pin. Every
+  commit pruned at least one block for the released pin. `index_benchmark --file-size 50GB --skew 5
+  --commit-count 4000000 --retention-seconds 30 --image-interval 80` shows 29, 33 and 33 µs per commit
+  after a release, instead of 2. With that work left to clock commands, alternating runs gave 3.4, 3.7
+  and 6.7 µs (busy machine).
+- **Single writes of 2.2 s** in the first 210 s came mostly from one client machine. A hedge waited up
+  to 2 s for handshakes, also with nodes that had never been reachable. It now waits only for a first
+  connection. The cause is inferred from the duration and from the links that were missing.
+- **The leader stall of 2.3 s.** The hot file's commits stopped at second 448.3, but the root heard from
+  the old leader until about 449.5, and the election followed 0.5 s later. The partition evidently
+  reached the machines at different times, and a leader that still has a quorum is not replaced. The
+  32,000 waiting commits then took 0.8 s.
+- **The 1.4 s when the leader returned** affected 892 writes, about the share of one relay. Its link to
+  the returned node was probably still down; a relay that answers probes is kept for 3 s.
+- The nodes needed at most 7,073 descriptors and 1.0 GB each.

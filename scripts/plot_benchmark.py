@@ -25,7 +25,7 @@ def main() -> None:
         values = [sample["write_latency_ms"][key] for sample in samples]
         latency.plot(seconds, values, label=key, linewidth=1)
     latency.set(ylabel="write latency (ms)", yscale="log")
-    latency.legend(loc="upper left", ncols=3, frameon=False)
+    latency.legend(loc="lower left", bbox_to_anchor=(0, 1), ncols=3, frameon=False)
     disk.plot(seconds, [(sample["disk_used_bytes"] or 0) / 1e9 for sample in samples])
     disk.set(xlabel="seconds", ylabel="disk usage (GB)", ylim=(0, None))
     for second, label in arguments.event:
