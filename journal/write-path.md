@@ -57,6 +57,13 @@ The 4 KiB writers took almost as long as the large ones on written blocks. One w
   fragments now yield: the time in reclamation steps above 0.7 ms fell from 560 to 80 ms in a 9 s run on a
   shared machine. Its effect on the p99 was within the noise there.
 
+The gains in the rate of `small` do not add up. They were measured with 16 clients and 256 writes in flight,
+and in both the executor's and `fallocate`'s row, "without" was the first loaded run on a new machine, which
+is slower (see the last section). With 8 clients, 352 writes in flight and memory that had been touched, three
+alternating runs gave 48,600 to 51,200/s before all changes and 49,900 to 53,300/s after them. What holds is
+30% less CPU, 15% more `unaligned` writes, 47% more `small` ones on 2 cores, and the single write. The gain of
+`large` also shrank to within the range of its runs.
+
 ## What was rejected
 
 | Design | Result |
