@@ -232,7 +232,7 @@ impl AsyncFilesystem for Dispatcher {
 
     async fn copy_file_range(
         &self,
-        _: &RequestContext,
+        context: &RequestContext,
         _: INodeNo,
         source: FileHandle,
         source_offset: u64,
@@ -244,7 +244,7 @@ impl AsyncFilesystem for Dispatcher {
     ) -> Result<u64> {
         let (source, target) = (self.0.files.get_item(source)?, self.0.files.get_item(target)?);
         let range = ByteRange::new(source_offset, source_offset.saturating_add(length));
-        self.0.copy_range(&source, range, &target, target_offset).await
+        self.0.copy_range(context.pid(), &source, range, &target, target_offset).await
     }
 
     async fn fsync(

@@ -21,7 +21,7 @@ use crate::mount::Mount;
 use crate::nodes::Node;
 use crate::parallel_readahead::ParallelReadahead;
 use crate::prefetch::Prefetcher;
-use crate::system_call::is_splicing;
+use crate::system_call::{is_copy_shortened, is_splicing};
 use crate::writer::Writer;
 
 pub(crate) struct HandleTable<T> {
@@ -193,6 +193,7 @@ impl Mount {
     /// Copies `range` of `source` to `offset` of `target` as one version, and returns its length.
     pub(crate) async fn copy_range(
         &self,
+        thread_id: u32,
         source: &OpenFile,
         range: ByteRange,
         target: &OpenFile,
@@ -201,6 +202,13 @@ impl Mount {
         source.commit_batch().await?;
         target.commit_batch().await?;
         let snapshot = source.file.pin(source.get_selector()).await.map_err(convert_error)?;
+        // The kernel ends `range` at its last known size, which may be that of an earlier version.
+        if !source.is_snapshot()
+            && range.end < snapshot.size()
+            && is_copy_shortened(thread_id, range.len()).await
+        {
+            return Err(Errno::EINVAL);
+        }
         let mut chunks = snapshot.scan(range.start, range.len());
         let target = self.locks.select_write_handle(target, None);
         let mut version = PendingVersion::new(&target, TransactionMode::Write);

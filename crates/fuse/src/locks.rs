@@ -3,9 +3,9 @@
 //! While any process holds a lock on a file, this mount writes to the file only under the lease of
 //! that lock. If the lease expires, another machine may take the lock, and those writes fail.
 
-use std::future;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
+use std::{future, iter};
 
 use fuser::asynchronous::{LockResponse, RequestContext};
 use fuser::{Errno, FileHandle, LockOwner, LockType};
@@ -92,6 +92,9 @@ impl Mount {
         let file = &open_file.file;
         self.commit_batches(Some(file.key())).await?;
         if request.is_redundant(&open_file) {
+            if request.kind == LockKind::Fcntl {
+                return self.locks.downgrade_locks(file, request).await;
+            }
             request.lock_type = LockType::Unlock;
         }
         if request.kind == LockKind::Flock {
@@ -182,6 +185,22 @@ impl LockTable {
         let holders = self.holders.lock();
         let files = holders.get(&key)?.iter().map(|holder| &holder.file);
         files.filter(|file| file.has_lost_lease()).filter_map(File::get_bound_lease_id).max()
+    }
+
+    /// Applies the shared `request` only to the ranges that its owner has locked through other
+    /// descriptors, which must continue to exclude writers.
+    async fn downgrade_locks(&self, file: &File, request: LockRequest) -> Result<()> {
+        let requested = RangeSet::from_iter(iter::once(request.range.start..request.range.end));
+        let held_ranges: Vec<_> = self.update_holders(file.key(), |holders| {
+            let senders = holders.iter().filter(|holder| holder.is_sender_of(&request));
+            senders.flat_map(|holder| holder.ranges.intersection(&requested)).collect()
+        });
+        for range in held_ranges {
+            let request = LockRequest { range: ByteRange::new(range.start, range.end), ..request };
+            // A conflict means that the owner did not hold this range.
+            self.send_request(file, request, future::ready(())).await?;
+        }
+        Ok(())
     }
 
     /// Returns whether the request was granted before `cancellation` resolved.

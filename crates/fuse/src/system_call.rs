@@ -79,6 +79,13 @@ pub(crate) async fn is_splicing(thread_id: u32) -> bool {
     read_arguments(thread_id).await.is_ok_and(|(number, _)| SPLICE_CALLS.contains(&number))
 }
 
+/// Returns whether `thread_id` is known to be in a `copy_file_range` of more than `byte_count`.
+pub(crate) async fn is_copy_shortened(thread_id: u32, byte_count: u64) -> bool {
+    read_arguments(thread_id).await.is_ok_and(|(number, arguments)| {
+        number == libc::SYS_copy_file_range && clamp_call_length(arguments[4]) > byte_count
+    })
+}
+
 /// Returns the descriptor and the file range if `thread_id` is right now blocked in a `read` or
 /// `pread` of at least `min_bytes` from a read-only descriptor.
 pub(crate) fn find_blocked_read(thread_id: u32, min_bytes: u64) -> Option<(RawFd, ByteRange)> {

@@ -99,6 +99,20 @@ def test_sendfile_from_a_writable_descriptor_returns_no_overwritten_bytes(path, 
                 assert error.errno == errno.EINVAL
 
 
+def test_copy_from_a_writable_descriptor_is_not_truncated_to_an_earlier_size(path, file):
+    file.write(0, b"old")
+    target_path = path.with_name("copy")
+    with path.open("r+b") as source, target_path.open("wb") as target:
+        file.write(0, b"new and longer")
+        with pytest.raises(OSError) as error:
+            os.copy_file_range(source.fileno(), target.fileno(), MIB)
+        assert error.value.errno == errno.EINVAL
+        assert os.copy_file_range(source.fileno(), target.fileno(), 2) == 2
+        os.fstat(source.fileno())
+        assert os.copy_file_range(source.fileno(), target.fileno(), MIB) == 12
+    assert target_path.read_bytes() == b"new and longer"
+
+
 def test_reader_without_fstat_gets_the_size_of_its_version(path, file):
     def write_growing_versions():
         for size in range(1, 256):
