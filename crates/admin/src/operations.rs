@@ -3,7 +3,7 @@
 use std::fmt::Display;
 use std::time::Duration;
 
-use piecelog_client::{Client, Error, Result};
+use piecelog_client::{Client, Error, Result, classify_failed_change};
 use piecelog_proto::cluster::{ClusterMap, ClusterSettings, Endpoint, NodeState};
 use piecelog_proto::membership::{
     ChangeNode, CreateToken, ListTokens, NodeChange, RecoverGroups, RevokeToken,
@@ -119,13 +119,7 @@ pub async fn revoke_token(client: &Client, name: String) -> Result<()> {
 
 async fn send_change<R: Request>(client: &Client, request: &R) -> Result<R::Response> {
     let call = client.router().call_group(GroupId::ROOT, request, compute_deadline(client));
-    call.await.map_err(|failure| match failure.error {
-        RpcError::Failed(error) => error,
-        error if failure.may_have_applied => {
-            format_error!(OutcomeUnknown, "the outcome of {} is unknown: {error}", R::NAME)
-        }
-        _ => failure.into(),
-    })
+    call.await.map_err(classify_failed_change)
 }
 
 fn compute_deadline(client: &Client) -> Instant {

@@ -57,7 +57,7 @@ impl From<CallError> for LeaseError {
 
 /// Converts the failure of a request that changes state. The outcome is unknown unless there is
 /// proof that no attempt was applied (I2).
-pub(crate) fn classify_failed_change(failure: CallError) -> Error {
+pub fn classify_failed_change(failure: CallError) -> Error {
     let is_recorded = matches!(
         &failure.error,
         RpcError::Failed(error) if error.kind != ErrorKind::PermissionDenied

@@ -5,15 +5,15 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use piecelog_proto::log::{Consistency, FileStatus, GetFileStatus};
 use piecelog_proto::publication::MAX_POLL_TIMEOUT;
-use piecelog_proto::{FileId, FileKey, GroupId, Request, Result, Version};
+use piecelog_proto::{FileKey, GroupId, Request, Result, Version};
 use piecelog_rpc::ClusterRouter;
 use piecelog_runtime::Environment;
-use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
 use crate::ClientOptions;
 use crate::hedge::HedgePolicy;
 use crate::lease::LeaseTable;
+use crate::observed_versions::ObservedVersions;
 use crate::placement::Placement;
 use crate::upload_window::UploadWindow;
 
@@ -28,8 +28,7 @@ pub(crate) struct Session {
     pub(crate) hedge_policy: Mutex<HedgePolicy>,
     pub(crate) placement: Mutex<Placement>,
     pub(crate) upload_window: UploadWindow,
-    /// The highest version of each file that this client has written or read (P3).
-    observed_versions: Mutex<FxHashMap<FileId, Version>>,
+    observed_versions: Mutex<ObservedVersions>,
 }
 
 impl Session {
@@ -77,16 +76,14 @@ impl Session {
     }
 
     pub(crate) fn observe_version(&self, file: FileKey, version: Version) {
-        let mut versions = self.observed_versions.lock();
-        let highest_version = versions.entry(file.id).or_default();
-        *highest_version = version.max(*highest_version);
+        self.observed_versions.lock().record_version(file.id, version);
     }
 
     pub(crate) fn get_consistency(&self, file: FileKey, allow_stale: bool) -> Consistency {
         if !allow_stale {
             return Consistency::Linearizable;
         }
-        let min_version = self.observed_versions.lock().get(&file.id).copied().unwrap_or_default();
+        let min_version = self.observed_versions.lock().get_min_version(file.id);
         Consistency::Stale { min_version }
     }
 

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
+use piecelog_admin::{list_tokens, revoke_token};
 use piecelog_client::Client;
 use piecelog_proto::membership::{CreateToken, ListTokens, RevokeToken};
 use piecelog_proto::{ErrorKind, Result, Role};
@@ -51,6 +52,29 @@ fn expiry_and_revocation_end_open_connections_and_survive_a_restart() {
         let tokens = call_root(admin, ListTokens).await.unwrap();
         let states: Vec<_> = tokens.iter().map(|token| (&*token.name, token.is_revoked)).collect();
         assert_eq!(states, [("admin", false), ("expiring", false), ("revoked", true)]);
+    });
+}
+
+#[test]
+fn an_applied_admin_change_whose_retry_is_denied_has_an_unknown_outcome() {
+    run_cluster(3, async |cluster, admin| {
+        let access = create_access(cluster, admin, "operator", Role::Admin, None).await.unwrap();
+        let operator = cluster.connect_with(access).await.unwrap();
+        list_tokens(&operator).await.unwrap();
+        let network = &cluster.simulation.network;
+        let set_responses_blocked = |is_blocked| {
+            for node in &cluster.configs.nodes {
+                network.set_link_blocked(&node.name, "client", is_blocked);
+            }
+        };
+        set_responses_blocked(true);
+        let (result, ()) = tokio::join!(revoke_token(&operator, "operator".into()), async {
+            sleep(Duration::from_secs(2)).await;
+            network.reset_connections("client");
+            set_responses_blocked(false);
+        });
+        assert_eq!(result.unwrap_err().kind, ErrorKind::OutcomeUnknown);
+        assert!(list_tokens(admin).await.unwrap().iter().any(|token| token.is_revoked));
     });
 }
 
