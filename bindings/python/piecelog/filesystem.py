@@ -8,7 +8,9 @@ from __future__ import annotations
 
 import io
 import os
+import random
 import re
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from datetime import UTC, datetime
@@ -29,6 +31,10 @@ if TYPE_CHECKING:
 
 _STAT_THREAD_COUNT = 16
 _TEMPORARY_NAME = re.compile(r"\.[0-9a-f-]{36}\.partial")
+# A writer locks its temporary file within this time after creating it.
+_WRITER_LOCK_TIMEOUT_SECONDS = 600
+# Bounds the requests that one listing spends on temporary files.
+_MAX_CLEANUP_FILE_COUNT = 16
 
 
 class PiecelogFileSystem(AbstractFileSystem):
@@ -96,9 +102,13 @@ class PiecelogFileSystem(AbstractFileSystem):
     def ls(self, path: str, detail: bool = True, **options: Any) -> list[Any]:
         path = self._strip_protocol(path)
         try:
-            paths = self._list_paths(path, temporary=False)
+            paths, temporary_paths = self._list_paths(path)
         except (NotADirectoryError, FileNotFoundError):
-            paths = [self.info(path)["name"]]
+            paths, temporary_paths = [self.info(path)["name"]], []
+        for temporary_path in random.sample(
+            temporary_paths, min(len(temporary_paths), _MAX_CLEANUP_FILE_COUNT)
+        ):
+            self._remove_if_abandoned(temporary_path)
         if not detail:
             return paths
         with ThreadPoolExecutor(_STAT_THREAD_COUNT) as executor:
@@ -126,9 +136,10 @@ class PiecelogFileSystem(AbstractFileSystem):
         try:
             self.client.remove(path)
         except piecelog.DirectoryNotEmptyError:
-            if self._list_paths(path, temporary=False):
+            paths, temporary_paths = self._list_paths(path)
+            if paths:
                 raise
-            for remaining_path in [*self._list_paths(path, temporary=True), path]:
+            for remaining_path in [*temporary_paths, path]:
                 self.client.remove(remaining_path)
 
     def cp_file(self, path1: str, path2: str, **options: Any) -> None:
@@ -239,13 +250,22 @@ class PiecelogFileSystem(AbstractFileSystem):
             return SnapshotReader(self, self.client.pin(path), **options)
         return TransactionWriter(self, path, mode, **options)
 
-    def _list_paths(self, directory: str, temporary: bool) -> list[str]:
-        """List either the temporary files of unfinished writes, or all other entries."""
-        return [
-            f"{directory.rstrip('/')}/{entry.name}"
-            for entry in self.client.list(directory)
-            if bool(_TEMPORARY_NAME.fullmatch(entry.name)) == temporary
-        ]
+    def _list_paths(self, directory: str) -> tuple[list[str], list[str]]:
+        """Return the ordinary entries, and the temporary files of unfinished writes."""
+        paths: list[str] = []
+        temporary_paths: list[str] = []
+        for entry in self.client.list(directory):
+            output = temporary_paths if _TEMPORARY_NAME.fullmatch(entry.name) else paths
+            output.append(f"{directory.rstrip('/')}/{entry.name}")
+        return paths, temporary_paths
+
+    def _remove_if_abandoned(self, temporary_path: str) -> None:
+        # The token may be read-only, and the file may have been published or removed meanwhile.
+        with suppress(piecelog.Error):
+            file = self.client.open(temporary_path)
+            age_seconds = time.time() - file.stat().modified_time
+            if age_seconds > _WRITER_LOCK_TIMEOUT_SECONDS and not file._has_writer_lock():
+                self.client.remove(temporary_path)
 
     def _find_info(self, path: str) -> dict[str, Any] | None:
         with suppress(

@@ -77,6 +77,9 @@ class TransactionWriter(AbstractBufferedFile):
         if not fs.exists(path):
             self._temporary_path = f"{fs._parent(path)}/.{uuid.uuid4()}.partial"
         file = fs.client.create(self._temporary_path or path, exist_ok=mode != "xb")
+        if self._temporary_path:
+            file._set_writer_lock(True)
+        self._file = file
         self.transaction = file.begin_transaction("append" if mode == "ab" else "replace")
         self.size = 0
         super().__init__(fs, path, mode, **options)
@@ -116,6 +119,8 @@ class TransactionWriter(AbstractBufferedFile):
         try:
             self.fs.client.rename(temporary_path, self.path)
             self._temporary_path = None
+            with suppress(piecelog.Error):
+                self._file._set_writer_lock(False)
         except FileExistsError:
             # Another writer has created the path meanwhile. Its versions and tags must stay.
             with (
@@ -128,7 +133,10 @@ class TransactionWriter(AbstractBufferedFile):
     def discard(self) -> None:
         self.transaction.abort()
         if self._temporary_path:
-            self.fs.rm_file(self._temporary_path)
+            with suppress(FileNotFoundError):
+                # The lease would otherwise keep the ID of the removed file.
+                self._file._set_writer_lock(False)
+                self.fs.rm_file(self._temporary_path)
             self._temporary_path = None
 
     def _upload_chunk(self, final: bool = False) -> None:

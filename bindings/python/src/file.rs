@@ -1,6 +1,10 @@
 //! `piecelog.File`.
 
-use piecelog_client::{NewTag, TransactionMode, Version, blocking};
+use std::{future, process};
+
+use piecelog_client::{
+    ByteRange, Lock, LockKind, LockMode, NewTag, TransactionMode, Version, blocking,
+};
 use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyTuple};
 
@@ -17,6 +21,7 @@ use crate::transaction::Transaction;
 
 /// A longer read first learns the file size, so that it can fill its result in place.
 const MAX_COPIED_READ_BYTES: u64 = 4 << 20;
+const WRITER_LOCK_OWNER: u64 = 1;
 
 /// An open file. Each write is one durable version, and each read returns exactly one version.
 #[pyclass(module = "piecelog", frozen)]
@@ -318,6 +323,25 @@ impl File {
         run_detached(py, || self.handle.set_retention(window, history_bytes))
     }
 
+    /// Take or release the lock that shows that the writer of a temporary file is alive.
+    fn _set_writer_lock(&self, py: Python<'_>, is_locked: bool) -> PyResult<()> {
+        let mode = if is_locked { LockMode::Shared } else { LockMode::Unlocked };
+        let lock = build_writer_lock(WRITER_LOCK_OWNER, mode);
+        run_detached(py, || {
+            self.handle.run_operation(async |file| file.set_lock(lock, future::ready(())).await)
+        })?;
+        Ok(())
+    }
+
+    /// Return whether any client holds the lock of `_set_writer_lock`.
+    fn _has_writer_lock(&self, py: Python<'_>) -> PyResult<bool> {
+        let query = build_writer_lock(WRITER_LOCK_OWNER + 1, LockMode::Exclusive);
+        let conflict = run_detached(py, || {
+            self.handle.run_operation(async |file| file.find_lock_conflict(query).await)
+        })?;
+        Ok(conflict.is_some())
+    }
+
     fn __reduce__<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyTuple>> {
         let key = self.handle.key();
         let fence_count = run_detached(py, || self.handle.get_fence_count())?;
@@ -328,6 +352,12 @@ impl File {
     fn __repr__(&self) -> String {
         format!("<piecelog.File path={:?}>", self.path)
     }
+}
+
+fn build_writer_lock(owner: u64, mode: LockMode) -> Lock {
+    // No `off_t` reaches this range, so it conflicts with no lock of a mount.
+    let range = ByteRange::new(1 << 63, u64::MAX);
+    Lock { kind: LockKind::Fcntl, owner, process_id: process::id(), range, mode }
 }
 
 /// The iterator that `File.watch` returns.

@@ -2,7 +2,9 @@
 
 import io
 import pickle
+import signal
 import subprocess
+import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
@@ -113,6 +115,14 @@ def test_transaction_creates_its_paths_only_when_it_commits(fs, directory):
     assert fs.cat(fs.find(directory)) == {f"{directory}/grid": b"data"}
 
 
+def test_transaction_discards_a_file_of_fsspec_open(cluster, fs, file):
+    open_file = fsspec.open(f"piecelog://{file.path}", "wb", config=str(cluster.config))
+    with pytest.raises(KeyError), fs.transaction, open_file as writer:
+        writer.write(b"partial")
+        raise KeyError
+    assert file.read() == (0, b"")
+
+
 def test_only_one_of_two_exclusive_writers_succeeds(fs, directory, tmp_path):
     class CompetingWriter(fsspec.Callback):
         def set_size(self, size):
@@ -201,6 +211,27 @@ def test_aborted_write_leaves_no_new_path(fs, directory):
         assert fs.ls(directory) == []
         raise KeyError
     assert fs.client.list(directory) == []
+
+
+def test_listing_removes_the_temporary_file_of_a_killed_writer_only(private_cluster, monkeypatch):
+    fs = fsspec.filesystem("piecelog", config=str(private_cluster.config))
+    script = "import fsspec, os; writer = fsspec.filesystem('piecelog').open('/killed', 'wb');"
+    command = [sys.executable, "-c", f"{script} os.kill(os.getpid(), {signal.SIGKILL})"]
+    monkeypatch.setattr("piecelog.filesystem._WRITER_LOCK_TIMEOUT_SECONDS", 0)
+    with fs.open("/alive", "wb") as writer:
+        writer.write(b"data")
+        expected_entries = fs.client.list("/")
+        process = subprocess.run(command, env=private_cluster.get_environment(), check=False)
+        assert (process.returncode, len(fs.client.list("/"))) == (-signal.SIGKILL, 2)
+        wait_until(lambda: fs.ls("/") == [] and fs.client.list("/") == expected_entries)
+    assert fs.cat_file("/alive") == b"data"
+    assert not fs.client.open("/alive")._has_writer_lock()
+
+
+def test_listing_keeps_a_new_temporary_file_that_is_not_yet_locked(fs, directory):
+    file = fs.client.create(f"{directory}/.{'0' * 36}.partial")
+    assert fs.ls(directory) == []
+    assert fs.exists(file.path)
 
 
 def test_unfinished_write_does_not_prevent_removing_its_directory(fs, directory):
