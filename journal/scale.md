@@ -70,7 +70,7 @@ stayed twice as high after the leader was paused.
 ## Rehearsals
 
 These builds used relays from 16 nodes on. The files were prefilled, and each run had a power loss of a
-storage machine and a partition of the hot file's leader. None had an error or a mismatch.
+storage machine and a partition of one log leader. None had an error or a mismatch.
 
 | Run | Change | Size | p50, p99 in ms | Floor p99 | Leader stall |
 |---|---|---|---|---|---|
@@ -115,7 +115,9 @@ needed 7.5 minutes for the 1.6 GB on one log machine.
 - **The leader stall of 2.3 s.** The hot file's commits stopped at second 448.3, but the root heard from
   the old leader until about 449.5, and the election followed 0.5 s later. The partition evidently
   reached the machines at different times, and a leader that still has a quorum is not replaced. The
-  32,000 waiting commits then took 0.8 s.
+  32,000 waiting commits then took 0.8 s. With the same clients and hot-file rate on 3 log, 64 storage
+  and 101 client machines, the longest write took 694 ms. We had planned three faults for that run, but
+  started the schedule late, so only one fell within the load.
 - **The 1.4 s when the leader returned** affected 892 writes, about the share of one relay. Its link to
   the returned node was probably still down; a relay that answers probes is kept for 3 s.
 - The nodes needed at most 7,073 descriptors and 1.0 GB each.
