@@ -51,7 +51,13 @@ detected in 600 random seeds or in 1,000 of node replacement, probably because c
 the same pieces within seconds. An episode that drains all holders onto nodes with full disks
 takes that repair away, and detects the bug at its first seed.
 
+At 703d44d, 14 of the 15 bugs showed their symptom within 115 seeds. The skipped directory fsync failed 43 of
+169 seeds, but through nodes that did not return after a restart, and in none through the history. Its
+expected symptom is now that one.
+
 ## Result
 
 Seeds 0 to 19,999 pass at 036f7df: 1.1 million simulated seconds, 26.8 million operations and 8.9 million
 verified reads, in about 3 core-hours.
+
+Seeds 0 to 8,999 pass at 7e67e5d: 0.5 million simulated seconds and 12.3 million operations.
