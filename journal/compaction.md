@@ -101,6 +101,15 @@ both, in three alternating runs on 32 idle cores:
 | Headline, 2,000/s | 8.5, 9.0, 10.2 | 7.5, 8.1, 8.8 | 7.8, 7.0, 8.1 |
 | 64 B to 8 KiB, 20,000/s, in which the cleaner was idle | 14.7, 18.3, 19.6 | 12.7, 14.4, 14.3 | 9.4, 10.5, 10.1 |
 
+A later repetition, with a faster write path, gave ratios of 0.86 to 1.52. Writing images in steps
+[did not help](write-path.md).
+
+The closed loop of `fragment` alternates between 15,000 and 80,000 writes/s, with a period of 40 s. The
+first guess was feedback through the cleaner, but that wrote only 0.15 bytes per user byte. Four fio
+jobs that write 1 MiB and fdatasync, over 28 GB, alternate between 420 and 1,560 MiB/s with a similar
+period, so the cause is probably the host of the virtual disk. One run with 1 GiB files stayed at
+about 50,000.
+
 ## Idle files and their history
 
 An image of the latest version frees nothing while the history size retains an older one, which

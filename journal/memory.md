@@ -31,3 +31,7 @@ executor.
 The limit on reads gained nothing by itself: a thread that has finished its job but has not been
 scheduled again is not idle, so the pool still reached 100 to 200 threads. It now keeps threads free
 for writes. Without transparent huge pages a node was about 50 MB smaller, but grew just as fast.
+
+The remaining rise ends after 25 minutes, at 390 MB. In a run with mimalloc's statistics, live bytes
+stayed at 66 to 70 MiB from minute 4 to 14, while its small pages rose from 443 to 1,428. That fits
+threads which each meet rare size classes over time.

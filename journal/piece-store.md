@@ -30,7 +30,20 @@ One B-tree per lease and storage group gives ordered listings and has no rehash 
 | 20 million (two runs) | 54 B | 4.0 and 9.0 ms | 49 and 60 s |
 
 The machine was heavily shared. The growth is probably cache misses: a lookup searches one tree for
-each storage group of the lease. Recovery inserts on one thread.
+each storage group of the lease.
+
+The trees then became sorted arrays of up to 64 entries, and each lease remembers its highest
+sequence, so a new piece needs no search. Recovery was expected to become a series of appends, and
+still took 31 s: concurrent writers and the cleaner leave segments out of order. Sorting a million
+footer entries at a time gave the rest. Three alternating runs with 20 million pieces, shared machine:
+
+| | Puts per second | Memory per piece | Deleting 1,000 | Recovery |
+|---|---|---|---|---|
+| B-trees | 160,000 to 202,000 | 58 B | 2.1 to 3.1 ms | 36 to 47 s |
+| Arrays, sorted recovery | 648,000 to 839,000 | 31 B | 2.2 to 2.3 ms | 6.1 to 7.4 s |
+
+Both rows use the node's allocator, with huge pages. The first table used glibc's, which probably
+explains most of its slower deletes.
 
 Two overflow writers per disk take puts once 512 KiB are queued, because one writer cannot copy and
 fsync at the same time. Their gain has not been measured by itself.
@@ -68,3 +81,10 @@ A throwaway model of the same workload (no compaction, no metadata, limit 0.35) 
 
 Separation was expected to matter most and gives only 5%. The hottest pieces die before their
 segment is cleaned under any policy. The garbage limit is the only strong parameter.
+
+The cleaner ran at full speed above its limit and stopped below it, so it delayed puts in bursts. Its
+step now grows from 256 KiB to 4 MiB, and its pause shrinks, as the garbage goes from 1 to 1.25 times
+the limit. Its gain was measured only [together with compaction's](compaction.md#write-latency).
+
+Segments empty in bursts, after which the pool deleted about 20 files that were needed again seconds
+later. A busy disk now keeps what it used in the last 10 s. That gain was not measured by itself.

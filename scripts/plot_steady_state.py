@@ -52,8 +52,11 @@ def plot_result(result: dict[str, Any], output_path: Path) -> None:
         "Mean fragments per MiB",
         "Latency in the median second (ms)",
     ]
+    latency.set(yscale="log", ylim=(0.5, latency.get_ylim()[1] * 10))
+    for axes in [disk, memory, fragments]:
+        axes.set_ylim(0, axes.get_ylim()[1] * 1.25)
     for axes, title in zip(grid.flat, titles, strict=True):
-        axes.set(title=title, xlabel="minutes", ylim=(0, axes.get_ylim()[1] * 1.25))
+        axes.set(title=title, xlabel="minutes")
         axes.legend(loc="upper center", ncols=2, frameon=False)
     figure.savefig(output_path)
 
