@@ -60,4 +60,4 @@ expected symptom is now that one.
 Seeds 0 to 19,999 pass at 036f7df: 1.1 million simulated seconds, 26.8 million operations and 8.9 million
 verified reads, in about 3 core-hours.
 
-Seeds 0 to 8,999 pass at 7e67e5d: 0.5 million simulated seconds and 12.3 million operations.
+Seeds 0 to 8,999 pass at 7e67e5d (12.3 million operations), and 9,000 to 13,499 at 31a24b3 (6.0 million).

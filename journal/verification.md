@@ -186,3 +186,30 @@ run's line, and every sample was within 1.1 ms of the fitted line. In 30 minutes
 | Benchmark writes at 500/s; errors; mismatches | 920,020; 0; 0 | 920,020; 0; 0 |
 | Longest benchmark write | 22.5 s | 22.8 s |
 | Violations with corrected times and a skew of 5 ms | 0 | 0 |
+
+## All interfaces on the same files
+
+The runs on separate machines used `scripts/check-machines` with six servers of 2 cores, three clients of 4
+cores and a time server, at a round trip of about 2 ms. Their faults were power losses of one or all servers,
+partitions, pauses of servers and clients, lossy links, a clock step and one replaced machine; the last run added a
+slow disk. The runs on one machine used `piecelog-faults run --interfaces python,mount,http` on tmpfs, with
+each fault once. In all of them, each mount and gateway was also killed or paused about every 30 s.
+
+| Machines | Commit | Faults; power losses | Operations: Rust, Python, mount, HTTP | Unknown writes | Reads verified; not verified | Violations |
+|---|---|---|---|---|---|---|
+| Separate, 5 min | d4f8943 | 14; 6 | 130,504; 76,913; 45,033; 37,086 | 606 | 113,586; 0 | 6, all of the replaced path above |
+| Separate, 9 min | 7e67e5d | 46; 15 | 284,212; 143,828; 67,004; 58,422 | 1,514 | 214,739; 118 | 0 |
+| Separate, 5 min | 31a24b3 | 16; 7 | 152,292; 79,290; 40,316; 36,352 | 581 | 119,862; 0 | 0 |
+| One, `--nodes 5 --seed 8` | 31a24b3 | 17 | 160,475; 68,854; 62,056; 36,586 | 182 | 127,650; 0 | 0 |
+| One, `--disk-size 1GiB --seed 9` | 31a24b3 | 18 | 143,170; 65,894; 63,682; 32,688 | 181 | 116,629; 0 | 0 |
+
+No run had an undecided version, and `fsck` was clean after each. In the second, 15 writes through the mount were
+not verified. Verified benchmarks ran beside all but the first, without a mismatch, and with errors only on full
+disks. Their longest write on separate machines took 14 s, in runs whose partitions left some clients without a
+majority for 12 s.
+
+At 20e908e, four nodes were upgraded one by one from 0.1.0 under load, with benchmarks of both releases. The
+28,815 recorded operations had no violation.
+
+**Limit.** A power loss of these virtual machines drops unsynced buffered writes, but keeps `O_DIRECT` writes and
+tears no block. Only the simulator therefore tests the flush of the log and of small pieces, which use `O_DIRECT`.
