@@ -282,6 +282,16 @@ impl<'a, 'b> Replay<'a, 'b> {
         candidates
     }
 
+    /// An unnumbered read that matches no version blocks the writes that began after it, so it may
+    /// be the reason that a version has no candidate.
+    fn describe_pending_reads(&self) -> String {
+        let calls =
+            self.states.keys().flat_map(|(_, progress)| self.unnumbered.list_ready(progress));
+        let reads = calls.filter(|call| !call.is_write());
+        let notes = reads.map(|read| format!("; no earlier version matches {read}"));
+        BTreeSet::from_iter(notes).into_iter().collect()
+    }
+
     /// Advances to `version`, whose existence `witness` proves.
     fn infer_versions(&mut self, version: u64, witness: &Operation) {
         while self.version < version {
@@ -292,8 +302,9 @@ impl<'a, 'b> Replay<'a, 'b> {
             if self.remaining_write_count == 0 || states.as_ref().is_some_and(States::is_empty) {
                 let message = format!(
                     "{witness} shows that version {} exists, which no acknowledged write and no \
-                     write with an unknown outcome can have created",
-                    self.version + 1
+                     write with an unknown outcome can have created{}",
+                    self.version + 1,
+                    self.describe_pending_reads()
                 );
                 self.version += 1;
                 self.add_violation(Promise::P4, message);
