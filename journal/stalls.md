@@ -36,3 +36,12 @@ Three alternating runs: 1,531, 1,289 and 599 ms before; 557, 662 and 688 ms afte
 
 In one of the runs before the change, a slowed storage node gave 111 ms. The host withheld 20 CPU seconds
 during that run, against about one in the others.
+
+## Open: slowed and cut-off storage nodes
+
+At 092b2e9, three runs on an idle machine gave 262, 33 and 106 ms for a slowed storage node, and 50, 330
+and 144 ms for a cut-off one. Version 0.1.0 had 40 to 51 ms and 63 ms on another idle machine. On a busy
+machine, the cut-off took 180 ms with 0.1.0, and 96, 350 and 358 ms with recent builds. This looks like a
+regression, and its cause is unknown. Candidates are the upload window, which shrinks after one slow
+upload, the executor, and repair, which now reads small pieces from the disk because they are written with
+`O_DIRECT`. First find out whether the longest write falls at the fault or at the node's return.
