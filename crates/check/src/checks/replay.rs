@@ -165,6 +165,7 @@ impl<'a, 'b> Replay<'a, 'b> {
     /// serve them better, and removes the states in which a call has missed its last version.
     fn check_unnumbered_calls(&mut self) {
         let mut overdue_call = None;
+        let mut unexplained_calls = Vec::new();
         for ((content, mut progress), used_indexes) in std::mem::take(&mut self.states) {
             let is_match = |call: &&UnnumberedCall| {
                 !call.is_write()
@@ -176,8 +177,11 @@ impl<'a, 'b> Replay<'a, 'b> {
                 progress.complete_call(call);
                 ready = self.unnumbered.list_ready(&progress);
             }
-            match ready.into_iter().find(|call| call.max_version <= self.version) {
-                Some(call) => overdue_call = Some(call),
+            match ready.iter().copied().find(|call| call.max_version <= self.version) {
+                Some(call) => {
+                    overdue_call = Some(call);
+                    unexplained_calls.extend(ready);
+                }
                 None => insert_state(&mut self.states, (content, progress), &used_indexes),
             }
         }
@@ -187,7 +191,12 @@ impl<'a, 'b> Replay<'a, 'b> {
             (None, Some(call)) => {
                 self.min_resume_index = call.index + 1;
                 let promise = if call.is_write() { Promise::P1 } else { Promise::P2 };
-                self.add_violation(promise, format!("no order of the writes explains {call}"));
+                unexplained_calls.retain(|other| other.index != call.index);
+                let others = self.describe_calls(unexplained_calls);
+                self.add_violation(
+                    promise,
+                    format!("no order of the writes explains {call}{others}"),
+                );
             }
             (None, None) => {}
         }
@@ -282,14 +291,20 @@ impl<'a, 'b> Replay<'a, 'b> {
         candidates
     }
 
-    /// An unnumbered read that matches no version blocks the writes that began after it, so it may
-    /// be the reason that a version has no candidate.
-    fn describe_pending_reads(&self) -> String {
-        let calls =
-            self.states.keys().flat_map(|(_, progress)| self.unnumbered.list_ready(progress));
-        let reads = calls.filter(|call| !call.is_write());
-        let notes = reads.map(|read| format!("; no earlier version matches {read}"));
-        BTreeSet::from_iter(notes).into_iter().collect()
+    /// A wrong unnumbered read shows as a missing write, because no later write can pass it.
+    fn describe_ready_calls(&self) -> String {
+        self.describe_calls(
+            self.states.keys().flat_map(|(_, progress)| self.unnumbered.list_ready(progress)),
+        )
+    }
+
+    fn describe_calls(&self, calls: impl IntoIterator<Item = UnnumberedCall<'a>>) -> String {
+        let descriptions: BTreeSet<_> = calls
+            .into_iter()
+            .filter(|call| call.prior_version <= self.version)
+            .map(|call| format!("; still unexplained: {call}"))
+            .collect();
+        descriptions.into_iter().collect()
     }
 
     /// Advances to `version`, whose existence `witness` proves.
@@ -304,7 +319,7 @@ impl<'a, 'b> Replay<'a, 'b> {
                     "{witness} shows that version {} exists, which no acknowledged write and no \
                      write with an unknown outcome can have created{}",
                     self.version + 1,
-                    self.describe_pending_reads()
+                    self.describe_ready_calls()
                 );
                 self.version += 1;
                 self.add_violation(Promise::P4, message);
@@ -322,15 +337,20 @@ impl<'a, 'b> Replay<'a, 'b> {
         let is_known = !self.states.is_empty();
         let mut states = std::mem::take(&mut self.states);
         let mut difference = String::new();
-        states.retain(|(content, _), _| {
-            compare_reply(observation, content, self.get_referenced_contents(operation))
-                .map_err(|message| difference = message)
-                .is_ok()
+        let mut unexplained_calls = Vec::new();
+        states.retain(|(content, progress), _| {
+            let result =
+                compare_reply(observation, content, self.get_referenced_contents(operation));
+            let Err(message) = result else { return true };
+            difference = message;
+            unexplained_calls.extend(self.unnumbered.list_ready(progress));
+            false
         });
         self.states = states;
         if is_known && self.states.is_empty() {
             let promise = if self.has_recent_unknown_write { Promise::P4 } else { Promise::P2 };
-            self.add_violation(promise, format!("{operation}: {difference}"));
+            let others = self.describe_calls(unexplained_calls);
+            self.add_violation(promise, format!("{operation}: {difference}{others}"));
         } else if let Call::Read { offset, length, .. } = operation.call {
             self.count_read(operation, is_known);
             if offset == 0 && reply.data.len() < length {

@@ -143,3 +143,13 @@ fn verification_of_unnumbered_calls_resumes_after_too_many_states() {
     assert_eq!((report.violation_count, report.unverified_write_count), (0, 1));
     history.with_read(Selector::Latest, 14, "ab").assert_violations(&[Promise::P4]);
 }
+
+#[test]
+fn wrong_read_that_blocks_a_later_write_is_named() {
+    let history = create_history()
+        .with_unnumbered_read("wrong")
+        .with_unnumbered(create_write(0, "c"))
+        .with_read(Selector::Latest, 3, "cabbb");
+    let report = check_history(&history.0, &CheckOptions::default());
+    assert!(report.violations[0].message.contains("3000..3500"), "{report}");
+}
