@@ -45,3 +45,6 @@ machine, the cut-off took 180 ms with 0.1.0, and 96, 350 and 358 ms with recent 
 regression, and its cause is unknown. Candidates are the upload window, which shrinks after one slow
 upload, the executor, and repair, which now reads small pieces from the disk because they are written with
 `O_DIRECT`. First find out whether the longest write falls at the fault or at the node's return.
+
+The tail may also have regressed when the CPU is saturated. On three 8-core VMs, which this load overloads,
+the longest write without a fault took 2.5 to 6.7 s, against 0.9 to 1.0 s with 0.1.0.
