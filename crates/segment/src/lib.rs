@@ -12,6 +12,7 @@
 mod directory;
 mod format;
 mod reader;
+mod salvage;
 mod writer;
 
 pub use directory::SegmentDirectory;

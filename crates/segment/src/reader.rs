@@ -11,6 +11,7 @@ use piecelog_runtime::File;
 use crate::format::{
     ALIGNMENT_BYTES, BATCH_HEADER_BYTES, BatchHeader, FIRST_BATCH_OFFSET, SegmentHeader,
 };
+use crate::salvage::SalvagingFile;
 
 /// A batch whose header and body are intact.
 #[derive(Clone, Debug)]
@@ -33,10 +34,12 @@ pub struct SegmentScan {
     /// The highest offset that the segment records as fsynced. The last batch of an unsealed
     /// segment lies above it, so corruption of that batch looks like a torn tail.
     pub synced_offset: u64,
+    /// Whether a block could not be read. It may have held acknowledged batches beyond `end_offset`.
+    pub has_unreadable_blocks: bool,
 }
 
 pub struct SegmentReader {
-    file: Arc<dyn File>,
+    source: SalvagingFile,
     file_length: u64,
     header: SegmentHeader,
 }
@@ -45,7 +48,12 @@ impl SegmentReader {
     pub(crate) async fn open(file: Arc<dyn File>, sequence: u64) -> io::Result<Self> {
         file.wait_for_direct_writer().await?;
         file.sync().await?;
-        let blocks = file.read_at(0, FIRST_BATCH_OFFSET as usize).await?;
+        let (file_length, source) = (file.get_metadata().await?.length, SalvagingFile::new(file));
+        let blocks = source.read_at(0, FIRST_BATCH_OFFSET as usize).await?;
+        if source.has_unreadable_blocks() {
+            // This fails on a failed device, whose segments must not all count as corrupt.
+            source.read_at(0, file_length as usize).await?;
+        }
         let copies = blocks.chunks(ALIGNMENT_BYTES as usize).map(SegmentHeader::decode);
         let header = (copies.collect::<io::Result<Vec<_>>>()?.into_iter().flatten())
             .filter(|header| header.sequence == sequence)
@@ -54,11 +62,11 @@ impl SegmentReader {
                 let message = format!("both headers of segment {sequence} are corrupt");
                 io::Error::new(io::ErrorKind::InvalidData, message)
             })?;
-        Ok(Self { file_length: file.get_metadata().await?.length, file, header })
+        Ok(Self { source, file_length, header })
     }
 
     pub fn file(&self) -> &Arc<dyn File> {
-        &self.file
+        &self.source.file
     }
 
     pub fn file_length(&self) -> u64 {
@@ -68,18 +76,19 @@ impl SegmentReader {
     /// Returns `None` if the segment is not sealed or its footer is corrupt.
     pub async fn read_footer(&self) -> io::Result<Option<Bytes>> {
         let Some(offset) = self.header.footer_offset else { return Ok(None) };
-        let bytes = self.file.read_at(offset, BATCH_HEADER_BYTES).await?;
+        let bytes = self.source.read_at(offset, BATCH_HEADER_BYTES).await?;
         let Some(header) = BatchHeader::decode(&bytes, self.header.nonce, offset) else {
             return Ok(None);
         };
-        let bytes = self.file.read_at(offset, (header.get_end_offset() - offset) as usize).await?;
+        let bytes =
+            self.source.read_at(offset, (header.get_end_offset() - offset) as usize).await?;
         Ok(self.decode_batch(bytes, offset).map(|(_, batch)| batch.body))
     }
 
     /// Reads every batch except the footer, and makes sure that they are durable.
     pub async fn scan_batches(&self) -> io::Result<SegmentScan> {
         let footer_offset = self.header.footer_offset;
-        let content = self.file.read_at(0, footer_offset.unwrap_or(self.file_length) as usize);
+        let content = self.source.read_at(0, footer_offset.unwrap_or(self.file_length) as usize);
         let content = content.await?;
         let intact_batches = self.find_intact_batches(&content);
         let recorded_offsets = intact_batches.iter().map(|(header, _)| header.synced_offset);
@@ -106,9 +115,16 @@ impl SegmentReader {
             // the page cache. Another fsync would not write them unless they are dirtied again.
             let tail =
                 content.slice(synced_offset as usize..content.len().min(end_offset as usize));
-            self.file.write_and_sync_at(synced_offset, vec![tail]).await?;
+            self.source.file.write_and_sync_at(synced_offset, vec![tail]).await?;
         }
-        Ok(SegmentScan { batches, corrupt_ranges, end_offset, synced_offset })
+        let has_unreadable_blocks = self.source.has_unreadable_blocks();
+        Ok(SegmentScan {
+            batches,
+            corrupt_ranges,
+            end_offset,
+            synced_offset,
+            has_unreadable_blocks,
+        })
     }
 
     fn find_intact_batches(&self, content: &Bytes) -> Vec<(BatchHeader, Batch)> {

@@ -159,6 +159,11 @@ impl Disk {
         self.state.lock().files[path].lock().corrupt_byte(offset as usize, mask);
     }
 
+    /// Makes every read of the byte at `offset` of a file fail, as a bad sector does.
+    pub fn mark_unreadable(&self, path: &Path, offset: u64) {
+        self.state.lock().files[path].lock().unreadable_offsets.push(offset);
+    }
+
     pub fn copy_files(&self) -> DiskImage {
         let state = self.state.lock();
         let files =

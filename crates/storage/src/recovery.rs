@@ -101,7 +101,7 @@ async fn scan_segment(reader: &SegmentReader) -> io::Result<SegmentContent> {
     let mut content = SegmentContent {
         file_length: reader.file_length(),
         written_bytes: reader.file_length(),
-        has_lost_pieces: !scan.corrupt_ranges.is_empty(),
+        has_lost_pieces: !scan.corrupt_ranges.is_empty() || scan.has_unreadable_blocks,
         ..SegmentContent::default()
     };
     for mut batch in scan.batches {

@@ -36,21 +36,24 @@ impl Replay {
     ) -> io::Result<Self> {
         let mut replay = Self::default();
         for &sequence in sequences {
-            let batches = match directory.open_segment(sequence).await {
-                Err(error) if error.kind() == io::ErrorKind::InvalidData => None,
-                reader => Some(reader?.scan_batches().await?.batches),
+            let (batches, may_lack_batches) = match directory.open_segment(sequence).await {
+                Err(error) if error.kind() == io::ErrorKind::InvalidData => (Vec::new(), true),
+                reader => {
+                    let scan = reader?.scan_batches().await?;
+                    (scan.batches, scan.has_unreadable_blocks)
+                }
             };
-            if batches.as_ref().is_some_and(Vec::is_empty) {
+            if batches.is_empty() && !may_lack_batches {
                 // On a full disk, this may be the only file in which the log can continue.
                 directory.recycle_segment(sequence).await?;
                 continue;
             }
             replay.retention.add_segment(sequence);
-            if batches.is_none() {
-                replay.record_damage(sequence);
-            }
-            for batch in batches.into_iter().flatten() {
+            for batch in batches {
                 replay.apply_batch(sequence, batch.body).map_err(io::Error::other)?;
+            }
+            if may_lack_batches {
+                replay.record_damage(sequence);
             }
         }
         Ok(replay)

@@ -58,6 +58,11 @@ fn a_corrupt_log_is_repaired_from_a_peer() {
 }
 
 #[test]
+fn a_log_with_an_unreadable_block_is_repaired_from_a_peer() {
+    check_repair_from_peer(|disk, _| disk.mark_unreadable(&list_segments(disk)[0], 12 * 4096));
+}
+
+#[test]
 fn a_corrupt_snapshot_is_repaired_from_a_peer() {
     check_repair_from_peer(|disk, _| disk.flip_bit(Path::new("/raft/snapshots/1.snapshot"), 10));
 }

@@ -173,6 +173,13 @@ impl File for OpenFile {
         self.disk.delay_operation().await;
         self.disk.inject_error(self.disk.state.lock().faults.read_error_rate)?;
         let inode = self.inode.lock();
+        let is_unreadable = |&(start, length): &(u64, usize)| {
+            let range = start..start.saturating_add(length as u64);
+            inode.unreadable_offsets.iter().any(|offset| range.contains(offset))
+        };
+        if ranges.iter().any(is_unreadable) {
+            return Err(io::Error::other("injected unreadable sector"));
+        }
         let read_range = |&(offset, length): &(u64, usize)| {
             let tail = inode.content().get(offset as usize..).unwrap_or_default();
             Bytes::copy_from_slice(&tail[..length.min(tail.len())])

@@ -18,6 +18,8 @@ pub(super) struct Inode {
     synced_change_time: i64,
     pub(super) change_time: i64,
     pub(super) lock_owner: Weak<()>,
+    /// Reads that include one of these offsets fail.
+    pub(super) unreadable_offsets: Vec<u64>,
 }
 
 /// What an fsync in progress will make durable: the state when it began.
@@ -36,6 +38,7 @@ impl Inode {
             synced_change_time: change_time,
             change_time,
             lock_owner: Weak::new(),
+            unreadable_offsets: Vec::new(),
         }
     }
 
@@ -104,7 +107,8 @@ impl Inode {
         }
         let mut content = self.durable.clone();
         writeback.apply_to(&mut content);
-        Self::new(content, self.change_time)
+        let unreadable_offsets = self.unreadable_offsets.clone();
+        Self { unreadable_offsets, ..Self::new(content, self.change_time) }
     }
 }
 

@@ -1,23 +1,69 @@
 //! Damage to stored data, which must be reported and never returned or taken for absence (I7).
 
+use std::path::PathBuf;
+
 use piecelog_proto::checksum::verify_chunks;
 use piecelog_proto::storage::{Fragment, FragmentStatus};
 use piecelog_proto::{StorageGroupId, codec};
 use piecelog_runtime::DataSource;
-use piecelog_segment::{Durability, FIRST_BATCH_OFFSET, SegmentDirectory};
+use piecelog_segment::{ALIGNMENT_BYTES, Durability, FIRST_BATCH_OFFSET, SegmentDirectory};
 use piecelog_sim_platform::DiskFaults;
-use piecelog_storage::PieceError;
+use piecelog_storage::{PieceError, PieceStore, StoreOptions};
 
 use crate::fixture::{Fixture, Setup, build_id, build_piece_with_length, wait_for_cleaner};
 
-/// Writes pieces 0 to 2 in separate batches, and flips a bit at `offset` of the first batch.
-async fn corrupt_first_batch(fixture: &mut Fixture, offset: u64) {
+/// Writes pieces 0 to 2 in separate batches of three blocks, and returns the path of their segment.
+async fn write_three_batches(fixture: &mut Fixture) -> PathBuf {
     for number in 0..3 {
         fixture.put_piece(build_piece_with_length(number, 10_000)).await.unwrap();
     }
-    let disk = fixture.machine.disk();
-    let (path, _) = disk.list_files().into_iter().max_by_key(|(_, length)| *length).unwrap();
-    disk.flip_bit(&path, FIRST_BATCH_OFFSET + offset);
+    fixture.machine.disk().list_files().into_iter().max_by_key(|(_, length)| *length).unwrap().0
+}
+
+async fn corrupt_first_batch(fixture: &mut Fixture, offset: u64) {
+    let path = write_three_batches(fixture).await;
+    fixture.machine.disk().flip_bit(&path, FIRST_BATCH_OFFSET + offset);
+}
+
+#[test]
+fn an_unreadable_block_costs_only_its_pieces_at_startup() {
+    // The blocks are a header, the start and the middle of the first batch, and the last batch.
+    for (block_index, expected) in [(0, vec![]), (2, vec![0]), (3, vec![0]), (8, vec![2])] {
+        Setup::default().run(1, async |mut fixture| {
+            let path = write_three_batches(&mut fixture).await;
+            fixture.machine.disk().mark_unreadable(&path, block_index * ALIGNMENT_BYTES);
+            fixture.restart_process().await;
+            assert!(fixture.store.has_lost_pieces());
+            let mut damaged_numbers = Vec::new();
+            for number in 0..3 {
+                if fixture.store.read_piece(build_id(number)).await.is_err() {
+                    damaged_numbers.push(number);
+                    fixture.put_piece(build_piece_with_length(number, 10_000)).await.unwrap();
+                }
+            }
+            assert_eq!(damaged_numbers, expected, "block {block_index}");
+
+            fixture.store.clear_lost_pieces();
+            wait_for_cleaner().await;
+            fixture.restart_process().await;
+            fixture.verify_pieces().await;
+        });
+    }
+}
+
+#[test]
+fn an_unreadable_device_fails_the_startup_and_loses_nothing() {
+    Setup { options: StoreOptions::default(), ..Setup::default() }.run(1, async |mut fixture| {
+        fixture.put_piece(build_piece_with_length(0, 2 << 20)).await.unwrap();
+        let (environment, disk) = (fixture.machine.start_process(), fixture.machine.disk().clone());
+        disk.set_faults(DiskFaults { read_error_rate: 1.0, ..DiskFaults::default() });
+        let directories = ["/pieces".into()];
+        let result = PieceStore::open(&environment, &directories, StoreOptions::default()).await;
+        assert!(result.err().unwrap().to_string().contains("unreadable"));
+        disk.set_faults(DiskFaults::default());
+        fixture.restart_process().await;
+        fixture.verify_pieces().await;
+    });
 }
 
 #[test]
