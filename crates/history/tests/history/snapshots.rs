@@ -68,13 +68,7 @@ fn a_modified_snapshot_is_rejected_or_causes_no_panic() {
             modified[offset] ^= 1 << bit;
             let result =
                 catch_unwind(AssertUnwindSafe(|| restore_and_replay(&modified, &commands)));
-            // Only a repetition of the overlap analysis could check this bound while loading.
-            let is_failure = result.is_err_and(|payload| {
-                payload
-                    .downcast_ref::<String>()
-                    .is_none_or(|text| !text.starts_with("visible_bytes"))
-            });
-            failures.extend(is_failure.then_some((offset, bit)));
+            failures.extend(result.is_err().then_some((offset, bit)));
         }
     }
     assert!(failures.is_empty(), "{} flipped bits caused panics: {failures:?}", failures.len());
