@@ -89,6 +89,11 @@ impl Block {
         self.entries.len() + self.archive.entry_count + self.pruned_writes.len()
     }
 
+    /// Omits the archive, whose batches are unpacked as they are pruned.
+    pub fn count_packing_saved_bytes(&self) -> i64 {
+        self.entries.count_packing_saved_bytes()
+    }
+
     /// Checks the counters of a block from a snapshot that its summary is computed from.
     pub fn has_valid_counts(&self) -> bool {
         let Usage { run_count, image_run_count, image_piece_count, .. } = self.usage;

@@ -15,6 +15,8 @@ use crate::pieces::PieceTable;
 
 /// The cost of handling a timer, in budget units.
 const TIMER_UNITS: usize = 32;
+/// The memory of an unpacked entry.
+pub(crate) const ENTRY_BYTES: u64 = 80;
 
 /// Replicated time. It lags real time by the age of the last `AdvanceClock` command, so a timeout
 /// starts at the first such command after its cause.
@@ -69,6 +71,8 @@ pub(crate) struct Context {
     pub totals: Totals,
     /// The entries that are visible runs of images. Restoring the blocks counts them again.
     pub image_run_count: u64,
+    /// The memory that packing saves in this replica. It must not affect replicated state.
+    pub packing_saved_bytes: i64,
     pub leases: LeaseTable,
     pub pieces: PieceTable,
     pub deaths: DeathQueues,
@@ -89,6 +93,7 @@ impl Context {
             clock: Clock::default(),
             totals: Totals::default(),
             image_run_count: 0,
+            packing_saved_bytes: 0,
             leases: LeaseTable::default(),
             pieces: PieceTable::default(),
             deaths: DeathQueues::default(),
@@ -117,12 +122,24 @@ impl Context {
         timers.remove_min().map(|(_, timer)| timer)
     }
 
-    /// Estimates the memory of the index from measured sizes, which include allocation slack.
+    /// Estimates the memory of this replica's index.
     pub fn estimate_index_bytes(&self) -> u64 {
+        let unpacked_bytes = self.count_other_bytes() + self.totals.entry_count * ENTRY_BYTES;
+        unpacked_bytes.saturating_add_signed(-self.packing_saved_bytes)
+    }
+
+    /// Returns what counts toward `max_index_bytes`. All replicas must agree on it, so it assumes
+    /// that exactly the entries of images are packed.
+    pub fn count_charged_index_bytes(&self) -> u64 {
         let packed_count = if self.has_feature_level(1) { self.image_run_count } else { 0 };
-        self.totals.block_count * 300
-            + self.totals.entry_count.saturating_sub(packed_count) * 80
+        self.count_other_bytes()
+            + self.totals.entry_count.saturating_sub(packed_count) * ENTRY_BYTES
             + packed_count * 8
+    }
+
+    /// Counts everything but entries, from measured sizes that include allocation slack.
+    fn count_other_bytes(&self) -> u64 {
+        self.totals.block_count * 300
             + self.totals.version_count * 40
             + self.pieces.len() as u64 * 64
     }

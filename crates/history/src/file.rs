@@ -24,7 +24,7 @@ use self::locks::LockTable;
 pub(crate) use self::locks::describe_lock_conflict;
 use self::tags::TagTable;
 use crate::context::{Budget, Context};
-use crate::index::{BlockIndex, CopySource, PlacedRecord};
+use crate::index::{BlockIndex, CopySource, PlacedRecord, PruningScope};
 use crate::versions::VersionLog;
 
 /// The budget of a commit. It leaves larger work to `AdvanceClock`, which keeps bursts short.
@@ -208,11 +208,9 @@ impl File {
         let (end, written_bytes) =
             record.map_or((0, 0), |record| (record.end, record.written_bytes));
         self.versions.push_version(kind, min_size.max(end), written_bytes, context);
-        if context.has_feature_level(1) {
-            self.index.prune_due_blocks(&self.versions, context);
-        } else {
-            self.index.prune_blocks(&self.versions, context);
-        }
+        let scope =
+            if context.has_feature_level(1) { PruningScope::DueBlocks } else { PruningScope::All };
+        self.index.prune_blocks(scope, &self.versions, context);
         Ok(CommitResult { version, previous_size, fence_count: self.fence_count })
     }
 
@@ -316,7 +314,7 @@ impl File {
                 }
             }
         }
-        self.index.prune_blocks(&self.versions, context);
+        self.index.prune_blocks(PruningScope::All, &self.versions, context);
         let latest = self.versions.get_latest();
         self.advance_copies(context);
         if !self.index.pending_copies.is_empty()
@@ -344,13 +342,13 @@ fn place_record<'a>(
 
 fn check_index_space(context: &Context) -> Result<()> {
     let (index_bytes, max_bytes) =
-        (context.estimate_index_bytes(), context.options.max_index_bytes);
+        (context.count_charged_index_bytes(), context.options.max_index_bytes);
     if index_bytes <= max_bytes {
         return Ok(());
     }
     Err(format_error!(
         NoSpace,
-        "the index of the file's log group uses {index_bytes} bytes of memory, which exceeds \
-         max_index_bytes {max_bytes}"
+        "the index of the file's log group is charged {index_bytes} bytes of memory, which \
+         exceeds max_index_bytes {max_bytes}"
     ))
 }

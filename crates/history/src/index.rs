@@ -29,6 +29,14 @@ use crate::versions::VersionLog;
 /// The cost of finding and rescheduling a block, in budget units.
 const VISIT_UNITS: usize = 24;
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum PruningScope {
+    All,
+    /// Omits released holds. One may leave work in every block, which would multiply the cost of
+    /// each commit for seconds.
+    DueBlocks,
+}
+
 /// The properties of a block from which the sets and counters of the index are derived.
 #[derive(Default)]
 struct BlockSummary {
@@ -36,6 +44,7 @@ struct BlockSummary {
     is_fragmented: bool,
     entry_count: u64,
     image_run_count: u64,
+    packing_saved_bytes: i64,
 }
 
 impl From<&Block> for BlockSummary {
@@ -45,6 +54,7 @@ impl From<&Block> for BlockSummary {
             is_fragmented: block.is_fragmented(),
             entry_count: block.count_entries() as u64,
             image_run_count: block.usage.image_run_count.into(),
+            packing_saved_bytes: block.count_packing_saved_bytes(),
         }
     }
 }
@@ -113,6 +123,7 @@ impl BlockIndex {
         }
         context.image_run_count += after.image_run_count;
         context.image_run_count -= before.image_run_count;
+        context.packing_saved_bytes += after.packing_saved_bytes - before.packing_saved_bytes;
         context.totals.entry_count += after.entry_count;
         context.totals.entry_count -= before.entry_count;
         self.update_sets(block_index, &before, &after);
@@ -150,27 +161,24 @@ impl BlockIndex {
         self.find_due_block(floor).is_some() || !self.released_holds.is_empty()
     }
 
-    /// Analyzes and prunes blocks until none has work or the budget is exhausted. The two queues
-    /// alternate, so neither starves.
-    pub fn prune_blocks(&mut self, versions: &VersionLog, context: &mut Context) {
-        while !context.budget.is_exhausted() && self.has_due_work(versions.get_floor()) {
-            if let Some(block_index) = self.find_due_block(versions.get_floor()) {
-                self.prune_block(block_index, None, versions, context);
+    /// Analyzes and prunes blocks until none in `scope` has work or the budget is exhausted. The two
+    /// queues alternate, so neither starves.
+    pub fn prune_blocks(
+        &mut self,
+        scope: PruningScope,
+        versions: &VersionLog,
+        context: &mut Context,
+    ) {
+        while !context.budget.is_exhausted() {
+            let has_released_hold = scope == PruningScope::All && !self.released_holds.is_empty();
+            match self.find_due_block(versions.get_floor()) {
+                Some(block_index) => self.prune_block(block_index, None, versions, context),
+                None if has_released_hold => {}
+                None => break,
             }
-            if let Some((hold, block_index)) = self.pop_released_block() {
+            if has_released_hold && let Some((hold, block_index)) = self.pop_released_block() {
                 self.prune_block(block_index, Some(hold), versions, context);
             }
-            context.budget.consume_units(VISIT_UNITS);
-        }
-    }
-
-    /// The part of [`Self::prune_blocks`] that a commit does. A released hold may leave work in every
-    /// block, which would multiply the cost of each commit for seconds.
-    pub fn prune_due_blocks(&mut self, versions: &VersionLog, context: &mut Context) {
-        while !context.budget.is_exhausted()
-            && let Some(block_index) = self.find_due_block(versions.get_floor())
-        {
-            self.prune_block(block_index, None, versions, context);
             context.budget.consume_units(VISIT_UNITS);
         }
     }

@@ -210,6 +210,9 @@ pub struct LogGroupStatus {
     pub live_piece_count: u64,
     pub live_piece_bytes: u64,
     pub index_bytes: u64,
+    /// What counts toward the limit of the index. Only the node's own metrics report it.
+    #[serde(skip)]
+    pub charged_index_bytes: u64,
     /// The number of versions ever created, and the bytes that they wrote.
     pub commit_count: u64,
     pub ingested_bytes: u64,

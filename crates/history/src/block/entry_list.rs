@@ -12,6 +12,7 @@ use serde::de::{DeserializeOwned, Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::Entry;
+use crate::context::ENTRY_BYTES;
 
 /// Packing a shorter list would save little.
 const MIN_PACKED_LENGTH: usize = 8;
@@ -128,6 +129,10 @@ impl<T> Default for EntryList<T> {
 impl<T: ListItem> EntryList<T> {
     pub fn len(&self) -> usize {
         self.packed_count as usize + self.items.len()
+    }
+
+    pub fn count_packing_saved_bytes(&self) -> i64 {
+        i64::from(self.packed_count) * ENTRY_BYTES as i64 - self.packed_bytes.len() as i64
     }
 
     pub fn first(&self) -> Option<T> {

@@ -124,6 +124,7 @@ impl LogState {
             }
             Item::Block(id, index, block) => {
                 context.image_run_count += u64::from(block.usage.image_run_count);
+                context.packing_saved_bytes += block.count_packing_saved_bytes();
                 self.get_restored_file(id)?.index.restore_block(index, block)?
             }
         }

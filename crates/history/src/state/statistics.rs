@@ -93,6 +93,7 @@ impl LogState {
             live_piece_count: self.context.totals.piece_count,
             live_piece_bytes: self.context.totals.piece_bytes,
             index_bytes: self.context.estimate_index_bytes(),
+            charged_index_bytes: self.context.count_charged_index_bytes(),
             commit_count: self.get_commit_count(),
             ingested_bytes: self.get_ingested_bytes(),
             busy_files: busy_files.collect(),

@@ -205,3 +205,13 @@ fn extent_of_a_sparse_image_takes_a_few_bytes() {
     let plan = harness.resolve_range(FILE, Version(EXTENT_COUNT), FIRST_BLOCK).unwrap();
     assert_eq!(Vec::from_iter(plan.runs.iter().map(|run| run.rows)), runs);
 }
+
+#[test]
+fn packed_writes_lower_the_reported_memory_but_not_the_charged_memory() {
+    let options = HistoryOptions { max_unpacked_entries: 0, ..Default::default() };
+    let mut harness = Harness::new(options);
+    (0..1000).for_each(|index| _ = harness.write_range(index * 1000, 500));
+    harness.expire_history();
+    let status = harness.state.get_status();
+    assert!(status.index_bytes < 20_000 && status.charged_index_bytes > 80_000, "{status:?}");
+}

@@ -107,7 +107,10 @@ impl Scenario {
             }
             assert!(restored.create_snapshot().eq(self.harness.state.create_snapshot()));
             let [actual, expected] = [&restored, &self.harness.state].map(|state| {
-                format!("{:?}", (state.get_status(), state.list_fragmented_blocks(None, 1000)))
+                // Replicas differ in packing, which `charged_index_bytes` ignores.
+                let mut status = state.get_status();
+                status.index_bytes = 0;
+                format!("{:?}", (status, state.list_fragmented_blocks(None, 1000)))
             });
             assert_eq!(actual, expected);
             self.harness.state = restored;
