@@ -80,7 +80,23 @@ version that it reported, which was also current during the `open`.
 Since Linux 6.5, splicing goes through the page cache even with `FOPEN_DIRECT_IO`, so it returned
 overwritten bytes from a read-write descriptor. Invalidating each page after serving it would race
 with the splice. The mount refuses such page reads with `EINVAL`, the error for which callers fall
-back to `read`. A splice beyond the last known size sends no request, so the mount cannot correct it.
+back to `read`.
+
+A call that starts at the last known size returns 0 without a request, and pages that a private mapping
+has read are spliced without one. With one inode per open, this happened even after a write through
+another descriptor of the same process.
+
+| Option | Result |
+|---|---|
+| Give the kernel a huge size, and make it discard the size in each `getattr` response | Not built. Exact for these calls, but `SEEK_END`, the position after an append and `FIONREAD` use the same field, and nothing tells the mount when `lseek` has read it |
+| Delay every write until all mounts have been told | Exact, but it is a lock on the write path |
+| The mount calls `stat` on a hidden name of the node | Not built. It needs a thread and a lookup per update |
+| **`FUSE_NOTIFY_STORE` of the last byte, then an invalidation** | Chosen. It precedes each response that reveals a newer version, and a watch covers other machines |
+
+A notification makes the kernel ignore the attributes of a concurrent `getattr`, and `lseek` then uses
+the size that it has. With the notification delayed by 10 ms, `SEEK_END` returned 1,048,576 for a file
+truncated to 28 bytes. After a truncation, the mount therefore calls `stat` on the caller's descriptor
+before it answers the `lseek`. That needs the permission to trace the caller.
 
 ## Locks
 

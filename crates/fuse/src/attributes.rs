@@ -49,7 +49,11 @@ pub(crate) async fn describe_snapshot(snapshot: &Snapshot) -> Result<VersionStat
 }
 
 impl Mount {
-    pub(crate) async fn get_attributes(&self, number: INodeNo) -> Result<AttrResponse> {
+    pub(crate) async fn get_attributes(
+        &self,
+        thread_id: u32,
+        number: INodeNo,
+    ) -> Result<AttrResponse> {
         let mut node = self.get_node(number)?;
         let (status, ttl) = match node.open_file.upgrade() {
             Some(file) if file.is_snapshot() => {
@@ -61,8 +65,11 @@ impl Mount {
                 (status.map_err(|error| self.request_new_lookup(&node, error))?, Duration::ZERO)
             }
         };
-        if node.entry.kind == EntryKind::Directory {
-            node.entry = self.confirm_path(&node).await?;
+        match node.entry.kind {
+            EntryKind::Directory => node.entry = self.confirm_path(&node).await?,
+            EntryKind::File(key) => {
+                self.kernel_cache.record_attributes(key, number, status, thread_id).await;
+            }
         }
         self.nodes.lock().get_node(number)?.reported_status = Some(status);
         Ok(AttrResponse::new(ttl, build_attributes(&node, status)))
@@ -80,6 +87,7 @@ impl Mount {
 
     pub(crate) async fn set_attributes(
         &self,
+        thread_id: u32,
         number: INodeNo,
         changes: SetAttr,
         handle: Option<FileHandle>,
@@ -107,7 +115,7 @@ impl Mount {
             self.store_attributes(&mut node, mode, time).await?;
             self.nodes.lock().get_node(number)?.entry = node.entry;
         }
-        self.get_attributes(number).await
+        self.get_attributes(thread_id, number).await
     }
 
     pub(crate) async fn store_attributes(

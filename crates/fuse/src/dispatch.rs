@@ -62,22 +62,27 @@ impl AsyncFilesystem for Dispatcher {
 
     async fn getattr(
         &self,
-        _: &RequestContext,
+        context: &RequestContext,
         number: INodeNo,
-        _: Option<FileHandle>,
+        handle: Option<FileHandle>,
     ) -> Result<AttrResponse> {
-        self.0.get_attributes(number).await
+        let response = self.0.get_attributes(context.pid(), number).await?;
+        // With direct I/O, the kernel names a handle only for `lseek`.
+        if let Some(open_file) = handle.and_then(|handle| self.0.files.get_item(handle).ok()) {
+            self.0.kernel_cache.prepare_seek(open_file.file.key(), number, context.pid()).await;
+        }
+        Ok(response)
     }
 
     async fn setattr(
         &self,
-        _: &RequestContext,
+        context: &RequestContext,
         number: INodeNo,
         changes: SetAttr,
         handle: Option<FileHandle>,
         _kill_suid_gid: bool,
     ) -> Result<AttrResponse> {
-        self.0.set_attributes(number, changes, handle).await
+        self.0.set_attributes(context.pid(), number, changes, handle).await
     }
 
     async fn statfs(&self, _: &RequestContext, _: INodeNo) -> Result<StatfsResponse> {
@@ -97,7 +102,7 @@ impl AsyncFilesystem for Dispatcher {
         let path = self.0.build_path(parent, name)?;
         let change = NamespaceChange::CreateDirectory { path: path.clone(), exist_ok: false };
         let node = self.0.create_entry(&path, change, mode).await?;
-        Ok(self.0.register_node(node, VersionStatus::default()))
+        Ok(self.0.register_node(node, VersionStatus::default()).1)
     }
 
     async fn create(
@@ -119,7 +124,9 @@ impl AsyncFilesystem for Dispatcher {
             Some(file) => file.fetch_status().await?,
             None => VersionStatus::default(),
         };
-        Ok((self.0.register_node(node, status), response))
+        let (number, entry) = self.0.register_node(node, status);
+        self.0.track_cached_node(number, flags)?;
+        Ok((entry, response))
     }
 
     async fn unlink(&self, _: &RequestContext, parent: INodeNo, name: &OsStr) -> Result<()> {
@@ -186,13 +193,14 @@ impl AsyncFilesystem for Dispatcher {
         let mut node = self.0.get_node(number)?;
         let response = self.0.open_node(&mut node, flags).await?;
         self.0.nodes.lock().get_node(number)?.open_file = node.open_file;
+        self.0.track_cached_node(number, flags)?;
         Ok(response)
     }
 
     async fn read(
         &self,
         context: &RequestContext,
-        _: INodeNo,
+        number: INodeNo,
         handle: FileHandle,
         offset: u64,
         size: u32,
@@ -201,15 +209,22 @@ impl AsyncFilesystem for Dispatcher {
     ) -> Result<ReadResponse> {
         let open_file = self.0.files.get_item(handle)?;
         // The kernel names an owner only in direct I/O.
-        let data =
-            open_file.read_range(context.pid(), owner.is_some(), offset, size.into()).await?;
+        let (key, is_direct) = (open_file.file.key(), owner.is_some());
+        if !is_direct {
+            self.0.kernel_cache.record_page_read(key, number);
+        }
+        let data = open_file.read_range(context.pid(), is_direct, offset, size.into()).await?;
+        // In any other read, a notification would wait for the pages that the read has locked.
+        if is_direct && !data.is_empty() && !open_file.is_snapshot() {
+            self.0.kernel_cache.refresh_file(key, offset + data.len() as u64).await;
+        }
         Ok(ReadResponse::new(data))
     }
 
     async fn write(
         &self,
         context: &RequestContext,
-        _: INodeNo,
+        number: INodeNo,
         handle: FileHandle,
         offset: u64,
         data: WriteData,
@@ -227,6 +242,11 @@ impl AsyncFilesystem for Dispatcher {
             is_append,
         };
         open_file.get_writer().ok_or(Errno::EBADF)?.write_part(&file, part).await?;
+        let (cache, end) = (&self.0.kernel_cache, offset + u64::from(length));
+        cache.record_write(file.key(), number, end);
+        if !self.0.options.batch_writes {
+            cache.refresh_file(file.key(), if is_append { u64::MAX } else { end }).await;
+        }
         Ok(length)
     }
 
@@ -254,10 +274,13 @@ impl AsyncFilesystem for Dispatcher {
         handle: FileHandle,
         _is_data_only: bool,
     ) -> Result<()> {
-        match self.0.files.get_item(handle)?.get_writer() {
-            Some(writer) => writer.flush_writes(context.pid()).await,
-            None => Ok(()),
+        let open_file = self.0.files.get_item(handle)?;
+        let Some(writer) = open_file.get_writer() else { return Ok(()) };
+        writer.flush_writes(context.pid()).await?;
+        if self.0.options.batch_writes {
+            self.0.kernel_cache.refresh_file(open_file.file.key(), u64::MAX).await;
         }
+        Ok(())
     }
 
     async fn flush(
@@ -284,9 +307,7 @@ impl AsyncFilesystem for Dispatcher {
         let open_file = self.0.files.remove_item(handle)?;
         let result = open_file.commit_batch().await;
         self.0.release_locks(open_file.file.key(), |request| request.handle == handle).await;
-        if Arc::into_inner(open_file).is_some_and(|file| file.is_snapshot()) {
-            self.0.free_page_cache(number);
-        }
+        self.0.close_node(number, &open_file);
         result
     }
 

@@ -181,11 +181,34 @@ impl Mount {
         Ok(OpenResponse::new(self.files.insert_item(file), open_flags))
     }
 
-    /// No later open uses the pages of a closed node, and the next lookup of its path would
-    /// otherwise wait while the kernel frees them.
-    pub(crate) fn free_page_cache(&self, number: INodeNo) {
-        let is_closed = self.get_node(number).is_ok_and(|node| node.open_file.strong_count() == 0);
-        if let Some(notifier) = self.notifier.get().filter(|_| is_closed).cloned() {
+    /// Adds the node `number`, which has just been opened with `flags`, to [`Self::kernel_cache`]
+    /// if it reads the latest version.
+    pub(crate) fn track_cached_node(&self, number: INodeNo, flags: OpenFlags) -> Result<()> {
+        let node = self.get_node(number)?;
+        if let Some(open_file) = node.open_file.upgrade().filter(|file| !file.is_snapshot())
+            && let Some(notifier) = self.notifier.get()
+            && flags.acc_mode() != OpenAccMode::O_WRONLY
+        {
+            let mut status = node.reported_status.unwrap_or_default();
+            if flags.0 & libc::O_TRUNC != 0 && status.size > 0 {
+                (status.version, status.size) = (status.version.next(), 0);
+            }
+            self.kernel_cache.add_node(&open_file.file, notifier, number, status);
+        }
+        Ok(())
+    }
+
+    /// Must follow the release of `open_file`, which has the node `number`.
+    pub(crate) fn close_node(&self, number: INodeNo, open_file: &Arc<OpenFile>) {
+        let (key, is_snapshot) = (open_file.file.key(), open_file.is_snapshot());
+        let has_other_file = |node: Node| !node.open_file.ptr_eq(&Arc::downgrade(open_file));
+        if self.get_node(number).is_ok_and(has_other_file) {
+            return;
+        }
+        self.kernel_cache.remove_node(key, number);
+        // No later open uses the pages of a closed node, and the next lookup of its path would
+        // otherwise wait while the kernel frees them.
+        if let Some(notifier) = self.notifier.get().filter(|_| is_snapshot).cloned() {
             tokio::task::spawn_blocking(move || notifier.inval_inode(number, 0, 0));
         }
     }
@@ -202,6 +225,7 @@ impl Mount {
         source.commit_batch().await?;
         target.commit_batch().await?;
         let snapshot = source.file.pin(source.get_selector()).await.map_err(convert_error)?;
+        self.kernel_cache.refresh_file(source.file.key(), snapshot.size()).await;
         // The kernel ends `range` at its last known size, which may be that of an earlier version.
         if !source.is_snapshot()
             && range.end < snapshot.size()
@@ -220,6 +244,7 @@ impl Mount {
         }
         if byte_count > 0 {
             version.commit().await?;
+            self.kernel_cache.refresh_file(target.key(), offset + byte_count).await;
         }
         Ok(byte_count)
     }

@@ -14,6 +14,7 @@ mod dispatch;
 mod error;
 mod handles;
 mod holds;
+mod kernel_cache;
 mod locks;
 mod lookup_retries;
 mod mount;

@@ -85,13 +85,27 @@ impl Mount {
     pub(crate) async fn set_lock(
         &self,
         context: &RequestContext,
-        mut request: LockRequest,
+        request: LockRequest,
         is_blocking: bool,
     ) -> Result<()> {
         let open_file = self.files.get_item(request.handle)?;
+        self.request_lock(context, &open_file, request, is_blocking).await?;
+        if request.lock_type != LockType::Unlock && !open_file.is_snapshot() {
+            self.kernel_cache.refresh_file(open_file.file.key(), u64::MAX).await;
+        }
+        Ok(())
+    }
+
+    async fn request_lock(
+        &self,
+        context: &RequestContext,
+        open_file: &OpenFile,
+        mut request: LockRequest,
+        is_blocking: bool,
+    ) -> Result<()> {
         let file = &open_file.file;
         self.commit_batches(Some(file.key())).await?;
-        if request.is_redundant(&open_file) {
+        if request.is_redundant(open_file) {
             if request.kind == LockKind::Fcntl {
                 return self.locks.downgrade_locks(file, request).await;
             }

@@ -10,6 +10,7 @@ use piecelog_client::Client;
 
 use crate::handles::{HandleTable, OpenFile};
 use crate::holds::HeldFiles;
+use crate::kernel_cache::KernelCache;
 use crate::locks::LockTable;
 use crate::lookup_retries::RetriedPaths;
 use crate::namespace::Listing;
@@ -36,6 +37,7 @@ pub(crate) struct Mount {
     pub(crate) nodes: Mutex<NodeTable>,
     pub(crate) files: HandleTable<OpenFile>,
     pub(crate) listings: HandleTable<Listing>,
+    pub(crate) kernel_cache: KernelCache,
     pub(crate) locks: LockTable,
     pub(crate) held_files: Arc<HeldFiles>,
     pub(crate) retried_paths: RetriedPaths,
@@ -52,6 +54,7 @@ impl Mount {
             nodes: Mutex::new(NodeTable::new()),
             files: HandleTable::new(),
             listings: HandleTable::new(),
+            kernel_cache: KernelCache::default(),
             locks: LockTable::default(),
             retried_paths: RetriedPaths::default(),
             space_cache: tokio::sync::Mutex::default(),

@@ -41,7 +41,7 @@ impl Mount {
             match self.fetch_status(&node).await {
                 // A rename may have replaced the file since the path was resolved.
                 Err(Errno::ENOENT | Errno::EINVAL) => {}
-                status => return Ok(self.register_node(node, status?)),
+                status => return Ok(self.register_node(node, status?).1),
             }
             let previous_kind = node.entry.kind;
             node = self.find_node(path).await?;
@@ -51,14 +51,18 @@ impl Mount {
         }
     }
 
-    pub(crate) fn register_node(&self, mut node: Node, status: VersionStatus) -> EntryResponse {
+    pub(crate) fn register_node(
+        &self,
+        mut node: Node,
+        status: VersionStatus,
+    ) -> (INodeNo, EntryResponse) {
         node.reported_status = Some(status);
         let attributes = build_attributes(&node, status);
         let is_directory = attributes.kind == FileType::Directory;
         let entry_ttl = if is_directory { DIRECTORY_ENTRY_TTL } else { Duration::ZERO };
         // In an entry, `ino` is the node. Programs see only the `ino` of a later `getattr`.
         let attributes = FileAttr { ino: self.nodes.lock().add_lookup(node), ..attributes };
-        EntryResponse::new(Duration::ZERO, entry_ttl, attributes, Generation(0))
+        (attributes.ino, EntryResponse::new(Duration::ZERO, entry_ttl, attributes, Generation(0)))
     }
 
     /// Applies a `change` that creates `path`, and sets the mode of the new entry.

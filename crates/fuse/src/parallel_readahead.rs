@@ -17,6 +17,7 @@ use rustix::fs::{Advice, fadvise};
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
 use tokio::task::spawn_blocking;
 
+use crate::session::close_thread_descriptors;
 use crate::system_call::{MAX_REQUEST_BYTES, find_blocked_read};
 
 const STEP_BYTES: u64 = MAX_REQUEST_BYTES as u64;
@@ -74,14 +75,8 @@ impl ParallelReadahead {
     }
 }
 
-/// Closing the duplicate waits for this process to answer, even after SIGKILL. The calling thread
-/// therefore gets a descriptor table without `/dev/fuse`, so that the connection can still end.
 fn duplicate_descriptor(thread_id: u32, descriptor: RawFd) -> io::Result<OwnedFd> {
-    // SAFETY: Only this new thread loses descriptors, and it uses none but the standard streams.
-    if unsafe { libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_UNSHARE) } != 0
-    {
-        return Err(io::Error::last_os_error());
-    }
+    close_thread_descriptors()?;
     let thread = Pid::from_raw(thread_id as i32).ok_or(io::ErrorKind::NotFound)?;
     // Before Linux 6.9, this works only for the main thread of a process.
     let thread = pidfd_open(thread, PidfdFlags::empty())

@@ -50,6 +50,16 @@ pub async fn serve_mount(
     mount.commit_batches(None).await.map_err(|number| io::Error::from_raw_os_error(number.code()))
 }
 
+/// Prepares a new thread for calls on this mount, which wait for an answer even after SIGKILL. The
+/// thread gets a descriptor table without `/dev/fuse`, so that the connection can still end.
+pub(crate) fn close_thread_descriptors() -> io::Result<()> {
+    // SAFETY: Only this new thread loses descriptors, and it uses none but the standard streams.
+    match unsafe { libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_UNSHARE) } {
+        0 => Ok(()),
+        _ => Err(io::Error::last_os_error()),
+    }
+}
+
 fn build_config(options: MountOptions) -> Config {
     let mut config = Config::default();
     config.mount_options = vec![

@@ -79,6 +79,14 @@ pub(crate) async fn is_splicing(thread_id: u32) -> bool {
     read_arguments(thread_id).await.is_ok_and(|(number, _)| SPLICE_CALLS.contains(&number))
 }
 
+/// Returns the descriptor of the `lseek` in which `thread_id` is blocked.
+pub(crate) async fn find_seek_descriptor(thread_id: u32) -> io::Result<RawFd> {
+    match read_arguments(thread_id).await? {
+        (libc::SYS_lseek, [descriptor, ..]) => Ok(descriptor as RawFd),
+        (number, _) => Err(io::Error::other(format!("the caller is in system call {number}"))),
+    }
+}
+
 /// Returns whether `thread_id` is known to be in a `copy_file_range` of more than `byte_count`.
 pub(crate) async fn is_copy_shortened(thread_id: u32, byte_count: u64) -> bool {
     read_arguments(thread_id).await.is_ok_and(|(number, arguments)| {

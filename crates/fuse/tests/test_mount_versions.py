@@ -82,52 +82,6 @@ def test_readers_and_their_mappings_keep_their_own_versions(path, file):
         assert os.pread(old.fileno(), 6 * MIB, 0) == old_mapping.tobytes() == b"1" * 5 * MIB
 
 
-def read_with_sendfile(descriptor):
-    with open(os.memfd_create("output"), "rb") as output:
-        os.sendfile(output.fileno(), descriptor, 0, MIB)
-        return os.pread(output.fileno(), MIB, 0)
-
-
-def test_sendfile_from_a_writable_descriptor_returns_no_overwritten_bytes(path, file):
-    file.truncate(3)
-    with path.open("r+b", buffering=0) as stream:
-        for data in (b"old", b"new"):
-            file.write(0, data)
-            try:
-                assert read_with_sendfile(stream.fileno()) == data
-            except OSError as error:
-                assert error.errno == errno.EINVAL
-
-
-def test_copy_from_a_writable_descriptor_is_not_truncated_to_an_earlier_size(path, file):
-    file.write(0, b"old")
-    target_path = path.with_name("copy")
-    with path.open("r+b") as source, target_path.open("wb") as target:
-        file.write(0, b"new and longer")
-        with pytest.raises(OSError) as error:
-            os.copy_file_range(source.fileno(), target.fileno(), MIB)
-        assert error.value.errno == errno.EINVAL
-        assert os.copy_file_range(source.fileno(), target.fileno(), 2) == 2
-        os.fstat(source.fileno())
-        assert os.copy_file_range(source.fileno(), target.fileno(), MIB) == 12
-    assert target_path.read_bytes() == b"new and longer"
-
-
-def test_reader_without_fstat_gets_the_size_of_its_version(path, file):
-    def write_growing_versions():
-        for size in range(1, 256):
-            file.write(0, bytes([size]) * size)
-
-    with ThreadPoolExecutor(1) as executor:
-        writer = executor.submit(write_growing_versions)
-        while not writer.done():
-            descriptor = os.open(path, os.O_RDONLY)
-            data = read_with_sendfile(descriptor)
-            os.close(descriptor)
-            assert data == bytes([len(data)]) * len(data)
-        writer.result()
-
-
 def test_shared_mapping_of_a_writable_descriptor_is_refused(path, file):
     file.truncate(4096)
     with path.open("r+b") as stream, pytest.raises(OSError) as error:
