@@ -29,6 +29,8 @@ The root group now records the version per URL, for all clients together. A rang
 
 The connection of a `HEAD`, and any aiohttp client at its address, at first kept getting the superseded version. That made a later, unrelated range stale (P3), such as that of fsspec's `cat_file`. Only an open fsspec file gets it now, which `Accept-Encoding: identity` identifies.
 
+That exception was keyed by address and never expired, so another process that opened the URL with `size=`, and therefore without `HEAD`, got a stale version. It now belongs to the connection of the `HEAD`, for the pin duration. On that connection, "open, write, read" and "open, close, write, open with `size=`, read" are the same requests, so both get the resolved version. Answering 409 to both would make plain fsspec fail at the first overwrite.
+
 A URL costs at most two log entries in its lifetime, and each request to it one quorum check. Immutable URLs do not involve the root group.
 
 netCDF-C cannot send a header. Basic authentication would have let it use URLs without a version, which would then mix after a reconnection. It was left out, so netCDF-C can use only signed URLs, which are always immutable.

@@ -1,7 +1,6 @@
 //! Accepts connections, and bounds those that have not authenticated.
 
 use std::collections::VecDeque;
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -21,6 +20,7 @@ use crate::pins::MAX_URL_TTL;
 use crate::routes::build_router;
 use crate::state::{GatewayState, SharedState};
 use crate::tls::{CertificateFiles, TlsIdentity};
+use crate::version_selection::OpenedUrls;
 
 /// A connection is closed if it has not authenticated when this many later ones have arrived.
 const MAX_UNAUTHENTICATED_CONNECTIONS: usize = 4096;
@@ -41,10 +41,11 @@ pub struct GatewayOptions {
 }
 
 /// An extension of every request.
+#[derive(Default)]
 pub(crate) struct Connection {
-    pub(crate) peer: SocketAddr,
     pub(crate) scheme: &'static str,
     pub(crate) is_authenticated: AtomicBool,
+    pub(crate) opened_urls: OpenedUrls,
 }
 
 pub struct Gateway {
@@ -102,9 +103,9 @@ impl Gateway {
         let mut recent = VecDeque::new();
         loop {
             match self.listener.accept().await {
-                Ok((stream, peer)) => {
-                    let (scheme, is_authenticated) = (self.get_scheme(), false.into());
-                    let connection = Arc::new(Connection { peer, scheme, is_authenticated });
+                Ok((stream, _)) => {
+                    let scheme = self.get_scheme();
+                    let connection = Arc::new(Connection { scheme, ..Connection::default() });
                     let service = AddExtension::new(router.clone(), connection.clone());
                     recent.push_back((connection, self.spawn_connection(stream, service)));
                 }

@@ -12,7 +12,6 @@ use crate::pins::PinTable;
 use crate::sampler::{HotFile, SAMPLE_INTERVAL, Sampler};
 use crate::signature::UrlSigner;
 use crate::token_cache::TokenCache;
-use crate::version_selection::OpenedUrls;
 
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
 const DATA_USAGE_MAX_AGE: Duration = Duration::from_secs(10);
@@ -22,7 +21,6 @@ pub(crate) type SharedState = Arc<GatewayState>;
 pub(crate) struct GatewayState {
     pub(crate) client: Client,
     pub(crate) pins: PinTable,
-    pub(crate) opened_urls: OpenedUrls,
     pub(crate) signer: UrlSigner,
     pub(crate) tokens: TokenCache,
     pub(crate) sampler: Sampler,
@@ -38,7 +36,6 @@ impl GatewayState {
             tokens: TokenCache::new(client.router().clone(), access),
             client,
             pins: PinTable::new(pin_duration),
-            opened_urls: OpenedUrls::default(),
             sampler: Sampler::default(),
             hot_files: Cached::new(SAMPLE_INTERVAL),
             data_usage: Cached::new(DATA_USAGE_MAX_AGE),

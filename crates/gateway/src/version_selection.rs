@@ -5,8 +5,8 @@
 //! each mutable URL has served to anyone. A range without a validator gets the only version that
 //! its URL has ever served, or an error.
 
-use std::collections::BTreeSet;
-use std::net::IpAddr;
+use std::collections::VecDeque;
+use std::time::Duration;
 
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, Method, StatusCode, header};
@@ -23,27 +23,23 @@ use crate::file_request::FileRequest;
 use crate::server::Connection;
 use crate::state::GatewayState;
 
-const MAX_OPENED_URL_COUNT: usize = 1 << 18;
+const MAX_OPENED_URL_COUNT: usize = 1024;
 
-/// The URL digests and addresses of `HEAD` requests. A superseded version is correct for a reader that
-/// has opened its URL, and stale for any other. A missing entry can only cause an error.
+/// The URL digests of one connection's `HEAD` requests, with their times. A superseded version is
+/// correct for a client that has resolved its URL, and stale for any other. A missing entry can only
+/// cause an error.
 #[derive(Default)]
-pub(crate) struct OpenedUrls(Mutex<BTreeSet<(u128, IpAddr)>>);
+pub(crate) struct OpenedUrls(Mutex<VecDeque<(u128, Instant)>>);
 
 impl OpenedUrls {
-    fn insert(&self, entry: (u128, IpAddr)) {
+    fn insert(&self, url_digest: u128) {
         let mut entries = self.0.lock();
-        if entries.len() >= MAX_OPENED_URL_COUNT {
-            // Digests are uniform, so this evicts a random URL.
-            let successor = entries.range(entry..).chain(&*entries).next();
-            let evicted = *successor.expect("a full set has an entry");
-            entries.remove(&evicted);
-        }
-        entries.insert(entry);
+        entries.truncate(MAX_OPENED_URL_COUNT - 1);
+        entries.push_front((url_digest, Instant::now()));
     }
 
-    fn contains(&self, entry: (u128, IpAddr)) -> bool {
-        self.0.lock().contains(&entry)
+    fn contains(&self, url_digest: u128, max_age: Duration) -> bool {
+        self.0.lock().iter().any(|(digest, time)| *digest == url_digest && time.elapsed() < max_age)
     }
 }
 
@@ -58,16 +54,14 @@ pub(crate) async fn select_version(
     let (url_digest, could_mix) = (compute_url_digest(file), could_mix_versions(request));
     let record = RecordServedVersion { url_digest, version: current, only_if_first: could_mix };
     let only_version = record_served_version(&state.client, &record).await?;
-    let opened_url = (url_digest, connection.peer.ip());
     let is_handle = is_fsspec_handle(&request.headers);
     if is_handle && request.method == Method::HEAD && only_version.is_some() {
-        state.opened_urls.insert(opened_url);
+        connection.opened_urls.insert(url_digest);
     }
+    let is_open = is_handle && connection.opened_urls.contains(url_digest, state.pins.pin_duration);
     match only_version {
         _ if !could_mix => Ok(current),
-        Some(key) if key == current || (is_handle && state.opened_urls.contains(opened_url)) => {
-            Ok(key)
-        }
+        Some(key) if key == current || is_open => Ok(key),
         _ => Err(HttpError::new(
             StatusCode::CONFLICT,
             format!(

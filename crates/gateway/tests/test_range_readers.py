@@ -9,6 +9,7 @@ import fsspec
 import netCDF4
 import numpy
 import pytest
+from cluster_fixtures import wait_until
 
 SHAPE = (8, 181, 360)
 
@@ -91,3 +92,29 @@ def test_new_fsspec_read_gets_no_superseded_version(gateway, file, path):
     file.write(0, b"NEW CONTENT")
     with pytest.raises(aiohttp.ClientResponseError, match="409"):
         file_system.cat_file(url, 0, 3)
+
+
+def test_fsspec_client_that_sends_no_head_gets_no_version_of_another(gateway, file, path):
+    first, second = (
+        fsspec.filesystem("http", headers=gateway.headers, skip_instance_cache=True)
+        for _ in range(2)
+    )
+    url = f"{gateway.url}/files{path}"
+    file.write(0, b"old content")
+    with first.open(url, cache_type="none") as reader:
+        file.write(0, b"NEW CONTENT")
+        with pytest.raises(aiohttp.ClientResponseError, match="409"):
+            second.open(url, size=11).read(3)
+        assert reader.read(3) == b"old"
+
+
+def test_fsspec_keeps_a_superseded_version_only_for_the_pin_duration(
+    start_gateway, cluster, file, path
+):
+    gateway = start_gateway(cluster, "--pin-duration", "1s")
+    file_system = fsspec.filesystem("http", headers=gateway.headers)
+    file.write(0, b"old")
+    with file_system.open(f"{gateway.url}/files{path}", cache_type="none") as reader:
+        file.write(0, b"NEW")
+        with pytest.raises(aiohttp.ClientResponseError, match="409"):
+            wait_until(lambda: (reader.seek(0), reader.read(3)) != (0, b"old"))
