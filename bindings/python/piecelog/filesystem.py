@@ -8,9 +8,6 @@ from __future__ import annotations
 
 import io
 import os
-import random
-import re
-import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from datetime import UTC, datetime
@@ -24,17 +21,18 @@ from fsspec.core import get_compression
 from fsspec.spec import AbstractBufferedFile, AbstractFileSystem
 
 import piecelog
-from piecelog.streams import EncodingWriter, SnapshotReader, TransactionWriter, describe_file
+from piecelog.streams import (
+    TEMPORARY_NAME_PREFIX,
+    EncodingWriter,
+    SnapshotReader,
+    TransactionWriter,
+    describe_file,
+)
 
 if TYPE_CHECKING:
     from typing_extensions import Buffer
 
 _STAT_THREAD_COUNT = 16
-_TEMPORARY_NAME = re.compile(r"\.[0-9a-f-]{36}\.partial")
-# A writer locks its temporary file within this time after creating it.
-_WRITER_LOCK_TIMEOUT_SECONDS = 600
-# Bounds the requests that one listing spends on temporary files.
-_MAX_CLEANUP_FILE_COUNT = 16
 
 
 class PiecelogFileSystem(AbstractFileSystem):
@@ -102,13 +100,9 @@ class PiecelogFileSystem(AbstractFileSystem):
     def ls(self, path: str, detail: bool = True, **options: Any) -> list[Any]:
         path = self._strip_protocol(path)
         try:
-            paths, temporary_paths = self._list_paths(path)
+            paths, _ = self._list_paths(path)
         except (NotADirectoryError, FileNotFoundError):
-            paths, temporary_paths = [self.info(path)["name"]], []
-        for temporary_path in random.sample(
-            temporary_paths, min(len(temporary_paths), _MAX_CLEANUP_FILE_COUNT)
-        ):
-            self._remove_if_abandoned(temporary_path)
+            paths = [self.info(path)["name"]]
         if not detail:
             return paths
         with ThreadPoolExecutor(_STAT_THREAD_COUNT) as executor:
@@ -255,17 +249,9 @@ class PiecelogFileSystem(AbstractFileSystem):
         paths: list[str] = []
         temporary_paths: list[str] = []
         for entry in self.client.list(directory):
-            output = temporary_paths if _TEMPORARY_NAME.fullmatch(entry.name) else paths
+            output = temporary_paths if entry.name.startswith(TEMPORARY_NAME_PREFIX) else paths
             output.append(f"{directory.rstrip('/')}/{entry.name}")
         return paths, temporary_paths
-
-    def _remove_if_abandoned(self, temporary_path: str) -> None:
-        # The token may be read-only, and the file may have been published or removed meanwhile.
-        with suppress(piecelog.Error):
-            file = self.client.open(temporary_path)
-            age_seconds = time.time() - file.stat().modified_time
-            if age_seconds > _WRITER_LOCK_TIMEOUT_SECONDS and not file._has_writer_lock():
-                self.client.remove(temporary_path)
 
     def _find_info(self, path: str) -> dict[str, Any] | None:
         with suppress(

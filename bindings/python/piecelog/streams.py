@@ -16,6 +16,9 @@ if TYPE_CHECKING:
 
     from piecelog.filesystem import PiecelogFileSystem
 
+# The cluster removes a file with this prefix once it has no writer lock.
+TEMPORARY_NAME_PREFIX = ".piecelog-partial-"
+
 
 class SnapshotReader(AbstractBufferedFile):
     """One pinned version. Reads of at least `block_size` bytes bypass the cache."""
@@ -75,7 +78,7 @@ class TransactionWriter(AbstractBufferedFile):
         # A new path must not exist before the commit.
         self._temporary_path = None
         if not fs.exists(path):
-            self._temporary_path = f"{fs._parent(path)}/.{uuid.uuid4()}.partial"
+            self._temporary_path = f"{fs._parent(path)}/{TEMPORARY_NAME_PREFIX}{uuid.uuid4()}"
         file = fs.client.create(self._temporary_path or path, exist_ok=mode != "xb")
         if self._temporary_path:
             file._set_writer_lock(True)

@@ -2,9 +2,8 @@
 
 use std::{future, process};
 
-use piecelog_client::{
-    ByteRange, Lock, LockKind, LockMode, NewTag, TransactionMode, Version, blocking,
-};
+use piecelog_client::{Lock, LockKind, LockMode, NewTag, TransactionMode, Version, blocking};
+use piecelog_proto::namespace::WRITER_LOCK_RANGE;
 use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyTuple};
 
@@ -326,20 +325,13 @@ impl File {
     /// Take or release the lock that shows that the writer of a temporary file is alive.
     fn _set_writer_lock(&self, py: Python<'_>, is_locked: bool) -> PyResult<()> {
         let mode = if is_locked { LockMode::Shared } else { LockMode::Unlocked };
-        let lock = build_writer_lock(WRITER_LOCK_OWNER, mode);
+        let (owner, process_id) = (WRITER_LOCK_OWNER, process::id());
+        let lock =
+            Lock { kind: LockKind::Fcntl, owner, process_id, range: WRITER_LOCK_RANGE, mode };
         run_detached(py, || {
             self.handle.run_operation(async |file| file.set_lock(lock, future::ready(())).await)
         })?;
         Ok(())
-    }
-
-    /// Return whether any client holds the lock of `_set_writer_lock`.
-    fn _has_writer_lock(&self, py: Python<'_>) -> PyResult<bool> {
-        let query = build_writer_lock(WRITER_LOCK_OWNER + 1, LockMode::Exclusive);
-        let conflict = run_detached(py, || {
-            self.handle.run_operation(async |file| file.find_lock_conflict(query).await)
-        })?;
-        Ok(conflict.is_some())
     }
 
     fn __reduce__<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyTuple>> {
@@ -352,12 +344,6 @@ impl File {
     fn __repr__(&self) -> String {
         format!("<piecelog.File path={:?}>", self.path)
     }
-}
-
-fn build_writer_lock(owner: u64, mode: LockMode) -> Lock {
-    // No `off_t` reaches this range, so it conflicts with no lock of a mount.
-    let range = ByteRange::new(1 << 63, u64::MAX);
-    Lock { kind: LockKind::Fcntl, owner, process_id: process::id(), range, mode }
 }
 
 /// The iterator that `File.watch` returns.

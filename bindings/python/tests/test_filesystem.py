@@ -6,6 +6,7 @@ import signal
 import subprocess
 import sys
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import distributed
@@ -213,25 +214,27 @@ def test_aborted_write_leaves_no_new_path(fs, directory):
     assert fs.client.list(directory) == []
 
 
-def test_listing_removes_the_temporary_file_of_a_killed_writer_only(private_cluster, monkeypatch):
+def test_cluster_removes_the_temporary_file_of_a_killed_writer_only(private_cluster):
     fs = fsspec.filesystem("piecelog", config=str(private_cluster.config))
     script = "import fsspec, os; writer = fsspec.filesystem('piecelog').open('/killed', 'wb');"
     command = [sys.executable, "-c", f"{script} os.kill(os.getpid(), {signal.SIGKILL})"]
-    monkeypatch.setattr("piecelog.filesystem._WRITER_LOCK_TIMEOUT_SECONDS", 0)
     with fs.open("/alive", "wb") as writer:
         writer.write(b"data")
         expected_entries = fs.client.list("/")
         process = subprocess.run(command, env=private_cluster.get_environment(), check=False)
         assert (process.returncode, len(fs.client.list("/"))) == (-signal.SIGKILL, 2)
-        wait_until(lambda: fs.ls("/") == [] and fs.client.list("/") == expected_entries)
+        wait_until(lambda: fs.client.list("/") == expected_entries)
     assert fs.cat_file("/alive") == b"data"
-    assert not fs.client.open("/alive")._has_writer_lock()
 
 
-def test_listing_keeps_a_new_temporary_file_that_is_not_yet_locked(fs, directory):
-    file = fs.client.create(f"{directory}/.{'0' * 36}.partial")
-    assert fs.ls(directory) == []
-    assert fs.exists(file.path)
+def test_new_temporary_file_stays_for_a_lease_timeout_without_a_lock(private_cluster):
+    with piecelog.connect(private_cluster.config) as client:
+        client.create("/grid.piecelog-partial-0")
+        start_time = time.monotonic()
+        client.create("/.piecelog-partial-0")
+        wait_until(lambda: len(client.list("/")) == 1)
+        assert time.monotonic() - start_time > 2
+        assert client.list("/")[0].name == "grid.piecelog-partial-0"
 
 
 def test_unfinished_write_does_not_prevent_removing_its_directory(fs, directory):

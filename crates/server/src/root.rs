@@ -13,6 +13,7 @@ mod namespace;
 mod path_requests;
 mod placement;
 mod served_urls;
+mod temporary_files;
 mod tokens;
 
 use std::sync::Arc;
@@ -109,7 +110,8 @@ impl RootService {
             tokio::join!(
                 Controller::new(service, replica, term).run(),
                 announce_leader(&service.context),
-                intents::drive_intents(&service.context, replica)
+                intents::drive_intents(&service.context, replica),
+                service.remove_abandoned_files()
             );
         });
         tokio::join!(publish_maps, lead);

@@ -90,7 +90,10 @@ impl RootService {
         }
     }
 
-    async fn propose_change(&self, request: ChangeNamespace) -> Result<ChangeProgress, RpcError> {
+    pub(super) async fn propose_change(
+        &self,
+        request: ChangeNamespace,
+    ) -> Result<ChangeProgress, RpcError> {
         let unix_ms = self.context.environment.get_unix_ms();
         let command = RootCommand::Namespace(NamespaceCommand::Change { request, unix_ms });
         match self.execute_command(command).await? {
@@ -124,7 +127,10 @@ impl RootService {
         Ok(())
     }
 
-    fn read_namespace<T>(&self, query: impl FnOnce(&Namespace) -> T) -> Result<T, RpcError> {
+    pub(super) fn read_namespace<T>(
+        &self,
+        query: impl FnOnce(&Namespace) -> T,
+    ) -> Result<T, RpcError> {
         Ok(query(&self.get_replica()?.read_state().namespace))
     }
 

@@ -11,7 +11,7 @@ use imbl::OrdMap;
 use piecelog_proto::limits::MAX_PATH_BYTES;
 use piecelog_proto::namespace::{DirectoryPage, Entry, EntryKind, ModificationTime};
 use piecelog_proto::path::StorePath;
-use piecelog_proto::{Error, FileId, Result, format_error};
+use piecelog_proto::{Error, FileId, FileKey, Result, format_error};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
@@ -86,6 +86,17 @@ impl DirectoryTree {
             StorePath::parse(&names.join("/")).ok()
         };
         files.iter().map(|file| file_keys[file].and_then(build_path)).collect()
+    }
+
+    /// Scans all inodes, and returns the files whose names begin with `prefix`.
+    pub(crate) fn find_files(&self, prefix: &str) -> Vec<(FileKey, StorePath)> {
+        let get_match = |(key, inode): (&EntryKey, &Inode)| match inode.entry.kind {
+            EntryKind::File(file) if key.1.starts_with(prefix) => Some((file, file.id)),
+            _ => None,
+        };
+        let (files, ids): (Vec<_>, Vec<_>) = self.inodes.iter().filter_map(get_match).unzip();
+        let paths = if ids.is_empty() { Vec::new() } else { self.find_paths(&ids) };
+        files.into_iter().zip(paths).filter_map(|(file, path)| Some((file, path?))).collect()
     }
 
     /// Creates `path` and its missing parents. [`Self::find_entry`] must return `None` for it.

@@ -1,0 +1,68 @@
+//! Removes the temporary files of writers that have ended, on the root leader.
+//!
+//! A writer locks its file right after creating it, and the lock ends with its lease. A file without
+//! a lock in two consecutive scans is therefore abandoned. A writer that was paused for that long
+//! gets an error, because only the rename of the file acknowledges its data.
+
+use std::collections::BTreeSet;
+
+use futures::{StreamExt, stream};
+use piecelog_proto::log::locks::{FindLockConflict, Lock, LockKind, LockMode};
+use piecelog_proto::namespace::{
+    ChangeNamespace, NamespaceChange, TEMPORARY_NAME_PREFIX, WRITER_LOCK_RANGE,
+};
+use piecelog_proto::path::StorePath;
+use piecelog_proto::{FileKey, LeaseId, RpcError};
+
+use super::RootService;
+
+const MAX_CONCURRENT_CHECKS: usize = 64;
+/// No writer has this owner, so the query conflicts with the locks of every lease.
+const QUERY_LOCK: Lock = Lock {
+    kind: LockKind::Fcntl,
+    owner: 0,
+    process_id: 0,
+    range: WRITER_LOCK_RANGE,
+    mode: LockMode::Exclusive,
+};
+
+impl RootService {
+    pub(super) async fn remove_abandoned_files(&self) {
+        let mut unlocked_files = BTreeSet::new();
+        loop {
+            tokio::time::sleep(self.context.cluster_router.get_enforced_lease_timeout()).await;
+            let Ok(tree) = self.read_namespace(|namespace| namespace.tree.clone()) else { return };
+            let find_files = move || tree.find_files(TEMPORARY_NAME_PREFIX);
+            let files = self.context.environment.run_blocking(find_files).await;
+            let checks = stream::iter(files)
+                .map(|(file, path)| self.check_file(file, path, unlocked_files.contains(&file)));
+            let results: Vec<_> = checks.buffer_unordered(MAX_CONCURRENT_CHECKS).collect().await;
+            unlocked_files = results.into_iter().flatten().collect();
+        }
+    }
+
+    /// Returns `file` if it is known to have no lock, and removes it if it also `was_unlocked`.
+    async fn check_file(
+        &self,
+        file: FileKey,
+        path: StorePath,
+        was_unlocked: bool,
+    ) -> Option<FileKey> {
+        let query = FindLockConflict { file, lease: LeaseId(0), lock: QUERY_LOCK };
+        let Ok(None) = self.context.call_group(file.group, &query).await else { return None };
+        if was_unlocked {
+            let error = self.remove_path(path.clone()).await.err();
+            tracing::info!(path = path.as_str(), ?error, "removing an abandoned temporary file");
+        }
+        Some(file)
+    }
+
+    async fn remove_path(&self, path: StorePath) -> Result<(), RpcError> {
+        let request = ChangeNamespace {
+            request_id: self.context.environment.generate_random().into(),
+            known_revision: self.read_namespace(|namespace| namespace.results.get_revision())?,
+            change: NamespaceChange::Remove { path },
+        };
+        self.propose_change(request).await.map(drop)
+    }
+}
