@@ -74,10 +74,16 @@ class Cluster:
         logs = [group["log"] for group in status["raft_groups"] if group["log"]]
         return {
             "second": second,
+            "stolen_seconds": measure_stolen_seconds(),
             "resident_bytes": self.measure_resident_bytes(),
             **{key: sum(store[key] for store in stores) / len(stores) for key in STORAGE_COUNTERS},
             **{key: sum(log[key] for log in logs) for key in LOG_COUNTERS},
         }
+
+
+def measure_stolen_seconds() -> float:
+    """Returns the CPU time that the hypervisor has withheld from this machine."""
+    return int(Path("/proc/stat").read_text().split()[8]) / os.sysconf("SC_CLK_TCK")
 
 
 def run_benchmark(cluster: Cluster, arguments: argparse.Namespace) -> dict[str, Any]:
