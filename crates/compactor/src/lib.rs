@@ -11,8 +11,18 @@ mod scheduler;
 mod survey;
 mod worker;
 
+use piecelog_proto::{FileId, Version};
 pub use scheduler::{Scheduler, SchedulerOptions};
 pub use worker::{WorkerOptions, start_worker};
 
 /// A file and the index of one of its blocks.
-type BlockKey = (piecelog_proto::FileId, u64);
+type BlockKey = (FileId, u64);
+
+/// The block and the version of an image. Those of one task are adjacent in the order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct ImageKey {
+    file: FileId,
+    /// `None` for the latest version.
+    held_version: Option<Version>,
+    block_index: u64,
+}

@@ -2,19 +2,18 @@
 
 use std::time::Duration;
 
-use piecelog_history::{BlockStatistics, FileStatistics};
-use piecelog_proto::Version;
+use piecelog_history::{BlockStatistics, FileStatistics, HeldBlockStatistics};
 
-use crate::{BlockKey, SchedulerOptions};
+use crate::{ImageKey, SchedulerOptions};
 
-const IDLE_SPACE_RATIO: f64 = 1.1;
+const MAX_SPACE_RATIO: f64 = 1.1;
 /// The fixed cost of rewriting a block, in fetches.
 const REWRITE_FETCH_COUNT: u64 = 8;
 
 /// A block that is due for compaction.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Candidate {
-    pub block: BlockKey,
+    pub block: ImageKey,
     pub score: f64,
     pub cost_bytes: u64,
     /// The blocks of an idle file are compacted without a budget.
@@ -38,16 +37,43 @@ pub(crate) fn rate_block(
     context: BlockContext,
     options: &SchedulerOptions,
 ) -> Option<Candidate> {
-    let cost_bytes = block.visible_bytes + REWRITE_FETCH_COUNT * options.fetch_cost_bytes;
-    let benefit = compute_read_benefit(block, &context, options)
-        .max(compute_space_benefit(block, context.file) * options.space_weight);
-    let (score, is_idle) = (benefit / cost_bytes as f64, context.is_idle);
-    let lacks_base_image =
-        context.replaceable_base_bytes as f64 > block.visible_bytes as f64 * IDLE_SPACE_RATIO;
+    let BlockContext { file, is_idle, .. } = context;
+    let cost_bytes = compute_cost(block.visible_bytes, options);
+    let age = file.version.0.saturating_sub(block.first_version.0);
+    let space_benefit = compute_space_benefit(block.stored_bytes, block.visible_bytes, age, file);
+    let benefit =
+        compute_read_benefit(block, &context, options).max(space_benefit * options.space_weight);
+    let score = benefit / cost_bytes as f64;
+    let lacks_base_image = wastes_space(context.replaceable_base_bytes, block.visible_bytes);
     let is_due =
         if is_idle { lacks_base_image || !is_fully_compacted(block) } else { score >= 1.0 };
-    let block = (block.file, block.block_index);
+    let block = ImageKey { file: block.file, held_version: None, block_index: block.block_index };
     is_due.then_some(Candidate { block, score, cost_bytes, is_idle })
+}
+
+/// Returns `None` unless an image frees enough of the overwritten parts of the hold's pieces.
+pub(crate) fn rate_held_block(
+    block: &HeldBlockStatistics,
+    file: &FileStatistics,
+    is_idle: bool,
+    options: &SchedulerOptions,
+) -> Option<Candidate> {
+    let HeldBlockStatistics { version, block_index, exclusive_bytes, visible_bytes, .. } = *block;
+    let cost_bytes = compute_cost(visible_bytes, options);
+    let age = file.oldest_contiguous_version.0.saturating_sub(version.0);
+    let benefit = compute_space_benefit(exclusive_bytes, visible_bytes, age, file);
+    let score = benefit * options.space_weight / cost_bytes as f64;
+    let is_due = wastes_space(exclusive_bytes, visible_bytes) && (is_idle || score >= 1.0);
+    let block = ImageKey { file: block.file, held_version: Some(version), block_index };
+    is_due.then_some(Candidate { block, score, cost_bytes, is_idle })
+}
+
+fn compute_cost(visible_bytes: u64, options: &SchedulerOptions) -> u64 {
+    visible_bytes + REWRITE_FETCH_COUNT * options.fetch_cost_bytes
+}
+
+fn wastes_space(stored_bytes: u64, visible_bytes: u64) -> bool {
+    stored_bytes as f64 > visible_bytes as f64 * MAX_SPACE_RATIO
 }
 
 fn compute_read_benefit(
@@ -67,22 +93,26 @@ fn compute_read_benefit(
 
 /// Returns the hidden bytes of the block, times how long an image would keep their space free.
 ///
-/// That is about as long as they took to accumulate: the age of the oldest visible run. Its unit is
-/// the time in which the file receives as many bytes as it retains, so the result does not depend
-/// on the rate of writes or the size of the file.
-fn compute_space_benefit(block: &BlockStatistics, file: &FileStatistics) -> f64 {
+/// That is about as long as they have existed: `age` versions. Its unit is the time in which the file
+/// receives as many bytes as it retains, so the result does not depend on the rate of writes or the
+/// size of the file.
+fn compute_space_benefit(
+    stored_bytes: u64,
+    visible_bytes: u64,
+    age: u64,
+    file: &FileStatistics,
+) -> f64 {
     let bytes_per_version = file.ingested_bytes as f64 / file.version.0.max(1) as f64;
-    let count_bytes_since =
-        |version: Version| file.version.0.saturating_sub(version.0) as f64 * bytes_per_version;
-    let retained_bytes = (file.block_count * block.visible_bytes + 1) as f64
-        + count_bytes_since(file.oldest_contiguous_version);
-    let hidden_bytes = block.stored_bytes.saturating_sub(block.visible_bytes);
-    hidden_bytes as f64 * count_bytes_since(block.first_version) / retained_bytes
+    let retained_count = file.version.0.saturating_sub(file.oldest_contiguous_version.0);
+    let retained_bytes =
+        (file.block_count * visible_bytes + 1) as f64 + retained_count as f64 * bytes_per_version;
+    stored_bytes.saturating_sub(visible_bytes) as f64 * (age as f64 * bytes_per_version)
+        / retained_bytes
 }
 
 fn is_fully_compacted(block: &BlockStatistics) -> bool {
     match block.piece_count {
-        0 | 1 => block.stored_bytes as f64 <= block.visible_bytes as f64 * IDLE_SPACE_RATIO,
+        0 | 1 => !wastes_space(block.stored_bytes, block.visible_bytes),
         // Unaligned sequential writes give two adjacent pieces, but an overlap can give three spans.
         2 => block.stored_bytes <= block.visible_bytes,
         _ => false,

@@ -7,16 +7,16 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use piecelog_history::{BlockStatistics, FileStatistics, LogState};
+use piecelog_history::{BlockStatistics, FileStatistics, HeldBlockStatistics, LogState};
 use piecelog_proto::compaction::{
     BLOCK_BYTES, CompactionBacklog, CompactionTask, TakeCompactionTasks,
 };
 use piecelog_proto::{ByteRange, FileId, FileKey, GroupId, NodeId, Version};
 use tokio::time::Instant;
 
-use crate::BlockKey;
+use crate::ImageKey;
 use crate::activity::Activity;
-use crate::ranking::{BlockContext, Candidate, rate_block};
+use crate::ranking::{BlockContext, Candidate, rate_block, rate_held_block};
 use crate::survey::Survey;
 
 const MAX_CANDIDATE_COUNT: usize = 1024;
@@ -77,7 +77,7 @@ struct SchedulerState {
     last_survey_time: Option<Instant>,
     /// The best blocks that the survey has found, in ascending order of their last known score.
     candidates: Vec<Candidate>,
-    assignments: BTreeMap<BlockKey, Assignment>,
+    assignments: BTreeMap<ImageKey, Assignment>,
     budget_bytes: u64,
     /// The budget for all commits of the group, when it was last credited.
     credited_bytes: Option<u64>,
@@ -119,8 +119,11 @@ impl Scheduler {
         if state.last_survey_time.is_none_or(|time| time.elapsed() >= MIN_SURVEY_INTERVAL) {
             state.last_survey_time = Some(Instant::now());
             self.activity.lock().decay_counts();
-            let candidates =
+            let mut candidates =
                 state.survey.find_candidates(log, |blocks| self.rate_blocks(log, blocks));
+            let held_blocks = state.survey.list_next_held_blocks(log);
+            candidates
+                .extend(held_blocks.iter().filter_map(|block| self.rate_held_block(log, block)));
             state.merge_candidates(candidates);
         }
         let mut blocks = self.select_blocks(state, log, request.max_block_count as usize);
@@ -136,8 +139,10 @@ impl Scheduler {
             state.assignments.insert(block, assignment);
         }
         blocks.sort_unstable();
-        let files = blocks.chunk_by(|left, right| left.0 == right.0);
-        files.map(|blocks| self.build_task(log, request.group, blocks)).collect()
+        let tasks = blocks.chunk_by(|left, right| {
+            (left.file, left.held_version) == (right.file, right.held_version)
+        });
+        tasks.map(|blocks| self.build_task(log, request.group, blocks)).collect()
     }
 
     fn credit_budget(&self, state: &mut SchedulerState, log: &LogState) {
@@ -183,13 +188,27 @@ impl Scheduler {
         rate_block(block, context, &self.options)
     }
 
+    fn rate_held_block(&self, log: &LogState, block: &HeldBlockStatistics) -> Option<Candidate> {
+        let file = log.get_file_statistics(block.file)?;
+        rate_held_block(block, &file, self.is_idle(file.idle_ms), &self.options)
+    }
+
+    fn update_rating(&self, log: &LogState, key: ImageKey) -> Option<Candidate> {
+        match key.held_version {
+            Some(version) => {
+                self.rate_held_block(log, &log.get_held_block(key.file, version, key.block_index)?)
+            }
+            None => self.rate_blocks(log, get_statistics(log, key).as_slice()).pop(),
+        }
+    }
+
     /// Takes the best candidates that are still due, and charges them to the budget.
     fn select_blocks(
         &self,
         state: &mut SchedulerState,
         log: &LogState,
         max_count: usize,
-    ) -> Vec<BlockKey> {
+    ) -> Vec<ImageKey> {
         let (mut blocks, mut deferred) = (Vec::new(), Vec::new());
         // Images that are uploaded together delay the writes behind them, so a worker takes one
         // block at a time unless the budget has accumulated.
@@ -204,14 +223,15 @@ impl Scheduler {
                 deferred.push(known);
                 continue;
             }
-            let statistics = get_statistics(log, known.block);
-            if let Some(current) = self.rate_blocks(log, statistics.as_slice()).pop()
+            if let Some(current) = self.update_rating(log, known.block)
                 && (current.is_idle || !known.is_idle)
             {
                 let cost_bytes = if current.is_idle { 0 } else { current.cost_bytes };
                 state.budget_bytes = state.budget_bytes.saturating_sub(cost_bytes);
                 quota_bytes = quota_bytes.saturating_sub(cost_bytes);
-                self.activity.lock().record_image(current.block);
+                if let ImageKey { file, held_version: None, block_index } = current.block {
+                    self.activity.lock().record_image((file, block_index));
+                }
                 blocks.push(current.block);
             }
         }
@@ -219,14 +239,15 @@ impl Scheduler {
         blocks
     }
 
-    /// Returns one task for `blocks`, which are ascending and belong to one file.
-    fn build_task(&self, log: &LogState, group: GroupId, blocks: &[BlockKey]) -> CompactionTask {
-        let (id, block_bytes) = (blocks[0].0, self.options.block_bytes);
-        let get_range =
-            |&(_, index): &BlockKey| ByteRange::new(index * block_bytes, (index + 1) * block_bytes);
+    /// Returns one task for `blocks`, which are ascending and belong to one version of one file.
+    fn build_task(&self, log: &LogState, group: GroupId, blocks: &[ImageKey]) -> CompactionTask {
+        let (id, block_bytes) = (blocks[0].file, self.options.block_bytes);
+        let get_range = |&ImageKey { block_index, .. }| {
+            ByteRange::new(block_index * block_bytes, (block_index + 1) * block_bytes)
+        };
         let idle_file = log.get_file_statistics(id).filter(|file| self.is_idle(file.idle_ms));
-        let base_version = (blocks.iter())
-            .find_map(|&block| find_base_version(&idle_file?, &get_statistics(log, block)?));
+        let find_base = |&block| find_base_version(&idle_file?, &get_statistics(log, block)?);
+        let base_version = blocks[0].held_version.or_else(|| blocks.iter().find_map(find_base));
         CompactionTask {
             file: FileKey { group, id },
             ranges: blocks.iter().map(get_range).collect(),
@@ -240,8 +261,8 @@ fn find_base_version(file: &FileStatistics, block: &BlockStatistics) -> Option<V
     (Version(1)..block.last_version).contains(&file.history_floor).then_some(file.history_floor)
 }
 
-fn get_statistics(log: &LogState, (file, index): BlockKey) -> Option<BlockStatistics> {
-    log.list_blocks(file, index..index + 1, 1).pop()
+fn get_statistics(log: &LogState, key: ImageKey) -> Option<BlockStatistics> {
+    log.list_blocks(key.file, key.block_index..key.block_index + 1, 1).pop()
 }
 
 impl SchedulerState {

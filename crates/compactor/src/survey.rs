@@ -1,9 +1,10 @@
 //! Visits the blocks of a log group in small steps, so that no step delays a commit noticeably.
 //!
 //! One cursor cycles through the fragmented blocks. A slower one cycles through all blocks, to find
-//! those that keep a large piece alive although most of it was overwritten in other blocks.
+//! those that keep a large piece alive although most of it was overwritten in other blocks. A third
+//! cycles through the blocks that pins and tags keep.
 
-use piecelog_history::{BlockStatistics, LogState};
+use piecelog_history::{BlockStatistics, HeldBlockStatistics, LogState};
 use piecelog_proto::compaction::CompactionBacklog;
 
 use crate::BlockKey;
@@ -11,12 +12,16 @@ use crate::ranking::Candidate;
 
 const FRAGMENTED_BLOCKS_PER_STEP: usize = 1024;
 const OTHER_BLOCKS_PER_STEP: usize = 256;
+/// A step visits held blocks until it has seen this many runs.
+const HELD_RUNS_PER_STEP: usize = 2048;
+const MIN_RUNS_PER_HELD_BLOCK: usize = 16;
 const MAX_FILES_PER_STEP: usize = 64;
 
 #[derive(Default)]
 pub(crate) struct Survey {
     last_fragmented_block: Option<BlockKey>,
     next_other_block: BlockKey,
+    last_held_block: Option<HeldBlockStatistics>,
     partial_backlog: CompactionBacklog,
     /// The result of the last complete cycle through the fragmented blocks.
     pub backlog: CompactionBacklog,
@@ -43,6 +48,19 @@ impl Survey {
         }
         candidates.extend(rate_blocks(&self.list_next_blocks(log)));
         candidates
+    }
+
+    pub fn list_next_held_blocks(&mut self, log: &LogState) -> Vec<HeldBlockStatistics> {
+        let (mut blocks, mut run_count) = (Vec::new(), 0);
+        for block in log.iter_held_blocks(self.last_held_block.take()) {
+            blocks.push(block);
+            run_count += block.run_count.max(MIN_RUNS_PER_HELD_BLOCK);
+            if run_count >= HELD_RUNS_PER_STEP {
+                self.last_held_block = Some(block);
+                break;
+            }
+        }
+        blocks
     }
 
     fn list_next_blocks(&mut self, log: &LogState) -> Vec<BlockStatistics> {

@@ -136,6 +136,12 @@ impl Worker {
             }
             None => None,
         };
+        // Sharing bytes with the latest version would let a pin or tag keep that whole image too.
+        if let Some(base) = &base
+            && base.version() < file.stat().await?.oldest_contiguous_version
+        {
+            return base.commit_image(&task.ranges, None).await;
+        }
         file.pin(VersionSelector::Latest).await?.commit_image(&task.ranges, base.as_ref()).await
     }
 }

@@ -171,7 +171,20 @@ impl Block {
     /// Iterates, in no particular order, over a superset of the entries visible at `version`.
     pub fn iter_visible(&self, version: Version) -> impl Iterator<Item = Entry> {
         let entries = self.entries.iter().take_while(move |entry| entry.version <= version);
-        entries.chain(self.archive.iter_visible(version))
+        entries.chain(self.archive.iter_visible(version).map(|hidden| hidden.entry))
+    }
+
+    /// Iterates over the entries that only `hold` retains, which is below the floor.
+    pub fn iter_exclusive(
+        &self,
+        hold: Version,
+        versions: &VersionLog,
+    ) -> impl Iterator<Item = Entry> {
+        let (previous, floor) = (versions.find_hold_before(hold), versions.get_floor());
+        let next = versions.find_hold(hold.next()..floor).unwrap_or(floor);
+        (self.archive.iter_visible(hold))
+            .filter(move |hidden| Some(hidden.entry.version) > previous && hidden.hidden_at <= next)
+            .map(|hidden| hidden.entry)
     }
 
     /// Iterates, in no particular order, over the unpruned entries of versions after `version`.
@@ -191,9 +204,15 @@ impl Block {
         self.archive.count_hidden_after(version)
     }
 
-    /// Returns the version of the last write up to the retained `version`.
-    pub fn find_last_write(&self, version: Version) -> Option<Version> {
-        self.iter_visible(version).map(|entry| entry.version).max()
+    /// Returns the version of the last write up to the retained `version`, which an image follows.
+    /// Returns `None` if an image is omitted, because it would be useless or expensive.
+    pub fn find_image_version(
+        &self,
+        version: Version,
+        max_rewind_entries: usize,
+    ) -> Option<Version> {
+        let last_write = self.iter_visible(version).map(|entry| entry.version).max()?;
+        (self.count_hidden_after(last_write) <= max_rewind_entries).then_some(last_write)
     }
 
     /// Returns the retention floor from which [`Self::prune_entries`] has work.

@@ -74,7 +74,7 @@ pub(crate) struct BlockIndex {
     #[serde(skip)]
     pub pending_copies: VecDeque<PendingCopy>,
     /// For each hold below the floor, the blocks that keep entries for it.
-    held_blocks: OrdSet<(Version, u64)>,
+    pub held_blocks: OrdSet<(Version, u64)>,
     /// Released holds whose blocks have not all been pruned.
     released_holds: OrdSet<Version>,
     /// The latest version has only zeros from this offset.

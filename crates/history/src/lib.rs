@@ -23,4 +23,4 @@ mod versions;
 
 pub use command::{Command, MAX_FEATURE_LEVEL, Output};
 pub use options::HistoryOptions;
-pub use state::{BlockStatistics, FileStatistics, LogState};
+pub use state::{BlockStatistics, FileStatistics, HeldBlockStatistics, LogState};

@@ -1,6 +1,7 @@
 //! The replicated state of a log group, and the dispatch of commands.
 
 mod clones;
+mod held_blocks;
 mod maintenance;
 mod queries;
 mod reclamation;
@@ -19,6 +20,7 @@ use piecelog_proto::{FileId, GroupId, Result, RpcError, format_error};
 use rangemap::RangeInclusiveSet;
 use triomphe::Arc;
 
+pub use self::held_blocks::HeldBlockStatistics;
 use self::maintenance::Timer;
 use self::statistics::BusyFiles;
 pub use self::statistics::{BlockStatistics, FileStatistics};

@@ -26,7 +26,8 @@ pub struct TakeCompactionTasks {
 pub struct CompactionTask {
     pub file: FileKey,
     pub ranges: Vec<ByteRange>,
-    /// An older version that stays retained, and so needs an image too.
+    /// An older version that stays retained, and so needs an image too. If it is a pinned or tagged
+    /// version below the oldest contiguous one, only it needs an image.
     pub base_version: Option<Version>,
 }
 

@@ -152,7 +152,7 @@ impl Archive {
     }
 
     /// Iterates, in no particular order, over the entries that may be visible at `version`.
-    pub fn iter_visible(&self, version: Version) -> impl Iterator<Item = Entry> {
+    pub fn iter_visible(&self, version: Version) -> impl Iterator<Item = HiddenEntry> {
         self.iter_batches_hidden_after(version)
             .filter(move |batch| batch.bounds.min_version <= version)
             .flat_map(move |batch| {
@@ -161,7 +161,6 @@ impl Archive {
                     .take_while(move |hidden| !batch.is_sorted || hidden.entry.version <= version)
             })
             .filter(move |hidden| hidden.get_visible_versions().contains(&version))
-            .map(|hidden| hidden.entry)
     }
 
     /// Iterates, in no particular order, over the entries of versions after `version`.

@@ -193,9 +193,10 @@ impl BlockIndex {
         let mut images = BTreeMap::<u64, Option<(Version, Vec<Entry>)>>::new();
         let mut add_entry = |block_index, entry| {
             let image = images.entry(block_index).or_insert_with(|| {
-                let block = self.blocks.get(block_index)?;
-                let last_write = block.find_last_write(version)?;
-                (block.count_hidden_after(last_write) <= max_rewind).then(|| (last_write, vec![]))
+                Some((
+                    self.blocks.get(block_index)?.find_image_version(version, max_rewind)?,
+                    vec![],
+                ))
             });
             image.as_mut().map(|(_, entries)| entries.push(entry)).is_some()
         };

@@ -156,9 +156,8 @@ impl LogState {
         let block = self.get_file(file).ok()?.index.blocks.get(block_index)?;
         let list_runs = || block.iter_visible(version).filter(|entry| entry.get_piece().is_some());
         list_runs().find(|entry| !entry.is_image())?;
-        let rewind_count = block.count_hidden_after(block.find_last_write(version)?);
-        (rewind_count <= self.context.options.max_rewind_entries)
-            .then(|| list_runs().map(|entry| u64::from(entry.count_bytes())).sum())
+        block.find_image_version(version, self.context.options.max_rewind_entries)?;
+        Some(list_runs().map(|entry| u64::from(entry.count_bytes())).sum())
     }
 
     pub fn get_file_statistics(&self, file: FileId) -> Option<FileStatistics> {
@@ -174,7 +173,7 @@ impl LogState {
         files.take(max_count).map(|(id, file)| self.describe_file(id, file)).collect()
     }
 
-    fn iter_files(&self, start: Bound<FileId>) -> impl Iterator<Item = (FileId, &File)> {
+    pub(super) fn iter_files(&self, start: Bound<FileId>) -> impl Iterator<Item = (FileId, &File)> {
         let files = self.files.range((start, Bound::Unbounded));
         files.filter(|(_, file)| !file.is_deleted).map(|(&id, file)| (id, file.as_ref()))
     }

@@ -155,3 +155,40 @@ fn a_pin_holds_only_its_own_version_while_the_file_is_overwritten() {
         assert_stored_at_most(cluster, client, FILE_BYTES + 100).await;
     });
 }
+
+#[test]
+fn a_pin_releases_the_overwritten_parts_of_its_pieces() {
+    run_cluster(3, async |cluster, client| {
+        let mut model = ModeledFile::create(client, 0).await;
+        model.write_randomly(200, 100_000).await;
+        let pin = model.pin_latest().await;
+        model.write_randomly(1, FILE_BYTES).await;
+        sleep(IDLE_TIME).await;
+        assert_stored_at_most(cluster, client, 2 * FILE_BYTES + 100).await;
+        model.verify_version(pin.version()).await;
+        model.verify_retained_versions().await;
+
+        let put_bytes = get_storage_status(cluster, client).await.put_bytes;
+        sleep(IDLE_TIME).await;
+        assert_eq!(get_storage_status(cluster, client).await.put_bytes, put_bytes);
+        drop(pin);
+        sleep(IDLE_TIME).await;
+        assert_stored_at_most(cluster, client, FILE_BYTES + 100).await;
+    });
+}
+
+#[test]
+fn pins_that_share_their_pieces_get_no_images() {
+    run_cluster(3, async |cluster, client| {
+        let mut model = ModeledFile::create(client, 0).await;
+        model.write_randomly(1, FILE_BYTES).await;
+        let mut pins = Vec::new();
+        for _ in 0..8 {
+            model.write_randomly(4, 100_000).await;
+            pins.push(model.pin_latest().await);
+        }
+        model.write_randomly(1, FILE_BYTES).await;
+        sleep(IDLE_TIME).await;
+        assert_stored_at_most(cluster, client, 2 * FILE_BYTES + 32 * 100_000 + 100).await;
+    });
+}
