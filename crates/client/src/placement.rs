@@ -28,8 +28,6 @@ const RAMP_BYTES_PER_GROUP: u64 = 1 << 20;
 const MIN_RAMP_CHARGE_BYTES: u64 = 64 << 10;
 /// How long a node is avoided after a request to it failed or was slow.
 const SUSPICION_DURATION: Duration = Duration::from_secs(5);
-/// How often a writing client looks for new storage groups.
-const MAP_REFRESH_INTERVAL: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub(crate) struct GroupLoad {
@@ -42,7 +40,6 @@ pub(crate) struct Placement {
     seed: u64,
     /// The version of the map from which `preferred_groups` was selected.
     map_version: u64,
-    map_refresh_time: Instant,
     preferred_groups: Vec<StorageGroupId>,
     reserve_groups: Vec<StorageGroupId>,
     uploaded_bytes: u64,
@@ -58,7 +55,6 @@ impl Placement {
             seed: rng.next_u64(),
             rng,
             map_version: 0,
-            map_refresh_time: Instant::now(),
             preferred_groups: Vec::new(),
             reserve_groups: Vec::new(),
             uploaded_bytes: 0,
@@ -140,15 +136,6 @@ impl Placement {
 
     pub(crate) fn is_suspected(&self, node: NodeId) -> bool {
         self.suspicion_times.get(&node).is_some_and(|time| time.elapsed() < SUSPICION_DURATION)
-    }
-
-    /// Returns true once per [`MAP_REFRESH_INTERVAL`].
-    pub(crate) fn claim_map_refresh(&mut self, now: Instant) -> bool {
-        let is_due = now >= self.map_refresh_time + MAP_REFRESH_INTERVAL;
-        if is_due {
-            self.map_refresh_time = now;
-        }
-        is_due
     }
 
     /// Selects among the groups with the most members that are up and not being replaced.

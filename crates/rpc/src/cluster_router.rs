@@ -72,8 +72,9 @@ impl ClusterRouter {
         self.0.map.subscribe()
     }
 
+    #[expect(clippy::disallowed_methods, reason = "the guard is released at once")]
     pub fn get_endpoint(&self, node: NodeId) -> Option<Endpoint> {
-        self.get_map().get_endpoint(node)
+        self.0.map.borrow().get_endpoint(node)
     }
 
     /// Adopts `map` if it is newer than the current one, and returns whether it was.
@@ -93,7 +94,7 @@ impl ClusterRouter {
     }
 
     /// Returns the lease timeout by which a client renews. Called regularly, it refreshes the map
-    /// twice per timeout.
+    /// twice per timeout, which is also how a writing client finds new storage groups.
     pub fn poll_lease_timeout(&self) -> Duration {
         let timeout = self.get_map().settings.lease_timeout;
         let mut last_poll_time = self.0.last_poll_time.lock();

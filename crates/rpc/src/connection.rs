@@ -50,6 +50,8 @@ pub(crate) struct Connection {
 struct State {
     pending_calls: FxHashMap<u64, oneshot::Sender<Response>>,
     failure: Option<Failure>,
+    /// Whether this is the first connection to the address, and its handshake is in progress.
+    is_connecting: bool,
     /// Whether a frame was queued after the last one arrived.
     is_unanswered: bool,
     /// The ticks since `is_unanswered` last changed or a frame arrived.
@@ -71,8 +73,17 @@ pub(crate) struct Failure {
 }
 
 impl Connection {
-    pub(crate) fn new(address: Arc<str>, max_queued_bytes: usize) -> Self {
-        Self { address, max_queued_bytes, queue: SendQueue::default(), state: Mutex::default() }
+    pub(crate) fn new(address: Arc<str>, max_queued_bytes: usize, is_first: bool) -> Self {
+        let state = Mutex::new(State { is_connecting: is_first, ..State::default() });
+        Self { address, max_queued_bytes, queue: SendQueue::default(), state }
+    }
+
+    pub(crate) fn is_connecting(&self) -> bool {
+        self.state.lock().is_connecting
+    }
+
+    pub(crate) fn finish_connecting(&self) {
+        self.state.lock().is_connecting = false;
     }
 
     /// Queues a request. `call_id` must be positive and unique on this connection.

@@ -1,7 +1,6 @@
 //! A bounded set of connections, opened on demand.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -78,7 +77,6 @@ struct Entry {
     connection: Arc<Connection>,
     last_call_id: u64,
     open_time: Instant,
-    is_connecting: Arc<AtomicBool>,
     reconnect_delay: Duration,
     _task: Task,
 }
@@ -167,7 +165,7 @@ impl ConnectionPool {
     /// failed connection does not count.
     pub fn is_connecting(&self, address: &str) -> bool {
         let state = self.0.state.lock();
-        state.entries.get(address).is_some_and(|entry| entry.is_connecting.load(Ordering::Relaxed))
+        state.entries.get(address).is_some_and(|entry| entry.connection.is_connecting())
     }
 
     pub(crate) fn options(&self) -> &PoolOptions {
@@ -207,21 +205,18 @@ impl ConnectionPool {
             return (entry.connection.clone(), call_id);
         }
         let failed_entry = state.entries.remove(address);
-        let is_connecting = Arc::new(AtomicBool::new(failed_entry.is_none()));
+        let is_first = failed_entry.is_none();
         let reconnect_delay = self.compute_reconnect_delay(failed_entry);
         state
             .close_idle_connections(self.0.options.max_connection_count.saturating_sub(1), call_id);
         let connection =
-            Arc::new(Connection::new(address.clone(), self.0.options.max_queued_bytes));
-        let connector = self.0.connector.clone();
-        let run =
-            connector.run_connection(address.clone(), connection.clone(), is_connecting.clone());
+            Arc::new(Connection::new(address.clone(), self.0.options.max_queued_bytes, is_first));
+        let run = self.0.connector.clone().run_connection(address.clone(), connection.clone());
         let task = self.environment().spawn(run);
         let entry = Entry {
             connection: connection.clone(),
             last_call_id: call_id,
             open_time: Instant::now(),
-            is_connecting,
             reconnect_delay,
             _task: task,
         };
@@ -270,15 +265,10 @@ struct Connector {
 }
 
 impl Connector {
-    async fn run_connection(
-        self: Arc<Self>,
-        address: Arc<str>,
-        connection: Arc<Connection>,
-        is_connecting: Arc<AtomicBool>,
-    ) {
+    async fn run_connection(self: Arc<Self>, address: Arc<str>, connection: Arc<Connection>) {
         // Boxing frees the large state of the TLS handshake when it ends.
         let result = Box::pin(self.open_stream(&address)).await;
-        is_connecting.store(false, Ordering::Relaxed);
+        connection.finish_connecting();
         let cause = match result {
             Ok(stream) => {
                 RpcError::Refused(connection.transfer_frames(stream).await.to_string()).into()

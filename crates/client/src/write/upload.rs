@@ -47,9 +47,6 @@ pub(crate) async fn upload_piece(
     let permit = session.upload_window.acquire_permit(data.len(), deadline).await?;
     let start_time = Instant::now();
     session.placement.lock().record_upload(data.len());
-    if session.placement.lock().claim_map_refresh(start_time) {
-        session.router.request_map_refresh(None);
-    }
     let mut upload = Upload {
         session,
         lease,
