@@ -4,14 +4,18 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Instant;
 
+use parking_lot::RwLock;
 use procfs::process::{FDTarget, Process};
 use tokio::sync::Mutex;
 
 /// The local and the remote address of a socket.
 pub type SocketAddresses = (SocketAddr, SocketAddr);
 
-/// Concurrent lookups share one scan of `/proc`.
-pub struct SocketOwners(Mutex<Scan>);
+pub struct SocketOwners {
+    scan: RwLock<Scan>,
+    /// Lets the lookups of new sockets share one scan of `/proc`. Other lookups do not wait for it.
+    rescan_lock: Mutex<()>,
+}
 
 struct Scan {
     start_time: Instant,
@@ -20,13 +24,15 @@ struct Scan {
 
 impl SocketOwners {
     pub fn new() -> Self {
-        Self(Mutex::new(Scan { start_time: Instant::now(), pids: BTreeMap::new() }))
+        let scan = Scan { start_time: Instant::now(), pids: BTreeMap::new() };
+        Self { scan: RwLock::new(scan), rescan_lock: Mutex::new(()) }
     }
 
     /// Blocks the thread, and lets the lookups of all existing sockets complete at once.
     pub fn refresh_scan(&self, pids: &[i32]) {
+        let _guard = self.rescan_lock.blocking_lock();
         let scan = Scan { start_time: Instant::now(), pids: scan_sockets(pids) };
-        *self.0.blocking_lock() = scan;
+        *self.scan.write() = scan;
     }
 
     /// Returns which of `pids` owns a socket that has existed since `accept_time`.
@@ -36,13 +42,16 @@ impl SocketOwners {
         accept_time: Instant,
         pids: Vec<i32>,
     ) -> Option<i32> {
-        let mut scan = self.0.lock().await;
-        if scan.start_time < accept_time {
-            let start_time = Instant::now();
-            let pids = tokio::task::spawn_blocking(move || scan_sockets(&pids)).await.ok()?;
-            *scan = Scan { start_time, pids };
+        let is_outdated = || self.scan.read().start_time < accept_time;
+        if is_outdated() {
+            let _guard = self.rescan_lock.lock().await;
+            if is_outdated() {
+                let start_time = Instant::now();
+                let pids = tokio::task::spawn_blocking(move || scan_sockets(&pids)).await.ok()?;
+                *self.scan.write() = Scan { start_time, pids };
+            }
         }
-        scan.pids.get(&socket).copied()
+        self.scan.read().pids.get(&socket).copied()
     }
 }
 
@@ -74,4 +83,26 @@ fn scan_sockets(pids: &[i32]) -> BTreeMap<SocketAddresses, i32> {
             ))
         })
         .collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::{TcpListener, TcpStream};
+
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[test]
+    fn the_lookup_of_a_scanned_socket_does_not_wait_for_another_scan() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let stream = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let socket = (stream.local_addr().unwrap(), stream.peer_addr().unwrap());
+        let (owners, accept_time) = (SocketOwners::new(), Instant::now());
+        let pid = std::process::id().cast_signed();
+        owners.refresh_scan(&[pid]);
+        let _guard = owners.rescan_lock.blocking_lock();
+        let lookup = owners.find_owner(socket, accept_time, vec![pid]);
+        assert_eq!(lookup.now_or_never(), Some(Some(pid)));
+    }
 }
