@@ -213,8 +213,10 @@ impl<R: Request> GroupCall<'_, R> {
     fn try_next_member(&mut self) {
         let map = self.router.get_map();
         let members = map.raft_groups.get(&self.group).map_or(&[][..], Vec::as_slice);
-        let may_be_outdated =
-            !self.is_leader_confirmed && self.start_time.elapsed() >= MAP_REFRESH_DELAY;
+        // A node that cannot reach the root leader must learn from others that it counts as down.
+        let is_node = self.router.pool().options().sender.is_some();
+        let may_be_outdated = (is_node || !self.is_leader_confirmed)
+            && self.start_time.elapsed() >= MAP_REFRESH_DELAY;
         self.is_leader_confirmed = false;
         if members.is_empty() || may_be_outdated {
             self.router.request_map_refresh(None);

@@ -56,7 +56,11 @@ impl<S: StateMachine> LeaderDuties<S> {
     pub(super) async fn run(self, mut is_stopping: watch::Receiver<bool>) {
         let duties = &self;
         let lead = run_while_leading(&self.replica, |term| async move {
-            tokio::join!(duties.run_voter_changes(term), duties.run_leader_returns());
+            tokio::join!(
+                duties.run_voter_changes(term),
+                duties.run_leader_returns(),
+                duties.hand_over_when_down()
+            );
         });
         tokio::select! {
             biased;
@@ -139,6 +143,17 @@ impl<S: StateMachine> LeaderDuties<S> {
                 tracing::info!(%group, %target, "passing leadership to the preferred node");
                 self.replica.transfer_leadership(target);
             }
+        }
+    }
+
+    /// A log leader that the map lists as down has a quorum, but no link to the root leader. It
+    /// would block the creation and deletion of files, and its own replacement.
+    async fn hand_over_when_down(&self) {
+        let mut maps = self.context.cluster_router.subscribe_map();
+        let is_down = |map: &Arc<ClusterMap>| !map.is_node_up(self.context.node_id);
+        while self.replica.get_group() != GroupId::ROOT && maps.wait_for(is_down).await.is_ok() {
+            let _ = timeout(RETRY_DELAY, self.hand_over_leadership()).await;
+            sleep(RETRY_DELAY).await;
         }
     }
 
