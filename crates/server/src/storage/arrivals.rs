@@ -1,7 +1,6 @@
 //! The pieces that the node has stored recently. Reclamation and repair start from these, so their
 //! cost follows the rate of change and not the stored volume.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use piecelog_proto::{GroupId, PieceId, StorageGroupId};
@@ -19,7 +18,8 @@ pub struct Arrivals {
 struct RecentQueue {
     /// The number of entries that have been discarded.
     start_cursor: u64,
-    entries: VecDeque<(Instant, PieceId)>,
+    /// A contiguous queue would copy megabytes when it grows, on all members at the same time.
+    entries: imbl::Vector<(Instant, PieceId)>,
 }
 
 impl Arrivals {
@@ -48,17 +48,19 @@ impl Arrivals {
     ) -> Option<Vec<PieceId>> {
         let queue = self.recent.entry(storage_group).or_default();
         let now = Instant::now();
-        let entries = queue.entries.iter().skip(cursor.checked_sub(queue.start_cursor)? as usize);
+        let start_index = cursor.checked_sub(queue.start_cursor)? as usize;
+        let entries = (start_index..queue.entries.len()).map(|index| &queue.entries[index]);
         let entries = entries.take(max_count).take_while(|(time, _)| *time + min_age <= now);
         Some(entries.map(|&(_, piece)| piece).collect())
     }
 
     pub fn discard_older_than(&mut self, max_age: Duration) {
+        let now = Instant::now();
         for RecentQueue { start_cursor, entries } in self.recent.values_mut() {
-            let count = entries.partition_point(|(time, _)| time.elapsed() > max_age);
-            entries.drain(..count);
-            entries.shrink_to(4 * entries.len());
-            *start_cursor += count as u64;
+            while entries.front().is_some_and(|(time, _)| now - *time > max_age) {
+                entries.pop_front();
+                *start_cursor += 1;
+            }
         }
     }
 }
