@@ -52,16 +52,18 @@ struct State {
     failure: Option<Failure>,
     /// Whether this is the first connection to the address, and its handshake is in progress.
     is_connecting: bool,
-    /// Whether a frame was queued after the last one arrived.
-    is_unanswered: bool,
-    /// The ticks since `is_unanswered` last changed or a frame arrived.
+    /// When the first frame was queued after the last one arrived.
+    unanswered_time: Option<Instant>,
+    /// When [`Connection::check_silence`] sent a keepalive, unless a frame has arrived since.
+    keepalive_time: Option<Instant>,
+    /// The ticks since `unanswered_time` last changed or a frame arrived.
     silent_tick_count: u32,
 }
 
 impl State {
     fn record_sent_frame(&mut self) {
-        if !std::mem::replace(&mut self.is_unanswered, true) {
-            self.silent_tick_count = 0;
+        if self.unanswered_time.is_none() {
+            (self.unanswered_time, self.silent_tick_count) = (Some(Instant::now()), 0);
         }
     }
 }
@@ -121,6 +123,21 @@ impl Connection {
         state.record_sent_frame();
         self.queue.push_frame(frame);
         Ok(())
+    }
+
+    pub(crate) fn check_silence(&self, timeout: Duration) -> bool {
+        let has_expired =
+            |time: Option<Instant>| time.is_some_and(|time| time.elapsed() >= timeout);
+        let mut state = self.state.lock();
+        if state.failure.is_some() || !has_expired(state.unanswered_time) {
+            return false;
+        }
+        // The unanswered request may be a long poll, or wait for a disk.
+        if state.keepalive_time.is_none() {
+            state.keepalive_time = Some(Instant::now());
+            self.queue.push_frame(OutboundFrame::encode_keepalive());
+        }
+        has_expired(state.keepalive_time)
     }
 
     pub(crate) fn get_failure(&self) -> Option<Failure> {
@@ -184,7 +201,7 @@ impl Connection {
 
     fn deliver_response(&self, frame: InboundFrame) {
         let mut state = self.state.lock();
-        (state.is_unanswered, state.silent_tick_count) = (false, 0);
+        (state.unanswered_time, state.keepalive_time, state.silent_tick_count) = (None, None, 0);
         let sender = state.pending_calls.remove(&frame.header.call_id);
         drop(state);
         if let Some(sender) = sender {
@@ -197,7 +214,7 @@ impl Connection {
             tokio::time::sleep(KEEPALIVE_TICK).await;
             let mut state = self.state.lock();
             state.silent_tick_count += 1;
-            match (state.is_unanswered, state.silent_tick_count) {
+            match (state.unanswered_time.is_some(), state.silent_tick_count) {
                 (true, TIMEOUT_TICK_COUNT) => {
                     return Err(io::Error::new(io::ErrorKind::TimedOut, "keepalive timed out"));
                 }

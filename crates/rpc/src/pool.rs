@@ -168,6 +168,13 @@ impl ConnectionPool {
         state.entries.get(address).is_some_and(|entry| entry.connection.is_connecting())
     }
 
+    /// Sends a keepalive if `address` has answered no request for `timeout`. Returns whether it has
+    /// then sent nothing for another `timeout`.
+    pub fn check_silence(&self, address: &str, timeout: Duration) -> bool {
+        let state = self.0.state.lock();
+        state.entries.get(address).is_some_and(|entry| entry.connection.check_silence(timeout))
+    }
+
     pub(crate) fn options(&self) -> &PoolOptions {
         &self.0.options
     }

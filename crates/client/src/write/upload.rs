@@ -3,6 +3,10 @@
 //! An *attempt* sends the piece to all members of one group under one epoch, and acknowledgements
 //! count only within an attempt (I1, I8). The piece has a different ID in each group that is tried.
 //! The IDs that lose are settled without a commit, so their copies are reclaimed.
+//!
+//! The copy for a single silent member is *deferred*: it is sent only if another member fails or is
+//! slow, and otherwise left to repair. All clients' copies would else arrive at once when the member
+//! returns, whereas repair has a rate limit.
 
 use std::future::poll_fn;
 use std::sync::Arc;
@@ -10,7 +14,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use piecelog_proto::checksum::compute_chunk_checksums;
-use piecelog_proto::cluster::{ClusterMap, QUORUM_COUNT, REPLICA_COUNT};
+use piecelog_proto::cluster::{ClusterMap, Endpoint, QUORUM_COUNT, REPLICA_COUNT};
 use piecelog_proto::record::UploadedPiece;
 use piecelog_proto::storage::UploadPiece;
 use piecelog_proto::{
@@ -29,6 +33,8 @@ const MAX_FULL_NODE_COUNT: usize = 32;
 /// A hedge waits this long for handshakes. It would otherwise add more of them when thousands of
 /// clients start together.
 const HANDSHAKE_HEDGE_DELAY: Duration = Duration::from_secs(2);
+/// The least `timeout` of `ConnectionPool::check_silence`, which is otherwise the hedge delay.
+const MIN_SILENCE_TIMEOUT: Duration = Duration::from_millis(100);
 
 /// A durable piece, which may be committed until this is dropped.
 pub(crate) struct StoredPiece {
@@ -102,6 +108,7 @@ struct Attempt<'a> {
     start_time: Instant,
     is_hedge: bool,
     unanswered: SmallVec<[(NodeId, Call<UploadPiece>); REPLICA_COUNT]>,
+    deferred_copy: Option<Box<(NodeId, Endpoint, UploadPiece)>>,
     acknowledgement_count: usize,
 }
 
@@ -141,9 +148,12 @@ impl Upload<'_> {
             checksums: compute_chunk_checksums(&self.data),
         };
         let pool = self.session.router.pool();
-        let calls = membership.members.into_iter().filter_map(|node| {
-            let (endpoint, payload) = (map.get_endpoint(node)?, self.data.clone());
-            Some((node, pool.call_with_payload(&endpoint, &request, payload, self.deadline)))
+        let get_member = |node| Some((node, map.get_endpoint(node)?));
+        let mut members: SmallVec<[_; REPLICA_COUNT]> =
+            membership.members.into_iter().filter_map(get_member).collect();
+        let silent_member = self.find_silent_member(&members).map(|index| members.remove(index));
+        let calls = members.iter().map(|(node, endpoint)| {
+            (*node, pool.call_with_payload(endpoint, &request, self.data.clone(), self.deadline))
         });
         self.session.placement.lock().get_load(group).upload_count += 1;
         self.attempts.push(Attempt {
@@ -152,8 +162,34 @@ impl Upload<'_> {
             start_time: Instant::now(),
             is_hedge,
             unanswered: calls.collect(),
+            deferred_copy: silent_member
+                .map(|(node, endpoint)| Box::new((node, endpoint, request))),
             acknowledgement_count: 0,
         });
+    }
+
+    /// Returns the index of the member that is silent while a quorum is not.
+    fn find_silent_member(&self, members: &[(NodeId, Endpoint)]) -> Option<usize> {
+        let (pool, timeout) =
+            (self.session.router.pool(), MIN_SILENCE_TIMEOUT.max(self.get_hedge_delay()));
+        let mut indexes = (0..members.len())
+            .filter(|&index| pool.check_silence(&members[index].1.address, timeout));
+        indexes.next().filter(|_| members.len() - indexes.count() > QUORUM_COUNT)
+    }
+
+    fn send_deferred_copies(&mut self) {
+        let pool = self.session.router.pool();
+        for attempt in &mut self.attempts {
+            if let Some((node, endpoint, request)) = attempt.deferred_copy.take().as_deref() {
+                let call =
+                    pool.call_with_payload(endpoint, request, self.data.clone(), self.deadline);
+                attempt.unanswered.push((*node, call));
+            }
+        }
+    }
+
+    fn get_hedge_delay(&self) -> Duration {
+        self.session.hedge_policy.lock().get_delay(self.get_transfer())
     }
 
     fn find_or_allocate_sequence(&mut self, group: StorageGroupId) -> usize {
@@ -165,7 +201,7 @@ impl Upload<'_> {
 
     /// Returns the index of the attempt that succeeded, or `None` once all have failed.
     async fn wait_for_quorum(&mut self) -> Result<Option<usize>> {
-        let mut hedge_delay = self.session.hedge_policy.lock().get_delay(self.get_transfer());
+        let mut hedge_delay = self.get_hedge_delay();
         let mut hedge_time = Instant::now() + hedge_delay;
         loop {
             self.attempts.retain(|attempt| attempt.count_possible_copies() >= QUORUM_COUNT);
@@ -180,6 +216,7 @@ impl Upload<'_> {
                     self.attempts[attempt_index].acknowledgement_count += 1;
                 }
                 Ok((attempt_index, node, Err(error))) => {
+                    self.send_deferred_copies();
                     // The other members are about to seal the epoch too.
                     if error == RpcError::StaleMap {
                         self.attempts[attempt_index].unanswered.clear();
@@ -187,6 +224,7 @@ impl Upload<'_> {
                     self.record_failure(node, error)?;
                 }
                 Err(_) => {
+                    self.send_deferred_copies();
                     // The first step against a slow member is to stop waiting for a third copy.
                     if std::mem::replace(&mut self.copy_count, QUORUM_COUNT) == QUORUM_COUNT {
                         self.try_start_hedge();
