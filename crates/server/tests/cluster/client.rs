@@ -1,14 +1,18 @@
 //! The client's handling of failed nodes, dropped futures and lost responses, in virtual time.
 
+use std::pin::pin;
 use std::time::Duration;
 
 use futures::{FutureExt, TryStreamExt};
 use piecelog_client::{Bytes, Client, ErrorKind, File, TransactionMode, Version, VersionSelector};
-use piecelog_proto::cluster::NodeRoles;
+use piecelog_proto::GroupId;
+use piecelog_proto::cluster::{NodeRoles, REPLICA_COUNT};
 use piecelog_proto::storage::GetStorageStatus;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
-use crate::fixture::{TestCluster, create_spec, read_text, run_unstarted, wait_until_resolved};
+use crate::fixture::{
+    TestCluster, create_spec, read_text, run_cluster, run_unstarted, wait_until_resolved,
+};
 
 const LOG_NODE_COUNT: usize = 3;
 const MAX_OPERATION_DURATION: Duration = Duration::from_millis(100);
@@ -86,18 +90,121 @@ fn a_paused_slow_or_killed_storage_node_delays_no_operation() {
 }
 
 #[test]
+fn copies_for_a_silent_member_are_left_to_repair_unless_the_quorum_needs_them() {
+    run_split_cluster(3, async |cluster, client, file| {
+        let (network, machine) = (&cluster.simulation.network, &cluster.machines[LOG_NODE_COUNT]);
+        let (piece_count, piece_bytes) = (100, 4096);
+        let append_piece =
+            async || file.append(vec![1; piece_bytes as usize].into()).await.unwrap();
+        machine.pause_process();
+        for _ in 0..piece_count {
+            tokio::join!(append_piece(), sleep(Duration::from_millis(20)));
+        }
+        let set_repair_blocked = |is_blocked| {
+            for peer in &cluster.machines[LOG_NODE_COUNT + 1..] {
+                network.set_link_blocked(peer.host(), machine.host(), is_blocked);
+            }
+        };
+        set_repair_blocked(true);
+        network.set_link_blocked("client", cluster.machines[LOG_NODE_COUNT + 1].host(), true);
+        machine.resume_process();
+        timeout(MAX_OPERATION_DURATION, append_piece()).await.unwrap();
+        let byte_count = count_stored_bytes(cluster, client).await;
+        assert!(byte_count < piece_count * piece_bytes / 5, "{byte_count} bytes were queued");
+
+        set_repair_blocked(false);
+        sleep(Duration::from_secs(3)).await;
+        assert!(count_stored_bytes(cluster, client).await > piece_count * piece_bytes);
+    });
+}
+
+#[test]
 fn an_upload_to_a_group_with_two_paused_members_is_hedged() {
     run_split_cluster(5, async |cluster, _, file| {
         for pair in cluster.machines[LOG_NODE_COUNT..].windows(2) {
             pair.iter().for_each(|machine| machine.pause_process());
             for _ in 0..30 {
                 let write = file.append("x".into());
-                tokio::time::timeout(MAX_OPERATION_DURATION, write).await.unwrap().unwrap();
+                timeout(MAX_OPERATION_DURATION, write).await.unwrap().unwrap();
             }
             pair.iter().for_each(|machine| machine.resume_process());
             sleep(Duration::from_secs(10)).await;
         }
     });
+}
+
+#[test]
+fn an_upload_is_hedged_during_first_handshakes_only_after_two_seconds() {
+    run_split_cluster(9, async |cluster, _, _| {
+        let client = cluster.connect_client().await;
+        let file = client.open("/grid").await.unwrap();
+        file.truncate(0).await.unwrap();
+        let count_connections = || client.router().pool().list_connected_addresses().len();
+        let expected_count = count_connections() + REPLICA_COUNT;
+        cluster.machines[LOG_NODE_COUNT..].iter().for_each(|machine| machine.pause_process());
+        let mut write = pin!(file.append("x".into()));
+        timeout(Duration::from_millis(1900), &mut write).await.unwrap_err();
+        assert_eq!(count_connections(), expected_count);
+        timeout(Duration::from_millis(2100), &mut write).await.unwrap_err();
+        assert!(count_connections() > expected_count);
+    });
+}
+
+#[test]
+fn an_upload_is_hedged_at_once_during_a_reconnection() {
+    run_split_cluster(5, async |cluster, _, file| {
+        check_operation_durations(file).await;
+        // The nodes stay up in the map, so the client keeps trying them.
+        for pair in cluster.machines[LOG_NODE_COUNT..].windows(2) {
+            let set_links_blocked = |is_blocked| {
+                for machine in pair {
+                    cluster.simulation.network.set_link_blocked(
+                        "client",
+                        machine.host(),
+                        is_blocked,
+                    );
+                }
+            };
+            set_links_blocked(true);
+            for _ in 0..400 {
+                timeout(MAX_OPERATION_DURATION, file.append("x".into())).await.unwrap().unwrap();
+                sleep(Duration::from_millis(50)).await;
+            }
+            set_links_blocked(false);
+            sleep(Duration::from_secs(10)).await;
+        }
+    });
+}
+
+#[test]
+fn files_are_created_while_the_root_leader_cannot_reach_a_log_leader() {
+    for node_count in [3, 5] {
+        run_cluster(node_count, async |cluster, client| {
+            for offset in 1..node_count {
+                // Each group returns to its preferred leader.
+                sleep(Duration::from_secs(30)).await;
+                client.lookup("/").await.unwrap();
+                let leader = client.router().get_presumed_leader(GroupId::ROOT);
+                let index =
+                    (0..node_count).find(|&index| Some(cluster.get_node_id(index)) == leader);
+                let [first, second] = [0, offset]
+                    .map(|offset| cluster.machines[(index.unwrap() + offset) % node_count].host());
+                let set_link_blocked = |is_blocked| {
+                    cluster.simulation.network.set_link_blocked(first, second, is_blocked);
+                    cluster.simulation.network.set_link_blocked(second, first, is_blocked);
+                };
+                set_link_blocked(true);
+                let start_time = Instant::now();
+                for file_index in 0..32 {
+                    let file = client.create(&format!("/{offset}/{file_index}"), false).await;
+                    file.unwrap().append("x".into()).await.unwrap();
+                }
+                let duration = start_time.elapsed();
+                assert!(duration < Duration::from_secs(10), "{duration:?}");
+                set_link_blocked(false);
+            }
+        });
+    }
 }
 
 #[test]

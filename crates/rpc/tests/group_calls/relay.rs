@@ -1,27 +1,17 @@
 //! Calls to a mock leader through relays on loopback sockets.
-#![cfg(test)]
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use parking_lot::Mutex;
-use piecelog_proto::cluster::{ClusterMap, Endpoint, NodeInfo, NodeRoles, NodeState};
+use piecelog_proto::cluster::{ClusterMap, Endpoint};
 use piecelog_proto::log::{Change, Commit, OpenLease, RenewLease, RequestHeader};
 use piecelog_proto::*;
 use piecelog_rpc::*;
 use piecelog_runtime::Environment;
-use tokio::time::Instant;
 
-const GROUP: GroupId = GroupId(1);
+use crate::fixture::{GROUP, create_cluster_router, get_deadline, start_relay, start_server};
+
 const LEADER: NodeId = NodeId(1);
-
-struct RoleAuthenticator;
-
-impl Authenticator for RoleAuthenticator {
-    fn authenticate(&self, token: &Secret) -> Result<Arc<Grant>, RpcError> {
-        Ok(Grant::new(if token.as_str() == "node" { Role::Node } else { Role::Reader }))
-    }
-}
 
 /// One leader, and 63 nodes that share the address of one relay.
 struct Fixture {
@@ -32,33 +22,10 @@ struct Fixture {
     sender_roles: Arc<Mutex<Vec<Option<Role>>>>,
 }
 
-fn create_cluster_router(token: &str, sender: Option<Endpoint>) -> ClusterRouter {
-    let (cluster_id, token) = (ClusterId(1), token.into());
-    let access = ClusterAccess { cluster_id, seeds: Vec::new(), token, ca_certificate: None };
-    let options = PoolOptions { sender, ..PoolOptions::default() };
-    let pool = ConnectionPool::new(Environment::from_current_runtime(), &access, options);
-    ClusterRouter::new(pool.unwrap(), &[])
-}
-
-async fn start_server(node_id: NodeId, router: Router) -> (Server, NodeInfo) {
-    let listener =
-        Environment::from_current_runtime().network().listen("127.0.0.1:0").await.unwrap();
-    let info = NodeInfo {
-        name: String::new(),
-        address: listener.get_address().unwrap().into(),
-        roles: NodeRoles { storage: node_id != LEADER, log: node_id == LEADER },
-        failure_domain: String::new(),
-        is_up: true,
-        state: NodeState::Active,
-    };
-    let identity = ServerIdentity { cluster_id: ClusterId(1), node_id, certificate: None };
-    let authenticator = Arc::new(RoleAuthenticator);
-    (Server::start(listener, identity, authenticator, router, Default::default()).unwrap(), info)
-}
-
 async fn start_fixture() -> Fixture {
     let sender_roles = Arc::new(Mutex::new(Vec::new()));
-    let mut router = Router::new(Environment::from_current_runtime());
+    let environment = Environment::from_current_runtime();
+    let mut router = Router::new(environment.clone());
     router.add_handler(&sender_roles, |roles, request: OpenLease, _, responder| {
         roles.lock().push(responder.peer().grant.get_role());
         responder.respond(Ok(LeaseId(request.group.0.into())));
@@ -66,24 +33,17 @@ async fn start_fixture() -> Fixture {
     router.add_handler(&sender_roles, |roles, _: RenewLease, _, responder| {
         roles.lock().push(responder.peer().grant.get_role());
     });
-    let (leader, leader_info) = start_server(LEADER, router).await;
-    let peers = create_cluster_router("node", Some(Endpoint { node: None, address: "".into() }));
-    let mut router = Router::new(Environment::from_current_runtime());
-    register_relay(&mut router, &peers);
-    let (relay, relay_info) = start_server(NodeId(2), router).await;
+    let (leader, leader_info) = start_server(&environment, "127.0.0.1:0", LEADER, router).await;
+    let (relay, relay_info, peers) = start_relay(&environment, "127.0.0.1:0", NodeId(2)).await;
 
     let mut map = ClusterMap { version: 1, ..ClusterMap::default() };
     map.raft_groups.insert(GROUP, vec![LEADER]);
     map.nodes.insert(LEADER, leader_info);
     map.nodes.extend((2..=64).map(|number| (NodeId(number), relay_info.clone())));
-    let client = create_cluster_router("reader", None);
+    let client = create_cluster_router(&environment, "reader", None);
     peers.install_map(Arc::new(map.clone()));
     client.install_map(Arc::new(map));
     Fixture { leader, relay, client, sender_roles }
-}
-
-fn get_deadline() -> Instant {
-    Instant::now() + Duration::from_secs(60)
 }
 
 async fn call_through_relay<R: Request>(

@@ -1,0 +1,185 @@
+//! When a call asks other members and other relays, in virtual time.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use piecelog_proto::cluster::ClusterMap;
+use piecelog_proto::log::OpenLease;
+use piecelog_proto::*;
+use piecelog_rpc::*;
+use piecelog_sim_platform::{Machine, Simulation};
+use tokio::time::{Instant, sleep};
+
+use crate::fixture::{GROUP, create_cluster_router, get_deadline, start_relay, start_server};
+
+const MEMBER_COUNT: usize = 3;
+const MIN_RELAY_NODE_COUNT: usize = 64;
+const MAX_FAILOVER_DURATION: Duration = Duration::from_millis(400);
+
+/// What the mock members share.
+#[derive(Default)]
+struct GroupState {
+    leader: Option<NodeId>,
+    response_delay: Duration,
+    follower_request_count: usize,
+    /// The requests that passed through no relay.
+    direct_request_count: usize,
+}
+
+/// The members of the group have the first node IDs, and all other nodes are relays.
+struct Cluster {
+    machines: Vec<Machine>,
+    group: Arc<Mutex<GroupState>>,
+    client: ClusterRouter,
+}
+
+fn get_node_id(index: usize) -> NodeId {
+    NodeId(index as u64 + 1)
+}
+
+async fn open_lease(group: Arc<Mutex<GroupState>>, node: NodeId, responder: Responder<OpenLease>) {
+    group.lock().direct_request_count += usize::from(responder.peer().endpoint.is_none());
+    let GroupState { leader, response_delay, .. } = *group.lock();
+    if leader != Some(node) {
+        group.lock().follower_request_count += 1;
+        return responder.respond(Err(RpcError::NotLeader { leader }));
+    }
+    sleep(response_delay).await;
+    responder.respond(Ok(LeaseId(1)));
+}
+
+/// Runs `scenario` once the client has found the leader, which is node 0.
+fn run_cluster(node_count: usize, scenario: impl AsyncFnOnce(&Cluster)) {
+    Simulation::run(1, async |simulation| {
+        let group =
+            Arc::new(Mutex::new(GroupState { leader: Some(get_node_id(0)), ..Default::default() }));
+        let environment = simulation.add_machine("client").start_process();
+        let client = create_cluster_router(&environment, "reader", None);
+        let (mut machines, mut servers, mut routers) = (vec![], vec![], vec![client.clone()]);
+        let mut map = ClusterMap { version: 1, ..ClusterMap::default() };
+        map.raft_groups.insert(GROUP, (0..MEMBER_COUNT).map(get_node_id).collect());
+        for index in 0..node_count {
+            machines.push(simulation.add_machine(&format!("node-{index}.test")));
+            let environment = machines[index].start_process();
+            let (node, address) = (get_node_id(index), format!("node-{index}.test:7000"));
+            let (server, info) = if index < MEMBER_COUNT {
+                let (mut router, process) = (Router::new(environment.clone()), environment.clone());
+                router.add_handler(&group, move |group, _: OpenLease, _, responder| {
+                    process.spawn(open_lease(group.clone(), node, responder)).detach();
+                });
+                start_server(&environment, &address, node, router).await
+            } else {
+                let (server, info, router) = start_relay(&environment, &address, node).await;
+                routers.push(router);
+                (server, info)
+            };
+            servers.push(server);
+            map.nodes.insert(node, info);
+        }
+        for router in routers {
+            router.install_map(Arc::new(map.clone()));
+        }
+        let cluster = Cluster { machines, group, client };
+        cluster.measure_call().await;
+        scenario(&cluster).await;
+    });
+}
+
+impl Cluster {
+    async fn measure_call(&self) -> Duration {
+        let start_time = Instant::now();
+        let request = OpenLease { group: GROUP, client: Default::default() };
+        self.client.call_group(GROUP, &request, get_deadline()).await.unwrap();
+        start_time.elapsed()
+    }
+
+    /// Returns the indexes of the nodes to which the client has a connection.
+    fn list_connected_nodes(&self) -> Vec<usize> {
+        let addresses = self.client.pool().list_connected_addresses();
+        let map = self.client.get_map();
+        let nodes = map.nodes.iter().filter(|(_, info)| addresses.contains(&info.address));
+        nodes.map(|(node, _)| node.0 as usize - 1).collect()
+    }
+
+    fn replace_leader(&self) {
+        self.machines[0].pause_process();
+        let mut group = self.group.lock();
+        (group.leader, group.response_delay) = (Some(get_node_id(1)), Duration::ZERO);
+    }
+}
+
+#[test]
+fn followers_are_not_probed_while_the_leader_is_overloaded() {
+    run_cluster(MEMBER_COUNT, async |cluster| {
+        cluster.group.lock().response_delay = Duration::from_millis(600);
+        let overload_duration = cluster.measure_call().await;
+        let probe_count = cluster.group.lock().follower_request_count;
+        assert!(probe_count > 0);
+
+        cluster.group.lock().response_delay = Duration::from_millis(400);
+        cluster.measure_call().await;
+        assert_eq!(cluster.group.lock().follower_request_count, probe_count);
+
+        sleep(overload_duration).await;
+        cluster.replace_leader();
+        assert!(cluster.measure_call().await < MAX_FAILOVER_DURATION);
+    });
+}
+
+#[test]
+fn a_client_asks_no_other_node_for_the_map_while_followers_confirm_a_slow_leader() {
+    run_cluster(MIN_RELAY_NODE_COUNT - 1, async |cluster| {
+        cluster.group.lock().response_delay = Duration::from_secs(30);
+        cluster.measure_call().await;
+        assert_eq!(cluster.list_connected_nodes(), [0, 1, 2]);
+    });
+}
+
+#[test]
+fn a_node_is_silent_only_while_it_answers_no_keepalive() {
+    run_cluster(MEMBER_COUNT, async |cluster| {
+        let timeout = Duration::from_millis(100);
+        let (pool, endpoint) =
+            (cluster.client.pool(), cluster.client.get_endpoint(get_node_id(0)).unwrap());
+        cluster.group.lock().response_delay = Duration::from_secs(60);
+        let check_silence_after_request = async || {
+            let request = OpenLease { group: GROUP, client: Default::default() };
+            let _call = pool.call(&endpoint, &request, get_deadline());
+            sleep(timeout).await;
+            assert!(!pool.check_silence(&endpoint.address, timeout));
+            sleep(timeout).await;
+            pool.check_silence(&endpoint.address, timeout)
+        };
+        assert!(!check_silence_after_request().await);
+        cluster.machines[0].pause_process();
+        assert!(check_silence_after_request().await);
+        cluster.machines[0].resume_process();
+        assert!(!check_silence_after_request().await);
+    });
+}
+
+#[test]
+fn a_call_that_has_left_its_relay_finds_a_new_leader_quickly() {
+    run_cluster(MIN_RELAY_NODE_COUNT, async |cluster| {
+        let relay_index = cluster.list_connected_nodes()[0];
+        assert!(relay_index >= MEMBER_COUNT);
+        cluster.machines[relay_index].pause_process();
+        cluster.replace_leader();
+        let duration = cluster.measure_call().await;
+        assert!(duration < MAX_FAILOVER_DURATION, "{duration:?}");
+    });
+}
+
+#[test]
+fn a_call_keeps_using_relays_during_a_long_election() {
+    run_cluster(MIN_RELAY_NODE_COUNT, async |cluster| {
+        cluster.group.lock().leader = None;
+        let elect_leader = async {
+            sleep(Duration::from_secs(5)).await;
+            cluster.group.lock().leader = Some(get_node_id(1));
+        };
+        tokio::join!(cluster.measure_call(), elect_leader);
+        assert_eq!(cluster.group.lock().direct_request_count, 0);
+    });
+}
