@@ -69,8 +69,8 @@ fn an_applied_admin_change_whose_retry_is_denied_has_an_unknown_outcome() {
         };
         set_responses_blocked(true);
         let (result, ()) = tokio::join!(revoke_token(&operator, "operator".into()), async {
-            sleep(Duration::from_secs(2)).await;
-            network.reset_connections("client");
+            // The keepalive timeout discards the response, which a reset does only at random.
+            sleep(Duration::from_secs(13)).await;
             set_responses_blocked(false);
         });
         assert_eq!(result.unwrap_err().kind, ErrorKind::OutcomeUnknown);
