@@ -5,6 +5,7 @@
 
 mod piece_set;
 mod results;
+mod sequence_map;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -72,7 +73,8 @@ impl Lease {
     pub fn settle_sequences(&mut self, ranges: &[Range<Sequence>]) -> Vec<Resource> {
         let mut resources = Vec::new();
         for range in ranges.iter().filter(|range| !range.is_empty()) {
-            resources.append(&mut self.results.remove_results(range.clone(), |_| true));
+            let sequences = range.start..=Sequence(range.end.0 - 1);
+            resources.append(&mut self.results.remove_results(sequences, |_| true));
             self.insert_settled(range.clone());
         }
         resources
@@ -94,7 +96,8 @@ impl Lease {
     /// Ends the lease and returns the resources that it held.
     pub fn end_lease(&mut self) -> Vec<Resource> {
         self.phase = Phase::Ended;
-        self.results.remove_results(.., |result| matches!(result, StoredResult::Holding(_)))
+        let sequences = Sequence(0)..=Sequence(u64::MAX);
+        self.results.remove_results(sequences, |result| matches!(result, StoredResult::Holding(_)))
     }
 
     /// Returns the response to a request that must not be executed, or `None` for a new request.

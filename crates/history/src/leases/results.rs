@@ -1,13 +1,13 @@
 //! The stored results of one lease's requests (I2).
 
-use std::collections::BTreeMap;
-use std::ops::RangeBounds;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use piecelog_proto::log::PinnedVersion;
 use piecelog_proto::{Error, FileId, RpcError, Sequence};
 use serde::{Deserialize, Serialize};
 
+use super::sequence_map::SequenceMap;
 use crate::Output;
 
 /// The result of a request, which is kept until its sequence is settled.
@@ -56,7 +56,7 @@ impl From<Error> for StoredResult {
 pub(crate) struct ResultMap {
     /// The newest result is inline, because most leases have no other.
     newest: Option<(Sequence, StoredResult)>,
-    older: BTreeMap<Sequence, StoredResult>,
+    older: SequenceMap<StoredResult>,
 }
 
 impl ResultMap {
@@ -67,35 +67,42 @@ impl ResultMap {
     pub fn get(&self, sequence: Sequence) -> Option<&StoredResult> {
         match &self.newest {
             Some((newest, result)) if *newest == sequence => Some(result),
-            _ => self.older.get(&sequence),
+            _ => self.older.get(sequence),
         }
     }
 
     pub fn get_mut(&mut self, sequence: Sequence) -> Option<&mut StoredResult> {
         match &mut self.newest {
             Some((newest, result)) if *newest == sequence => Some(result),
-            _ => self.older.get_mut(&sequence),
+            _ => self.older.get_mut(sequence),
         }
     }
 
     pub fn values(&self) -> impl Iterator<Item = &StoredResult> {
-        self.older.values().chain(self.newest.iter().map(|(_, result)| result))
+        let older = self.older.iter().map(|(_, result)| result);
+        older.chain(self.newest.iter().map(|(_, result)| result))
     }
 
     /// Inserts an absent sequence.
     pub fn insert(&mut self, sequence: Sequence, result: StoredResult) {
-        self.older.extend(self.newest.replace((sequence, result)));
+        if let Some((sequence, result)) = self.newest.replace((sequence, result)) {
+            self.older.insert(sequence, result);
+        }
     }
 
     /// Removes the results in `sequences` that satisfy `is_removed`, and returns their resources.
     pub(super) fn remove_results(
         &mut self,
-        sequences: impl RangeBounds<Sequence>,
+        sequences: RangeInclusive<Sequence>,
         is_removed: impl Fn(&StoredResult) -> bool,
     ) -> Vec<Resource> {
         let newest =
             self.newest.take_if(|newest| sequences.contains(&newest.0) && is_removed(&newest.1));
-        let older = self.older.extract_if(sequences, |_, result| is_removed(result));
-        older.chain(newest).filter_map(|(_, result)| result.into_resource()).collect()
+        let mut resources = Vec::new();
+        self.older.remove_values(sequences, is_removed, |result| {
+            resources.extend(result.into_resource())
+        });
+        resources.extend(newest.and_then(|(_, result)| result.into_resource()));
+        resources
     }
 }
