@@ -157,6 +157,11 @@ impl Block {
         self.archive.pack_batches(Version(0));
     }
 
+    /// Prefetches the entries that an append accesses.
+    pub fn prefetch_entries(&self) {
+        self.entries.prefetch_ends();
+    }
+
     /// Adds an entry of the latest version. The caller has counted its piece reference.
     pub fn append_entry(&mut self, mut entry: Entry, version: Version, context: &Context) {
         let previous = (self.last_version == version).then(|| self.entries.last()).flatten();

@@ -18,6 +18,7 @@ mod options;
 mod owner_map;
 mod paged_map;
 mod pieces;
+mod prefetch;
 mod state;
 mod versions;
 

@@ -3,6 +3,7 @@
 mod clones;
 mod held_blocks;
 mod maintenance;
+mod prefetch;
 mod queries;
 mod reclamation;
 mod requests;

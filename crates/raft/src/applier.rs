@@ -17,6 +17,7 @@ use crate::{Leadership, SnapshotChunks, StateMachine};
 
 /// Other tasks answer the commands of a large entry, because that costs more than applying them.
 const COMPLETIONS_PER_TASK: usize = 32;
+const COMMANDS_PER_PREFETCH: usize = 32;
 
 pub(crate) enum ApplierJob<S: StateMachine> {
     /// `completions` has one element per command if this node proposed the entry, and else none.
@@ -37,18 +38,17 @@ pub(crate) async fn run_applier<S: StateMachine>(
     replica: Arc<SharedReplica<S>>,
     mut jobs: mpsc::UnboundedReceiver<ApplierJob<S>>,
 ) {
-    let mut outputs = Vec::new();
     while let Some(job) = jobs.recv().await {
         match job {
             ApplierJob::ApplyEntry { position, commands, completions } => {
+                let mut outputs = Vec::with_capacity(completions.len());
                 if let Err(error) = apply_commands(&replica, &commands, &mut outputs) {
                     replica.host.wal.report_invalid_entry(replica.group, position.index, &error);
                     return replica.driver.send_event(Event::Stop);
                 }
                 replica.unapplied_bytes.fetch_sub(commands.len(), Ordering::Relaxed);
                 publish_position(&replica, position);
-                let results = completions.into_iter().zip(outputs.drain(..));
-                complete_commands(&replica.host.environment, results);
+                complete_commands(&replica.host.environment, completions.into_iter().zip(outputs));
             }
             ApplierJob::CompleteReads(completions) => complete_all(completions, || Ok(())),
             ApplierJob::CaptureSnapshot(sender) => {
@@ -67,14 +67,22 @@ pub(crate) async fn run_applier<S: StateMachine>(
 
 fn complete_commands<T: Send + 'static>(
     environment: &Environment,
-    mut results: impl ExactSizeIterator<Item = (Completion<T>, T)>,
+    mut results: impl ExactSizeIterator<Item = (Completion<T>, T)> + Send + 'static,
 ) {
     let complete = |(completion, output): (Completion<T>, T)| completion.complete(Ok(output));
-    while results.len() >= COMPLETIONS_PER_TASK {
-        let chunk: Vec<_> = results.by_ref().take(COMPLETIONS_PER_TASK).collect();
-        environment.spawn(async move { chunk.into_iter().for_each(complete) }).detach();
+    if results.len() < COMPLETIONS_PER_TASK {
+        return results.for_each(complete);
     }
-    results.for_each(complete);
+    // Spawning may wake a thread, so the applier spawns only the task that spawns the others.
+    let spawner = environment.clone();
+    let task = environment.spawn(async move {
+        while results.len() > COMPLETIONS_PER_TASK {
+            let chunk: Vec<_> = results.by_ref().take(COMPLETIONS_PER_TASK).collect();
+            spawner.spawn(async move { chunk.into_iter().for_each(complete) }).detach();
+        }
+        results.for_each(complete);
+    });
+    task.detach();
 }
 
 fn apply_commands<S: StateMachine>(
@@ -84,10 +92,15 @@ fn apply_commands<S: StateMachine>(
 ) -> postcard::Result<()> {
     let mut state = replica.state.write();
     let start_time = Instant::now();
+    let mut decoded = Vec::with_capacity(COMMANDS_PER_PREFETCH);
     while !commands.is_empty() {
         let (command, remaining) = postcard::take_from_bytes(commands)?;
-        outputs.push(state.apply(command));
+        decoded.push(command);
         commands = remaining;
+        if decoded.len() == COMMANDS_PER_PREFETCH || commands.is_empty() {
+            state.prefetch_state(&decoded);
+            outputs.extend(decoded.drain(..).map(|command| state.apply(command)));
+        }
     }
     replica.replay_nanoseconds.fetch_add(start_time.elapsed().as_nanos() as u64, Ordering::Relaxed);
     Ok(())

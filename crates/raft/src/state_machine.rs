@@ -19,6 +19,9 @@ pub trait StateMachine: Send + Sync + 'static {
     /// Applies a committed command. The effect must depend only on the state and the command.
     fn apply(&mut self, command: Self::Command) -> Self::Output;
 
+    /// May load what the next few commands will use into the CPU cache.
+    fn prefetch_state(&self, _commands: &[Self::Command]) {}
+
     /// Captures the current state. Commits wait for this call, so it should leave the serialization
     /// to the iterator, which runs on another thread.
     fn create_snapshot(&mut self) -> SnapshotChunks;

@@ -13,6 +13,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::Entry;
 use crate::context::ENTRY_BYTES;
+use crate::prefetch::prefetch_value;
 
 /// Packing a shorter list would save little.
 const MIN_PACKED_LENGTH: usize = 8;
@@ -145,6 +146,17 @@ impl<T: ListItem> EntryList<T> {
 
     pub fn push(&mut self, item: T) {
         self.items.push(item);
+    }
+
+    /// Prefetches the first item, and the memory of the next [`Self::push`].
+    pub fn prefetch_ends(&self) {
+        let items = self.items.as_ptr_range();
+        prefetch_value(if self.packed_count > 0 {
+            self.packed_bytes.as_ptr().cast()
+        } else {
+            items.start
+        });
+        prefetch_value(items.end);
     }
 
     pub fn iter(&self) -> impl Iterator<Item = T> {

@@ -31,6 +31,10 @@ impl StateMachine for LogMachine {
         self.0.apply(command)
     }
 
+    fn prefetch_state(&self, commands: &[Command]) {
+        self.0.prefetch_state(commands);
+    }
+
     fn create_snapshot(&mut self) -> SnapshotChunks {
         self.0.create_snapshot()
     }
