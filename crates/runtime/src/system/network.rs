@@ -6,6 +6,7 @@ use std::os::fd::AsRawFd;
 use std::task::{Context, Poll, ready};
 
 use async_trait::async_trait;
+use rustix::net::sockopt;
 use tokio::io::Interest;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
@@ -45,6 +46,14 @@ impl Listener for TcpListener {
 
 fn configure_stream(stream: TcpStream) -> io::Result<Box<dyn Stream>> {
     stream.set_nodelay(true)?;
+    // A connection within one machine has no congestion, and the pacing timers of BBR would take
+    // 40% of the CPU time of a scan. Reno has none, and every process may select it by default.
+    if stream
+        .peer_addr()
+        .is_ok_and(|peer| stream.local_addr().is_ok_and(|local| local.ip() == peer.ip()))
+    {
+        sockopt::set_tcp_congestion(&stream, "reno").ok();
+    }
     Ok(Box::new(stream))
 }
 
@@ -83,4 +92,18 @@ pub fn set_read_threshold(stream: &dyn Stream, byte_count: usize) -> io::Result<
 
 fn find_socket(stream: &dyn Any) -> Option<&TcpStream> {
     stream.downcast_ref()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn both_ends_of_a_loopback_connection_use_reno() {
+        let mut listener = TcpNetwork.listen("127.0.0.1:0").await.unwrap();
+        let client = TcpNetwork.connect(&listener.get_address().unwrap()).await.unwrap();
+        for stream in [client, listener.accept().await.unwrap()] {
+            assert_eq!(sockopt::tcp_congestion(find_socket(&*stream).unwrap()).unwrap(), "reno");
+        }
+    }
 }
