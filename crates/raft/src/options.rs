@@ -44,7 +44,7 @@ impl Default for RaftOptions {
             retained_entry_bytes: 4 << 20,
             snapshot_frame_bytes: 1 << 20,
             max_entry_bytes: 256 << 10,
-            max_uncommitted_entries: piecelog_runtime::read_parameter!("ENTRIES", 4),
+            max_uncommitted_entries: 4,
             max_backlog_bytes: 32 << 20,
         }
     }

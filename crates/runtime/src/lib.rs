@@ -21,14 +21,3 @@ pub use system::Executor;
 pub use system::file_read::DiskReadLimit;
 pub use system::network::{poll_send_file, set_read_threshold};
 pub use task::{AbortHandle, Task};
-
-/// Reads a parameter of a prototype from an environment variable.
-#[macro_export]
-macro_rules! read_parameter {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
-            std::env::var($name).map_or($default, |text| text.parse().unwrap())
-        });
-        *VALUE
-    }};
-}

@@ -103,36 +103,6 @@ impl SegmentWriter {
         Ok(header.get_attachment_offset())
     }
 
-    pub fn start_append(
-        &mut self,
-        body: Vec<Bytes>,
-    ) -> impl Future<Output = io::Result<u64>> + use<> {
-        let header = BatchHeader {
-            nonce: self.header.nonce,
-            offset: self.end_offset,
-            synced_offset: self.synced_offset,
-            body_length: sum_lengths(&body),
-            attachment_length: 0,
-            body_checksum: compute_body_checksum(&body),
-            is_footer: false,
-        };
-        let padding =
-            &PADDING[..(header.get_end_offset() - header.get_attachment_offset()) as usize];
-        let buffers = [header.encode()]
-            .into_iter()
-            .chain(body)
-            .chain([Bytes::from_static(padding)])
-            .collect();
-        self.end_offset = header.get_end_offset();
-        let file = self.file.clone();
-        async move {
-            file.write_direct_at(header.offset, buffers).await.map(|()| header.get_end_offset())
-        }
-    }
-    pub fn finish_append(&mut self, offset: u64) {
-        self.synced_offset = offset;
-    }
-
     /// Appends `footer` as the last batch, and durably records its offset in the second header.
     /// Recovery then treats damage to any batch as corruption.
     pub async fn seal(mut self, footer: Bytes) -> io::Result<()> {

@@ -99,10 +99,6 @@ impl Appender {
         }
     }
 
-    pub fn get_file(&self) -> Arc<dyn piecelog_runtime::File> {
-        self.segment.as_ref().unwrap().writer.file().clone()
-    }
-
     async fn write_batch(
         &self,
         segment: &mut OpenSegment,
@@ -111,15 +107,12 @@ impl Appender {
         let data_bytes: u64 = pieces.iter().map(|piece| piece.data.len() as u64).sum();
         segment.small_batch_count =
             if data_bytes > SMALL_BATCH_BYTES { 0 } else { segment.small_batch_count + 1 };
-        let durability =
-            if piecelog_runtime::read_parameter!("PIPE", 0) > 0 && self.spare_segment.is_some() {
-                Durability::Buffered
-            } else if segment.small_batch_count < MIN_SMALL_BATCH_COUNT {
-                Durability::Synced
-            } else {
-                self.extend_with_zeros(segment, data_bytes).await?;
-                Durability::Direct
-            };
+        let durability = if segment.small_batch_count < MIN_SMALL_BATCH_COUNT {
+            Durability::Synced
+        } else {
+            self.extend_with_zeros(segment, data_bytes).await?;
+            Durability::Direct
+        };
         let infos: Vec<_> = pieces.iter().map(Piece::compute_info).collect();
         let (body, records) = (vec![codec::encode(&infos).into()], record::encode_records(pieces));
         let writer = &mut segment.writer;

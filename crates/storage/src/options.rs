@@ -50,7 +50,7 @@ impl Default for StoreOptions {
             idle_garbage_ratio: 0.05,
             idle_window: Duration::from_secs(5),
             maintenance_interval: Duration::from_millis(250),
-            max_disk_read_bytes: (piecelog_runtime::read_parameter!("READ_MIB", 3) as u32) << 20,
+            max_disk_read_bytes: 3 << 20,
             max_open_file_count: 2048,
         }
     }

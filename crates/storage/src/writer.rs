@@ -194,23 +194,6 @@ impl Writer {
     async fn run(mut self, mut receiver: mpsc::UnboundedReceiver<Job>) {
         let mut jobs = Vec::new();
         let (mut pieces, mut completions, mut barriers) = (Vec::new(), Vec::new(), Vec::new());
-        type WrittenBatch = (Arc<dyn piecelog_runtime::File>, Box<dyn FnOnce() + Send>);
-        let (sender, mut written) = mpsc::unbounded_channel::<WrittenBatch>();
-        let environment = self.appender.disk.environment.clone();
-        let _sync_task = self.appender.disk.environment.spawn(async move {
-            let mut batches = Vec::new();
-            while written.recv_many(&mut batches, usize::MAX).await > 0 {
-                let mut files = Vec::from_iter(batches.iter().map(|batch| batch.0.clone()));
-                files.dedup_by(|left, right| Arc::ptr_eq(left, right));
-                for file in files {
-                    file.sync().await.unwrap();
-                }
-                let batches = std::mem::take(&mut batches);
-                environment
-                    .spawn(async move { batches.into_iter().for_each(|batch| batch.1()) })
-                    .detach();
-            }
-        });
         while receiver.recv_many(&mut jobs, MAX_JOBS_PER_BATCH).await > 0 {
             for job in jobs.drain(..) {
                 match job {
@@ -221,45 +204,11 @@ impl Writer {
                     Job::Flush(barrier) => barriers.push(barrier),
                 }
             }
-            while !pieces.is_empty() && piecelog_runtime::read_parameter!("PIPE", 0) > 0 {
-                let stored = self.appender.append_batch(&pieces).await.unwrap();
-                let byte_count = stored.iter().map(|piece| u64::from(piece.info.length)).sum();
-                self.appender.disk.counters.put_bytes.fetch_add(byte_count, Relaxed);
-                let pieces: Vec<Piece> = pieces.drain(..stored.len()).collect();
-                let completions: Vec<Completion> = completions.drain(..stored.len()).collect();
-                let (catalog, admission, index) =
-                    (self.catalog.clone(), self.admission.clone(), self.queue_index);
-                let complete_batch = move || {
-                    {
-                        let mut catalog = catalog.lock();
-                        stored.iter().for_each(|&piece| catalog.insert_piece(piece));
-                    }
-                    {
-                        let mut admission = admission.lock();
-                        pieces.iter().for_each(|piece| admission.release_piece(index, piece));
-                    }
-                    completions.into_iter().for_each(|complete| complete(Ok(())));
-                };
-                sender.send((self.appender.get_file(), Box::new(complete_batch))).ok();
-            }
             while !pieces.is_empty() {
                 let result = self.commit_batch(&pieces).await;
                 let piece_count = *result.as_ref().unwrap_or(&pieces.len());
                 self.release_pieces(&pieces[..piece_count]);
                 let result = result.map(drop).map_err(|error| self.record_failure(&error));
-                if piece_count as u64 >= piecelog_runtime::read_parameter!("OFFLOAD", u64::MAX) {
-                    let completions: Vec<Completion> = completions.drain(..piece_count).collect();
-                    let pieces: Vec<Piece> = pieces.drain(..piece_count).collect();
-                    self.appender
-                        .disk
-                        .environment
-                        .spawn(async move {
-                            completions.into_iter().for_each(|complete| complete(result.clone()));
-                            drop(pieces)
-                        })
-                        .detach();
-                    continue;
-                }
                 completions.drain(..piece_count).for_each(|complete| complete(result.clone()));
                 pieces.drain(..piece_count);
             }

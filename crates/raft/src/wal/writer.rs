@@ -29,40 +29,6 @@ impl Writer {
     }
 
     pub async fn run(mut self) {
-        use futures::StreamExt;
-        let depth = piecelog_runtime::read_parameter!("WAL", 1) as usize;
-        let mut writes = futures::stream::FuturesOrdered::new();
-        while depth > 1 {
-            let is_full = self
-                .segment
-                .as_ref()
-                .is_none_or(|s| s.end_offset() + (1 << 18) > self.wal.options.segment_bytes);
-            if writes.len() < if is_full { 1 } else { depth } {
-                let Queue { records, submissions } = std::mem::take(&mut *self.wal.queue.lock());
-                if !submissions.is_empty() {
-                    let byte_count = records.len();
-                    self.last_batch_number += 1;
-                    let body = vec![codec::encode(&self.last_batch_number).into(), records.into()];
-                    if writes.is_empty() {
-                        self.segment = Some(
-                            self.take_segment(compute_batch_length(byte_count as u64 + 10)).await,
-                        );
-                    }
-                    let write = self.segment.as_mut().unwrap().start_append(body);
-                    writes
-                        .push_back(async move { (write.await.unwrap(), byte_count, submissions) });
-                }
-            }
-            tokio::select! {
-                biased;
-                Some((offset, byte_count, submissions)) = writes.next() => {
-                    self.segment.as_mut().unwrap().finish_append(offset);
-                    self.wal.queued_bytes.fetch_sub(byte_count, Ordering::Relaxed);
-                    self.complete_submissions(submissions);
-                }
-                () = self.wal.record_queued.notified() => {}
-            }
-        }
         loop {
             let Queue { records, submissions } = std::mem::take(&mut *self.wal.queue.lock());
             if submissions.is_empty() {

@@ -33,7 +33,6 @@ impl DirectReader {
         length: usize,
     ) -> Option<Bytes> {
         if (length as u64) < MIN_READ_BYTES
-            || crate::read_parameter!("DIRECT", 1) == 0
             || !self.read_offsets.lock().insert(offset / MIN_READ_BYTES)
         {
             return None;

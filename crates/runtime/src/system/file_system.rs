@@ -150,18 +150,7 @@ impl File for LocalFile {
     }
 
     async fn write_at(&self, offset: u64, buffers: Vec<Bytes>) -> io::Result<()> {
-        self.run_on_file(move |file| {
-            write_buffers(file, offset, &buffers)?;
-            if crate::read_parameter!("PIPE", 0) == 2 {
-                let descriptor = std::os::fd::AsRawFd::as_raw_fd(file);
-                // SAFETY: The descriptor is open.
-                unsafe {
-                    libc::sync_file_range(descriptor, offset as i64, 0, libc::SYNC_FILE_RANGE_WRITE)
-                };
-            }
-            Ok(())
-        })
-        .await
+        self.run_on_file(move |file| write_buffers(file, offset, &buffers)).await
     }
 
     async fn sync(&self) -> io::Result<()> {
