@@ -90,13 +90,16 @@ another descriptor of the same process.
 |---|---|
 | Give the kernel a huge size, and make it discard the size in each `getattr` response | Not built. Exact for these calls, but `SEEK_END`, the position after an append and `FIONREAD` use the same field, and nothing tells the mount when `lseek` has read it |
 | Delay every write until all mounts have been told | Exact, but it is a lock on the write path |
-| The mount calls `stat` on a hidden name of the node | Not built. It needs a thread and a lookup per update |
-| **`FUSE_NOTIFY_STORE` of the last byte, then an invalidation** | Chosen. It precedes each response that reveals a newer version, and a watch covers other machines |
+| `FUSE_NOTIFY_STORE` of the last byte, then an invalidation | Built first. It needs a read of that byte and cannot lower a size. A mount that was killed while the notification waited for a locked page never exited, in 4 of 4 trials |
+| **The mount looks the node up under a reserved name, from a thread without `/dev/fuse`** | Chosen. The response sets the size, and its new time drops the pages. A watch covers other machines |
 
-A notification makes the kernel ignore the attributes of a concurrent `getattr`, and `lseek` then uses
-the size that it has. With the notification delayed by 10 ms, `SEEK_END` returned 1,048,576 for a file
-truncated to 28 bytes. After a truncation, the mount therefore calls `stat` on the caller's descriptor
-before it answers the `lseek`. That needs the permission to trace the caller.
+Updating all descriptors of the mount after each extending write slowed the traces of independent rows
+from 6.3-6.8 s to 7.8-9.0 s, because the leading rank extends the file with every write. A write now
+waits only for the descriptors of its own process.
+
+An update makes the kernel ignore the attributes of a concurrent `getattr`, and `lseek` then uses the
+size that it has: `SEEK_END` returned 1,048,576 for a file truncated to 28 bytes. The mount therefore
+sets the exact size with another update before it answers an `lseek`.
 
 ## Locks
 

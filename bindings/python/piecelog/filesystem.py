@@ -22,7 +22,7 @@ from fsspec.spec import AbstractBufferedFile, AbstractFileSystem
 
 import piecelog
 from piecelog.streams import (
-    TEMPORARY_NAME_PREFIX,
+    TEMPORARY_NAME,
     EncodingWriter,
     SnapshotReader,
     TransactionWriter,
@@ -249,7 +249,7 @@ class PiecelogFileSystem(AbstractFileSystem):
         paths: list[str] = []
         temporary_paths: list[str] = []
         for entry in self.client.list(directory):
-            output = temporary_paths if entry.name.startswith(TEMPORARY_NAME_PREFIX) else paths
+            output = temporary_paths if TEMPORARY_NAME.fullmatch(entry.name) else paths
             output.append(f"{directory.rstrip('/')}/{entry.name}")
         return paths, temporary_paths
 

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import io
+import re
 import uuid
 from contextlib import suppress
 from typing import TYPE_CHECKING, Any, Self
@@ -16,8 +17,8 @@ if TYPE_CHECKING:
 
     from piecelog.filesystem import PiecelogFileSystem
 
-# The cluster removes a file with this prefix once it has no writer lock.
-TEMPORARY_NAME_PREFIX = ".piecelog-partial-"
+# The cluster removes a file with such a name once it has no writer lock.
+TEMPORARY_NAME = re.compile(r"\.piecelog-partial-[0-9a-f-]{36}")
 
 
 class SnapshotReader(AbstractBufferedFile):
@@ -78,7 +79,7 @@ class TransactionWriter(AbstractBufferedFile):
         # A new path must not exist before the commit.
         self._temporary_path = None
         if not fs.exists(path):
-            self._temporary_path = f"{fs._parent(path)}/{TEMPORARY_NAME_PREFIX}{uuid.uuid4()}"
+            self._temporary_path = f"{fs._parent(path)}/.piecelog-partial-{uuid.uuid4()}"
         file = fs.client.create(self._temporary_path or path, exist_ok=mode != "xb")
         if self._temporary_path:
             file._set_writer_lock(True)

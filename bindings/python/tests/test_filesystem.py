@@ -229,12 +229,12 @@ def test_cluster_removes_the_temporary_file_of_a_killed_writer_only(private_clus
 
 def test_new_temporary_file_stays_for_a_lease_timeout_without_a_lock(private_cluster):
     with piecelog.connect(private_cluster.config) as client:
-        client.create("/grid.piecelog-partial-0")
+        client.create("/.piecelog-partial-grid")
         start_time = time.monotonic()
-        client.create("/.piecelog-partial-0")
+        client.create(f"/.piecelog-partial-{'0' * 36}")
         wait_until(lambda: len(client.list("/")) == 1)
         assert time.monotonic() - start_time > 2
-        assert client.list("/")[0].name == "grid.piecelog-partial-0"
+        assert client.list("/")[0].name == ".piecelog-partial-grid"
 
 
 def test_unfinished_write_does_not_prevent_removing_its_directory(fs, directory):

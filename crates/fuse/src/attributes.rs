@@ -53,8 +53,16 @@ impl Mount {
         &self,
         thread_id: u32,
         number: INodeNo,
+        is_seek: bool,
     ) -> Result<AttrResponse> {
         let mut node = self.get_node(number)?;
+        // An update checks the permissions of the root directory, and must not need the root group.
+        if self.kernel_cache.lookups.find_update(thread_id).is_some() {
+            return Ok(AttrResponse::new(
+                Duration::ZERO,
+                build_attributes(&node, Default::default()),
+            ));
+        }
         let (status, ttl) = match node.open_file.upgrade() {
             Some(file) if file.is_snapshot() => {
                 (file.fetch_status().await?, SNAPSHOT_ATTRIBUTE_TTL)
@@ -65,11 +73,15 @@ impl Mount {
                 (status.map_err(|error| self.request_new_lookup(&node, error))?, Duration::ZERO)
             }
         };
-        match node.entry.kind {
-            EntryKind::Directory => node.entry = self.confirm_path(&node).await?,
-            EntryKind::File(key) => {
-                self.kernel_cache.record_attributes(key, number, status, thread_id).await;
+        if let EntryKind::File(key) = node.entry.kind {
+            self.kernel_cache.record_attributes(key, number, status, thread_id).await;
+            // The attributes of a snapshot never change.
+            if is_seek && ttl.is_zero() {
+                self.kernel_cache.prepare_seek(key, number, status).await;
             }
+        } else {
+            node.entry = self.confirm_path(&node).await?;
+            self.nodes.lock().get_node(number)?.entry = node.entry;
         }
         self.nodes.lock().get_node(number)?.reported_status = Some(status);
         Ok(AttrResponse::new(ttl, build_attributes(&node, status)))
@@ -115,7 +127,7 @@ impl Mount {
             self.store_attributes(&mut node, mode, time).await?;
             self.nodes.lock().get_node(number)?.entry = node.entry;
         }
-        self.get_attributes(thread_id, number).await
+        self.get_attributes(thread_id, number, false).await
     }
 
     pub(crate) async fn store_attributes(

@@ -48,10 +48,13 @@ impl AsyncFilesystem for Dispatcher {
 
     async fn lookup(
         &self,
-        _: &RequestContext,
+        context: &RequestContext,
         parent: INodeNo,
         name: &OsStr,
     ) -> Result<EntryResponse> {
+        if let Some(update) = self.0.kernel_cache.lookups.find_update(context.pid()) {
+            return self.0.build_update_entry(update);
+        }
         self.0.look_up_path(self.0.build_path(parent, name)?.as_str()).await
     }
 
@@ -66,12 +69,8 @@ impl AsyncFilesystem for Dispatcher {
         number: INodeNo,
         handle: Option<FileHandle>,
     ) -> Result<AttrResponse> {
-        let response = self.0.get_attributes(context.pid(), number).await?;
         // With direct I/O, the kernel names a handle only for `lseek`.
-        if let Some(open_file) = handle.and_then(|handle| self.0.files.get_item(handle).ok()) {
-            self.0.kernel_cache.prepare_seek(open_file.file.key(), number, context.pid()).await;
-        }
-        Ok(response)
+        self.0.get_attributes(context.pid(), number, handle.is_some()).await
     }
 
     async fn setattr(
@@ -107,7 +106,7 @@ impl AsyncFilesystem for Dispatcher {
 
     async fn create(
         &self,
-        _: &RequestContext,
+        context: &RequestContext,
         parent: INodeNo,
         name: &OsStr,
         mode: Mode,
@@ -119,13 +118,13 @@ impl AsyncFilesystem for Dispatcher {
     ) -> Result<(EntryResponse, OpenResponse)> {
         let (path, exist_ok) = (self.0.build_path(parent, name)?, flags.0 & libc::O_EXCL == 0);
         let mut node = self.0.create_file(&path, mode, exist_ok).await?;
-        let response = self.0.open_node(&mut node, flags).await?;
+        let (handle, response) = self.0.open_node(context.pid(), &mut node, flags).await?;
         let status = match node.open_file.upgrade().filter(|file| file.is_snapshot()) {
             Some(file) => file.fetch_status().await?,
             None => VersionStatus::default(),
         };
         let (number, entry) = self.0.register_node(node, status);
-        self.0.track_cached_node(number, flags)?;
+        self.0.track_open(number, handle, flags).await?;
         Ok((entry, response))
     }
 
@@ -185,15 +184,15 @@ impl AsyncFilesystem for Dispatcher {
 
     async fn open(
         &self,
-        _: &RequestContext,
+        context: &RequestContext,
         number: INodeNo,
         flags: OpenFlags,
         _kill_suid_gid: bool,
     ) -> Result<OpenResponse> {
         let mut node = self.0.get_node(number)?;
-        let response = self.0.open_node(&mut node, flags).await?;
+        let (handle, response) = self.0.open_node(context.pid(), &mut node, flags).await?;
         self.0.nodes.lock().get_node(number)?.open_file = node.open_file;
-        self.0.track_cached_node(number, flags)?;
+        self.0.track_open(number, handle, flags).await?;
         Ok(response)
     }
 
@@ -214,9 +213,10 @@ impl AsyncFilesystem for Dispatcher {
             self.0.kernel_cache.record_page_read(key, number);
         }
         let data = open_file.read_range(context.pid(), is_direct, offset, size.into()).await?;
-        // In any other read, a notification would wait for the pages that the read has locked.
-        if is_direct && !data.is_empty() && !open_file.is_snapshot() {
-            self.0.kernel_cache.refresh_file(key, offset + data.len() as u64).await;
+        // In any other read, an update would wait for the pages that the read has locked.
+        if is_direct && !open_file.is_snapshot() {
+            let end = if data.is_empty() { 0 } else { offset + data.len() as u64 };
+            self.0.kernel_cache.refresh_process(&open_file, end).await;
         }
         Ok(ReadResponse::new(data))
     }
@@ -245,7 +245,7 @@ impl AsyncFilesystem for Dispatcher {
         let (cache, end) = (&self.0.kernel_cache, offset + u64::from(length));
         cache.record_write(file.key(), number, end);
         if !self.0.options.batch_writes {
-            cache.refresh_file(file.key(), if is_append { u64::MAX } else { end }).await;
+            cache.refresh_process(&open_file, if is_append { u64::MAX } else { end }).await;
         }
         Ok(length)
     }
@@ -270,16 +270,14 @@ impl AsyncFilesystem for Dispatcher {
     async fn fsync(
         &self,
         context: &RequestContext,
-        _: INodeNo,
+        number: INodeNo,
         handle: FileHandle,
         _is_data_only: bool,
     ) -> Result<()> {
         let open_file = self.0.files.get_item(handle)?;
         let Some(writer) = open_file.get_writer() else { return Ok(()) };
         writer.flush_writes(context.pid()).await?;
-        if self.0.options.batch_writes {
-            self.0.kernel_cache.refresh_file(open_file.file.key(), u64::MAX).await;
-        }
+        self.0.kernel_cache.publish_writes(open_file.file.key(), number).await;
         Ok(())
     }
 
@@ -307,7 +305,10 @@ impl AsyncFilesystem for Dispatcher {
         let open_file = self.0.files.remove_item(handle)?;
         let result = open_file.commit_batch().await;
         self.0.release_locks(open_file.file.key(), |request| request.handle == handle).await;
-        self.0.close_node(number, &open_file);
+        self.0.kernel_cache.remove_open(open_file.file.key(), handle);
+        if Arc::into_inner(open_file).is_some_and(|file| file.is_snapshot()) {
+            self.0.free_page_cache(number);
+        }
         result
     }
 

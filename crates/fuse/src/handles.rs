@@ -21,7 +21,7 @@ use crate::mount::Mount;
 use crate::nodes::Node;
 use crate::parallel_readahead::ParallelReadahead;
 use crate::prefetch::Prefetcher;
-use crate::system_call::{is_copy_shortened, is_splicing};
+use crate::system_call::{find_process_id, is_copy_shortened, is_splicing};
 use crate::writer::Writer;
 
 pub(crate) struct HandleTable<T> {
@@ -53,6 +53,8 @@ pub(crate) struct OpenFile {
     pub(crate) file: File,
     /// The last lease that was known, at the time of the open, to have ended with locks held.
     pub(crate) last_lost_lease: Option<LeaseId>,
+    /// The process that opened the file, unless it is a snapshot.
+    pub(crate) process_id: Option<u32>,
     access: Access,
     readahead: ParallelReadahead,
     _hold: Hold,
@@ -133,13 +135,21 @@ impl Mount {
     /// Opens `node`, and records in it the open file that determines its attributes.
     pub(crate) async fn open_node(
         &self,
+        thread_id: u32,
         node: &mut Node,
         flags: OpenFlags,
-    ) -> Result<OpenResponse> {
-        self.open_file(node, flags).await.map_err(|error| self.request_new_lookup(node, error))
+    ) -> Result<(FileHandle, OpenResponse)> {
+        self.open_file(thread_id, node, flags)
+            .await
+            .map_err(|error| self.request_new_lookup(node, error))
     }
 
-    async fn open_file(&self, node: &mut Node, flags: OpenFlags) -> Result<OpenResponse> {
+    async fn open_file(
+        &self,
+        thread_id: u32,
+        node: &mut Node,
+        flags: OpenFlags,
+    ) -> Result<(FileHandle, OpenResponse)> {
         let key = node.get_file_key()?;
         let is_read_only =
             flags.acc_mode() == OpenAccMode::O_RDONLY && flags.0 & libc::O_TRUNC == 0;
@@ -167,6 +177,7 @@ impl Mount {
         let file = Arc::new(OpenFile {
             file,
             last_lost_lease,
+            process_id: if is_snapshot { None } else { find_process_id(thread_id) },
             access,
             readahead: ParallelReadahead::default(),
             _hold: hold,
@@ -178,37 +189,35 @@ impl Mount {
         let is_cached = is_snapshot && first_open.is_none_or(|file| file.is_snapshot());
         let direct_flags = FopenFlags::FOPEN_DIRECT_IO | FopenFlags::FOPEN_PARALLEL_DIRECT_WRITES;
         let open_flags = if is_cached { FopenFlags::empty() } else { direct_flags };
-        Ok(OpenResponse::new(self.files.insert_item(file), open_flags))
+        let handle = self.files.insert_item(file);
+        Ok((handle, OpenResponse::new(handle, open_flags)))
     }
 
-    /// Adds the node `number`, which has just been opened with `flags`, to [`Self::kernel_cache`]
-    /// if it reads the latest version.
-    pub(crate) fn track_cached_node(&self, number: INodeNo, flags: OpenFlags) -> Result<()> {
-        let node = self.get_node(number)?;
-        if let Some(open_file) = node.open_file.upgrade().filter(|file| !file.is_snapshot())
-            && let Some(notifier) = self.notifier.get()
-            && flags.acc_mode() != OpenAccMode::O_WRONLY
-        {
-            let mut status = node.reported_status.unwrap_or_default();
-            if flags.0 & libc::O_TRUNC != 0 && status.size > 0 {
-                (status.version, status.size) = (status.version.next(), 0);
-            }
-            self.kernel_cache.add_node(&open_file.file, notifier, number, status);
+    /// Reports to the kernel cache that the node `number` has just been opened with `flags`.
+    pub(crate) async fn track_open(
+        &self,
+        number: INodeNo,
+        handle: FileHandle,
+        flags: OpenFlags,
+    ) -> Result<()> {
+        let (node, open_file) = (self.get_node(number)?, self.files.get_item(handle)?);
+        let mut status = node.reported_status.unwrap_or_default();
+        if flags.0 & libc::O_TRUNC != 0 && status.size > 0 {
+            (status.version, status.size) = (status.version.next(), 0);
+            self.kernel_cache.refresh_process(&open_file, 0).await;
+        }
+        let is_latest = node.open_file.upgrade().is_some_and(|file| !file.is_snapshot());
+        if is_latest && flags.acc_mode() != OpenAccMode::O_WRONLY {
+            self.kernel_cache.add_open(&open_file, number, handle, status);
         }
         Ok(())
     }
 
-    /// Must follow the release of `open_file`, which has the node `number`.
-    pub(crate) fn close_node(&self, number: INodeNo, open_file: &Arc<OpenFile>) {
-        let (key, is_snapshot) = (open_file.file.key(), open_file.is_snapshot());
-        let has_other_file = |node: Node| !node.open_file.ptr_eq(&Arc::downgrade(open_file));
-        if self.get_node(number).is_ok_and(has_other_file) {
-            return;
-        }
-        self.kernel_cache.remove_node(key, number);
-        // No later open uses the pages of a closed node, and the next lookup of its path would
-        // otherwise wait while the kernel frees them.
-        if let Some(notifier) = self.notifier.get().filter(|_| is_snapshot).cloned() {
+    /// No later open uses the pages of a closed node, and the next lookup of its path would
+    /// otherwise wait while the kernel frees them.
+    pub(crate) fn free_page_cache(&self, number: INodeNo) {
+        let is_closed = self.get_node(number).is_ok_and(|node| node.open_file.strong_count() == 0);
+        if let Some(notifier) = self.notifier.get().filter(|_| is_closed).cloned() {
             tokio::task::spawn_blocking(move || notifier.inval_inode(number, 0, 0));
         }
     }
@@ -225,7 +234,7 @@ impl Mount {
         source.commit_batch().await?;
         target.commit_batch().await?;
         let snapshot = source.file.pin(source.get_selector()).await.map_err(convert_error)?;
-        self.kernel_cache.refresh_file(source.file.key(), snapshot.size()).await;
+        self.kernel_cache.refresh_process(source, snapshot.size()).await;
         // The kernel ends `range` at its last known size, which may be that of an earlier version.
         if !source.is_snapshot()
             && range.end < snapshot.size()
@@ -234,8 +243,8 @@ impl Mount {
             return Err(Errno::EINVAL);
         }
         let mut chunks = snapshot.scan(range.start, range.len());
-        let target = self.locks.select_write_handle(target, None);
-        let mut version = PendingVersion::new(&target, TransactionMode::Write);
+        let target_file = self.locks.select_write_handle(target, None);
+        let mut version = PendingVersion::new(&target_file, TransactionMode::Write);
         let mut byte_count = 0;
         while let Some(chunk) = chunks.try_next().await.map_err(convert_error)? {
             let chunk_offset = offset + byte_count;
@@ -244,7 +253,7 @@ impl Mount {
         }
         if byte_count > 0 {
             version.commit().await?;
-            self.kernel_cache.refresh_file(target.key(), offset + byte_count).await;
+            self.kernel_cache.refresh_process(target, offset + byte_count).await;
         }
         Ok(byte_count)
     }

@@ -7,6 +7,7 @@
 //! The kernel caches no file attributes and no written data.
 #![allow(clippy::disallowed_methods, reason = "this crate does not run in the simulator")]
 
+mod attribute_lookups;
 mod attributes;
 mod batch;
 mod caller_memory;

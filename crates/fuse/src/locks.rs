@@ -91,7 +91,7 @@ impl Mount {
         let open_file = self.files.get_item(request.handle)?;
         self.request_lock(context, &open_file, request, is_blocking).await?;
         if request.lock_type != LockType::Unlock && !open_file.is_snapshot() {
-            self.kernel_cache.refresh_file(open_file.file.key(), u64::MAX).await;
+            self.kernel_cache.refresh_process(&open_file, u64::MAX).await;
         }
         Ok(())
     }

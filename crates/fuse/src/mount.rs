@@ -1,5 +1,6 @@
 //! The options and the state of a mount.
 
+use std::path::Path;
 use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
@@ -8,6 +9,7 @@ use parking_lot::Mutex;
 use piecelog_admin::SpaceStatus;
 use piecelog_client::Client;
 
+use crate::attribute_lookups::AttributeLookups;
 use crate::handles::{HandleTable, OpenFile};
 use crate::holds::HeldFiles;
 use crate::kernel_cache::KernelCache;
@@ -45,7 +47,7 @@ pub(crate) struct Mount {
 }
 
 impl Mount {
-    pub(crate) fn new(client: Client, options: MountOptions) -> Self {
+    pub(crate) fn new(client: Client, directory: &Path, options: MountOptions) -> Self {
         Self {
             held_files: Arc::new(HeldFiles::new(client.clone())),
             client,
@@ -54,7 +56,7 @@ impl Mount {
             nodes: Mutex::new(NodeTable::new()),
             files: HandleTable::new(),
             listings: HandleTable::new(),
-            kernel_cache: KernelCache::default(),
+            kernel_cache: KernelCache::new(AttributeLookups::new(directory)),
             locks: LockTable::default(),
             retried_paths: RetriedPaths::default(),
             space_cache: tokio::sync::Mutex::default(),

@@ -73,6 +73,12 @@ impl NodeTable {
         number
     }
 
+    pub(crate) fn repeat_lookup(&mut self, number: INodeNo) -> Result<&Node> {
+        let (node, lookup_count) = self.nodes.get_mut(&number).ok_or(Errno::ENOENT)?;
+        *lookup_count += 1;
+        Ok(node)
+    }
+
     pub(crate) fn forget_lookups(&mut self, number: INodeNo, count: u64) {
         let Some((node, lookup_count)) = self.nodes.get_mut(&number) else { return };
         *lookup_count -= count;

@@ -28,7 +28,7 @@ pub async fn serve_mount(
     if !fs::metadata(directory)?.is_dir() {
         return Err(io::ErrorKind::NotADirectory.into());
     }
-    let mount = Arc::new(Mount::new(client, options));
+    let mount = Arc::new(Mount::new(client, &directory.canonicalize()?, options));
     let adapter = AsyncAdapter::with_runtime(Dispatcher(mount.clone()), Handle::current());
     let path = directory.to_owned();
     let mut session =

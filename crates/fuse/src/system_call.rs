@@ -79,14 +79,6 @@ pub(crate) async fn is_splicing(thread_id: u32) -> bool {
     read_arguments(thread_id).await.is_ok_and(|(number, _)| SPLICE_CALLS.contains(&number))
 }
 
-/// Returns the descriptor of the `lseek` in which `thread_id` is blocked.
-pub(crate) async fn find_seek_descriptor(thread_id: u32) -> io::Result<RawFd> {
-    match read_arguments(thread_id).await? {
-        (libc::SYS_lseek, [descriptor, ..]) => Ok(descriptor as RawFd),
-        (number, _) => Err(io::Error::other(format!("the caller is in system call {number}"))),
-    }
-}
-
 /// Returns whether `thread_id` is known to be in a `copy_file_range` of more than `byte_count`.
 pub(crate) async fn is_copy_shortened(thread_id: u32, byte_count: u64) -> bool {
     read_arguments(thread_id).await.is_ok_and(|(number, arguments)| {
@@ -111,6 +103,14 @@ pub(crate) fn find_blocked_read(thread_id: u32, min_bytes: u64) -> Option<(RawFd
     let range = ByteRange::from_offset(offset, clamp_call_length(length)).ok()?;
     let is_read_only = parse_field("flags:", 8)? as i32 & libc::O_ACCMODE == libc::O_RDONLY;
     is_read_only.then_some((descriptor as RawFd, range))
+}
+
+/// Returns `None` for a thread in another PID namespace.
+pub(crate) fn find_process_id(thread_id: u32) -> Option<u32> {
+    let status = fs::read(format!("/proc/{thread_id}/status")).ok()?;
+    String::from_utf8_lossy(&status)
+        .lines()
+        .find_map(|line| line.strip_prefix("Tgid:")?.trim().parse().ok())
 }
 
 /// Linux shortens every longer call to `MAX_RW_COUNT`.

@@ -6,6 +6,7 @@ import mmap
 import os
 import random
 import signal
+import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -98,8 +99,15 @@ def test_copy_reflects_a_write_through_another_descriptor(start_mount, file, mod
     with path.open("r+b") as source, path.open(mode, buffering=0) as writer:
         for offset in range(10):
             writer.write(bytes([offset + 1]))
-            os.fsync(writer)
+            if options:
+                os.fsync(writer)
             assert copy_range(source.fileno(), path, offset, MIB) == bytes([offset + 1])
+
+
+def test_copy_reflects_the_writes_of_a_process_that_has_closed_the_file(source, path):
+    for offset in range(3, 10):
+        subprocess.run(["sh", "-c", f"printf {offset} >> $0", path], check=True)
+        assert copy_range(source, path, offset, MIB) == str(offset).encode()
 
 
 def test_copy_follows_the_writes_of_another_machine(source, path, file):

@@ -18,10 +18,8 @@ define_methods! {
 pub const MAX_HELD_FILES: usize = 65_536;
 /// The most files in one [`FindPaths`] request.
 pub const MAX_FIND_FILES: usize = 1024;
-/// The root group removes a file whose name has this prefix, unless a client holds an `Fcntl` lock
-/// on its [`WRITER_LOCK_RANGE`].
-pub const TEMPORARY_NAME_PREFIX: &str = ".piecelog-partial-";
-/// No `off_t` reaches this range, so it conflicts with no lock of a mount.
+/// The writer of a temporary file holds an `Fcntl` lock on this range, or the root group removes the file.
+/// No `off_t` reaches it, so it conflicts with no lock of a mount.
 pub const WRITER_LOCK_RANGE: ByteRange = ByteRange { start: 1 << 63, end: u64::MAX };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

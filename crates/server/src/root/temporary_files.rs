@@ -8,9 +8,7 @@ use std::collections::BTreeSet;
 
 use futures::{StreamExt, stream};
 use piecelog_proto::log::locks::{FindLockConflict, Lock, LockKind, LockMode};
-use piecelog_proto::namespace::{
-    ChangeNamespace, NamespaceChange, TEMPORARY_NAME_PREFIX, WRITER_LOCK_RANGE,
-};
+use piecelog_proto::namespace::{ChangeNamespace, NamespaceChange, WRITER_LOCK_RANGE};
 use piecelog_proto::path::StorePath;
 use piecelog_proto::{FileKey, LeaseId, RpcError};
 
@@ -26,13 +24,21 @@ const QUERY_LOCK: Lock = Lock {
     mode: LockMode::Exclusive,
 };
 
+/// Matches the names that the Python binding generates, which end with a UUID.
+fn is_temporary_name(name: &str) -> bool {
+    name.strip_prefix(".piecelog-partial-").is_some_and(|uuid| {
+        uuid.len() == 36
+            && uuid.bytes().all(|byte| matches!(byte, b'0'..=b'9' | b'a'..=b'f' | b'-'))
+    })
+}
+
 impl RootService {
     pub(super) async fn remove_abandoned_files(&self) {
         let mut unlocked_files = BTreeSet::new();
         loop {
             tokio::time::sleep(self.context.cluster_router.get_enforced_lease_timeout()).await;
             let Ok(tree) = self.read_namespace(|namespace| namespace.tree.clone()) else { return };
-            let find_files = move || tree.find_files(TEMPORARY_NAME_PREFIX);
+            let find_files = move || tree.find_files(is_temporary_name);
             let files = self.context.environment.run_blocking(find_files).await;
             let checks = stream::iter(files)
                 .map(|(file, path)| self.check_file(file, path, unlocked_files.contains(&file)));

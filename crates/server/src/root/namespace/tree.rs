@@ -88,10 +88,10 @@ impl DirectoryTree {
         files.iter().map(|file| file_keys[file].and_then(build_path)).collect()
     }
 
-    /// Scans all inodes, and returns the files whose names begin with `prefix`.
-    pub(crate) fn find_files(&self, prefix: &str) -> Vec<(FileKey, StorePath)> {
+    /// Scans all inodes, and returns the files whose names satisfy `is_match`.
+    pub(crate) fn find_files(&self, is_match: impl Fn(&str) -> bool) -> Vec<(FileKey, StorePath)> {
         let get_match = |(key, inode): (&EntryKey, &Inode)| match inode.entry.kind {
-            EntryKind::File(file) if key.1.starts_with(prefix) => Some((file, file.id)),
+            EntryKind::File(file) if is_match(&key.1) => Some((file, file.id)),
             _ => None,
         };
         let (files, ids): (Vec<_>, Vec<_>) = self.inodes.iter().filter_map(get_match).unzip();
