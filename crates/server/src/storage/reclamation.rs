@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use piecelog_proto::reclamation::{
     GetPieceStates, ListDeadPieces, MAX_PIECES_PER_QUERY, PieceState,
@@ -15,8 +16,12 @@ use tokio::time::Instant;
 
 use super::node::{QUERY_TIMEOUT, StorageNode};
 
-/// A piece that was reported unsettled is asked about once in this many rounds.
-const UNSETTLED_ROUND_COUNT: u64 = 4;
+/// A piece that was reported unsettled is asked about again after this many `reclamation_interval`s.
+const UNSETTLED_INTERVAL_COUNT: u32 = 4;
+/// Rounds become more frequent until each has about this many new and dead pieces. A round with tens
+/// of thousands delays the uploads and commits of its node and of a log replica.
+const PIECES_PER_ROUND: usize = 1024;
+const MAX_ROUNDS_PER_INTERVAL: u32 = 64;
 /// Uploads and commits run between the steps, instead of waiting for the thread or the index lock.
 const DELETES_PER_STEP: usize = 64;
 
@@ -46,6 +51,12 @@ pub async fn query_piece_states(
     Ok(node.call_node(node.choose_log_replica(group)?, &request, QUERY_TIMEOUT).await?.0)
 }
 
+/// Returns the pause before the next round, given that the last one brought `piece_count` pieces.
+fn adapt_interval(interval: Duration, piece_count: usize, max_interval: Duration) -> Duration {
+    let factor = PIECES_PER_ROUND as f64 / piece_count.max(PIECES_PER_ROUND * 4 / 5) as f64;
+    interval.mul_f64(factor).clamp(max_interval / MAX_ROUNDS_PER_INTERVAL, max_interval)
+}
+
 struct Reclaimer {
     node: Arc<StorageNode>,
     log_group: GroupId,
@@ -54,7 +65,10 @@ struct Reclaimer {
     scans: BTreeMap<StorageGroupId, PieceId>,
     /// The pieces to ask about in the next round.
     due_pieces: Vec<PieceId>,
-    unsettled_pieces: Vec<PieceId>,
+    /// New and unsettled pieces, by the time at which they become due.
+    scheduled_pieces: BTreeMap<Instant, Vec<PieceId>>,
+    /// The pieces that the death queues have reported in this round.
+    death_count: usize,
 }
 
 impl Reclaimer {
@@ -65,30 +79,39 @@ impl Reclaimer {
             death_cursors: BTreeMap::new(),
             scans: BTreeMap::new(),
             due_pieces: Vec::new(),
-            unsettled_pieces: Vec::new(),
+            scheduled_pieces: BTreeMap::new(),
+            death_count: 0,
         }
     }
 
     async fn run_rounds(mut self) {
         let node = self.node.clone();
         let mut next_scan_time = Instant::now();
-        for round in 0.. {
+        let max_interval = node.options.reclamation_interval;
+        let mut interval = max_interval;
+        loop {
             if Instant::now() >= next_scan_time {
                 node.store.list_storage_groups().into_iter().for_each(|id| self.begin_scan(id));
                 next_scan_time +=
                     node.environment.add_jitter(node.options.full_comparison_interval);
             }
-            if round % UNSETTLED_ROUND_COUNT == 0 {
-                self.due_pieces.extend(std::mem::take(&mut self.unsettled_pieces));
+            for (_, pieces) in self.scheduled_pieces.extract_if(..=Instant::now(), |_, _| true) {
+                self.due_pieces.extend(pieces);
             }
             if let Err(error) = self.run_round().await {
                 tracing::debug!(log_group = %self.log_group, %error, "reclamation failed");
             }
-            // New pieces wait for one interval, within which their writers settle most of them.
             let new_pieces = node.arrivals.lock().take_unchecked(self.log_group);
-            self.due_pieces.extend(new_pieces);
-            node.sleep_with_jitter(node.options.reclamation_interval).await;
+            let piece_count = new_pieces.len() + std::mem::take(&mut self.death_count);
+            // Their writers settle most new pieces within this delay.
+            self.schedule_pieces(new_pieces, max_interval);
+            interval = adapt_interval(interval, piece_count, max_interval);
+            node.sleep_with_jitter(interval).await;
         }
+    }
+
+    fn schedule_pieces(&mut self, pieces: Vec<PieceId>, delay: Duration) {
+        self.scheduled_pieces.entry(Instant::now() + delay).or_default().extend(pieces);
     }
 
     async fn run_round(&mut self) -> Result<(), RpcError> {
@@ -113,6 +136,7 @@ impl Reclaimer {
         let (pages, _) = self.node.call_node(replica, &request, QUERY_TIMEOUT).await?;
         let has_more = pages.iter().any(|page| page.pieces.len() >= MAX_PIECES_PER_QUERY);
         for ((storage_group, _), page) in request.cursors.into_iter().zip(pages) {
+            self.death_count += page.pieces.len();
             let create_id = |(lease, sequence)| PieceId { group: request.group, lease, sequence };
             self.delete_pieces(page.pieces.into_iter().map(create_id).collect()).await;
             self.death_cursors.insert(storage_group, page.next_cursor);
@@ -135,8 +159,10 @@ impl Reclaimer {
                 entries.filter_map(move |(&piece, &state)| (state == expected).then_some(piece))
             };
             self.delete_pieces(select_pieces(PieceState::Dead).collect()).await;
-            self.unsettled_pieces.extend(select_pieces(PieceState::Unsettled));
+            let unsettled_pieces = select_pieces(PieceState::Unsettled).collect();
             self.due_pieces.truncate(self.due_pieces.len() - pieces.len());
+            let delay = self.node.options.reclamation_interval * UNSETTLED_INTERVAL_COUNT;
+            self.schedule_pieces(unsettled_pieces, delay);
         }
         self.due_pieces.shrink_to_fit();
         Ok(())
@@ -163,5 +189,23 @@ impl Reclaimer {
         self.scans.extend(last_piece.filter(is_in_log_group).map(|piece| (storage_group, piece)));
         self.due_pieces.extend(pieces.into_iter().filter(is_in_log_group));
         true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_interval_follows_the_rate_of_pieces() {
+        let max_interval = Duration::from_secs(1);
+        let mut interval = max_interval;
+        for (pieces_per_second, expected_ms) in [(20_000.0, 51), (1e6, 15), (0.0, 1000)] {
+            for _ in 0..20 {
+                let piece_count = (interval.as_secs_f64() * pieces_per_second) as usize;
+                interval = adapt_interval(interval, piece_count, max_interval);
+            }
+            assert_eq!(interval.as_millis(), expected_ms);
+        }
     }
 }
