@@ -7,6 +7,9 @@
 //! The copy for a single silent member is *deferred*: it is sent only if another member fails or is
 //! slow, and otherwise left to repair. All clients' copies would else arrive at once when the member
 //! returns, whereas repair has a rate limit.
+//!
+//! An upload that waits for all copies is background work, and sends them one at a time. Other
+//! clients' writes then find a quorum of members whose disks it does not occupy.
 
 use std::future::poll_fn;
 use std::sync::Arc;
@@ -102,19 +105,34 @@ struct Upload<'a> {
     last_error: Option<RpcError>,
 }
 
+type UnsentCopy = (NodeId, Endpoint, UploadPiece);
+
 struct Attempt<'a> {
     session: &'a Session,
     group: StorageGroupId,
     start_time: Instant,
     is_hedge: bool,
     unanswered: SmallVec<[(NodeId, Call<UploadPiece>); REPLICA_COUNT]>,
-    deferred_copy: Option<Box<(NodeId, Endpoint, UploadPiece)>>,
+    deferred_copy: Option<Box<UnsentCopy>>,
+    /// One is sent after each acknowledgement, and all after a failure or a delay.
+    queued_copies: Vec<UnsentCopy>,
     acknowledgement_count: usize,
 }
 
 impl Attempt<'_> {
     fn count_possible_copies(&self) -> usize {
-        self.acknowledgement_count + self.unanswered.len()
+        self.acknowledgement_count + self.unanswered.len() + self.queued_copies.len()
+    }
+
+    fn send_copy(
+        &mut self,
+        (node, endpoint, request): UnsentCopy,
+        data: &Bytes,
+        deadline: Instant,
+    ) {
+        let pool = self.session.router.pool();
+        self.unanswered
+            .push((node, pool.call_with_payload(&endpoint, &request, data.clone(), deadline)));
     }
 
     fn is_waiting_for_handshakes(&self, map: &ClusterMap) -> bool {
@@ -152,6 +170,11 @@ impl Upload<'_> {
         let mut members: SmallVec<[_; REPLICA_COUNT]> =
             membership.members.into_iter().filter_map(get_member).collect();
         let silent_member = self.find_silent_member(&members).map(|index| members.remove(index));
+        let mut queued_copies = Vec::new();
+        if self.copy_count == REPLICA_COUNT && !members.is_empty() {
+            let build_copy = |(node, endpoint)| (node, endpoint, request.clone());
+            queued_copies.extend(members.drain(1..).map(build_copy));
+        }
         let calls = members.iter().map(|(node, endpoint)| {
             (*node, pool.call_with_payload(endpoint, &request, self.data.clone(), self.deadline))
         });
@@ -164,6 +187,7 @@ impl Upload<'_> {
             unanswered: calls.collect(),
             deferred_copy: silent_member
                 .map(|(node, endpoint)| Box::new((node, endpoint, request))),
+            queued_copies,
             acknowledgement_count: 0,
         });
     }
@@ -177,13 +201,12 @@ impl Upload<'_> {
         indexes.next().filter(|_| members.len() - indexes.count() > QUORUM_COUNT)
     }
 
-    fn send_deferred_copies(&mut self) {
-        let pool = self.session.router.pool();
+    fn send_remaining_copies(&mut self) {
         for attempt in &mut self.attempts {
-            if let Some((node, endpoint, request)) = attempt.deferred_copy.take().as_deref() {
-                let call =
-                    pool.call_with_payload(endpoint, request, self.data.clone(), self.deadline);
-                attempt.unanswered.push((*node, call));
+            let deferred_copy = attempt.deferred_copy.take().map(|copy| *copy);
+            for copy in std::mem::take(&mut attempt.queued_copies).into_iter().chain(deferred_copy)
+            {
+                attempt.send_copy(copy, &self.data, self.deadline);
             }
         }
     }
@@ -213,10 +236,14 @@ impl Upload<'_> {
             }
             match tokio::time::timeout_at(hedge_time, self.wait_for_response()).await {
                 Ok((attempt_index, _, Ok(()))) => {
-                    self.attempts[attempt_index].acknowledgement_count += 1;
+                    let attempt = &mut self.attempts[attempt_index];
+                    attempt.acknowledgement_count += 1;
+                    if let Some(copy) = attempt.queued_copies.pop() {
+                        attempt.send_copy(copy, &self.data, self.deadline);
+                    }
                 }
                 Ok((attempt_index, node, Err(error))) => {
-                    self.send_deferred_copies();
+                    self.send_remaining_copies();
                     // The other members are about to seal the epoch too.
                     if error == RpcError::StaleMap {
                         self.attempts[attempt_index].unanswered.clear();
@@ -224,7 +251,7 @@ impl Upload<'_> {
                     self.record_failure(node, error)?;
                 }
                 Err(_) => {
-                    self.send_deferred_copies();
+                    self.send_remaining_copies();
                     // The first step against a slow member is to stop waiting for a third copy.
                     if std::mem::replace(&mut self.copy_count, QUORUM_COUNT) == QUORUM_COUNT {
                         self.try_start_hedge();
