@@ -95,6 +95,12 @@ pub trait File: Send + Sync {
         self.sync().await
     }
 
+    /// Like [`File::write_and_sync_at`], but the disk gets one small request at a time. That takes
+    /// longer, and lets the requests of other files pass.
+    async fn write_and_sync_in_steps(&self, offset: u64, buffers: Vec<Bytes>) -> io::Result<()> {
+        self.write_and_sync_at(offset, buffers).await
+    }
+
     /// Like [`File::write_and_sync_at`], but a small write of whole 4 KiB blocks may bypass the page
     /// cache. It then completes sooner, and its first read goes to the disk.
     async fn write_direct_at(&self, offset: u64, buffers: Vec<Bytes>) -> io::Result<()> {

@@ -18,6 +18,8 @@ pub enum Durability {
     Synced,
     /// Like `Synced`, but faster for a small batch, which may not be in the page cache afterwards.
     Direct,
+    /// Like `Synced`, but slower for a large batch, which then delays other writers less.
+    Stepped,
     /// The batch becomes durable with the next synced one.
     Buffered,
 }
@@ -89,6 +91,9 @@ impl SegmentWriter {
         self.has_failed = true;
         match durability {
             Durability::Buffered => self.file.write_at(header.offset, buffers).await?,
+            Durability::Stepped => {
+                self.file.write_and_sync_in_steps(header.offset, buffers).await?
+            }
             // A direct write makes only its own range durable.
             Durability::Direct if self.synced_offset == header.offset => {
                 self.file.write_direct_at(header.offset, buffers).await?;

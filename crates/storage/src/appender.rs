@@ -6,11 +6,13 @@
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use piecelog_proto::codec;
 use piecelog_runtime::Task;
 use piecelog_segment::{ALIGNMENT_BYTES, Durability, SegmentWriter, compute_batch_length};
+use tokio::time::Instant;
 
 use crate::catalog::{SegmentState, SharedCatalog};
 use crate::disk::{Disk, RESERVED_FILE_COUNT};
@@ -24,6 +26,10 @@ const SMALL_BATCH_BYTES: u64 = 16 << 10;
 /// That starts only after this many small batches in a row, so that large ones rarely follow.
 const MIN_SMALL_BATCH_COUNT: u32 = 8;
 const ZERO_FILL_BYTES: u64 = 256 << 10;
+/// Large pieces are written in steps for this long after a put of small ones.
+const SMALL_PUT_INTERVAL: Duration = Duration::from_millis(5);
+/// A larger batch indicates a backlog, and is written at full speed.
+const MAX_STEPPED_BYTES: u64 = 3 << 20;
 /// A new file is preallocated only while the disk has space for this many, twice the open ones.
 const MIN_FREE_SEGMENT_COUNT: u64 = 12;
 
@@ -107,7 +113,9 @@ impl Appender {
         let data_bytes: u64 = pieces.iter().map(|piece| piece.data.len() as u64).sum();
         segment.small_batch_count =
             if data_bytes > SMALL_BATCH_BYTES { 0 } else { segment.small_batch_count + 1 };
-        let durability = if segment.small_batch_count < MIN_SMALL_BATCH_COUNT {
+        let durability = if self.should_yield_disk(pieces, data_bytes) {
+            Durability::Stepped
+        } else if segment.small_batch_count < MIN_SMALL_BATCH_COUNT {
             Durability::Synced
         } else {
             self.extend_with_zeros(segment, data_bytes).await?;
@@ -129,6 +137,20 @@ impl Appender {
         metadata.file_length =
             metadata.file_length.max(writer.end_offset()).max(segment.initialized_length);
         Ok(entries.iter().map(|entry| entry.locate_in(segment.id)).collect())
+    }
+
+    /// Returns whether a batch has a large piece that would delay the puts of small ones.
+    fn should_yield_disk(&self, pieces: &[Piece], data_bytes: u64) -> bool {
+        let is_large =
+            |piece: &Piece| piece.data.len() as u64 >= self.disk.options.large_piece_bytes;
+        let has_large_piece = pieces.iter().any(is_large);
+        let mut last_time = self.disk.last_small_put_time.lock();
+        if !has_large_piece && self.spare_segment.is_some() {
+            *last_time = Some(Instant::now());
+        }
+        has_large_piece
+            && data_bytes <= MAX_STEPPED_BYTES
+            && last_time.is_some_and(|time| time.elapsed() < SMALL_PUT_INTERVAL)
     }
 
     /// Extends a new file well ahead of a small batch. An fdatasync that allocates blocks takes twice

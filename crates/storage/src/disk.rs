@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use piecelog_runtime::{DiskReadLimit, DiskSpace, Environment, File};
 use piecelog_segment::SegmentDirectory;
 use rustc_hash::FxHashMap;
+use tokio::time::Instant;
 
 use crate::StoreOptions;
 use crate::readahead::Readahead;
@@ -39,6 +40,8 @@ pub(crate) struct Disk {
     pub directory: SegmentDirectory,
     pub counters: DiskCounters,
     pub readahead: Readahead,
+    /// When the last batch of puts without a large piece started.
+    pub last_small_put_time: Mutex<Option<Instant>>,
     /// The space left for puts: the last measurement minus the puts admitted since.
     free_bytes: AtomicI64,
     file_cache: Mutex<FileCache>,
@@ -61,6 +64,7 @@ impl Disk {
             directory,
             counters: DiskCounters::default(),
             readahead: Readahead::default(),
+            last_small_put_time: Mutex::default(),
             free_bytes: AtomicI64::new(0),
             file_cache: Mutex::default(),
         })

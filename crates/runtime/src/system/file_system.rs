@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::io::{self, IoSlice};
-use std::os::fd::{AsFd, BorrowedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::Path;
 use std::sync::{Arc, OnceLock};
@@ -15,6 +15,8 @@ use super::direct_read::DirectReader;
 use super::direct_write::{DirectWriter, WriteRing};
 use super::file_read::{self, DiskReadLimit};
 use crate::{DiskSpace, File, FileMetadata, FileSystem, OpenMode};
+
+const WRITEBACK_STEP_BYTES: usize = 128 << 10;
 
 pub(super) async fn run_system_call<T: Send + 'static>(
     call: impl FnOnce() -> io::Result<T> + Send + 'static,
@@ -165,6 +167,18 @@ impl File for LocalFile {
         .await
     }
 
+    async fn write_and_sync_in_steps(&self, offset: u64, buffers: Vec<Bytes>) -> io::Result<()> {
+        self.run_on_file(move |file| {
+            write_buffers(file, offset, &buffers)?;
+            let end_offset = offset + buffers.iter().map(Bytes::len).sum::<usize>() as u64;
+            for offset in (offset..end_offset).step_by(WRITEBACK_STEP_BYTES) {
+                write_back_range(file, offset, WRITEBACK_STEP_BYTES)?;
+            }
+            file.sync_data()
+        })
+        .await
+    }
+
     async fn write_direct_at(&self, offset: u64, buffers: Vec<Bytes>) -> io::Result<()> {
         match &self.direct_writer {
             Some(writer) if writer.try_write(&self.file, offset, &buffers).await? => Ok(()),
@@ -193,6 +207,17 @@ impl File for LocalFile {
 
     fn try_lock(&self) -> io::Result<()> {
         Ok(self.file.try_lock()?)
+    }
+}
+
+/// Passes the dirty pages of a range to the disk without flushing its cache. An error must fail the
+/// write, because a later fsync does not report it again.
+fn write_back_range(file: &fs::File, offset: u64, length: usize) -> io::Result<()> {
+    let flags = libc::SYNC_FILE_RANGE_WRITE | libc::SYNC_FILE_RANGE_WAIT_AFTER;
+    // SAFETY: the call takes no pointer, and `file` keeps the descriptor open.
+    match unsafe { libc::sync_file_range(file.as_raw_fd(), offset as i64, length as i64, flags) } {
+        0 => Ok(()),
+        _ => Err(io::Error::last_os_error()),
     }
 }
 
