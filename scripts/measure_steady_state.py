@@ -20,7 +20,7 @@ from typing import Any
 
 Sample = dict[str, float]
 STORAGE_COUNTERS = ["piece_count", "piece_bytes", "used_bytes", "put_bytes", "written_bytes"]
-LOG_COUNTERS = ["ingested_bytes", "live_piece_count", "live_piece_bytes"]
+LOG_COUNTERS = ["commit_count", "ingested_bytes", "live_piece_count", "live_piece_bytes"]
 BENCHMARK_DIRECTORY = "/steady-state"
 
 
@@ -94,7 +94,7 @@ def run_benchmark(cluster: Cluster, arguments: argparse.Namespace) -> dict[str, 
         sample = cluster.collect_sample(time.monotonic() - start_time) | cluster.measure_files()
         samples.append(sample | {"device_written_bytes": cluster.measure_device_writes()})
         print(format_sample(samples[-1]), file=sys.stderr)
-        if arguments.cold:
+        if arguments.cold and sample["commit_count"] >= arguments.cached_commits:
             cluster.evict_segments()
         time.sleep(arguments.interval)
 
@@ -151,6 +151,7 @@ def main() -> int:
     parser.add_argument("--interval", type=float, default=2, help="seconds between samples")
     parser.add_argument("--idle-seconds", type=float, default=0, help="sampled after the load")
     parser.add_argument("--cold", action="store_true", help="evict cached data at each sample")
+    parser.add_argument("--cached-commits", type=int, default=0, help="commits before `--cold`")
     parser.add_argument("--output", type=Path, help="JSON file for the report and the samples")
     parser.add_argument("workload", nargs="+", help="arguments of `piecelog bench`")
     arguments = parser.parse_args()
