@@ -100,7 +100,9 @@ fn check_preconditions(headers: &HeaderMap, etag: &ETag) -> Option<StatusCode> {
 fn parse_range(headers: &HeaderMap, etag: &ETag, size: u64) -> HttpResult<Option<Range<u64>>> {
     let is_outdated =
         headers.typed_get::<IfRange>().is_some_and(|header| header.is_modified(Some(etag), None));
-    let Some(value) = headers.get(header::RANGE).filter(|_| !is_outdated) else { return Ok(None) };
+    let is_applicable =
+        |value: &&HeaderValue| !is_outdated && value.as_bytes().starts_with(b"bytes=");
+    let Some(value) = headers.get(header::RANGE).filter(is_applicable) else { return Ok(None) };
     match HttpRange::parse_bytes(value.as_bytes(), size).as_deref() {
         Ok(&[HttpRange { start, length }]) if length > 0 => Ok(Some(start..start + length)),
         _ => Err(HttpError::new(

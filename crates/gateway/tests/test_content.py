@@ -52,6 +52,7 @@ def test_ranges(gateway, file, path):
     for requested in ["10-", "5-2", "-0", "a-b", "0-1,4-5"]:
         response = gateway.send_request(f"/files{path}", {"Range": f"bytes={requested}"})
         assert (response.status_code, response.headers["Content-Range"]) == (416, "bytes */10")
+    assert gateway.send_request(f"/files{path}", {"Range": "items=0-1"}).text == "0123456789"
 
 
 def test_conditional_requests(gateway, file, path):

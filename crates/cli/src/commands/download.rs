@@ -3,7 +3,7 @@
 use std::fs::{File, Permissions};
 use std::io::{self, IsTerminal, Seek, Write};
 use std::os::fd::AsFd;
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
@@ -88,7 +88,7 @@ pub struct GetCommand {
 impl GetCommand {
     pub async fn run(self, client: &Client, options: &GlobalOptions) -> Result<()> {
         let Self { source, mut local } = self;
-        if local == Path::new("-") {
+        if local == Path::new("-") || is_standard_output(&local).unwrap_or(false) {
             return ReadCommand { source, offset: 0, length: None }.run(client, options).await;
         }
         let snapshot = source.open_snapshot(client).await?;
@@ -106,6 +106,12 @@ impl GetCommand {
         let report = json!({ "path": source.path, "version": version, "size": size });
         options.print_report(&report, version)
     }
+}
+
+/// The report would follow the data in such an output, for example in `/dev/stdout`.
+fn is_standard_output(path: &Path) -> io::Result<bool> {
+    let stdout = File::from(io::stdout().as_fd().try_clone_to_owned()?).metadata()?;
+    path.metadata().map(|file| (file.dev(), file.ino()) == (stdout.dev(), stdout.ino()))
 }
 
 async fn download_snapshot(snapshot: &Snapshot, path: &Path) -> Result<()> {

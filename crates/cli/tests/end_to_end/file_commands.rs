@@ -94,7 +94,9 @@ fn put_and_get_replace_whole_files() {
         assert_eq!(cli.run(&format!("get /run/input {output}")), version.to_string());
         assert_bytes_equal(&fs::read(&output).unwrap(), data);
     }
-    assert_bytes_equal(&cli.read_bytes("get /run/input@1 -"), &contents[0]);
+    for output in ["-", "/dev/fd/1"] {
+        assert_bytes_equal(&cli.read_bytes(&format!("get /run/input@1 {output}")), &contents[0]);
+    }
     fs::create_dir(&directory).unwrap();
     cli.run(&format!("get /run/input@2 {directory}"));
     assert_bytes_equal(&fs::read(format!("{directory}/input@2")).unwrap(), &contents[1]);
