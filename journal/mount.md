@@ -95,11 +95,18 @@ another descriptor of the same process.
 
 Updating all descriptors of the mount after each extending write slowed the traces of independent rows
 from 6.3-6.8 s to 7.8-9.0 s, because the leading rank extends the file with every write. A write now
-waits only for the descriptors of its own process.
+waits only for the descriptors of its own process, and three alternating runs show no cost.
 
 An update makes the kernel ignore the attributes of a concurrent `getattr`, and `lseek` then uses the
 size that it has: `SEEK_END` returned 1,048,576 for a file truncated to 28 bytes. The mount therefore
 sets the exact size with another update before it answers an `lseek`.
+
+## Directories
+
+A directory node was only a path. After another machine had renamed the directory and created a new one
+there, `rm x` in the old working directory removed the new directory's file. A node now has the root
+group's inode ID, and the permission check that precedes each operation compares it. The operation itself
+still names a path, so the check is not atomic with it; that would need new replicated commands.
 
 ## Locks
 

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use piecelog_proto::log::{FileStatus, VersionSelector};
 use piecelog_proto::namespace::{
-    ChangeNamespace, Entry, EntryKind, GetNamespaceRevision, ListDirectory, LookupPath,
-    NamespaceChange,
+    ChangeNamespace, Entry, EntryKind, GetNamespaceRevision, Inode, ListDirectory, LookupInode,
+    LookupPath, NamespaceChange,
 };
 use piecelog_proto::path::StorePath;
 use piecelog_proto::{ErrorKind, FileKey, GroupId, Result, format_error};
@@ -192,6 +192,12 @@ impl Client {
     /// Like [`Self::lookup`], but also returns the mode and the modification time.
     pub async fn lookup_entry(&self, path: &str, allow_stale: bool) -> Result<Entry> {
         let request = LookupPath { path: StorePath::parse(path)?, allow_stale };
+        self.session.query_group(GroupId::ROOT, &request).await
+    }
+
+    /// Like [`Self::lookup_entry`], with the ID that tells two directories of the same path apart.
+    pub async fn lookup_inode(&self, path: &str) -> Result<Inode> {
+        let request = LookupInode { path: StorePath::parse(path)? };
         self.session.query_group(GroupId::ROOT, &request).await
     }
 

@@ -9,7 +9,7 @@ use piecelog_admin::collect_cluster_status;
 use piecelog_client::{EntryKind, FileStatus, Snapshot, Version, VersionSelector};
 use piecelog_proto::cluster::REPLICA_COUNT;
 use piecelog_proto::limits::MAX_FILE_BYTES;
-use piecelog_proto::namespace::{Entry, ModificationTime, NamespaceChange};
+use piecelog_proto::namespace::{Entry, Inode, ModificationTime, NamespaceChange};
 use piecelog_proto::path::StorePath;
 use rustc_hash::FxBuildHasher;
 use rustix::process::{getgid, getuid};
@@ -181,10 +181,18 @@ impl Mount {
         file.truncate(size).await.map(drop).map_err(convert_error)
     }
 
-    /// Returns the entry at the node's path, unless another machine has put something else there.
+    /// Returns the entry at the node's path. If another machine has moved or replaced that entry,
+    /// `ESTALE` makes the kernel resolve the path of its system call again.
     async fn confirm_path(&self, node: &Node) -> Result<Entry> {
-        let entry = self.client.lookup_entry(&node.path, false).await.map_err(convert_error)?;
-        if entry.kind == node.entry.kind { Ok(entry) } else { Err(Errno::ESTALE) }
+        match self.client.lookup_inode(&node.path).await.map_err(convert_error) {
+            Ok(Inode { id, entry })
+                if entry.kind == node.entry.kind && node.directory_id.unwrap_or(id) == id =>
+            {
+                Ok(entry)
+            }
+            Ok(_) | Err(Errno::ENOENT | Errno::ENOTDIR) => Err(Errno::ESTALE),
+            Err(number) => Err(number),
+        }
     }
 }
 

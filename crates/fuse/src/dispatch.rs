@@ -100,8 +100,8 @@ impl AsyncFilesystem for Dispatcher {
     ) -> Result<EntryResponse> {
         let path = self.0.build_path(parent, name)?;
         let change = NamespaceChange::CreateDirectory { path: path.clone(), exist_ok: false };
-        let node = self.0.create_entry(&path, change, mode).await?;
-        Ok(self.0.register_node(node, VersionStatus::default()).1)
+        self.0.create_entry(&path, change, mode).await?;
+        self.0.look_up_path(path.as_str()).await
     }
 
     async fn create(

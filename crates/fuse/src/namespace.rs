@@ -94,9 +94,7 @@ impl Mount {
     }
 
     pub(crate) async fn remove_path(&self, path: &str) -> Result<()> {
-        self.client.remove(path).await.map_err(convert_error)?;
-        self.nodes.lock().record_removal(path);
-        Ok(())
+        self.client.remove(path).await.map_err(convert_error)
     }
 
     pub(crate) async fn rename_path(
@@ -135,9 +133,9 @@ impl Mount {
 
     /// Resolves `PATH` or, if that does not exist, `PATH@SELECTOR`.
     async fn find_node(&self, path: &str) -> Result<Node> {
-        match self.client.lookup_entry(path, false).await {
+        match self.client.lookup_inode(path).await {
             Err(error) if error.kind == ErrorKind::NotFound => {}
-            result => return Ok(Node::new(path.to_owned(), result.map_err(convert_error)?)),
+            result => return Ok(Node::from_inode(path, result.map_err(convert_error)?)),
         }
         let (path, selector) =
             path.rsplit_once('@').filter(|(_, text)| !text.contains('/')).ok_or(Errno::ENOENT)?;

@@ -4,12 +4,11 @@
 //! therefore creates a new node, so that each open has its own: readers of different versions never
 //! share a page, and writers never wait for each other. `st_ino` still identifies the file.
 
-use std::collections::BTreeMap;
 use std::sync::Weak;
 
 use fuser::{Errno, INodeNo};
 use piecelog_client::{EntryKind, FileKey, VersionSelector};
-use piecelog_proto::namespace::Entry;
+use piecelog_proto::namespace::{Entry, Inode};
 use rustc_hash::FxHashMap;
 
 use crate::attributes::VersionStatus;
@@ -21,6 +20,8 @@ pub(crate) struct Node {
     /// The path as far as this mount knows, without a selector.
     pub(crate) path: String,
     pub(crate) entry: Entry,
+    /// Requests name a directory by its path, which another directory may have taken.
+    pub(crate) directory_id: Option<u64>,
     /// Present for the read-only names `NAME@SELECTOR` and `NAME@`. The latter has `Latest`.
     pub(crate) selector: Option<VersionSelector>,
     /// The first open of the node. There are more only through `/proc/PID/fd`.
@@ -31,7 +32,19 @@ pub(crate) struct Node {
 
 impl Node {
     pub(crate) fn new(path: String, entry: Entry) -> Self {
-        Self { path, entry, selector: None, open_file: Weak::new(), reported_status: None }
+        Self {
+            path,
+            entry,
+            directory_id: None,
+            selector: None,
+            open_file: Weak::new(),
+            reported_status: None,
+        }
+    }
+
+    pub(crate) fn from_inode(path: &str, inode: Inode) -> Self {
+        let directory_id = inode.is_directory().then_some(inode.id);
+        Self { directory_id, ..Self::new(path.to_owned(), inode.entry) }
     }
 
     pub(crate) fn get_file_key(&self) -> Result<FileKey> {
@@ -45,16 +58,16 @@ impl Node {
 pub(crate) struct NodeTable {
     /// Each node, and the number of its lookups that the kernel has not forgotten.
     nodes: FxHashMap<INodeNo, (Node, u64)>,
-    /// The kernel allows only one node per directory.
-    directories: BTreeMap<String, INodeNo>,
+    /// The kernel allows only one node per directory. The key is its ID.
+    directories: FxHashMap<u64, INodeNo>,
     last_number: u64,
 }
 
 impl NodeTable {
     pub(crate) fn new() -> Self {
         let mut table =
-            Self { nodes: FxHashMap::default(), directories: BTreeMap::new(), last_number: 0 };
-        let root = table.add_lookup(Node::new("/".to_owned(), Entry::new(EntryKind::Directory, 0)));
+            Self { nodes: FxHashMap::default(), directories: FxHashMap::default(), last_number: 0 };
+        let root = table.add_lookup(Node::from_inode("/", Inode::new_root(0)));
         assert_eq!(root, INodeNo::ROOT);
         table
     }
@@ -66,10 +79,14 @@ impl NodeTable {
     pub(crate) fn add_lookup(&mut self, node: Node) -> INodeNo {
         self.last_number += 1;
         let mut number = INodeNo(self.last_number);
-        if node.entry.kind == EntryKind::Directory {
-            number = *self.directories.entry(node.path.clone()).or_insert(number);
+        if let Some(id) = node.directory_id {
+            number = *self.directories.entry(id).or_insert(number);
         }
-        self.nodes.entry(number).or_insert((node, 0)).1 += 1;
+        let path = node.path.clone();
+        let (known, lookup_count) = self.nodes.entry(number).or_insert((node, 0));
+        // Another machine may have renamed the directory.
+        known.path = path;
+        *lookup_count += 1;
         number
     }
 
@@ -83,30 +100,19 @@ impl NodeTable {
         let Some((node, lookup_count)) = self.nodes.get_mut(&number) else { return };
         *lookup_count -= count;
         if *lookup_count == 0 {
-            if self.directories.get(&node.path) == Some(&number) {
-                self.directories.remove(&node.path);
+            if let Some(id) = node.directory_id {
+                self.directories.remove(&id);
             }
             self.nodes.remove(&number);
         }
     }
 
-    /// Gives a later directory at `path` a new node, because the kernel has marked this one dead.
-    pub(crate) fn record_removal(&mut self, path: &str) {
-        self.directories.remove(path);
-    }
-
     pub(crate) fn record_rename(&mut self, source: &str, target: &str) {
-        self.record_removal(target);
-        for (&number, (node, _)) in &mut self.nodes {
+        for (node, _) in self.nodes.values_mut() {
             if let Some(suffix) = node.path.strip_prefix(source)
                 && (suffix.is_empty() || suffix.starts_with('/'))
             {
-                let path = format!("{target}{suffix}");
-                if self.directories.get(&node.path) == Some(&number) {
-                    self.directories.remove(&node.path);
-                    self.directories.insert(path.clone(), number);
-                }
-                node.path = path;
+                node.path = format!("{target}{suffix}");
             }
         }
     }

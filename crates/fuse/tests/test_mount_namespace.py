@@ -43,6 +43,29 @@ def test_renamed_directory_keeps_its_open_descriptors(path):
     assert not (path.parent / "old").exists()
 
 
+def test_descriptor_does_not_use_another_directory_that_takes_its_path(path, client, directory):
+    client.create(f"{directory}/run/inner/data").write(0, b"first")
+    descriptor = os.open(path.parent / "run/inner", os.O_RDONLY)
+    client.rename(f"{directory}/run", f"{directory}/previous")
+    client.create(f"{directory}/run/inner/data").write(0, b"second")
+    for call in (os.stat, os.unlink):
+        with pytest.raises(OSError) as error:
+            call("data", dir_fd=descriptor)
+        assert error.value.errno == errno.ESTALE
+    assert (path.parent / "run/inner/data").read_text() == "second"
+    assert (path.parent / "previous/inner/data").read_text() == "first"
+    assert os.stat("data", dir_fd=descriptor).st_size == len("first")
+    os.close(descriptor)
+
+
+def test_directory_that_another_machine_renamed_is_found_at_once(path, client, directory):
+    client.create(f"{directory}/0/inner/data")
+    for index in range(5):
+        assert (path.parent / f"{index}/inner/data").exists()
+        assert not (path.parent / f"{index - 2}/inner/data").exists()
+        client.rename(f"{directory}/{index}", f"{directory}/{index + 1}")
+
+
 def test_rename_with_and_without_replacement(path):
     source = path.with_name("source")
     source.write_text("new")

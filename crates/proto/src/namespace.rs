@@ -12,6 +12,7 @@ define_methods! {
     203, Writer: ChangeNamespace => Entry;
     204, Reader: HoldFiles => ();
     205, Reader: FindPaths => Vec<Option<StorePath>>;
+    206, Reader: LookupInode => Inode;
 }
 
 /// The most files in one [`HoldFiles`] request.
@@ -65,6 +66,28 @@ pub struct LookupPath {
     pub path: StorePath,
     /// Lets any root replica answer if it has the path.
     pub allow_stale: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LookupInode {
+    pub path: StorePath,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Inode {
+    /// Survives renames, and is never reused.
+    pub id: u64,
+    pub entry: Entry,
+}
+
+impl Inode {
+    pub fn new_root(unix_ms: u64) -> Self {
+        Self { id: 1, entry: Entry::new(EntryKind::Directory, unix_ms) }
+    }
+
+    pub fn is_directory(self) -> bool {
+        self.entry.kind == EntryKind::Directory
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

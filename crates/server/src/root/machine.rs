@@ -5,6 +5,7 @@ use std::sync::Arc;
 use piecelog_proto::codec::{self, DecodeError};
 use piecelog_proto::gateway::{RecordServedVersion, VersionKey};
 use piecelog_proto::membership::TokenInfo;
+use piecelog_proto::namespace::Inode;
 use piecelog_proto::repair::StorageCommand;
 use piecelog_proto::{Epoch, GroupId, RpcError};
 use piecelog_raft::{SnapshotChunks, StateMachine};
@@ -12,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::RootOptions;
 use super::membership::{Membership, MembershipCommand};
-use super::namespace::{ChangeProgress, EntryKey, Inode, Namespace, NamespaceCommand};
+use super::namespace::{ChangeProgress, EntryKey, Namespace, NamespaceCommand};
 use super::served_urls::ServedUrls;
 use super::tokens::TokenRegistry;
 use crate::protocol::FoundingRecord;

@@ -22,8 +22,8 @@ use serde::{Deserialize, Serialize};
 
 use self::holds::Holds;
 use self::results::RecentResults;
+pub(crate) use self::tree::EntryKey;
 use self::tree::{DirectoryTree, describe_existing_path};
-pub(crate) use self::tree::{EntryKey, Inode};
 use crate::config::require;
 
 /// A file ID is its log group's ID followed by a counter of this many bits. The IDs of a group are

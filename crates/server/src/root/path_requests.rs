@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use piecelog_proto::namespace::{
-    ChangeNamespace, DirectoryPage, Entry, FindPaths, GetNamespaceRevision, HoldFiles,
-    ListDirectory, LookupPath, MAX_FIND_FILES, MAX_HELD_FILES,
+    ChangeNamespace, DirectoryPage, Entry, FindPaths, GetNamespaceRevision, HoldFiles, Inode,
+    ListDirectory, LookupInode, LookupPath, MAX_FIND_FILES, MAX_HELD_FILES,
 };
 use piecelog_proto::path::StorePath;
 use piecelog_proto::{FileKey, Result, RpcError};
@@ -22,6 +22,7 @@ const INTENT_TIMEOUT: Duration = Duration::from_secs(2);
 impl RootService {
     pub(super) fn register_path_requests(self: &Arc<Self>, router: &mut Router) {
         router.add_async_handler(self, Self::look_up_path);
+        router.add_async_handler(self, Self::look_up_inode);
         router.add_async_handler(self, Self::list_directory);
         router.add_async_handler(self, Self::find_paths);
         router.add_async_handler(self, Self::get_revision);
@@ -37,6 +38,10 @@ impl RootService {
             return Ok(entry);
         }
         Ok(self.query_latest(|state| state.namespace.tree.get_entry(&request.path)).await??)
+    }
+
+    async fn look_up_inode(self: Arc<Self>, request: LookupInode) -> Result<Inode, RpcError> {
+        Ok(self.query_latest(|state| state.namespace.tree.get_inode(&request.path)).await??)
     }
 
     async fn list_directory(

@@ -9,7 +9,7 @@ use std::ops::Bound;
 
 use imbl::OrdMap;
 use piecelog_proto::limits::MAX_PATH_BYTES;
-use piecelog_proto::namespace::{DirectoryPage, Entry, EntryKind, ModificationTime};
+use piecelog_proto::namespace::{DirectoryPage, Entry, EntryKind, Inode, ModificationTime};
 use piecelog_proto::path::StorePath;
 use piecelog_proto::{Error, FileId, FileKey, Result, format_error};
 use rustc_hash::FxHashMap;
@@ -23,12 +23,6 @@ const MAX_MODE: u16 = 0o7777;
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct EntryKey(u64, String);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Inode {
-    id: u64,
-    entry: Entry,
-}
-
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct DirectoryTree {
     /// A snapshot stores these separately, in chunks.
@@ -39,7 +33,7 @@ pub(crate) struct DirectoryTree {
 
 impl DirectoryTree {
     pub(crate) fn new(unix_ms: u64) -> Self {
-        let root = Inode { id: 1, entry: Entry::new(EntryKind::Directory, unix_ms) };
+        let root = Inode::new_root(unix_ms);
         Self { inodes: OrdMap::unit(EntryKey::default(), root), last_inode_id: root.id }
     }
 
@@ -49,7 +43,11 @@ impl DirectoryTree {
     }
 
     pub(crate) fn get_entry(&self, path: &StorePath) -> Result<Entry> {
-        Ok(self.get_location(path)?.inode.entry)
+        Ok(self.get_inode(path)?.entry)
+    }
+
+    pub(crate) fn get_inode(&self, path: &StorePath) -> Result<Inode> {
+        Ok(self.get_location(path)?.inode)
     }
 
     pub(crate) fn list_directory(
@@ -248,12 +246,6 @@ impl DirectoryTree {
 
     fn record_modification(&mut self, key: &EntryKey, unix_ms: u64) {
         self.inodes[key].entry.modified = ModificationTime::from_unix_ms(unix_ms);
-    }
-}
-
-impl Inode {
-    fn is_directory(&self) -> bool {
-        self.entry.kind == EntryKind::Directory
     }
 }
 
