@@ -12,6 +12,7 @@ mod entry;
 mod entry_list;
 mod image;
 mod pruned_writes;
+mod visibility_check;
 
 use std::cell::Cell;
 use std::ops::Range;

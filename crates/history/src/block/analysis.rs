@@ -53,25 +53,6 @@ impl Block {
         self.set_analyzed_count(step.end - hidden_count);
     }
 
-    /// Checks that no entry of a restored block understates its visible bytes, which would let a
-    /// later analysis archive it while it is visible. The entries must lie within the block.
-    pub fn has_valid_visible_bytes(&self, owner_map: &mut OwnerMap) -> bool {
-        if !self.usage.has_overlaps() && self.entries.len() == self.usage.run_count as usize {
-            return true;
-        }
-        let mut unexplained_bytes: Vec<u32> = Vec::with_capacity(self.entries.len());
-        for (index, entry) in self.entries.iter().enumerate() {
-            unexplained_bytes.push(entry.count_bytes() - entry.visible_bytes);
-            if index < self.analyzed_count {
-                assign_rows(owner_map, &entry, index, |owner, byte_count| {
-                    unexplained_bytes[owner] = unexplained_bytes[owner].saturating_sub(byte_count);
-                });
-            }
-        }
-        owner_map.clear();
-        unexplained_bytes.into_iter().all(|byte_count| byte_count == 0)
-    }
-
     pub(super) fn set_analyzed_count(&mut self, count: usize) {
         self.analyzed_count = count;
         self.first_new_version = self.entries.unpack_items().get(count).map(|entry| entry.version);

@@ -11,7 +11,6 @@ use crate::block::Entry;
 use crate::file::File;
 use crate::index::CopySource;
 use crate::leases::{Liveness, Resource, StoredResult};
-use crate::owner_map::OwnerMap;
 use crate::pieces::SequenceKey;
 
 macro_rules! ensure {
@@ -64,10 +63,8 @@ impl LogState {
             }
         }
         let (mut holds, mut actual) = (self.count_holds()?, Counts::default());
-        let mut owner_map = OwnerMap::new(context.options.block_bytes);
         for (&id, file) in &self.files {
-            let hold_counts = holds.remove(&id).unwrap_or_default();
-            self.validate_file(file, hold_counts, &mut actual, &mut owner_map)
+            self.validate_file(file, holds.remove(&id).unwrap_or_default(), &mut actual)
                 .map_err(|cause| format!("file {id}: {cause}"))?;
         }
         ensure!(holds.is_empty(), "the held files {:?} do not exist", holds.keys());
@@ -106,7 +103,6 @@ impl LogState {
         file: &File,
         hold_counts: BTreeMap<Version, u64>,
         counts: &mut Counts,
-        owner_map: &mut OwnerMap,
     ) -> Result<(), String> {
         let (now_ms, block_bytes) = (self.context.clock.now_ms, self.context.options.block_bytes);
         ensure!(file.versions.is_consistent(hold_counts), "its versions or holds are malformed");
@@ -120,7 +116,7 @@ impl LogState {
                 && block.last_version <= latest
                 && block.last_write_ms <= now_ms
                 && block.has_valid_entries(block_bytes, |entry| counts.add_entry(entry))
-                && block.has_valid_visible_bytes(owner_map);
+                && block.has_valid_visible_bytes();
             ensure!(is_valid, "block {index} is malformed");
             counts.block_count += 1;
             counts.entry_count += block.count_entries() as u64;
