@@ -66,16 +66,6 @@ impl PieceIndex {
         partitions.find_map(|(group, pieces)| Some(pieces.get(id.sequence)?.to_piece(id, *group)))
     }
 
-    pub fn prefetch_pieces(&self, ids: &[PieceId]) {
-        let find_lease =
-            |id: &PieceId| Some((self.leases.get(&(id.group, id.lease))?, id.sequence));
-        let leases = Vec::from_iter(ids.iter().filter_map(find_lease));
-        let lookups = leases.into_iter().flat_map(|(lease, sequence)| {
-            lease.partitions.iter().map(move |(_, pieces)| (pieces, sequence))
-        });
-        SequenceMap::prefetch_chunks(&Vec::from_iter(lookups));
-    }
-
     /// The piece must be absent.
     pub fn insert(&mut self, StoredPiece { info, location }: StoredPiece) {
         let PieceInfo { id, storage_group, length, digest } = info;

@@ -197,7 +197,6 @@ impl PieceStore {
         let ids: Vec<_> = ids.into_iter().collect();
         for ids in ids.chunks(ITEMS_PER_LOCK) {
             let mut catalog = self.catalog.lock();
-            catalog.index().prefetch_pieces(ids);
             ids.iter().for_each(|&id| catalog.remove_piece(id));
             MutexGuard::unlock_fair(catalog);
         }

@@ -4,7 +4,6 @@
 //! of single entries, it takes half the memory, and a lookup has fewer dependent cache misses.
 
 use std::collections::BTreeMap;
-use std::hint::black_box;
 
 use piecelog_proto::Sequence;
 
@@ -27,24 +26,8 @@ impl<V: Copy> SequenceMap<V> {
     }
 
     pub fn get(&self, sequence: Sequence) -> Option<V> {
-        let chunk = self.find_chunk(sequence)?;
+        let (_, chunk) = self.chunks.range(..=sequence).next_back()?;
         Some(chunk[search_chunk(chunk, sequence).ok()?].1)
-    }
-
-    fn find_chunk(&self, sequence: Sequence) -> Option<&Chunk<V>> {
-        Some(self.chunks.range(..=sequence).next_back()?.1)
-    }
-
-    /// Loads what `lookups` need into the CPU's cache. Each pass has independent loads, so their
-    /// misses overlap, whereas those of one lookup follow each other.
-    pub fn prefetch_chunks(lookups: &[(&Self, Sequence)]) {
-        for (map, _) in lookups {
-            black_box(map.chunks.first_key_value().map(|(&key, chunk)| (key, chunk.len())));
-        }
-        let chunks = lookups.iter().filter_map(|&(map, sequence)| map.find_chunk(sequence));
-        for chunk in Vec::from_iter(chunks) {
-            black_box(chunk.iter().step_by(4).fold(0, |bits, entry| bits | entry.0.0));
-        }
     }
 
     /// `sequence` must be absent.
