@@ -59,6 +59,11 @@ pub struct Replay<'a, 'b> {
     counted_call_count: usize,
     /// The replay does not resume at a lower unnumbered call, so that it reports each one once.
     min_resume_index: usize,
+    /// The indexes of the unnumbered reads that have matched a state.
+    matched_read_indexes: BTreeSet<usize>,
+    /// Those that have differed from every state so far. The state that such a read contradicts
+    /// may end before another, whose own pending calls are then not the cause of the violation.
+    unmatched_read_indexes: BTreeSet<usize>,
     /// How many more versions the unknown and the unnumbered writes can explain.
     remaining_write_count: usize,
     /// Whether an unknown write was applied since the last read of the whole file.
@@ -89,6 +94,8 @@ impl<'a, 'b> Replay<'a, 'b> {
             unnumbered,
             counted_call_count: 0,
             min_resume_index: 0,
+            matched_read_indexes: BTreeSet::new(),
+            unmatched_read_indexes: BTreeSet::new(),
             has_recent_unknown_write: false,
             version: 0,
             states: States::from([Default::default()]),
@@ -167,13 +174,8 @@ impl<'a, 'b> Replay<'a, 'b> {
         let mut overdue_call = None;
         let mut unexplained_calls = Vec::new();
         for ((content, mut progress), used_indexes) in std::mem::take(&mut self.states) {
-            let is_match = |call: &&UnnumberedCall| {
-                !call.is_write()
-                    && call.prior_version <= self.version
-                    && compare_reply(call.observation, &content, &[]).is_ok()
-            };
             let mut ready = self.unnumbered.list_ready(&progress);
-            while let Some(call) = ready.iter().find(is_match) {
+            while let Some(call) = ready.iter().find(|call| self.match_read(call, &content)) {
                 progress.complete_call(call);
                 ready = self.unnumbered.list_ready(&progress);
             }
@@ -190,7 +192,9 @@ impl<'a, 'b> Replay<'a, 'b> {
             (Some(index), _) => self.count_unnumbered_calls(index, true),
             (None, Some(call)) => {
                 self.min_resume_index = call.index + 1;
-                let promise = if call.is_write() { Promise::P1 } else { Promise::P2 };
+                self.unmatched_read_indexes.remove(&call.index);
+                let is_lost_write = call.is_write() && self.unmatched_read_indexes.is_empty();
+                let promise = if is_lost_write { Promise::P1 } else { Promise::P2 };
                 unexplained_calls.retain(|other| other.index != call.index);
                 let others = self.describe_calls(unexplained_calls);
                 self.add_violation(
@@ -200,6 +204,21 @@ impl<'a, 'b> Replay<'a, 'b> {
             }
             (None, None) => {}
         }
+    }
+
+    /// Returns whether `call` is a read that may have returned `content` as the current version.
+    fn match_read(&mut self, call: &UnnumberedCall, content: &Data) -> bool {
+        if call.is_write() || call.prior_version > self.version {
+            return false;
+        }
+        let is_match = compare_reply(call.observation, content, &[]).is_ok();
+        if is_match {
+            self.matched_read_indexes.insert(call.index);
+            self.unmatched_read_indexes.remove(&call.index);
+        } else if !self.matched_read_indexes.contains(&call.index) {
+            self.unmatched_read_indexes.insert(call.index);
+        }
+        is_match
     }
 
     fn get_referenced_contents(&self, operation: &'a Operation) -> &[Data] {
@@ -302,6 +321,7 @@ impl<'a, 'b> Replay<'a, 'b> {
         let descriptions: BTreeSet<_> = calls
             .into_iter()
             .filter(|call| call.prior_version <= self.version)
+            .chain(self.unmatched_read_indexes.iter().map(|&index| self.unnumbered.calls[index]))
             .map(|call| format!("; still unexplained: {call}"))
             .collect();
         descriptions.into_iter().collect()
@@ -375,6 +395,7 @@ impl<'a, 'b> Replay<'a, 'b> {
             }
         }
         self.count_unnumbered_calls(progress.first_pending_index, false);
+        self.unmatched_read_indexes.clear();
         self.states.insert((content, progress), BTreeSet::new());
     }
 }

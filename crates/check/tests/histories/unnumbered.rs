@@ -2,6 +2,7 @@
 
 use piecelog_check::*;
 use piecelog_proto::Version;
+use rand::prelude::*;
 
 use crate::builder::*;
 
@@ -152,4 +153,60 @@ fn wrong_read_that_blocks_a_later_write_is_named() {
         .with_read(Selector::Latest, 3, "cabbb");
     let report = check_history(&history.0, &CheckOptions::default());
     assert!(report.violations[0].message.contains("3000..3500"), "{report}");
+}
+
+/// Returns a correct history of overlapping calls.
+fn generate_history(seed: u64) -> History {
+    let mut rng = SmallRng::seed_from_u64(seed);
+    let (mut history, mut text, mut version) = (create_history(), "aabbb".to_owned(), 2);
+    for letter in ('c'..='n').map(String::from) {
+        if rng.random() {
+            let offset = rng.random_range(0..text.len());
+            text.replace_range(offset..=offset, &letter);
+            version += 1;
+            let call = create_write(offset as u64, &letter);
+            history = match rng.random_range(0..4) {
+                0 => history.with_success(call, version),
+                1 => history.with_unknown(call),
+                _ => history.with_unnumbered(call),
+            };
+        } else if rng.random_ratio(1, 4) {
+            history = history.with_read(Selector::Latest, version, &text);
+        } else {
+            history = history.with_unnumbered_read(&text);
+        }
+        history = history.edit_last(|operation| {
+            let mut generate_delay_us = || rng.random_range(0..6000) * rng.random_range(0..2u64);
+            operation.start_us = operation.start_us.saturating_sub(generate_delay_us());
+            operation.end_us += generate_delay_us();
+        });
+    }
+    history.with_read(Selector::Latest, version, &text)
+}
+
+#[test]
+fn every_wrong_read_among_overlapping_calls_is_named() {
+    let mut failures = Vec::new();
+    for seed in 0..10_000 {
+        let history = generate_history(seed);
+        history.assert_violations(&[]);
+        for index in 0..history.0.len() {
+            let mut entries = history.0.clone();
+            let Entry::Operation(operation) = &mut entries[index] else { continue };
+            let (Call::Read { .. }, Outcome::Unnumbered(reply)) =
+                (&operation.call, &mut operation.outcome)
+            else {
+                continue;
+            };
+            reply.data = encode_text("wrong");
+            let description = operation.to_string();
+            let report = check_history(&entries, &CheckOptions::default());
+            let Violation { promise, message } = &report.violations[0];
+            let is_named = message.contains(&description);
+            if !is_named || !matches!(promise, Promise::P2 | Promise::P4) {
+                failures.push((seed, *promise, is_named));
+            }
+        }
+    }
+    assert_eq!(failures, []);
 }
