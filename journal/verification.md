@@ -56,6 +56,7 @@ Other promises reduce to the same calls:
   read at the time of its `open`.
 - A lock holder calls `fstat` and writes at that size. It is recorded as an append, which it is only if the lock
   excludes others.
+- `SEEK_END` is recorded as a stat. A `stat` and the `copy_file_range` after it are recorded as one read.
 - A path that is replaced by renames is recorded as one file, whose n-th content has n bytes.
 
 ### Order between machines
@@ -110,9 +111,19 @@ Only ordinary tests, without a history under faults, cover C and Fortran, the CL
 TLS, the limits, and recovery from the loss of a majority. The other speed figures belong to the benchmarks.
 
 **Does the check detect wrong answers?** `test_interfaces.py` changes one reply, repeats one read late and adds one
-lost write in a real history, for each interface. `crates/faults/planted-bugs.toml` has ten bugs in the interfaces'
-own code. An eleventh was not detected and is off the list: a gateway that resolves the latest version at any
-replica. It answers wrongly only if that replica lags and the gateway has already pinned its version.
+lost write in a real history, for each interface. `crates/faults/planted-bugs.toml` has eleven bugs in the interfaces'
+own code.
+
+One was at first not detected: a gateway that resolves the latest version at any replica. Three other steps of a
+request need a majority and so hid it: the lookup of the path, the record of the mutable URL, and the pin of a new
+version. Each gateway now has a poller that signs a rarely written file by its key, which needs none of them. One
+cut-off of 1.1 s still showed nothing, and four gave 274 violations, so each planted bug now gets three rounds.
+
+`test_one_wrong_read_is_detected[mount]` failed for about 1 of 1,354 mutations. We could not repeat that with 1,053
+mutations of two new histories, nor with 2,000 generated ones whose calls overlap by up to two positions. With
+overlaps of up to six, 107 mutations of 10,000 histories failed the same assertion. The checker rejected every one,
+but described only the state that it eliminated last: 105 were reported as a lost write (P1), and 2 did not name the
+read. It now names each read that has matched no state, and reports P1 only if there is none.
 
 A fix can also disable a check. When the gateway began to ignore unknown query parameters, the range readers' URLs
 were no longer new, which leaves them only 409. Each now has a file of its own, and a planted bug guards that.
@@ -212,4 +223,14 @@ At 20e908e, four nodes were upgraded one by one from 0.1.0 under load, with benc
 28,815 recorded operations had no violation.
 
 **Limit.** A power loss of these virtual machines drops unsynced buffered writes, but keeps `O_DIRECT` writes and
-tears no block. Only the simulator therefore tests the flush of the log and of small pieces, which use `O_DIRECT`.
+tears no block, so it does not test the flush of the log and of small pieces. We therefore gave each node an ext4
+file system on a loop device, and counted the flushes that completed during each of 300 sequential writes.
+
+| Write size | 100 B | 4 KiB | 40 KB | 900 KB | 3 MiB |
+|---|---|---|---|---|---|
+| Fewest flushes, io_uring with `RWF_DSYNC` | 4 | 4 | 6 | 6 | 12 |
+| Fewest flushes, io_uring refused | 5 | 5 | 7 | 9 | 23 |
+
+At least two disks had two flushes in every write, against 6 per second when idle. Without io_uring, strace showed an
+`fdatasync` directly after each of 3,719 `pwritev` calls. `test_disk_flushes.py` repeats the count for io_uring.
+Only the simulator tears blocks.

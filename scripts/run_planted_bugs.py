@@ -80,6 +80,8 @@ def find_violations(interface: str) -> list[str]:
     )
     command = [str(BUILD_DIRECTORY / "piecelog-faults"), "run", "--interfaces", interface]
     command += ["--faults", "kill,cut-off,pause", "--max-fault-duration", "6s", "--rate", "50"]
+    # The cut-off of one round may be too short, or may find its gateways stopped.
+    command += ["--rounds", "3"]
     environment = {**os.environ, "PYTHONPATH": str(PYTHON_DIRECTORY)}
     result = subprocess.run(command, env=environment, capture_output=True, text=True, check=False)
     _, separator, report = result.stdout.partition("\nviolations: ")

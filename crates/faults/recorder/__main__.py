@@ -9,6 +9,7 @@ import sys
 import threading
 import tomllib
 import traceback
+from collections.abc import Callable
 from pathlib import Path
 
 from actor import Actor, SharedFile, Workload
@@ -16,6 +17,7 @@ from history import History, ServerClock, read_monotonic_us
 from http_actor import HttpActor
 from lock_actor import LockActor
 from mount_actor import MountActor
+from poller import poll_latest_version, write_polled_file
 from publisher import run_publisher
 from python_actor import PythonActor
 
@@ -64,9 +66,30 @@ def create_actors(interface: str, workload: Workload, arguments: argparse.Namesp
     if interface == "mount":
         classes = [MountActor] * 4 + [LockActor] * 2
         return [create(workload, arguments.mount, arguments.lease_timeout_us) for create in classes]
+    return [
+        create_http_actor(workload, arguments.gateway, arguments.timeout_seconds) for _ in range(3)
+    ]
+
+
+def create_http_actor(
+    workload: Workload, url_paths: list[Path], timeout_seconds: float
+) -> HttpActor:
     config = tomllib.loads(Path(os.environ["PIECELOG_CONFIG"]).read_text())
-    writers = [PythonActor(workload, arguments.timeout_seconds) for _ in range(3)]
-    return [HttpActor(workload, arguments.gateway, config["token"], writer) for writer in writers]
+    return HttpActor(workload, url_paths, config["token"], PythonActor(workload, timeout_seconds))
+
+
+def start_thread(function: Callable[..., None], *arguments: object) -> None:
+    threading.Thread(target=function, args=arguments, daemon=True).start()
+
+
+def start_pollers(workload: Workload, arguments: argparse.Namespace) -> None:
+    file = SharedFile(f"{workload.directory}/polled", 0, max_offset=100, max_write_bytes=100)
+    with piecelog.connect() as client:
+        client.create(file.path, exist_ok=True)
+    start_thread(write_polled_file, PythonActor(workload, arguments.timeout_seconds), file)
+    for url_path in arguments.gateway:
+        actor = create_http_actor(workload, [url_path], arguments.timeout_seconds)
+        start_thread(poll_latest_version, actor, file)
 
 
 def exit_after_exception(details: threading.ExceptHookArgs) -> None:
@@ -85,10 +108,12 @@ def main() -> None:
     threading.excepthook = exit_after_exception
     for interface in arguments.interfaces:
         actors = create_actors(interface, workload, arguments)
-        if interface != "http":
-            threading.Thread(target=run_publisher, args=[actors[0]], daemon=True).start()
+        if interface == "http":
+            start_pollers(workload, arguments)
+        else:
+            start_thread(run_publisher, actors[0])
         for actor in actors:
-            threading.Thread(target=actor.run_actions, daemon=True).start()
+            start_thread(actor.run_actions)
     print(flush=True)
     sys.stdin.read()
     history.write_entries(sys.stdout)

@@ -51,6 +51,8 @@ class MountActor(Actor):
             self.truncate_file: 3 * write_weight,
             self.copy_range: 3 * write_weight,
             self.read_latest: 14,
+            self.copy_latest: 4,
+            self.seek_to_end: 6,
             self.stat_file: 4,
             self.read_range: 8,
             self.read_snapshot: 3,
@@ -144,6 +146,43 @@ class MountActor(Actor):
                 # A short read is the end of the file, unless the next read reports an error.
                 os.pread(descriptor, 1, offset + len(data))
             operation.set_reply(None, data)
+
+    def copy_latest(self, file: SharedFile) -> None:
+        """Read with `copy_file_range`, which must reflect the version of a preceding `stat`."""
+        offset, length = file.generate_read_range()
+        with (
+            self.open_unlinked_file() as target,
+            self.use_descriptor(file, random.choice([os.O_RDWR, os.O_RDONLY])) as (source, _),
+            self.record_call(file.path, describe_read("latest", offset, length)) as operation,
+        ):
+            os.stat(source if random.random() < 0.5 else self.get_local_path(file.path))
+            try:
+                byte_count = os.copy_file_range(source, target, length, offset, 0)
+            except OSError as error:
+                if error.errno not in (errno.EINVAL, errno.EXDEV):
+                    raise
+                # The file has grown since the `stat`, or the mount has been restarted.
+                operation.set_error("Unavailable", str(error))
+                return
+            operation.mark_end()
+            # This fails if the mount of `source` was killed, and so has missed the `stat`.
+            os.fsync(source)
+            operation.set_reply(None, read_fully(target, 0, byte_count))
+
+    @contextmanager
+    def open_unlinked_file(self) -> Iterator[int]:
+        path = self.get_local_path(self.generate_path())
+        with open_descriptor(path, os.O_CREAT | os.O_RDWR) as descriptor:
+            os.unlink(path)
+            yield descriptor
+
+    def seek_to_end(self, file: SharedFile) -> None:
+        flags = random.choice([os.O_RDWR, os.O_RDONLY, os.O_WRONLY | os.O_APPEND])
+        with (
+            self.use_descriptor(file, flags) as (descriptor, _),
+            self.record_call(file.path, describe_stat("latest")) as operation,
+        ):
+            operation.set_reply(None, size=os.lseek(descriptor, 0, os.SEEK_END))
 
     def stat_file(self, file: SharedFile) -> None:
         selector, version = file.choose_selector()
