@@ -7,10 +7,11 @@ import os
 import random
 import signal
 import subprocess
+import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
+from contextlib import ExitStack, contextmanager
 
 import pytest
 from cluster_fixtures import wait_until
@@ -24,15 +25,22 @@ def read_with_sendfile(descriptor):
         return os.pread(output.fileno(), MIB, 0)
 
 
+@contextmanager
+def allow_refusal():
+    """After EINVAL, programs use `read` instead."""
+    try:
+        yield
+    except OSError as error:
+        assert error.errno == errno.EINVAL
+
+
 def test_sendfile_from_a_writable_descriptor_returns_no_overwritten_bytes(path, file):
     file.truncate(3)
     with path.open("r+b", buffering=0) as stream:
         for data in (b"old", b"new"):
             file.write(0, data)
-            try:
+            with allow_refusal():
                 assert read_with_sendfile(stream.fileno()) == data
-            except OSError as error:
-                assert error.errno == errno.EINVAL
 
 
 def test_reader_without_fstat_gets_the_size_of_its_version(path, file):
@@ -66,10 +74,8 @@ def copy_range(source, path, offset, length):
 
 def test_copy_from_a_writable_descriptor_is_not_truncated_to_an_earlier_size(source, path, file):
     file.write(0, b"new and longer")
-    try:
+    with allow_refusal():
         assert copy_range(source, path, 0, MIB) == b"new and longer"
-    except OSError as error:
-        assert error.errno == errno.EINVAL
     assert copy_range(source, path, 0, MIB) == b"new and longer"
 
 
@@ -144,3 +150,82 @@ def test_seek_is_exact_although_a_larger_size_reaches_the_kernel_late(start_moun
                 threading.Timer(0.002, mount.process.send_signal, [signal.SIGCONT]).start()
             assert generator.choice(streams).seek(0, os.SEEK_END) == size
             observer.result()
+
+
+def load_first_page(descriptor):
+    with mmap.mmap(descriptor, 1, access=mmap.ACCESS_COPY) as mapping:
+        assert mapping[:] == b"o"
+
+
+def test_write_invalidates_a_page_that_was_read_before_a_seek(source, path):
+    os.ftruncate(source, 1)
+    load_first_page(source)
+    assert os.lseek(source, 0, os.SEEK_END) == 1
+    with path.open("r+b") as writer, allow_refusal():
+        os.pwrite(writer.fileno(), b"n", 0)
+        assert read_with_sendfile(source) == b"n"
+
+
+def test_empty_read_invalidates_truncated_pages(source, file):
+    load_first_page(source)
+    file.truncate(0)
+    assert os.pread(source, 1, 0) == b""
+    with allow_refusal():
+        assert read_with_sendfile(source) == b""
+
+
+def test_truncating_open_invalidates_pages(source, path):
+    load_first_page(source)
+    with path.open("wb"), allow_refusal():
+        assert read_with_sendfile(source) == b""
+
+
+def test_copy_reflects_an_append_after_a_page_read_has_lowered_the_size(source, path, file):
+    with mmap.mmap(source, 3, access=mmap.ACCESS_COPY) as mapping:
+        file.truncate(1)
+        assert mapping[:1] == b"o"
+    with path.open("ab", buffering=0) as writer:
+        writer.write(b"n")
+        assert copy_range(source, path, 1, MIB) == b"n"
+
+
+def test_copy_from_a_reopened_descriptor_reflects_a_write(path):
+    with ExitStack() as stack:
+        with path.open("r+b") as first:
+            second = stack.enter_context(open(f"/dev/fd/{first.fileno()}", "r+b"))
+        path.write_bytes(b"new")
+        assert copy_range(second.fileno(), path, 0, MIB) == b"new"
+
+
+def test_copy_reflects_a_stat_while_the_file_shrinks(source, path, file):
+    with ThreadPoolExecutor(1) as executor:
+        for offset in range(100, 3000, 100):
+            file.truncate(offset + 12)
+            truncations = executor.map(file.truncate, range(offset + 11, offset, -1))
+            path.stat()
+            assert copy_range(source, path, offset, 1) == b"\0"
+            list(truncations)
+
+
+def test_mount_exits_if_it_is_killed_while_pages_are_read_and_invalidated(cluster, tmp_path, file):
+    file.write(0, bytes(8 * MIB))
+    script = "import mmap, os, sys; file = os.open(sys.argv[1], os.O_RDWR)\nwhile True: "
+    read_pages = "mmap.mmap(file, 0, access=mmap.ACCESS_COPY)[::4096]"
+    with ExitStack() as stack:
+
+        def start_process(*command):
+            process = stack.enter_context(subprocess.Popen(command, env=cluster.get_environment()))
+            stack.callback(process.kill)
+            return process
+
+        mount = start_process("piecelog", "mount", tmp_path)
+        wait_until(tmp_path.is_mount)
+        programs = [
+            start_process(sys.executable, "-c", script + statement, tmp_path / file.path[1:])
+            for statement in ["os.pwrite(file, b'x', 0)"] + [read_pages] * 3
+        ]
+        stack.callback(subprocess.run, ["umount", "-c", "--force", "--lazy", tmp_path], check=True)
+        time.sleep(1.5)
+        assert all(program.poll() is None for program in programs)
+        mount.kill()
+        assert mount.wait(30) == -signal.SIGKILL
