@@ -1,17 +1,21 @@
 //! Checks that the parts of a restored snapshot agree, as far as later commands assert it.
 
 use std::collections::BTreeMap;
+use std::thread;
 
 use piecelog_proto::limits::MAX_FILE_BYTES;
 use piecelog_proto::{FileId, Version};
 
 use super::{LogState, Timer};
 use crate::MAX_FEATURE_LEVEL;
-use crate::block::Entry;
+use crate::block::{Block, Entry};
 use crate::file::File;
 use crate::index::CopySource;
 use crate::leases::{Liveness, Resource, StoredResult};
 use crate::pieces::SequenceKey;
+
+const MAX_THREAD_COUNT: usize = 8;
+const MIN_BLOCKS_PER_THREAD: usize = 4096;
 
 macro_rules! ensure {
     ($condition:expr, $($message:tt)+) => {
@@ -62,7 +66,7 @@ impl LogState {
                 ensure!(maintenance_ms == Some(deadline_ms), "file {id} has an unknown timer");
             }
         }
-        let (mut holds, mut actual) = (self.count_holds()?, Counts::default());
+        let (mut holds, mut actual) = (self.count_holds()?, self.validate_all_blocks()?);
         for (&id, file) in &self.files {
             self.validate_file(file, holds.remove(&id).unwrap_or_default(), &mut actual)
                 .map_err(|cause| format!("file {id}: {cause}"))?;
@@ -98,6 +102,45 @@ impl LogState {
         Ok(holds)
     }
 
+    /// Uses several threads for a large index, because a restart waits for it.
+    fn validate_all_blocks(&self) -> Result<Counts, String> {
+        let blocks = Vec::from_iter(self.files.iter().flat_map(|(&id, file)| {
+            file.index.blocks.iter_from(0).map(move |(index, block)| (id, index, block.as_ref()))
+        }));
+        let mut chunks =
+            blocks.chunks(blocks.len().div_ceil(MAX_THREAD_COUNT).max(MIN_BLOCKS_PER_THREAD));
+        let first_chunk = chunks.next().unwrap_or_default();
+        thread::scope(|scope| {
+            let threads =
+                Vec::from_iter(chunks.map(|chunk| scope.spawn(|| self.validate_blocks(chunk))));
+            let mut total = self.validate_blocks(first_chunk)?;
+            for thread in threads {
+                let counts = thread.join().expect("validation does not panic")?;
+                total.block_count += counts.block_count;
+                total.entry_count += counts.entry_count;
+                total.reference_digest =
+                    total.reference_digest.wrapping_add(counts.reference_digest);
+            }
+            Ok(total)
+        })
+    }
+
+    fn validate_blocks(&self, blocks: &[(FileId, u64, &Block)]) -> Result<Counts, String> {
+        let (now_ms, block_bytes) = (self.context.clock.now_ms, self.context.options.block_bytes);
+        let mut counts = Counts::default();
+        for &(id, index, block) in blocks {
+            let is_valid = index <= MAX_FILE_BYTES / u64::from(block_bytes)
+                && block.last_version.0 < self.files[&id].versions.infos.get_indexes().end
+                && block.last_write_ms <= now_ms
+                && block.has_valid_entries(block_bytes, |entry| counts.add_entry(entry))
+                && block.has_valid_visible_bytes();
+            ensure!(is_valid, "file {id}: block {index} is malformed");
+            counts.block_count += 1;
+            counts.entry_count += block.count_entries() as u64;
+        }
+        Ok(counts)
+    }
+
     fn validate_file(
         &self,
         file: &File,
@@ -111,16 +154,6 @@ impl LogState {
         let (latest, max_index) =
             (file.versions.get_latest(), MAX_FILE_BYTES / u64::from(block_bytes));
         counts.version_count += latest.0 - file.versions.get_floor().0 + 1;
-        for (index, block) in file.index.blocks.iter_from(0) {
-            let is_valid = index <= max_index
-                && block.last_version <= latest
-                && block.last_write_ms <= now_ms
-                && block.has_valid_entries(block_bytes, |entry| counts.add_entry(entry))
-                && block.has_valid_visible_bytes();
-            ensure!(is_valid, "block {index} is malformed");
-            counts.block_count += 1;
-            counts.entry_count += block.count_entries() as u64;
-        }
         for copy in &file.index.pending_copies {
             let is_valid = copy.get_record_from(0).iter().all(|(index, entry)| {
                 if file.index.get_last_version(*index) < copy.version {

@@ -73,3 +73,11 @@ fn a_modified_snapshot_is_rejected_or_causes_no_panic() {
     }
     assert!(failures.is_empty(), "{} flipped bits caused panics: {failures:?}", failures.len());
 }
+
+#[test]
+fn a_snapshot_that_several_threads_validate_is_accepted() {
+    let mut harness = Harness::new(HistoryOptions { block_bytes: 64, ..HistoryOptions::default() });
+    (0..10_000).for_each(|index| _ = harness.write_range(index * 64, 100));
+    let snapshot: Vec<u8> = harness.state.create_snapshot().flatten().collect();
+    assert!(restore_and_replay(&snapshot, &[]));
+}
