@@ -28,16 +28,15 @@ impl<S: StateMachine> Driver<S> {
         }
         let mut ready = self.node.ready();
         ready.read_states().iter().for_each(|read_state| self.confirm_read_barrier(read_state));
-        // A leader replicates while it writes. It sends first, because a follower's write ends later.
-        self.send_messages(ready.take_messages());
         self.store_ready(&mut ready);
 
-        // A heartbeat response promises nothing durable.
+        // A leader replicates while it writes. A heartbeat response promises nothing durable.
+        let mut messages = ready.take_messages();
         let mut dependent_messages = ready.take_persisted_messages();
         let is_independent = |message: &mut Message| {
             self.pending_writes.is_empty() || message.msg_type == MessageType::MsgHeartbeatResponse
         };
-        let messages = dependent_messages.extract_if(.., is_independent).collect();
+        messages.extend(dependent_messages.extract_if(.., is_independent));
 
         let ready_number = ready.number();
         self.node.advance_append_async(ready);
