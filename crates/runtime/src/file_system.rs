@@ -75,12 +75,6 @@ pub trait File: Send + Sync {
         Ok(())
     }
 
-    /// Like [`File::load_ranges`], but the first read of a large range may bypass the page cache.
-    /// Its bytes are then returned.
-    async fn load_or_read_range(&self, offset: u64, length: usize) -> io::Result<Option<Bytes>> {
-        self.load_ranges(&[(offset, length)]).await.map(|()| None)
-    }
-
     /// Makes reads through this handle fetch only the requested ranges, within `limit`.
     fn set_read_limit(&self, _limit: &DiskReadLimit) {}
 

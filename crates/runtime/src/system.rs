@@ -1,8 +1,6 @@
 //! The platform of a real process: Tokio and the operating system.
 #![expect(clippy::disallowed_methods, reason = "this module implements the injected interfaces")]
 
-mod direct_io;
-mod direct_read;
 mod direct_write;
 mod executor;
 pub(crate) mod file_read;

@@ -148,11 +148,10 @@ impl PieceStore {
 
     async fn open_fragment(&self, fragment: Fragment) -> Result<OpenedFragment> {
         if let Some(read) = self.locate_fragment(fragment)?
-            && let Some((checksums, source)) = open_span(&self.catalog, read).await
+            && let Some((checksums, range)) = open_span(&self.catalog, read).await
         {
-            let status =
-                FragmentStatus::Unverified { length: source.count_bytes() as u32, checksums };
-            return Ok((status, Some(source)));
+            let status = FragmentStatus::Unverified { length: range.length as u32, checksums };
+            return Ok((status, Some(DataSource::File(range))));
         }
         let mut results = attach_buffers(self.read_fragments(&[fragment]).await?);
         Ok(results.next().expect("each fragment has a status"))

@@ -4,6 +4,7 @@
 //! the write and the cache flush by itself, and wakes only the thread that takes the result.
 
 use std::os::fd::AsRawFd;
+use std::os::unix::fs::OpenOptionsExt;
 use std::sync::Arc;
 use std::time::Duration;
 use std::{fs, io};
@@ -11,13 +12,13 @@ use std::{fs, io};
 use bytes::{Buf, Bytes};
 use io_uring::{IoUring, opcode, types};
 use parking_lot::Mutex;
+use rustix::fs::OFlags;
 use rustix::io::ReadWriteFlags;
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 use tokio::sync::{OnceCell, oneshot};
 
-use super::direct_io::{BLOCK_BYTES, allocate_aligned_buffer, reopen_direct};
-
+const BLOCK_BYTES: usize = 4096;
 /// The data is copied on the calling thread, which a larger write would occupy for too long.
 const MAX_WRITE_BYTES: usize = 1 << 20;
 /// Each segment writer has one write in flight, so this suffices for hundreds of disks.
@@ -49,7 +50,7 @@ impl DirectWriter {
         }
         let open_file = async || {
             let file = file.clone();
-            tokio::task::spawn_blocking(move || reopen_and_lock(&file)).await.ok()?.ok()
+            tokio::task::spawn_blocking(move || reopen_direct(&file)).await.ok()?.ok()
         };
         let Some(file) = self.direct_file.get_or_init(open_file).await else { return Ok(false) };
         match self.ring.write_buffers(file, offset, buffers).await {
@@ -83,7 +84,7 @@ impl WriteRing {
         Ok((ring.clone(), ring.complete_writes()))
     }
 
-    /// Durably writes `buffers` to a file from [`reopen_and_lock`]. `offset` and their total length
+    /// Durably writes `buffers` to a file from [`reopen_direct`]. `offset` and their total length
     /// must be multiples of [`BLOCK_BYTES`].
     async fn write_buffers(
         &self,
@@ -150,15 +151,19 @@ impl WriteRing {
 /// Opens `file` again with `O_DIRECT`, and locks it.
 ///
 /// A write can outlive a killed process. It keeps the file open, so the lock ends only after it.
-fn reopen_and_lock(file: &fs::File) -> io::Result<Arc<fs::File>> {
-    let file = reopen_direct(file)?;
+fn reopen_direct(file: &fs::File) -> io::Result<Arc<fs::File>> {
+    let path = format!("/proc/self/fd/{}", file.as_raw_fd());
+    let flags = OFlags::DIRECT.bits() as i32;
+    let file = fs::OpenOptions::new().write(true).custom_flags(flags).open(path)?;
     file.try_lock()?;
     Ok(Arc::new(file))
 }
 
 fn copy_to_aligned_buffer(buffers: &[Bytes]) -> Bytes {
-    let mut copy = allocate_aligned_buffer(buffers.iter().map(Bytes::len).sum());
-    let start = copy.len();
+    let length: usize = buffers.iter().map(Bytes::len).sum();
+    let mut copy = Vec::<u8>::with_capacity(length + BLOCK_BYTES);
+    let start = copy.as_ptr().align_offset(BLOCK_BYTES);
+    copy.resize(start, 0);
     buffers.iter().for_each(|buffer| copy.extend_from_slice(buffer));
     Bytes::from(copy).slice(start..)
 }

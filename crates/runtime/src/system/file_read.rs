@@ -40,7 +40,7 @@ impl DiskReadLimit {
     }
 }
 
-pub(super) async fn acquire_permit<'a>(
+async fn acquire_permit<'a>(
     limit: Option<&'a DiskReadLimit>,
     ranges: &[(u64, usize)],
 ) -> Option<SemaphorePermit<'a>> {
@@ -87,7 +87,7 @@ pub(super) async fn load_ranges(
     limit: Option<&DiskReadLimit>,
     ranges: &[(u64, usize)],
 ) -> io::Result<()> {
-    if are_ranges_cached(file, ranges) {
+    if list_probe_offsets(ranges).all(|offset| read_cached_bytes(file, offset, &mut [0])) {
         return Ok(());
     }
     let _permit = acquire_permit(limit, ranges).await;
@@ -100,15 +100,11 @@ pub(super) async fn load_ranges(
     .await
 }
 
-pub(super) fn are_ranges_cached(file: &fs::File, ranges: &[(u64, usize)]) -> bool {
-    list_probe_offsets(ranges).all(|offset| read_cached_bytes(file, offset, &mut [0]))
-}
-
 pub(super) fn disable_readahead(file: &fs::File) {
     let _ = fadvise(file, 0, None, Advice::Random);
 }
 
-pub(super) async fn run_read<T: Send + 'static>(
+async fn run_read<T: Send + 'static>(
     read: impl FnOnce() -> io::Result<T> + Send + 'static,
 ) -> io::Result<T> {
     let permit = READ_PERMITS.acquire().await.expect("the semaphore is never closed");

@@ -11,7 +11,6 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use rustix::io::retry_on_intr;
 
-use super::direct_read::DirectReader;
 use super::direct_write::{DirectWriter, WriteRing};
 use super::file_read::{self, DiskReadLimit};
 use crate::{DiskSpace, File, FileMetadata, FileSystem, OpenMode};
@@ -47,7 +46,6 @@ impl FileSystem for LocalFileSystem {
         let file = run_on_path(path, move |path| options.open(path)).await?;
         Ok(Arc::new(LocalFile {
             file: Arc::new(file),
-            direct_reader: DirectReader::default(),
             direct_writer: self.ring.clone().map(DirectWriter::new),
             read_limit: OnceLock::new(),
         }))
@@ -107,7 +105,6 @@ fn sync_path(path: &Path) -> io::Result<()> {
 
 struct LocalFile {
     file: Arc<fs::File>,
-    direct_reader: DirectReader,
     direct_writer: Option<DirectWriter>,
     read_limit: OnceLock<DiskReadLimit>,
 }
@@ -130,16 +127,6 @@ impl File for LocalFile {
 
     async fn load_ranges(&self, ranges: &[(u64, usize)]) -> io::Result<()> {
         file_read::load_ranges(&self.file, self.read_limit.get(), ranges).await
-    }
-
-    async fn load_or_read_range(&self, offset: u64, length: usize) -> io::Result<Option<Bytes>> {
-        if file_read::are_ranges_cached(&self.file, &[(offset, length)]) {
-            return Ok(None);
-        }
-        match self.direct_reader.try_read(&self.file, self.read_limit.get(), offset, length).await {
-            None => self.load_ranges(&[(offset, length)]).await.map(|()| None),
-            data => Ok(data),
-        }
     }
 
     fn set_read_limit(&self, limit: &DiskReadLimit) {
