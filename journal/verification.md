@@ -116,8 +116,8 @@ own code.
 
 One was at first not detected: a gateway that resolves the latest version at any replica. Three other steps of a
 request need a majority and so hid it: the lookup of the path, the record of the mutable URL, and the pin of a new
-version. Each gateway now has a poller that signs a rarely written file by its key, which needs none of them. One
-cut-off of 1.1 s still showed nothing, and four gave 274 violations, so each planted bug now gets three rounds.
+version. Each gateway now has a poller that signs a rarely written file by its key, which needs none of them. Four
+cut-offs gave 274 violations. A single one can find its gateways stopped, so each planted bug now gets three rounds.
 
 `test_one_wrong_read_is_detected[mount]` failed for about 1 of 1,354 mutations. We could not repeat that with 1,053
 mutations of two new histories, nor with 2,000 generated ones whose calls overlap by up to two positions. With
