@@ -53,6 +53,14 @@ The cached scan was limited by its one client thread, which spent 28% in `memmov
 4 MiB windows ahead of the consumer. Assembling 256 KiB on demand keeps the copy in the CPU's cache,
 and gave 81% against 62% and 73% in two runs before.
 
+### Fewer requests per image
+
+Overwrites above 4 KiB split an image into about 15 fetches. Bridging gaps of up to 16 KiB in a piece that
+is mostly needed gave cold, skewed scans of 32 and 45%, against 40 and 46% in alternating runs, and was
+dropped. The small pieces are the cost, and the node already [loads their segments whole](read-path.md#cold-reads).
+The measurement evicts those every 0.5 s, so one scan loads them repeatedly. Evicting every 3 s gave 70%
+against 47%, but there some scans of both files were partly cached.
+
 ## Ranking
 
 The score is the fetch cost saved, weighted by the square root of recent reads, or else the space
@@ -104,6 +112,30 @@ both, in three alternating runs on 32 idle cores:
 A later repetition, with a faster write path, gave ratios of 0.86 to 1.52. Writing images in steps
 [did not help](write-path.md).
 
+Whole runs on a shared machine varied more than the designs did. A temporary build therefore switched
+designs every 0.7 s within one run, and traced each write and background step. Compaction overlapped 59%
+of the slowest 1% of the headline writes, but only 13% of all. Cleaning, and creating, sealing and recycling
+segments, stood out far less. Each cell is the p99 in ms of the median period, and of all its periods:
+
+| | Small writes, uniform | Small writes, skewed | Headline, skewed |
+|---|---|---|---|
+| No compaction | 6.3, 7.0 | 6.0, 7.2 | 5.2, 7.0 |
+| Three copies at once | 11.5, 12.7 | 8.2, 11.6 | 6.9, 8.6 |
+| One copy at a time | 8.9, 9.3 | 9.3, 11.4 | 6.2, 6.8 |
+| `sync_file_range` in steps of 128 KiB, then one fdatasync | 9.6, 13.8 | 9.9, 11.3 | 6.0, 6.9 |
+| Both (chosen) | 7.8, 8.3 | 6.5, 8.9 | 5.7, 6.5 |
+
+- Only in the last column did the designs write equally many images. With small writes, "both" wrote a half to two thirds as
+  many as the second row, and in the middle column, "one copy" 1.8 times as many.
+- Reclamation ran once a second, and a round with 40,000 pieces lasted up to 110 ms. Pauses within a round
+  gave 8.1, 9.3 against 10.0, 14.6 by themselves, but would limit its rate. Rounds now become more frequent
+  until each has about 1,024 pieces, and last up to 8 ms. The last two columns include that.
+- Deleting a surplus segment file takes about 10 ms on ext4 with `discard`, and overlapped 3 to 39% of the
+  slowest writes. Keeping files for 60 s instead of 10 cut the deletions from 1 to 0.3 a second, but exceeded
+  the space bound of the store's test, and was dropped.
+- An `image_lifetime` of 30 s instead of 10 cut the bytes written per small user byte from 3.5 to 2.4, and the
+  peak space from 4.5 to 3.9. It raised the fragments per MiB from 159 to 254, and was dropped.
+
 The closed loop of `fragment` alternates between 15,000 and 80,000 writes/s, with a period of 40 s. The
 first guess was feedback through the cleaner, but that wrote only 0.15 bytes per user byte. Four fio
 jobs that write 1 MiB and fdatasync, over 28 GB, alternate between 420 and 1,560 MiB/s with a similar
@@ -122,3 +154,21 @@ The first version still kept 11.6 MB for a 4 MiB file in the test. Blocks that w
 before the file became idle looked finished and never got the older image. The leader then remembered
 them, but a new leader did not, and only 8,192 fit. It now asks the index whether writes are still
 visible at the older version.
+
+Four 256 MiB files with the default history size stay at 1.37 times their retained bytes. Uniform writes of
+one file size change 63% of its bytes, so a file stores its image, 0.63 for the older image, and 1 for the
+writes: 2.63 for 2 retained, plus garbage. Only replacing the visible parts of the retained writes by
+references to the image would remove that. It needs a new replicated command, saves at most the history
+size per file for a day, and was not built.
+
+## Pins and tags
+
+A pinned version of 134 MB kept 201 to 246 MB, because it kept whole pieces. With images at the held version,
+it keeps 134 MB. The state machine already accepted those, so only the scheduler and the worker changed.
+
+- Only runs that no other hold and no contiguous version sees count as the gain. An image for each of a
+  thousand tags that share their pieces would multiply the space.
+- The image shares nothing with the latest one, unlike an idle file's older image. A hold outlives many
+  images of the latest version, and would keep one of them whole.
+- The task is the existing message, whose `base_version` is below the oldest contiguous version. A worker of
+  an earlier release writes both images, which is correct too.

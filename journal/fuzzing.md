@@ -27,5 +27,11 @@ on a snapshot that was well-formed but contradicted itself. Validating every inv
 would duplicate the state machine, so the target now stops after parsing.
 
 Loading later gained `validate_snapshot`. Its test flips every bit of a small snapshot and replays
-commands. One assertion remains reachable: an entry's `visible_bytes` below what later entries leave
-visible. Checking that would repeat the overlap analysis of the whole index at each start.
+commands. One assertion remained reachable: an entry's `visible_bytes` below what later entries leave
+visible. Saturating the subtraction would archive a visible entry, and so return wrong bytes. Loading now
+recomputes the visible bytes of each block with at most 65,536 rows. Validation after `index_benchmark
+--file-size 20GB --write-size 4KiB --commit-count 5000000 --retention-seconds 6`, on a shared machine:
+
+| Without the check | Replay into the owner map | Sweep over sorted rows | The sweep, with blocks on several threads (chosen) |
+|---|---|---|---|
+| 0.18 to 0.21 s | 1.4 and 1.6 s | 0.60 s | 0.17 s |

@@ -19,6 +19,11 @@ The first tests on the simulated disk found two bugs that tests on real files ha
 The cluster simulator found that the capacity was frozen at startup, so a grown file system gave no
 space. Fuzzing found a panic on piece lengths that exceed their batch.
 
+One unreadable sector in an unsealed segment kept a node from starting. Recovery now repeats a failed read
+block by block, and uses zeros for a block that fails three times. Those zeros could look like a torn tail, so
+the segment also counts as having lost pieces, or Raft entries. Counting the whole segment as lost would
+be shorter, but a transient error or a loose cable would then discard intact copies.
+
 ## Index
 
 One B-tree per lease and storage group gives ordered listings and has no rehash pauses.
@@ -44,6 +49,11 @@ footer entries at a time gave the rest. Three alternating runs with 20 million p
 
 Both rows use the node's allocator, with huge pages. The first table used glibc's, which probably
 explains most of its slower deletes.
+
+Deletes take up to twice as long beside 20 million pieces as beside 1 million, whose index is only 30 MB.
+"Prefetch the index entries of a batch of deletes" loaded the chunks of 256 pieces in separate passes. In four
+pairs of runs, 1,000 deletes took 0.9 to 1.2 ms against 1.1 to 1.5 ms beside 1 million, and 1.6 to 2.3 ms against
+2.0 to 2.3 ms beside 20 million. The ratio did not improve, so "Remove the prefetch of deletes" removed it.
 
 Two overflow writers per disk take puts once 512 KiB are queued, because one writer cannot copy and
 fsync at the same time. Their gain has not been measured by itself.
