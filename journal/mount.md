@@ -99,7 +99,8 @@ waits only for the descriptors of its own process, and three alternating runs sh
 
 An update makes the kernel ignore the attributes of a concurrent `getattr`, and `lseek` then uses the
 size that it has: `SEEK_END` returned 1,048,576 for a file truncated to 28 bytes. The mount therefore
-sets the exact size with another update before it answers an `lseek`.
+sets the exact size with another update before it answers an `lseek`. Conversely, a concurrent write made
+the kernel ignore 170 of 400 updates, so each is repeated until `AT_STATX_DONT_SYNC` shows it.
 
 ## Directories
 

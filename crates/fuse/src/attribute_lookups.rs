@@ -7,14 +7,14 @@ use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 use std::{io, thread};
 
 use fuser::asynchronous::EntryResponse;
 use fuser::{FileAttr, Generation, INodeNo};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use rustix::fs::{Mode, OFlags, open};
+use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 use tokio::task::spawn_blocking;
 
 use crate::attributes::{VersionStatus, build_attributes};
@@ -24,6 +24,7 @@ use crate::session::close_thread_descriptors;
 
 /// It is not UTF-8, so no file has it.
 const RESERVED_NAME: &[u8] = b"\xff";
+const MAX_ATTEMPT_COUNT: usize = 1000;
 
 pub(crate) type Update = (INodeNo, VersionStatus);
 
@@ -51,12 +52,29 @@ impl AttributeLookups {
     fn look_up_nodes(&self, updates: Vec<Update>) -> io::Result<()> {
         close_thread_descriptors()?;
         let thread_id = rustix::thread::gettid().as_raw_pid() as u32;
-        for update in updates {
+        let result = updates.into_iter().try_for_each(|update| {
             self.pending_updates.lock().insert(thread_id, update);
-            // The lookup fails if the node has been closed meanwhile.
-            let _ = open(&self.path, OFlags::PATH, Mode::empty());
-        }
+            self.look_up_until_applied(update.1)
+        });
         self.pending_updates.lock().remove(&thread_id);
+        result
+    }
+
+    /// The kernel ignores the response if a write through the node has completed since the request.
+    fn look_up_until_applied(&self, status: VersionStatus) -> io::Result<()> {
+        let (flags, mask) = (AtFlags::STATX_DONT_SYNC, StatxFlags::SIZE | StatxFlags::MTIME);
+        for _ in 0..MAX_ATTEMPT_COUNT {
+            let cached = match statx(CWD, &self.path, flags, mask) {
+                // The node has been closed meanwhile.
+                Err(rustix::io::Errno::BADF) => return Ok(()),
+                result => result?,
+            };
+            let time = Duration::new(cached.stx_mtime.tv_sec as u64, cached.stx_mtime.tv_nsec);
+            if time == status.compute_unique_time() && cached.stx_size >= status.size {
+                return Ok(());
+            }
+        }
+        tracing::debug!("the kernel ignores attributes while it truncates the node");
         Ok(())
     }
 
@@ -67,10 +85,12 @@ impl AttributeLookups {
 
 impl Mount {
     pub(crate) fn build_update_entry(&self, (number, status): Update) -> Result<EntryResponse> {
-        let attributes = build_attributes(self.nodes.lock().repeat_lookup(number)?, status);
-        // The kernel drops the pages if the time differs, but commit times are whole milliseconds.
-        let mtime = attributes.mtime + Duration::from_nanos(status.version.0 % 999_999 + 1);
-        let attributes = FileAttr { ino: number, mtime, ..attributes };
+        let node = self.nodes.lock().repeat_lookup(number)?.clone();
+        // A write through the node may have extended it since the update began.
+        let size = self.kernel_cache.find_size(node.get_file_key()?, number).unwrap_or(status.size);
+        // The kernel drops the pages if the time differs.
+        let mtime = SystemTime::UNIX_EPOCH + status.compute_unique_time();
+        let attributes = FileAttr { ino: number, size, mtime, ..build_attributes(&node, status) };
         Ok(EntryResponse::new(Duration::ZERO, Duration::ZERO, attributes, Generation(0)))
     }
 }

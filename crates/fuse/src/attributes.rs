@@ -34,6 +34,14 @@ pub(crate) struct VersionStatus {
     commit_unix_ms: u64,
 }
 
+impl VersionStatus {
+    /// Returns the commit time since the epoch, with a fraction of a millisecond that names the version.
+    pub(crate) fn compute_unique_time(self) -> Duration {
+        Duration::from_millis(self.commit_unix_ms)
+            + Duration::from_nanos(self.version.0 % 999_999 + 1)
+    }
+}
+
 impl From<FileStatus> for VersionStatus {
     fn from(status: FileStatus) -> Self {
         Self { version: status.version, size: status.size, commit_unix_ms: status.modified_unix_ms }

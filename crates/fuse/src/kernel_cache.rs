@@ -89,6 +89,10 @@ impl KernelCache {
         }
     }
 
+    pub(crate) fn find_size(&self, key: FileKey, number: INodeNo) -> Option<u64> {
+        self.find_file(key)?.nodes.lock().get(&number).map(|node| node.status.size)
+    }
+
     /// Records that the kernel extends the node `number` to `end` by itself.
     pub(crate) fn record_write(&self, key: FileKey, number: INodeNo, end: u64) {
         self.modify_node(key, number, |node| node.status.size = node.status.size.max(end));

@@ -91,7 +91,7 @@ impl NodeTable {
     }
 
     pub(crate) fn repeat_lookup(&mut self, number: INodeNo) -> Result<&Node> {
-        let (node, lookup_count) = self.nodes.get_mut(&number).ok_or(Errno::ENOENT)?;
+        let (node, lookup_count) = self.nodes.get_mut(&number).ok_or(Errno::EBADF)?;
         *lookup_count += 1;
         Ok(node)
     }

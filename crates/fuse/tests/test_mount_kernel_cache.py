@@ -229,3 +229,16 @@ def test_mount_exits_if_it_is_killed_while_pages_are_read_and_invalidated(cluste
         assert all(program.poll() is None for program in programs)
         mount.kill()
         assert mount.wait(30) == -signal.SIGKILL
+
+
+def test_copy_reflects_an_append_while_other_threads_write_through_the_source(source, path):
+    def write_until_closed():
+        while not writer.closed:
+            os.pwrite(source, b"x", 0)
+
+    with ThreadPoolExecutor(6) as executor, path.open("ab", buffering=0) as writer:
+        futures = [executor.submit(write_until_closed) for _ in range(6)]
+        for offset in range(3, 100):
+            writer.write(b"a")
+            assert copy_range(source, path, offset, 1) == b"a"
+    assert not any(future.exception() for future in futures)
