@@ -142,7 +142,6 @@ fn assign_rows(
 }
 
 /// Returns a bit for each 64th of the block that the bounds of `entry` touch.
-#[inline]
 fn compute_regions(entry: &Entry, block_bytes: u32) -> u64 {
     let shift = block_bytes.ilog2().saturating_sub(6);
     let (first, last) = (entry.start >> shift, (entry.get_end() - 1) >> shift);
