@@ -31,3 +31,25 @@ task that applies a group's commands, about 2.5 µs each. No function takes more
 
 "Keep the results of a lease in a sorted deque" gave 378,000 to 433,000/s against 345,000 to 406,000 in three
 alternating runs. It was reverted, because one removal takes linear time in a lease with many pins.
+
+## The applier
+
+Timers showed the leader's applier busy for 97% of the time, 5% of it spawning the tasks that respond. The flat
+profile hid two groups of cache misses: on the written block and the ends of its entries, and in the B-tree of
+results. Commits per second of `commit --processes 8 --depth 256 --duration 4s`, in alternating runs on a shared
+machine without link-time optimization:
+
+| Change | Without | With |
+|---|---|---|
+| Results in a sliding window with a slot per sequence; old ones move to a tree | 370,000, 378,000 | 396,000, 444,000 |
+| Prefetching the blocks of 32 commands, and then their entries | 396,000, 444,000 | 453,000, 461,000 |
+| The applier spawns one task per entry, which spawns the others | 461,000, 472,000 | 479,000, 491,000 |
+| All three, on an idle machine with link-time optimization | 382,000, 391,000, 397,000 | 450,000, 461,000, 485,000 |
+| Reverted: "Decode commands in parallel with the applier" | 386,000, 421,000, 437,000 | 387,000, 419,000, 444,000 |
+
+- Decoding is about 8% of the applier's time. Reading the decoded commands from another core's cache probably
+  costs as much.
+- A sorted deque of at most 1,024 results came before the window. `memmove` then led the profile, presumably
+  because clients settle their requests out of order.
+- The first row also stored aligned offsets in the owner map without their low bits, to avoid cache conflicts.
+  The map's share of the profile did not fall, and that was removed. Overlap analysis remains a quarter of the time.

@@ -36,8 +36,8 @@ In three alternating runs of the release and the final code:
 
 - A segment can be recycled while its pages are in a socket. A mismatch in the client is therefore not taken
   for corruption; the client asks the same node for a verified copy.
-- BBR arms a pacing timer for each 64 KiB, which is expensive in a VM. The product leaves the choice of the
-  algorithm to the operator. Under Reno, `SO_RCVLOWAT` gains nothing (253 µs without it).
+- BBR arms a pacing timer for each 64 KiB, which is expensive in a VM. Connections within one machine
+  therefore select Reno. Between machines, the choice remains the operator's. Under Reno, `SO_RCVLOWAT` gains nothing (253 µs without it).
 - One client is limited by one thread per connection on each side. Yielding after every 256 KiB, and after
   every response in a client with several threads, made `get` 12% slower than the release. Both were reduced.
 
@@ -55,3 +55,18 @@ gave 50 to 54%. It cannot help a file whose small pieces are spread over many mo
 
 Replica choice for large fragments still follows load, so a repeated scan needs several passes until all
 three caches hold the file. A fixed replica per piece would send all readers of a hot piece to one node.
+
+### Direct reads
+
+Eight C threads read 1 MiB blocks at 1,750 to 2,200 MiB/s through the page cache, at 1,600 to 1,700 with
+`O_DIRECT` into single pages, and at 3,600 to 4,900 into huge pages. "Read large uncached fragments directly
+the first time" used that, and cached a fragment on its second read. In three alternating runs on an idle
+machine, a cold scan made 2,653 to 2,792 MiB/s against 2,426 to 2,437, far less than the probe suggested. Why is
+not known. Six consecutive `get` commands of an evicted 1 GiB file showed the cost, in MiB/s on a shared machine:
+
+| | 1 | 2 | 3 | 4 | 5 | 6 |
+|---|---|---|---|---|---|---|
+| Buffered (kept) | 1,602, 1,933 | 2,321, 2,375 | 2,369, 2,485 | 2,511, 2,556 | 2,473, 2,612 | 2,597, 2,755 |
+| Direct | 2,055, 2,000 | 2,131, 1,828 | 2,319, 1,531 | 2,375, 1,930 | 2,348, 2,467 | 2,416, 2,440 |
+
+It was reverted, because several readers usually scan one version, and a slow reader would hold copies again.

@@ -35,3 +35,9 @@ effect on throughput was not measured.
 Even without any thread handoff inside a node, the write took more than 1.2 ms, which suggested that the
 target needs fewer steps in sequence. That was wrong too: the remaining wakeups were in the kernel, and
 `write-path.md` removes them.
+
+A trace of a later write of 0.78 ms showed that the leader spent 45 µs submitting its own log write before it
+sent the entry. "Send an entry to the followers before writing it" changed the order, and was reverted: three
+alternating runs on an idle machine gave 0.81 to 0.85 ms, against 0.77 to 0.89 ms. About 0.5 ms of the traced
+write passed between the submission and the completion of the two durable writes that it waited for. The block
+layer runs one flush at a time, so the second node's flush waited for the first node's in both stages.

@@ -80,6 +80,42 @@ alternating runs gave 48,600 to 51,200/s before all changes and 49,900 to 53,300
 Compaction was suspected of causing the tail of `small`. Without it the rate rises by 3 to 9%, and the p99
 stays the same.
 
+## Overlapping batches
+
+Each batch waits for the previous one, so overlapping them was expected to save a third of the latency.
+"Prototype overlapping batches in the log and the piece store" has the variants. Three rounds of
+`small --duration 4s --warmup 1s` on an idle machine:
+
+| Variant | Writes/s | p99, ms | Mean upload and commit, ms |
+|---|---|---|---|
+| None (kept) | 47,288, 52,732, 53,153 | 10.1 to 11.7 | 2.75, 2.34 |
+| Four log writes and eight entries in flight | 51,039, 51,974, 55,605 | 9.9 to 11.5 | 2.84, 2.06 |
+| Another task answers a batch of pieces while the next is written | 49,787, 51,687, 58,665 | 9.2 to 11.0 | 2.57, 2.34 |
+| That, and the next batch is copied and written back during the fdatasync | 46,601, 47,234, 52,737 | 10.1 to 11.6 | 2.99, 2.27 |
+| All of these | 47,487, 47,626, 48,310 | 11.2 to 11.6 | 3.25, 2.14 |
+
+What one stage gains, the other loses, because both wait for one device. The remaining figures are from a
+shared machine. A trace showed 10,400 requests a second: 1,800 large writes, 2,700 small ones, 2,200 writes of
+metadata and 3,600 flushes. A batch of pieces spent 0.08 ms reaching its thread, 0.3 ms in `pwritev`, 1.2 to
+1.7 ms in fdatasync, 0.1 ms returning and 0.2 ms answering. Three C threads that only write and fdatasync their
+own files show the limit, in MiB/s over three runs:
+
+| | New, preallocated files | Written files |
+|---|---|---|
+| 92 KiB, buffered | 467 to 523 | 879 to 967 |
+| 372 KiB, buffered | 984 to 1,089 | 1,582 to 1,743 |
+| 372 KiB, `O_DIRECT` from huge pages | 1,104 to 1,170 | 1,786 to 2,022 |
+
+`small` writes 760 MiB/s to new files in batches of 324 KiB on average, beside three logs. Ten times Ceph's
+rate would need 1,200 MiB/s before compaction.
+
+- One flush for a node's log and pieces was not built. Linux documents only `syncfs` for several files, which
+  also waits for all unrelated data. The block layer already merged 4,500 syncs a second into 3,600 flushes.
+- Admitting a put took 1.3% of the executors' time, so its lock was left as it is.
+- Waking a worker after 30 µs instead of 150 µs gave 47,000 and 60,900/s, and polling beside running tasks as well
+  48,700 and 54,800/s, against 51,200 and 54,000/s.
+- On a tmpfs, `small` made 90,600/s at a p99 of 11 ms (one run), so a faster disk alone would not suffice.
+
 ## Effects of the virtual machine
 
 - The host supplies memory on first use, at about 4.6 ms per MB. While the page cache grows into such
