@@ -41,7 +41,8 @@ because that was more than a client's equal share.
 
 A write passes through about a dozen tasks, and in one FIFO run queue each waited for a turn of every scan.
 Two classes with equal CPU shares took the write p99 beside 32 scans from 69 to 14 ms on nodes of one core,
-and the scans from 3,161 to 2,740 MiB/s. On nodes of two cores, 0.1.0 had 103 and 123 ms.
+and the scans from 3,161 to 2,740 MiB/s. On nodes of two cores, 0.1.0 had 103 and 123 ms. `stalls.md` says
+why short tasks now get only a quarter.
 
 A cold scan puts its whole prefetch into the disk's queue, ahead of every fdatasync. With three nodes on one
 disk, write p99 beside a cold scan of a fragmented file was 144 ms without a limit, 140 ms with 6 MiB per node
