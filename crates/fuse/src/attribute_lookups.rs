@@ -24,7 +24,7 @@ use crate::session::close_thread_descriptors;
 
 /// It is not UTF-8, so no file has it.
 const RESERVED_NAME: &[u8] = b"\xff";
-const MAX_ATTEMPT_COUNT: usize = 1000;
+const MAX_ATTEMPT_COUNT: usize = 16;
 
 pub(crate) type Update = (INodeNo, VersionStatus);
 
@@ -74,8 +74,14 @@ impl AttributeLookups {
                 return Ok(());
             }
         }
-        tracing::debug!("the kernel ignores attributes while it truncates the node");
+        tracing::debug!(
+            "the kernel ignores attributes during a truncation of the node or a copy to it"
+        );
         Ok(())
+    }
+
+    pub(crate) fn is_updating(&self, number: INodeNo) -> bool {
+        self.pending_updates.lock().values().any(|update| update.0 == number)
     }
 
     pub(crate) fn find_update(&self, thread_id: u32) -> Option<Update> {

@@ -126,6 +126,7 @@ impl Mount {
         }
         if let Some(size) = changes.size {
             self.truncate_file(&node, handle, size).await?;
+            self.kernel_cache.record_write(node.get_file_key()?, number, size).await;
         }
         let mode = changes.mode.map(|mode| mode.bits());
         // A truncation sets the time by itself.

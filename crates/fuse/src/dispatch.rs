@@ -243,7 +243,7 @@ impl AsyncFilesystem for Dispatcher {
         };
         open_file.get_writer().ok_or(Errno::EBADF)?.write_part(&file, part).await?;
         let (cache, end) = (&self.0.kernel_cache, offset + u64::from(length));
-        cache.record_write(file.key(), number, end);
+        cache.record_write(file.key(), number, end).await;
         if !self.0.options.batch_writes {
             cache.refresh_process(&open_file, if is_append { u64::MAX } else { end }).await;
         }
@@ -256,7 +256,7 @@ impl AsyncFilesystem for Dispatcher {
         _: INodeNo,
         source: FileHandle,
         source_offset: u64,
-        _: INodeNo,
+        target_number: INodeNo,
         target: FileHandle,
         target_offset: u64,
         length: u64,
@@ -264,7 +264,14 @@ impl AsyncFilesystem for Dispatcher {
     ) -> Result<u64> {
         let (source, target) = (self.0.files.get_item(source)?, self.0.files.get_item(target)?);
         let range = ByteRange::new(source_offset, source_offset.saturating_add(length));
-        self.0.copy_range(context.pid(), &source, range, &target, target_offset).await
+        let byte_count =
+            self.0.copy_range(context.pid(), &source, range, &target, target_offset).await?;
+        if byte_count > 0 {
+            let (cache, end) = (&self.0.kernel_cache, target_offset + byte_count);
+            cache.record_write(target.file.key(), target_number, end).await;
+            cache.refresh_process(&target, end).await;
+        }
+        Ok(byte_count)
     }
 
     async fn fsync(

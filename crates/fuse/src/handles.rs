@@ -253,7 +253,6 @@ impl Mount {
         }
         if byte_count > 0 {
             version.commit().await?;
-            self.kernel_cache.refresh_process(target, offset + byte_count).await;
         }
         Ok(byte_count)
     }

@@ -94,8 +94,14 @@ impl KernelCache {
     }
 
     /// Records that the kernel extends the node `number` to `end` by itself.
-    pub(crate) fn record_write(&self, key: FileKey, number: INodeNo, end: u64) {
+    pub(crate) async fn record_write(&self, key: FileKey, number: INodeNo, end: u64) {
         self.modify_node(key, number, |node| node.status.size = node.status.size.max(end));
+        // Writes from several threads would otherwise defeat every attempt of an update.
+        if self.lookups.is_updating(number)
+            && let Some(cached) = self.find_file(key)
+        {
+            drop(cached.update_lock.lock().await);
+        }
     }
 
     /// Must precede each read into the page cache.

@@ -76,7 +76,9 @@ def test_copy_from_a_writable_descriptor_is_not_truncated_to_an_earlier_size(sou
     file.write(0, b"new and longer")
     with allow_refusal():
         assert copy_range(source, path, 0, MIB) == b"new and longer"
-    assert copy_range(source, path, 0, MIB) == b"new and longer"
+    with path.with_name("parts").open("wb") as target:
+        assert [os.copy_file_range(source, target.fileno(), size) for size in (2, MIB)] == [2, 12]
+    assert path.with_name("parts").read_bytes() == b"new and longer"
 
 
 @pytest.mark.parametrize(
