@@ -96,7 +96,8 @@ in series 4. They compare only within a series.
 
 Series 2 refuted the guess that background tasks took the half of the long class. Probably short tasks that
 run early make the batches smaller. The price of a quarter is a write p99 of 9.6 and 13.5 ms beside 32 scans,
-against 8.9 ms with equal shares and 28 ms with an eighth (single runs).
+against 8.9 ms with equal shares and 28 ms with an eighth (single runs). The peak rate of headline sizes stayed
+(10,700 to 12,500 writes/s against 10,200 to 12,500), and `measure_overload.py` kept 101 and 105% of its peaks.
 
 ## A cut link between two leaders
 
