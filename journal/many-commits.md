@@ -47,6 +47,8 @@ machine without link-time optimization:
 | All three, on an idle machine with link-time optimization | 382,000, 391,000, 397,000 | 450,000, 461,000, 485,000 |
 | Reverted: "Decode commands in parallel with the applier" | 386,000, 421,000, 437,000 | 387,000, 419,000, 444,000 |
 
+- Beside etcd, the ratio was 10.5 on a shared machine. Three rounds on a host with much stolen CPU time gave
+  460,000 against 59,000, 274,000 against 30,000, and 352,000 against 26,000.
 - Decoding is about 8% of the applier's time. Reading the decoded commands from another core's cache probably
   costs as much.
 - A sorted deque of at most 1,024 results came before the window. `memmove` then led the profile, presumably

@@ -37,7 +37,9 @@ In three alternating runs of the release and the final code:
 - A segment can be recycled while its pages are in a socket. A mismatch in the client is therefore not taken
   for corruption; the client asks the same node for a verified copy.
 - BBR arms a pacing timer for each 64 KiB, which is expensive in a VM. Connections within one machine
-  therefore select Reno. Between machines, the choice remains the operator's. Under Reno, `SO_RCVLOWAT` gains nothing (253 µs without it).
+  therefore select Reno: 239 to 287 against 411 to 495 µs per MiB in three alternating runs. Ceph took 707 µs
+  with Reno. Between machines, the choice remains the operator's.
+  Under Reno, `SO_RCVLOWAT` gains nothing (253 µs without it).
 - One client is limited by one thread per connection on each side. Yielding after every 256 KiB, and after
   every response in a client with several threads, made `get` 12% slower than the release. Both were reduced.
 
