@@ -61,6 +61,11 @@ dropped. The small pieces are the cost, and the node already [loads their segmen
 The measurement evicts those every 0.5 s, so one scan loads them repeatedly. Evicting every 3 s gave 70%
 against 47%, but there some scans of both files were partly cached.
 
+The 512 MiB file understates the problem. A 2 GiB file after 10 million writes, with 20,000 writes/s continuing
+and 143 fragments per MiB, gave 189 against 951 MB/s in one run, or 20%. That is below the 36% that single
+requests would permit. Reloading whole segments after each eviction, or the disk's concurrent writes, may
+explain it; neither was tested.
+
 ## Ranking
 
 The score is the fetch cost saved, weighted by the square root of recent reads, or else the space
