@@ -151,7 +151,7 @@ class MountActor(Actor):
         """Read with `copy_file_range`, which must reflect the version of a preceding `stat`."""
         offset, length = file.generate_read_range()
         with (
-            self.open_unlinked_file() as target,
+            self.open_temporary_file() as target,
             self.use_descriptor(file, random.choice([os.O_RDWR, os.O_RDONLY])) as (source, _),
             self.record_call(file.path, describe_read("latest", offset, length)) as operation,
         ):
@@ -170,11 +170,12 @@ class MountActor(Actor):
             operation.set_reply(None, read_fully(target, 0, byte_count))
 
     @contextmanager
-    def open_unlinked_file(self) -> Iterator[int]:
+    def open_temporary_file(self) -> Iterator[int]:
+        """Keep its path while it is open: a paused mount loses an unlinked file, with `ENOENT`."""
         path = self.get_local_path(self.generate_path())
         with open_descriptor(path, os.O_CREAT | os.O_RDWR) as descriptor:
-            os.unlink(path)
             yield descriptor
+        os.unlink(path)
 
     def seek_to_end(self, file: SharedFile) -> None:
         flags = random.choice([os.O_RDWR, os.O_RDONLY, os.O_WRONLY | os.O_APPEND])
