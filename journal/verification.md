@@ -98,17 +98,20 @@ history of that interface is checked against the promise while nodes fail.
 | A system call of any size is one version | Mount | M, up to 8 MiB and 600 buffers |
 | A read-only open is one version, with `fstat` and `mmap`; `NAME@SELECTOR` and `NAME@` | Mount | M |
 | `fcntl` locks and `flock` exclude other machines, and an expired holder cannot write | Mount | M |
-| An unlinked file stays usable | Mount | M |
+| An unlinked file stays usable | Mount | M, for one lease timeout |
+| `SEEK_END`, and `copy_file_range` after a `stat`, are current | Mount | M |
 | Immutable and signed URLs last, at any gateway; ranges, `ETag` and 304 are right | Gateway | H |
 | A range reader of a mutable URL never gets a second version | Gateway | H |
 | A majority serves writes, and redundancy returns by itself | Guarantees, repair | The fault runner's probes, `status` and `fsck` |
 | Compaction and cleaning change no version; full disks lose nothing | Compaction | All four |
 | Dead pieces are reclaimed | Repair | The simulator |
-| A failed storage node or leader delays writes by under 100 ms or 1 s | README | `piecelog-faults stall` |
+| Nodes can be upgraded one by one under load | Operations | All four, in the upgrades below |
+| A failed storage node or leader delays writes by about 100 ms or under 1 s | README | `piecelog-faults stall` |
 
 Only ordinary tests, without a history under faults, cover C and Fortran, the CLI's exit codes, `fork`,
-`--batch-writes`, tag patterns with several matches, directory renames, the order of lock waits, tokens and
-TLS, the limits, and recovery from the loss of a majority. The other speed figures belong to the benchmarks.
+`--batch-writes`, `sendfile` and `splice`, tag patterns with several matches, directory renames, the order of lock
+waits, the removal of abandoned temporary files, tokens and TLS, the limits, and recovery from the loss of a
+majority. The other speed figures belong to the benchmarks.
 
 **Does the check detect wrong answers?** `test_interfaces.py` changes one reply, repeats one read late and adds one
 lost write in a real history, for each interface. `crates/faults/planted-bugs.toml` has eleven bugs in the interfaces'
@@ -234,3 +237,39 @@ file system on a loop device, and counted the flushes that completed during each
 At least two disks had two flushes in every write, against 6 per second when idle. Without io_uring, strace showed an
 `fdatasync` directly after each of 3,719 `pwritev` calls. `test_disk_flushes.py` repeats the count for io_uring.
 Only the simulator tears blocks.
+
+## An independent check at a5ea885
+
+The separate machines were as above. Their 22 faults were 9 power losses (5 of all servers), 6 partitions (two-way,
+one-way, one link, and a client with a minority), 3 pauses, 2 slow disks, a lossy link and a replaced machine. The
+runs on one machine ran several at a time, and the last three had only the stated cores for all of their processes.
+
+| Run | Faults | Operations: Rust, Python, mount, HTTP | Unknown writes | Reads verified; not verified | Violations |
+|---|---|---|---|---|---|
+| Separate machines, 8 min | 22 | 222,384; 107,825; 36,978; 75,769 | 676 | 157,534; 0 | 0 |
+| Upgrade from a0bf843 | 11 | 144,822; 64,153; 58,836; 49,622 | 165 | 119,109; 0 | 0, at first 26 |
+| `--nodes 5 --seed 102` | 17 | 148,653; 62,886; 33,902; 36,579 | 300 | 101,620; 0 | 0, at first 1 |
+| `--nodes 4 --disk-size 1GiB --seed 103` | 19 | 227,352; 98,204; 54,940; 60,717 | 348 | 159,833; 0 | 0 |
+| `--seed 104` | 16 | 106,137; 45,906; 21,516; 28,279 | 257 | 72,237; 0 | 0, at first 1 |
+| Cut-offs, seed 101 | 24 | 132,627; 58,358; 36,047; 21,600 | 359 | 86,222; 0 | 0, at first 1 |
+| Cut-offs, seed 105, 1 core | 15 | 24,280; 9,999; 2,913; 6,271 | 1,002 | 12,324; 57 | 0, at first 1 |
+| Cut-offs of up to 40 s, seed 106, 2 cores | 12 | 79,245; 36,239; 12,117; 16,407 | 492 | 45,552; 0 | 0 |
+| Cut-offs and cut links, 5 nodes, seed 107, 1 core | 16 | 25,862; 11,429; 5,050; 7,020 | 2,457 | 11,889; 294 | 0 |
+
+Seed 107 and the first run of seed 105 each had two undecided versions. `fsck` was clean after each run without a
+violation. The benchmarks had no mismatch, and errors only on full disks. The simulator passed 3,000 seeds from 9,100,000.
+
+**The single violations were a defect of the recorder.** A read through the mount got `ENOENT` for a file that existed,
+each time after the mount was paused for longer than the lease timeout. The recorder copied the range into an unlinked
+file, which the cluster had deleted meanwhile, and attributed the error to the source. With 100 times the weight for copies
+and ten times as many pauses, a run had 4 violations, and every such error came from a call on that target. With a target
+that keeps its path, it had none, and the recorder still found 7 wrong reads through a mount of a0bf843.
+
+**The upgrade's violations were those of the old mount,** whose `copy_file_range` stops at a cached size. A run that
+marked the copies had 53 violations, and none after we removed the old mounts' 1,997 copies from its history. In the listed
+run, old mounts made no copies. In both mixed states, each of the three nodes was killed and one was wiped, so that each
+release caught up from the other. Benchmarks of both releases ran throughout; their longest write took 309 ms.
+
+**Not explained.** An earlier run on an overloaded machine had aborted about 30 s into a cut-off of the root leader, which
+matches the timeout of the runner's write probe. It did not recur in 34 such cut-offs of up to 37 s, 16 of them on one
+or two cores.
