@@ -20,6 +20,9 @@ const SMALL_PIECE_BYTES: u32 = 16 << 10;
 /// the cost if the rest is not needed.
 const BYTES_PER_READ: u64 = 48 << 10;
 const INTERVAL: Duration = Duration::from_millis(500);
+/// A segment that is needed again within this time did not stay in the page cache, so another load
+/// would mostly be wasted.
+const MIN_RELOAD_INTERVAL: Duration = Duration::from_secs(30);
 const LOAD_STEP_BYTES: usize = 2 << 20;
 
 #[derive(Default)]
@@ -30,6 +33,7 @@ struct ReadCounts {
     start_time: Option<Instant>,
     /// The reads of small pieces since `start_time`, by segment sequence.
     by_segment: FxHashMap<u64, u64>,
+    load_times: FxHashMap<u64, Instant>,
 }
 
 impl Readahead {
@@ -52,14 +56,20 @@ async fn load_segment(file: Arc<dyn File>, length: u64) -> io::Result<()> {
 }
 
 impl ReadCounts {
-    /// Returns whether these reads make the count reach `threshold`.
+    /// Returns whether these reads make the count reach `threshold`, unless the segment was just loaded.
     fn add_reads(&mut self, sequence: u64, read_count: u64, threshold: u64) -> bool {
         if self.start_time.is_none_or(|time| time.elapsed() >= INTERVAL) {
-            *self = Self { start_time: Some(Instant::now()), ..Self::default() };
+            self.start_time = Some(Instant::now());
+            self.by_segment.clear();
+            self.load_times.retain(|_, time| time.elapsed() < MIN_RELOAD_INTERVAL);
         }
         let count = self.by_segment.entry(sequence).or_default();
         *count += read_count;
-        (threshold..threshold + read_count).contains(count) && threshold > 0
+        let is_due = (1..=*count).contains(&threshold) && !self.load_times.contains_key(&sequence);
+        if is_due {
+            self.load_times.insert(sequence, Instant::now());
+        }
+        is_due
     }
 }
 
@@ -68,10 +78,12 @@ mod tests {
     use super::*;
 
     #[tokio::test(start_paused = true)]
-    async fn only_frequent_reads_load_a_segment_and_only_once_per_interval() {
-        for (pause, expected_load_count) in [(Duration::ZERO, 1), (INTERVAL / 2, 0)] {
+    async fn only_frequent_reads_load_a_segment_and_only_once_per_reload_interval() {
+        for (pause, expected_load_count) in
+            [(Duration::ZERO, 1), (INTERVAL / 10, 2), (INTERVAL / 2, 0)]
+        {
             let (mut counts, mut load_count) = (ReadCounts::default(), 0);
-            for _ in 0..20 {
+            for _ in 0..1000 {
                 load_count += u32::from(counts.add_reads(1, 3, 10));
                 tokio::time::advance(pause).await;
             }
