@@ -130,6 +130,8 @@ segments, stood out far less. Each cell is the p99 in ms of the median period, a
 | `sync_file_range` in steps of 128 KiB, then one fdatasync | 9.6, 13.8 | 9.9, 11.3 | 6.0, 6.9 |
 | Both (chosen) | 7.8, 8.3 | 6.5, 8.9 | 5.7, 6.5 |
 
+- On an idle machine, the four ratios of on to off fell from 1.20, 1.38, 1.28 and 1.42 to 1.02, 0.91, 1.12 and 1.16
+  (medians of three alternating runs). A suspected loss in the cached scan was noise: 77 to 79%, against 66 to 94% before.
 - Only in the last column did the designs write equally many images. With small writes, "both" wrote a half to two thirds as
   many as the second row, and in the middle column, "one copy" 1.8 times as many.
 - Reclamation ran once a second, and a round with 40,000 pieces lasted up to 110 ms. Pauses within a round
