@@ -63,8 +63,9 @@ against 47%, but there some scans of both files were partly cached.
 
 The 512 MiB file understates the problem. A 2 GiB file after 10 million writes, with 20,000 writes/s continuing
 and 143 fragments per MiB, gave 189 against 951 MB/s in one run, or 20%. That is below the 36% that single
-requests would permit. Reloading whole segments after each eviction, or the disk's concurrent writes, may
-explain it; neither was tested.
+requests would permit. The cause was reloading whole segments after each eviction. After one million
+writes, a limit of one load per segment in 30 s gave 29, 27 and 36%, against 22, 22 and 20% in alternating runs.
+No loading at all gave 32% in one run. The limit left the 512 MiB file at 44%, against 43%.
 
 ## Ranking
 
@@ -179,3 +180,10 @@ it keeps 134 MB. The state machine already accepted those, so only the scheduler
   images of the latest version, and would keep one of them whole.
 - The task is the existing message, whose `base_version` is below the oldest contiguous version. A worker of
   an earlier release writes both images, which is correct too.
+
+## Sixty minutes
+
+A first pair of runs, of commit a0bf843 on 4-core VMs, was 70% busy and lost up to 10% of its CPU time to the
+host. Write p99 moved between 9 and 65 ms without a trend, so the reported runs have 8 cores and record the
+stolen time. Between those commits, the device's writes per user byte rose from 1.99 and 2.00 to 2.07 and 2.09.
+The cause was not isolated. One guess is that faster nodes make smaller batches, which need more padding.

@@ -273,3 +273,12 @@ release caught up from the other. Benchmarks of both releases ran throughout; th
 **Not explained.** An earlier run on an overloaded machine had aborted about 30 s into a cut-off of the root leader, which
 matches the timeout of the runner's write probe. It did not recur in 34 such cut-offs of up to 37 s, 16 of them on one
 or two cores.
+
+## Repetition at a22d4b0
+
+No violation in 876,864 operations on separate machines (22 faults, 9 of them power losses), in 364,214 on one
+machine, or in 500 simulation seeds. Twelve reads could not be verified.
+
+The recorder's change in 45c7273 was checked separately: after a pause beyond the lease timeout, the unlinked
+target gave `ENOENT` in 3 of 3 trials, while the source was correct. Those violations had also exposed a promise
+that was too broad, since the manual kept an unlinked file usable without that limit.
