@@ -27,3 +27,22 @@ A table of token hashes would make a node ask the root about every unknown token
 then load the root, and a wrong token would get no clear answer while the root is down. Signed tokens
 need no lookup, and only revocations travel in the cluster map. The cost is that the node token,
 which signs them, cannot change without invalidating all of them.
+
+## Preconditions
+
+The mount compared a directory's ID in the permission check, and then named the operation by path. With 24
+threads in a mount that was stopped while another client replaced their directory, `unlink` and `rmdir`
+removed entries of the new directory, `mkdir` added some, and `fchmod` changed its files.
+
+| Option | Consequence |
+|---|---|
+| The leader checks under a lock, and logs the old command | No new format. Not exact: another leader may link a new file, in a later command |
+| Name entries by `(directory ID, name)` | Calls in a renamed directory would succeed. It needs an index from IDs to parents, and a second form of every change. The mount would still have to validate the kernel's cached paths |
+| **Preconditions on the existing requests** | Chosen. One check serves changes, lookups and each page of a listing |
+
+The intent of a creation keeps its preconditions, because the path is linked later. A retry must find that
+intent before it checks them: otherwise it reports `Conflict`, the directory moves back, and the file
+appears after all. The mode is part of the creation, so no second change can reach another entry.
+
+`RecordServedVersion` counts a host that is down as upgraded, so an old binary may return to a log that it
+cannot decode. Preconditions use a replicated feature level instead, like the log groups.

@@ -5,11 +5,12 @@ use std::time::Duration;
 
 use piecelog_proto::log::{FileStatus, VersionSelector};
 use piecelog_proto::namespace::{
-    ChangeNamespace, Entry, EntryKind, GetNamespaceRevision, Inode, ListDirectory, LookupInode,
-    LookupPath, NamespaceChange,
+    ChangeNamespace, ChangeNamespaceIf, ChangeOptions, DirectoryPage, Entry, EntryKind,
+    GetNamespaceRevision, Inode, ListDirectory, ListDirectoryIf, LookupInode, LookupInodeIf,
+    LookupPath, NamespaceChange, Precondition,
 };
 use piecelog_proto::path::StorePath;
-use piecelog_proto::{ErrorKind, FileKey, GroupId, Result, format_error};
+use piecelog_proto::{ErrorKind, FileKey, GroupId, Request, Result, format_error};
 use piecelog_rpc::{ClusterAccess, ClusterRouter, ConnectionPool, PoolOptions};
 use piecelog_runtime::Environment;
 use tokio::time::Instant;
@@ -146,19 +147,18 @@ impl Client {
 
     /// Returns the entries of a directory, ordered by name.
     pub async fn list(&self, path: &str) -> Result<Vec<DirectoryEntry>> {
-        let mut request = ListDirectory { path: StorePath::parse(path)?, start_after: None };
-        let mut entries = Vec::new();
-        loop {
-            let page = self.session.query_group(GroupId::ROOT, &request).await?;
-            request.start_after = page.entries.last().map(|(name, _)| name.clone());
-            let page_entries = page.entries.into_iter();
-            entries.extend(
-                page_entries.map(|(name, entry)| DirectoryEntry { name, kind: entry.kind }),
-            );
-            if !page.has_more {
-                return Ok(entries);
-            }
-        }
+        self.list_pages(path, |request| request).await
+    }
+
+    /// Like [`Self::list`], with every page from a state in which `precondition` holds.
+    pub async fn list_if(
+        &self,
+        path: &str,
+        precondition: Precondition,
+    ) -> Result<Vec<DirectoryEntry>> {
+        let build_request =
+            |request| ListDirectoryIf { request, precondition: precondition.clone() };
+        self.list_pages(path, build_request).await
     }
 
     /// Moves a file or directory. An existing target gives `AlreadyExists` unless `replace` is set.
@@ -180,13 +180,16 @@ impl Client {
 
     /// Applies `change` at most once, and returns the entry that it created, moved or removed.
     pub async fn change_namespace(&self, change: NamespaceChange) -> Result<Entry> {
-        let (router, environment) = (self.router(), &self.session.environment);
-        let deadline = self.session.compute_deadline();
-        let known_revision =
-            router.call_group(GroupId::ROOT, &GetNamespaceRevision, deadline).await?;
-        let [high, low] = [(); 2].map(|()| u128::from(environment.generate_random()));
-        let request = ChangeNamespace { request_id: high << 64 | low, known_revision, change };
-        router.call_group(GroupId::ROOT, &request, deadline).await.map_err(classify_failed_change)
+        self.send_change(change, |request| request).await
+    }
+
+    /// Like [`Self::change_namespace`], atomically with the checks of `options.preconditions`.
+    pub async fn change_namespace_if(
+        &self,
+        change: NamespaceChange,
+        options: ChangeOptions,
+    ) -> Result<Entry> {
+        self.send_change(change, |request| ChangeNamespaceIf { request, options }).await
     }
 
     /// Like [`Self::lookup`], but also returns the mode and the modification time.
@@ -199,6 +202,48 @@ impl Client {
     pub async fn lookup_inode(&self, path: &str) -> Result<Inode> {
         let request = LookupInode { path: StorePath::parse(path)? };
         self.session.query_group(GroupId::ROOT, &request).await
+    }
+
+    /// Like [`Self::lookup_inode`], in a state in which `precondition` holds.
+    pub async fn lookup_inode_if(&self, path: &str, precondition: Precondition) -> Result<Inode> {
+        let request = LookupInodeIf { path: StorePath::parse(path)?, precondition };
+        self.session.query_group(GroupId::ROOT, &request).await
+    }
+
+    async fn list_pages<R: Request<Response = DirectoryPage>>(
+        &self,
+        path: &str,
+        build_request: impl Fn(ListDirectory) -> R,
+    ) -> Result<Vec<DirectoryEntry>> {
+        let path = StorePath::parse(path)?;
+        let mut entries = Vec::<DirectoryEntry>::new();
+        loop {
+            let start_after = entries.last().map(|entry| entry.name.clone());
+            let request = build_request(ListDirectory { path: path.clone(), start_after });
+            let page = self.session.query_group(GroupId::ROOT, &request).await?;
+            let page_entries = page.entries.into_iter();
+            entries.extend(
+                page_entries.map(|(name, entry)| DirectoryEntry { name, kind: entry.kind }),
+            );
+            if !page.has_more {
+                return Ok(entries);
+            }
+        }
+    }
+
+    async fn send_change<R: Request<Response = Entry>>(
+        &self,
+        change: NamespaceChange,
+        build_request: impl FnOnce(ChangeNamespace) -> R,
+    ) -> Result<Entry> {
+        let (router, environment) = (self.router(), &self.session.environment);
+        let deadline = self.session.compute_deadline();
+        let known_revision =
+            router.call_group(GroupId::ROOT, &GetNamespaceRevision, deadline).await?;
+        let [high, low] = [(); 2].map(|()| u128::from(environment.generate_random()));
+        let request =
+            build_request(ChangeNamespace { request_id: high << 64 | low, known_revision, change });
+        router.call_group(GroupId::ROOT, &request, deadline).await.map_err(classify_failed_change)
     }
 
     async fn open_path(&self, path: &str, allow_stale: bool) -> Result<File> {

@@ -7,6 +7,8 @@ use std::time::Duration;
 
 use anyhow::Result;
 use piecelog_client::{Bytes, Client, ClientOptions, NewTag, VersionSelector};
+use piecelog_proto::namespace::{ChangeOptions, ExpectedEntry, NamespaceChange, Precondition};
+use piecelog_proto::path::StorePath;
 use piecelog_runtime::{FileSystem, OpenMode};
 use piecelog_server::NodeConfig;
 use piecelog_sim_platform::Disk;
@@ -66,6 +68,14 @@ async fn run_workload(client: &Client, directory: &str) -> Result<()> {
     file.restore(first, true).await?;
     client.rename(&clone_path, &renamed_path, false).await?;
     client.list(directory).await?;
+    let expected = ExpectedEntry::Directory(client.lookup_inode(directory).await?.id);
+    let precondition = Precondition { path: StorePath::parse(directory)?, expected };
+    client.lookup_inode_if(&path, precondition.clone()).await?;
+    client.list_if(directory, precondition.clone()).await?;
+    let change =
+        NamespaceChange::CreateFile { path: StorePath::parse(&clone_path)?, exist_ok: true };
+    let options = ChangeOptions { preconditions: vec![precondition], creation_mode: Some(0o600) };
+    client.change_namespace_if(change, options).await?;
     Ok(client.remove(&renamed_path).await?)
 }
 

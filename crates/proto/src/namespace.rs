@@ -13,12 +13,17 @@ define_methods! {
     204, Reader: HoldFiles => ();
     205, Reader: FindPaths => Vec<Option<StorePath>>;
     206, Reader: LookupInode => Inode;
+    207, Reader: LookupInodeIf => Inode;
+    208, Reader: ListDirectoryIf => DirectoryPage;
+    209, Writer: ChangeNamespaceIf => Entry;
 }
 
 /// The most files in one [`HoldFiles`] request.
 pub const MAX_HELD_FILES: usize = 65_536;
 /// The most files in one [`FindPaths`] request.
 pub const MAX_FIND_FILES: usize = 1024;
+/// The most preconditions in one [`ChangeOptions`].
+pub const MAX_PRECONDITIONS: usize = 4;
 /// The writer of a temporary file holds an `Fcntl` lock on this range, or the root group removes the file.
 /// No `off_t` reaches it, so it conflicts with no lock of a mount.
 pub const WRITER_LOCK_RANGE: ByteRange = ByteRange { start: 1 << 63, end: u64::MAX };
@@ -159,6 +164,54 @@ pub enum NamespaceChange {
         mode: Option<u16>,
         modified: Option<ModificationTime>,
     },
+}
+
+/// What `path` must name at the moment when the root group applies a change or answers a query.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Precondition {
+    pub path: StorePath,
+    pub expected: ExpectedEntry,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ExpectedEntry {
+    /// The directory with this [`Inode::id`]. Another entry, or none, gives `Conflict`.
+    Directory(u64),
+    /// This file. Another entry, or none, gives `Conflict`, except that a file that has been
+    /// removed gives `NotFound` until its history is deleted.
+    File(FileKey),
+    /// A directory gives `IsADirectory`, and no entry `NotFound`.
+    AnyFile,
+    /// A file gives `NotADirectory`, and no entry `NotFound`.
+    AnyDirectory,
+}
+
+/// A [`LookupInode`] with a precondition.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LookupInodeIf {
+    pub path: StorePath,
+    pub precondition: Precondition,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListDirectoryIf {
+    pub request: ListDirectory,
+    pub precondition: Precondition,
+}
+
+/// Unless `options` is the default, it is refused until all hosts of the root group support it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ChangeNamespaceIf {
+    pub request: ChangeNamespace,
+    pub options: ChangeOptions,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ChangeOptions {
+    /// The first one that does not hold determines the error.
+    pub preconditions: Vec<Precondition>,
+    /// Replaces the default mode of the entry that the change creates, but not of its parents.
+    pub creation_mode: Option<u16>,
 }
 
 /// Keeps `files` readable and writable through open handles after their paths are removed.

@@ -9,6 +9,7 @@ mod config;
 mod context;
 mod data_directories;
 mod error;
+mod feature_level;
 mod formation;
 pub mod log;
 mod map_service;

@@ -5,7 +5,6 @@
 //! long polls have a task of their own.
 
 mod commands;
-mod feature_level;
 mod group;
 mod leader;
 mod long_polls;

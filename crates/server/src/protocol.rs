@@ -15,6 +15,7 @@ define_methods! {
     155, Node: FinishVoterChange => ();
     156, Node: AnnounceMember => ();
     157, Node: GetFeatureLevel => u32;
+    158, Node: GetRootFeatureLevel => u32;
 }
 
 /// The state from which the root group starts. It is the same on all nodes and never changes.
@@ -104,3 +105,7 @@ pub(crate) struct FinishVoterChange {
 /// Asks for the highest feature level of log groups that the recipient supports.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct GetFeatureLevel;
+
+/// Like [`GetFeatureLevel`], for the root group.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct GetRootFeatureLevel;

@@ -30,6 +30,8 @@ pub(crate) use self::machine::RootMachine;
 use self::machine::{RootCommand, RootOutput};
 pub(crate) use self::placement::place_initial_groups;
 use crate::NodeContext;
+use crate::feature_level::{FeatureLevels, raise_feature_level};
+use crate::protocol::GetRootFeatureLevel;
 use crate::replicas::run_while_leading;
 
 #[derive(Clone, Debug)]
@@ -90,6 +92,9 @@ impl RootService {
         self.register_path_requests(router);
         self.register_administration(router);
         router.add_async_handler(self, Self::record_served_version);
+        router.add_handler(self, |_, GetRootFeatureLevel, _, responder| {
+            responder.respond(Ok(RootMachine::MAX_LEVEL));
+        });
     }
 
     pub(crate) fn set_replica(&self, replica: Option<Replica<RootMachine>>) {
@@ -110,6 +115,7 @@ impl RootService {
             tokio::join!(
                 Controller::new(service, replica, term).run(),
                 announce_leader(&service.context),
+                raise_feature_level(&service.context, replica, term),
                 intents::drive_intents(&service.context, replica),
                 service.remove_abandoned_files()
             );

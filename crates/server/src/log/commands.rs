@@ -15,6 +15,7 @@ use piecelog_proto::{LeaseId, Request, RpcError, Version, format_error};
 use piecelog_rpc::Responder;
 
 use super::{GroupRoutes, LogGroup};
+use crate::feature_level::require_feature_level;
 
 /// A response type that is the content of certain [`Output`] variants.
 pub(super) trait FromOutput: Sized {
@@ -114,7 +115,7 @@ fn close_lease(group: Arc<LogGroup>, request: CloseLease, responder: Responder<C
 }
 
 fn add_timed_pin(group: Arc<LogGroup>, request: AddTimedPin, responder: Responder<AddTimedPin>) {
-    if let Err(error) = group.require_feature_level(1) {
+    if let Err(error) = require_feature_level(&group.replica, 1) {
         return responder.respond(Err(error));
     }
     group.propose_command(Command::AddTimedPin(request), responder);

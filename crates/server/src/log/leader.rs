@@ -12,6 +12,7 @@ use rustc_hash::FxHashMap;
 use tokio::time::{Instant, sleep};
 
 use super::LogGroup;
+use crate::feature_level::raise_feature_level;
 
 /// How often the leader checks whether the clock must advance.
 const CLOCK_POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -45,7 +46,7 @@ impl LogGroup {
             tokio::select! {
                 biased;
                 _ = changes.wait_for(|current| *current != leadership) => {}
-                _ = join(self.drive_clock(leadership.term), self.raise_feature_level(leadership.term)) => {}
+                _ = join(self.drive_clock(leadership.term), raise_feature_level(&self.context, &self.replica, leadership.term)) => {}
                 () = self.expire_leases(leadership.term) => {}
             }
             *self.leader_state.lock() = None;

@@ -2,10 +2,13 @@
 
 use std::ops::Deref;
 
-use piecelog_history::{Command, HistoryOptions, LogState, Output};
+use piecelog_history::{Command, HistoryOptions, LogState, MAX_FEATURE_LEVEL, Output};
 use piecelog_proto::codec::DecodeError;
 use piecelog_proto::{GroupId, RpcError};
 use piecelog_raft::{SnapshotChunks, StateMachine};
+
+use crate::feature_level::FeatureLevels;
+use crate::protocol::GetFeatureLevel;
 
 pub struct LogMachine(LogState);
 
@@ -20,6 +23,20 @@ impl Deref for LogMachine {
 
     fn deref(&self) -> &LogState {
         &self.0
+    }
+}
+
+impl FeatureLevels for LogMachine {
+    type Query = GetFeatureLevel;
+    const QUERY: GetFeatureLevel = GetFeatureLevel;
+    const MAX_LEVEL: u32 = MAX_FEATURE_LEVEL;
+
+    fn get_level(&self) -> u32 {
+        self.get_feature_level()
+    }
+
+    fn build_raise_command(level: u32) -> Command {
+        Command::RaiseFeatureLevel { level }
     }
 }
 

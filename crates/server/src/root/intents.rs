@@ -65,7 +65,7 @@ async fn execute_intent(
     intent: Intent,
 ) -> Result<(), RpcError> {
     let command = match intent {
-        Intent::Create(creation) => {
+        Intent::Create(creation) | Intent::CreateIf(creation, _) => {
             let result = match create_history(context, file, creation).await {
                 Err(RpcError::Failed(error)) => Err(error),
                 result => Ok(result?),

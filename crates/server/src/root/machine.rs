@@ -16,7 +16,8 @@ use super::membership::{Membership, MembershipCommand};
 use super::namespace::{ChangeProgress, EntryKey, Namespace, NamespaceCommand};
 use super::served_urls::ServedUrls;
 use super::tokens::TokenRegistry;
-use crate::protocol::FoundingRecord;
+use crate::feature_level::FeatureLevels;
+use crate::protocol::{FoundingRecord, GetRootFeatureLevel};
 use crate::storage::apply_storage_commands;
 use crate::token::TokenClaims;
 
@@ -36,6 +37,7 @@ pub(crate) enum RootCommand {
     /// Skips the numbers that commands lost with the majority may have used.
     RecoverFromMinority,
     RecordServedVersion(RecordServedVersion),
+    RaiseFeatureLevel(u32),
 }
 
 #[derive(Debug)]
@@ -55,15 +57,19 @@ pub(crate) struct RootMachine {
     pub(crate) tokens: TokenRegistry,
     #[serde(skip)]
     pub(crate) served_urls: ServedUrls,
+    #[serde(skip)]
+    feature_level: u32,
 }
 
-/// A snapshot is one `State`, followed by the entries of the large maps that it lacks.
+/// A snapshot is one `State`, followed by the fields that it lacks.
 #[derive(Serialize, Deserialize)]
 enum SnapshotChunk {
     State(Box<RootMachine>),
     Inodes(Vec<(EntryKey, Inode)>),
     UrlFilterWords(Vec<(u32, u64)>),
     UrlVersions(Vec<(u128, VersionKey)>),
+    /// Absent at level 0, when a host may be unable to decode it.
+    FeatureLevel(u32),
 }
 
 fn split_map<M: Clone + IntoIterator>(
@@ -85,6 +91,7 @@ impl RootMachine {
             membership: Membership::new(founding.map.clone()),
             tokens: TokenRegistry::new(founding.unix_ms),
             served_urls: ServedUrls::default(),
+            feature_level: 0,
         }
     }
 
@@ -102,6 +109,20 @@ impl RootMachine {
         self.membership.update_map(|map| {
             map.revoked_tokens = self.tokens.list_revoked_ids().collect();
         });
+    }
+}
+
+impl FeatureLevels for RootMachine {
+    type Query = GetRootFeatureLevel;
+    const QUERY: GetRootFeatureLevel = GetRootFeatureLevel;
+    const MAX_LEVEL: u32 = 1;
+
+    fn get_level(&self) -> u32 {
+        self.feature_level
+    }
+
+    fn build_raise_command(level: u32) -> RootCommand {
+        RootCommand::RaiseFeatureLevel(level)
     }
 }
 
@@ -134,6 +155,10 @@ impl StateMachine for RootMachine {
             RootCommand::RecordServedVersion(request) => {
                 RootOutput::OnlyServedVersion(self.served_urls.record_version(&request))
             }
+            RootCommand::RaiseFeatureLevel(level) => {
+                self.feature_level = self.feature_level.max(level);
+                RootOutput::Done
+            }
             RootCommand::RevokeTokens { name } => {
                 self.tokens.revoke_tokens(&name)?;
                 self.publish_revocations();
@@ -145,6 +170,9 @@ impl StateMachine for RootMachine {
     fn create_snapshot(&mut self) -> SnapshotChunks {
         let state = SnapshotChunk::State(Box::new(self.clone()));
         let chunks = std::iter::once(state)
+            .chain(
+                (self.feature_level > 0).then_some(SnapshotChunk::FeatureLevel(self.feature_level)),
+            )
             .chain(split_map(&self.namespace.tree.inodes, SnapshotChunk::Inodes))
             .chain(split_map(&self.served_urls.filter_words, SnapshotChunk::UrlFilterWords))
             .chain(split_map(&self.served_urls.only_versions, SnapshotChunk::UrlVersions));
@@ -157,6 +185,7 @@ impl StateMachine for RootMachine {
             SnapshotChunk::Inodes(inodes) => self.namespace.tree.inodes.extend(inodes),
             SnapshotChunk::UrlFilterWords(words) => self.served_urls.filter_words.extend(words),
             SnapshotChunk::UrlVersions(urls) => self.served_urls.only_versions.extend(urls),
+            SnapshotChunk::FeatureLevel(level) => self.feature_level = level,
         }
         Ok(())
     }
@@ -175,7 +204,7 @@ impl StateMachine for RootMachine {
 
 #[cfg(test)]
 mod tests {
-    use piecelog_proto::namespace::{ChangeNamespace, NamespaceChange};
+    use piecelog_proto::namespace::{ChangeNamespace, ChangeOptions, NamespaceChange};
     use piecelog_proto::path::StorePath;
 
     use super::*;
@@ -194,10 +223,14 @@ mod tests {
                 _ => NamespaceChange::CreateDirectory { path, exist_ok: false },
             };
             let request = ChangeNamespace { request_id: index as u128, known_revision: 0, change };
-            let command = NamespaceCommand::Change { request, unix_ms: 2 };
+            let creation_mode = (index % 20 == 0).then_some(0o700);
+            let options = ChangeOptions { creation_mode, ..Default::default() };
+            let command = NamespaceCommand::ChangeIf { request, options, unix_ms: 2 };
             machine.apply(RootCommand::Namespace(command)).unwrap();
         }
         machine.apply(RootCommand::RecordServedVersion(create_request(1, 1))).unwrap();
+        assert_eq!(machine.create_snapshot().count(), 5);
+        machine.apply(RootCommand::RaiseFeatureLevel(1)).unwrap();
         let (expected, chunks) = (machine.clone(), machine.create_snapshot());
         machine.apply(RootCommand::RevokeTokens { name: "admin".into() }).unwrap();
         let chunks: Vec<_> = chunks.collect();
@@ -205,7 +238,7 @@ mod tests {
         assert_eq!(restored.validate_snapshot(), Err("the root directory is missing".into()));
         chunks[1..].iter().for_each(|chunk| restored.restore_chunk(chunk).unwrap());
         assert_eq!(restored.validate_snapshot(), Ok(()));
-        assert_eq!(chunks.len(), 5);
+        assert_eq!(chunks.len(), 6);
         assert!(restored == expected && restored != machine);
     }
 }

@@ -3,9 +3,11 @@
 //! Creating a file takes two commands. The first allocates the file ID and records an intent. Once
 //! the log group has the history, the second links the path, and only then does the change take
 //! effect. Removing a path records an intent to delete the history. Every path therefore names an
-//! existing history, and every history has a path, a hold or an intent.
+//! existing history, and every history has a path, a hold or an intent. Both commands check the
+//! preconditions of the request.
 
 mod holds;
+mod preconditions;
 mod results;
 #[cfg(test)]
 mod tests;
@@ -15,15 +17,19 @@ use std::collections::BTreeMap;
 
 use imbl::OrdMap;
 use piecelog_proto::cluster::{ClusterMap, QUORUM_COUNT};
-use piecelog_proto::namespace::{ChangeNamespace, Entry, EntryKind, HoldFiles, NamespaceChange};
+use piecelog_proto::namespace::{
+    ChangeNamespace, ChangeOptions, Entry, EntryKind, HoldFiles, NamespaceChange,
+};
 use piecelog_proto::path::StorePath;
-use piecelog_proto::{FileId, FileKey, GroupId, Result, RpcError, Version, format_error};
+use piecelog_proto::{FileId, FileKey, GroupId, Result, RpcError, Version};
 use serde::{Deserialize, Serialize};
 
 use self::holds::Holds;
 use self::results::RecentResults;
 pub(crate) use self::tree::EntryKey;
-use self::tree::{DirectoryTree, describe_existing_path};
+use self::tree::{
+    DirectoryTree, describe_existing_path, describe_unexpected_directory, validate_mode,
+};
 use crate::config::require;
 
 /// A file ID is its log group's ID followed by a counter of this many bits. The IDs of a group are
@@ -49,6 +55,12 @@ pub(crate) enum NamespaceCommand {
     ExpireHolder {
         holder: u64,
     },
+    /// Needs feature level 1.
+    ChangeIf {
+        request: ChangeNamespace,
+        options: ChangeOptions,
+        unix_ms: u64,
+    },
 }
 
 /// How far a [`ChangeNamespace`] request has got.
@@ -73,6 +85,8 @@ pub(crate) enum Intent {
     Delete {
         last_id: FileId,
     },
+    /// A creation whose options are not the default. Needs feature level 1.
+    CreateIf(Creation, ChangeOptions),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -115,7 +129,7 @@ impl Namespace {
     }
 
     pub(crate) fn is_creating(&self, file: FileKey) -> bool {
-        matches!(self.intents.get(&file), Some(Intent::Create(_)))
+        matches!(self.intents.get(&file), Some(Intent::Create(_) | Intent::CreateIf(..)))
     }
 
     pub(crate) fn list_intents(&self, group: GroupId) -> impl Iterator<Item = (&FileKey, &Intent)> {
@@ -134,7 +148,7 @@ impl Namespace {
         }
     }
 
-    /// Only a `Change` has an output.
+    /// Only a `Change` or a `ChangeIf` has an output.
     pub(crate) fn apply(
         &mut self,
         command: NamespaceCommand,
@@ -142,7 +156,10 @@ impl Namespace {
     ) -> Result<Option<ChangeProgress>, RpcError> {
         match command {
             NamespaceCommand::Change { request, unix_ms } => {
-                return self.apply_request(request, map, unix_ms).map(Some);
+                return self.apply_request(request, Default::default(), map, unix_ms).map(Some);
+            }
+            NamespaceCommand::ChangeIf { request, options, unix_ms } => {
+                return self.apply_request(request, options, map, unix_ms).map(Some);
             }
             NamespaceCommand::FinishCreation { file, result, unix_ms } => {
                 self.finish_creation(file, result, unix_ms);
@@ -164,6 +181,7 @@ impl Namespace {
     fn apply_request(
         &mut self,
         request: ChangeNamespace,
+        options: ChangeOptions,
         map: &ClusterMap,
         unix_ms: u64,
     ) -> Result<ChangeProgress, RpcError> {
@@ -171,7 +189,7 @@ impl Namespace {
         if let Some(result) = self.results.find_result(&request)? {
             return Ok(ChangeProgress::Applied { entry: result?, unlinked_file: None });
         }
-        let progress = self.apply_change(request, map, unix_ms);
+        let progress = self.apply_change(request, options, map, unix_ms);
         match &progress {
             Ok(ChangeProgress::Pending { .. }) => {}
             Ok(ChangeProgress::Applied { entry, .. }) => {
@@ -185,21 +203,32 @@ impl Namespace {
     fn apply_change(
         &mut self,
         ChangeNamespace { request_id, change, .. }: ChangeNamespace,
+        options: ChangeOptions,
         map: &ClusterMap,
         unix_ms: u64,
     ) -> Result<ChangeProgress> {
+        // This comes first, because the pending creation may be an earlier attempt of this request,
+        // which must not fail while that attempt can still succeed.
+        if let NamespaceChange::CreateFile { path, .. }
+        | NamespaceChange::CloneFile { target: path, .. } = &change
+            && let Some(&file) = self.pending_paths.get(path)
+        {
+            return Ok(ChangeProgress::Pending { file });
+        }
+        validate_mode(options.creation_mode)?;
+        self.check_preconditions(&options.preconditions)?;
         let (entry, unlinked_entry) = match change {
             NamespaceChange::CreateFile { path, exist_ok } => {
                 let creation = Creation { request_id, path, exist_ok, clone_source: None };
-                return self.begin_creation(creation, map);
+                return self.begin_creation(creation, options, map);
             }
             NamespaceChange::CloneFile { source, version, target: path } => {
                 let clone_source = Some((source, version));
                 let creation = Creation { request_id, path, exist_ok: false, clone_source };
-                return self.begin_creation(creation, map);
+                return self.begin_creation(creation, options, map);
             }
             NamespaceChange::CreateDirectory { path, exist_ok } => {
-                (self.create_directory(&path, exist_ok, unix_ms)?, None)
+                (self.create_directory(&path, exist_ok, options.creation_mode, unix_ms)?, None)
             }
             NamespaceChange::Rename { source, target, replace } => {
                 self.tree.rename_entry(&source, &target, replace, unix_ms)?
@@ -220,10 +249,11 @@ impl Namespace {
         &mut self,
         path: &StorePath,
         exist_ok: bool,
+        mode: Option<u16>,
         unix_ms: u64,
     ) -> Result<Entry> {
         match self.tree.find_entry(path)? {
-            None => Ok(self.tree.create_entry(path, EntryKind::Directory, unix_ms)),
+            None => Ok(self.tree.create_entry(path, EntryKind::Directory, mode, unix_ms)),
             Some(entry) if exist_ok && entry.kind == EntryKind::Directory => Ok(entry),
             Some(_) => Err(describe_existing_path(path)),
         }
@@ -235,17 +265,18 @@ impl Namespace {
         match self.tree.find_entry(path)? {
             Some(_) if !creation.exist_ok => Err(describe_existing_path(path)),
             Some(entry) if entry.kind == EntryKind::Directory => {
-                Err(format_error!(IsADirectory, "{:?} is a directory", path.as_str()))
+                Err(describe_unexpected_directory(path))
             }
             entry => Ok(entry),
         }
     }
 
-    fn begin_creation(&mut self, creation: Creation, map: &ClusterMap) -> Result<ChangeProgress> {
-        // This comes first, because the pending creation may be an earlier attempt of this one.
-        if let Some(&file) = self.pending_paths.get(&creation.path) {
-            return Ok(ChangeProgress::Pending { file });
-        }
+    fn begin_creation(
+        &mut self,
+        creation: Creation,
+        options: ChangeOptions,
+        map: &ClusterMap,
+    ) -> Result<ChangeProgress> {
         if let Some(entry) = self.find_existing_file(&creation)? {
             return Ok(ChangeProgress::Applied { entry, unlinked_file: None });
         }
@@ -256,7 +287,12 @@ impl Namespace {
         require!(map.list_log_groups().any(|id| id == group), "log group {group} does not exist");
         let file = self.allocate_files(group, 1);
         self.pending_paths.insert(creation.path.clone(), file);
-        self.intents.insert(file, Intent::Create(creation));
+        let intent = if options == ChangeOptions::default() {
+            Intent::Create(creation)
+        } else {
+            Intent::CreateIf(creation, options)
+        };
+        self.intents.insert(file, intent);
         Ok(ChangeProgress::Pending { file })
     }
 
@@ -280,9 +316,14 @@ impl Namespace {
     }
 
     fn finish_creation(&mut self, file: FileKey, result: Result<()>, unix_ms: u64) {
-        let Some(Intent::Create(creation)) = self.intents.get(&file).cloned() else { return };
+        let (creation, options) = match self.intents.get(&file).cloned() {
+            Some(Intent::Create(creation)) => (creation, ChangeOptions::default()),
+            Some(Intent::CreateIf(creation, options)) => (creation, options),
+            Some(Intent::Delete { .. }) | None => return,
+        };
         self.pending_paths.remove(&creation.path);
-        // A rename may have taken the path since the creation began.
+        // A rename may have taken the path, or moved a parent, since the creation began.
+        let result = result.and_then(|()| self.check_preconditions(&options.preconditions));
         let result = match result.and_then(|()| self.find_existing_file(&creation)).transpose() {
             Some(result) => {
                 self.delete_files([file]);
@@ -290,7 +331,8 @@ impl Namespace {
             }
             None => {
                 self.intents.remove(&file);
-                Ok(self.tree.create_entry(&creation.path, EntryKind::File(file), unix_ms))
+                let (kind, mode) = (EntryKind::File(file), options.creation_mode);
+                Ok(self.tree.create_entry(&creation.path, kind, mode, unix_ms))
             }
         };
         self.results.record_result(creation.request_id, result);

@@ -4,8 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use piecelog_proto::namespace::{
-    ChangeNamespace, DirectoryPage, Entry, FindPaths, GetNamespaceRevision, HoldFiles, Inode,
-    ListDirectory, LookupInode, LookupPath, MAX_FIND_FILES, MAX_HELD_FILES,
+    ChangeNamespace, ChangeNamespaceIf, ChangeOptions, DirectoryPage, Entry, FindPaths,
+    GetNamespaceRevision, HoldFiles, Inode, ListDirectory, ListDirectoryIf, LookupInode,
+    LookupInodeIf, LookupPath, MAX_FIND_FILES, MAX_HELD_FILES, MAX_PRECONDITIONS, Precondition,
 };
 use piecelog_proto::path::StorePath;
 use piecelog_proto::{FileKey, Result, RpcError};
@@ -15,6 +16,7 @@ use super::RootService;
 use super::machine::{RootCommand, RootOutput};
 use super::namespace::{ChangeProgress, Namespace, NamespaceCommand};
 use crate::config::require;
+use crate::feature_level::require_feature_level;
 
 /// How long one attempt of a request waits for an intent.
 const INTENT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -23,10 +25,17 @@ impl RootService {
     pub(super) fn register_path_requests(self: &Arc<Self>, router: &mut Router) {
         router.add_async_handler(self, Self::look_up_path);
         router.add_async_handler(self, Self::look_up_inode);
-        router.add_async_handler(self, Self::list_directory);
+        router.add_async_handler(self, Self::look_up_inode_if);
+        router.add_async_handler(self, |service, request| service.list_directory(request, None));
+        router.add_async_handler(self, |service, ListDirectoryIf { request, precondition }| {
+            service.list_directory(request, Some(precondition))
+        });
         router.add_async_handler(self, Self::find_paths);
         router.add_async_handler(self, Self::get_revision);
         router.add_async_handler(self, Self::change_namespace);
+        router.add_async_handler(self, |service, request| {
+            service.change_namespace(ChangeNamespaceIf { request, options: Default::default() })
+        });
         router.add_async_handler(self, Self::hold_files);
     }
 
@@ -44,11 +53,27 @@ impl RootService {
         Ok(self.query_latest(|state| state.namespace.tree.get_inode(&request.path)).await??)
     }
 
+    async fn look_up_inode_if(
+        self: Arc<Self>,
+        LookupInodeIf { path, precondition }: LookupInodeIf,
+    ) -> Result<Inode, RpcError> {
+        let query = self.query_latest(|state| {
+            state.namespace.check_precondition(&precondition)?;
+            state.namespace.tree.get_inode(&path)
+        });
+        Ok(query.await??)
+    }
+
     async fn list_directory(
         self: Arc<Self>,
         ListDirectory { path, start_after }: ListDirectory,
+        precondition: Option<Precondition>,
     ) -> Result<DirectoryPage, RpcError> {
-        let tree = self.query_latest(|state| state.namespace.tree.clone()).await?;
+        let query = self.query_latest(|state| {
+            let namespace = &state.namespace;
+            namespace.check_preconditions(precondition.as_slice()).map(|()| namespace.tree.clone())
+        });
+        let tree = query.await??;
         Ok(tree.list_directory(&path, start_after, self.options.max_page_length)?)
     }
 
@@ -72,10 +97,15 @@ impl RootService {
 
     async fn change_namespace(
         self: Arc<Self>,
-        request: ChangeNamespace,
+        ChangeNamespaceIf { request, options }: ChangeNamespaceIf,
     ) -> Result<Entry, RpcError> {
+        let precondition_count = options.preconditions.len();
+        require!(
+            precondition_count <= MAX_PRECONDITIONS,
+            "{precondition_count} preconditions exceed the limit of {MAX_PRECONDITIONS}"
+        );
         loop {
-            match self.propose_change(request.clone()).await? {
+            match self.propose_change(request.clone(), options.clone()).await? {
                 ChangeProgress::Applied { entry, unlinked_file } => {
                     // The change stands in any case. Waiting makes open handles fail from now on.
                     if let Some(file) = unlinked_file {
@@ -98,10 +128,16 @@ impl RootService {
     pub(super) async fn propose_change(
         &self,
         request: ChangeNamespace,
+        options: ChangeOptions,
     ) -> Result<ChangeProgress, RpcError> {
         let unix_ms = self.context.environment.get_unix_ms();
-        let command = RootCommand::Namespace(NamespaceCommand::Change { request, unix_ms });
-        match self.execute_command(command).await? {
+        let command = if options == ChangeOptions::default() {
+            NamespaceCommand::Change { request, unix_ms }
+        } else {
+            require_feature_level(&self.get_leading_replica()?, 1)?;
+            NamespaceCommand::ChangeIf { request, options, unix_ms }
+        };
+        match self.execute_command(RootCommand::Namespace(command)).await? {
             RootOutput::Progress(progress) => Ok(progress),
             output => unreachable!("a namespace change has the output {output:?}"),
         }

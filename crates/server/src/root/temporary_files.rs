@@ -69,6 +69,6 @@ impl RootService {
             known_revision: self.read_namespace(|namespace| namespace.results.get_revision())?,
             change: NamespaceChange::Remove { path },
         };
-        self.propose_change(request).await.map(drop)
+        self.propose_change(request, Default::default()).await.map(drop)
     }
 }

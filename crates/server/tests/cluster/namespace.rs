@@ -5,7 +5,10 @@ use std::time::Duration;
 use futures::future::join_all;
 use piecelog_client::Client;
 use piecelog_proto::log::GetLogStatus;
-use piecelog_proto::namespace::HoldFiles;
+use piecelog_proto::namespace::{
+    ChangeOptions, ExpectedEntry, HoldFiles, MAX_PRECONDITIONS, NamespaceChange, Precondition,
+};
+use piecelog_proto::path::StorePath;
 use piecelog_proto::{ErrorKind, GroupId};
 use tokio::time::{Instant, sleep};
 
@@ -20,6 +23,17 @@ pub async fn wait_for_history_count(cluster: &TestCluster, client: &Client, expe
         (count != Ok(expected)).then(|| format!("the number of histories is {count:?}"))
     })
     .await;
+}
+
+async fn fail_root_leaders(cluster: &mut TestCluster, client: &Client) {
+    for delay_ms in 20..28 {
+        client.lookup("/").await.unwrap();
+        let leader = client.router().get_presumed_leader(GroupId::ROOT).unwrap();
+        let index = (0..3).find(|&index| cluster.get_node_id(index) == leader).unwrap();
+        sleep(Duration::from_millis(delay_ms * 5)).await;
+        cluster.cut_power(index);
+        cluster.start_nodes([index]).await;
+    }
 }
 
 #[test]
@@ -52,20 +66,65 @@ fn changes_apply_exactly_once_while_root_leaders_fail() {
                 }
             }
         };
-        let fail_leaders = async {
-            for delay_ms in 20..28 {
-                client.lookup("/").await.unwrap();
-                let leader = client.router().get_presumed_leader(GroupId::ROOT).unwrap();
-                let index = (0..3).find(|&index| cluster.get_node_id(index) == leader).unwrap();
-                sleep(Duration::from_millis(delay_ms * 5)).await;
-                cluster.cut_power(index);
-                cluster.start_nodes([index]).await;
-            }
-        };
-        tokio::join!(join_all((0..20).map(run_worker)), fail_leaders);
+        tokio::join!(join_all((0..20).map(run_worker)), fail_root_leaders(cluster, client));
         assert_eq!(client.list("/kept").await.unwrap().len(), 300);
         assert_eq!(client.list("/temporary").await.unwrap().len(), 0);
         wait_for_history_count(cluster, client, 301).await;
+    });
+}
+
+#[test]
+fn preconditions_hold_while_root_leaders_fail() {
+    run_cluster(3, async |cluster, client| {
+        let run_worker = async |worker: u64| {
+            let [directory, renamed] = ["run", "previous"].map(|name| format!("/{name}{worker}"));
+            client.create_directory(&directory, false).await.unwrap();
+            let expected =
+                ExpectedEntry::Directory(client.lookup_inode(&directory).await.unwrap().id);
+            let preconditions =
+                vec![Precondition { path: StorePath::parse(&directory).unwrap(), expected }];
+            let options = ChangeOptions { preconditions, creation_mode: Some(0o600) };
+            let create_until_failure = async {
+                let mut file_count = 0;
+                loop {
+                    let path = StorePath::parse(&format!("{directory}/{file_count}")).unwrap();
+                    let change = NamespaceChange::CreateFile { path, exist_ok: false };
+                    match client.change_namespace_if(change, options.clone()).await {
+                        Ok(entry) => assert_eq!(entry.mode, 0o600),
+                        Err(error) => break (file_count, error.kind),
+                    }
+                    file_count += 1;
+                }
+            };
+            let replace_directory = async {
+                sleep(Duration::from_millis(worker * 37)).await;
+                client.rename(&directory, &renamed, false).await.unwrap();
+                client.create_directory(&directory, false).await.unwrap();
+            };
+            let ((file_count, error_kind), ()) =
+                tokio::join!(create_until_failure, replace_directory);
+            assert_eq!(error_kind, ErrorKind::Conflict);
+            assert_eq!(client.list(&directory).await.unwrap(), []);
+            assert_eq!(client.list(&renamed).await.unwrap().len(), file_count);
+            file_count as u64
+        };
+        let (file_counts, ()) =
+            tokio::join!(join_all((0..20).map(run_worker)), fail_root_leaders(cluster, client));
+        wait_for_history_count(cluster, client, file_counts.iter().sum::<u64>() + 1).await;
+    });
+}
+
+#[test]
+fn the_number_of_preconditions_is_limited() {
+    run_cluster(3, async |_, client| {
+        let path = StorePath::parse("/sentinel").unwrap();
+        let precondition = Precondition { path: path.clone(), expected: ExpectedEntry::AnyFile };
+        let options = ChangeOptions {
+            preconditions: vec![precondition; MAX_PRECONDITIONS + 1],
+            creation_mode: None,
+        };
+        let result = client.change_namespace_if(NamespaceChange::Remove { path }, options).await;
+        assert_eq!(result.unwrap_err().kind, ErrorKind::InvalidArgument);
     });
 }
 

@@ -46,6 +46,10 @@ impl Holds {
         self.by_holder.get(&request.holder).is_some_and(|held| held.revision >= request.revision)
     }
 
+    pub(super) fn is_unlinked(&self, file: FileKey) -> bool {
+        self.unlinked_files.contains(&file)
+    }
+
     /// Records that `file` has lost its path, and returns whether a hold keeps it.
     pub(super) fn retain_file(&mut self, file: FileKey) -> bool {
         let is_held = self.is_held(file);

@@ -1,4 +1,5 @@
-use piecelog_proto::ErrorKind;
+use piecelog_proto::namespace::{ExpectedEntry, Precondition};
+use piecelog_proto::{ErrorKind, format_error};
 
 use super::*;
 use crate::root::placement::tests::create_map;
@@ -7,11 +8,18 @@ struct Fixture {
     namespace: Namespace,
     map: ClusterMap,
     last_request_id: u128,
+    /// Sent with every request.
+    options: ChangeOptions,
 }
 
 impl Fixture {
     fn new() -> Self {
-        Self { namespace: Namespace::new(8, 0), map: create_map(3, 3), last_request_id: 0 }
+        Self {
+            namespace: Namespace::new(8, 0),
+            map: create_map(3, 3),
+            last_request_id: 0,
+            options: ChangeOptions::default(),
+        }
     }
 
     fn create_request(&mut self, change: NamespaceChange) -> ChangeNamespace {
@@ -25,7 +33,7 @@ impl Fixture {
     }
 
     fn send_request(&mut self, request: &ChangeNamespace) -> Result<ChangeProgress, RpcError> {
-        self.namespace.apply_request(request.clone(), &self.map, 1)
+        self.namespace.apply_request(request.clone(), self.options.clone(), &self.map, 1)
     }
 
     fn begin_creation(&mut self, request: &ChangeNamespace) -> FileKey {
@@ -66,6 +74,21 @@ impl Fixture {
         entry.map(|entry| entry.kind).map_err(|error| error.kind)
     }
 
+    fn set_precondition(&mut self, path: &str, expected: ExpectedEntry) {
+        self.options.preconditions = vec![Precondition { path: parse_path(path), expected }];
+    }
+
+    fn identify_directory(&self, path: &str) -> ExpectedEntry {
+        ExpectedEntry::Directory(self.namespace.tree.get_inode(&parse_path(path)).unwrap().id)
+    }
+
+    /// Applies the `change` of another client, which has no options.
+    fn apply_concurrent_change(&mut self, change: NamespaceChange) {
+        let options = std::mem::take(&mut self.options);
+        self.apply_change(change).unwrap();
+        self.options = options;
+    }
+
     fn list_deletions(&self) -> Vec<FileKey> {
         let deletions = self
             .namespace
@@ -90,6 +113,14 @@ fn build_rename(source: &str, target: &str, replace: bool) -> NamespaceChange {
 
 fn build_remove(path: &str) -> NamespaceChange {
     NamespaceChange::Remove { path: parse_path(path) }
+}
+
+fn build_create_directory(path: &str) -> NamespaceChange {
+    NamespaceChange::CreateDirectory { path: parse_path(path), exist_ok: false }
+}
+
+fn build_set_mode(path: &str, mode: u16) -> NamespaceChange {
+    NamespaceChange::SetAttributes { path: parse_path(path), mode: Some(mode), modified: None }
 }
 
 #[test]
@@ -149,11 +180,6 @@ fn invalid_changes_leave_the_tree_unchanged() {
         fixture.create_file(path);
     }
     let expected_tree = fixture.namespace.tree.clone();
-    let set_mode = NamespaceChange::SetAttributes {
-        path: parse_path("/a"),
-        mode: Some(0o10000),
-        modified: None,
-    };
     for (change, expected) in [
         (build_create("/a/file/x/y", true), ErrorKind::NotADirectory),
         (build_create("/a", true), ErrorKind::IsADirectory),
@@ -168,7 +194,7 @@ fn invalid_changes_leave_the_tree_unchanged() {
         (build_rename("/a", "/b", true), ErrorKind::DirectoryNotEmpty),
         (build_rename("/a", "/a/x/y", true), ErrorKind::InvalidArgument),
         (build_rename("/", "/x", true), ErrorKind::InvalidArgument),
-        (set_mode, ErrorKind::InvalidArgument),
+        (build_set_mode("/a", 0o10000), ErrorKind::InvalidArgument),
     ] {
         assert_eq!(fixture.apply_change(change.clone()), Err(expected), "{change:?}");
         assert_eq!(fixture.namespace.tree, expected_tree);
@@ -182,6 +208,8 @@ fn a_rename_moves_a_subtree_and_deletes_a_replaced_file() {
     fixture.apply_change(build_rename("/a", "/x/y", false)).unwrap();
     let paths = fixture.namespace.tree.find_paths(&[moved.id, FileId(0)]);
     assert_eq!(paths, [Some(parse_path("/x/y/b/moved")), None]);
+    let files = fixture.namespace.tree.find_files(|name| ["b", "moved"].contains(&name));
+    assert_eq!(files, [(moved, parse_path("/x/y/b/moved"))]);
     fixture.apply_change(build_rename("/x/y/b/moved", "/replaced", true)).unwrap();
     fixture.apply_change(build_rename("/replaced", "/replaced", true)).unwrap();
     assert_eq!(fixture.get_kind("/a"), Err(ErrorKind::NotFound));
@@ -223,4 +251,101 @@ fn files_rotate_through_the_groups_and_list_in_pages() {
         listed.extend(page.entries.into_iter().map(|(name, _)| name));
     }
     assert_eq!(listed, names);
+}
+
+#[test]
+fn no_change_applies_to_a_directory_that_took_the_expected_path() {
+    let mut fixture = Fixture::new();
+    let source = fixture.create_file("/run/data");
+    fixture.set_precondition("/run", fixture.identify_directory("/run"));
+    fixture.apply_concurrent_change(build_rename("/run", "/previous", false));
+    assert_eq!(fixture.apply_change(build_create("/run/new", false)), Err(ErrorKind::Conflict));
+    fixture.apply_concurrent_change(build_create("/run/data", false));
+    let expected_tree = fixture.namespace.tree.clone();
+    for change in [
+        build_create("/run/new", false),
+        build_create("/run/data", true),
+        build_create_directory("/run/new"),
+        build_remove("/run/data"),
+        build_rename("/run/data", "/moved", true),
+        build_set_mode("/run", 0o700),
+        NamespaceChange::CloneFile { source, version: Version(0), target: parse_path("/run/new") },
+    ] {
+        assert_eq!(fixture.apply_change(change.clone()), Err(ErrorKind::Conflict), "{change:?}");
+        assert_eq!(fixture.namespace.tree, expected_tree);
+        assert!(fixture.namespace.intents.is_empty());
+    }
+}
+
+#[test]
+fn a_failed_precondition_reports_its_cause() {
+    let mut fixture = Fixture::new();
+    let [moved, held, removed] =
+        ["/a/moved", "/a/file", "/removed"].map(|path| fixture.create_file(path));
+    let hold = HoldFiles { holder: 1, revision: 1, files: vec![moved, held] };
+    fixture.apply_command(NamespaceCommand::HoldFiles(hold));
+    fixture.apply_concurrent_change(build_rename("/a/moved", "/a/file", true));
+    fixture.apply_concurrent_change(build_remove("/removed"));
+    for (path, entry, expected) in [
+        ("/a", ExpectedEntry::AnyFile, Err(ErrorKind::IsADirectory)),
+        ("/a/file", ExpectedEntry::AnyDirectory, Err(ErrorKind::NotADirectory)),
+        ("/a/moved", ExpectedEntry::AnyFile, Err(ErrorKind::NotFound)),
+        ("/a/moved", ExpectedEntry::File(moved), Err(ErrorKind::Conflict)),
+        ("/a/file", ExpectedEntry::File(held), Err(ErrorKind::NotFound)),
+        ("/a/file", ExpectedEntry::File(removed), Err(ErrorKind::NotFound)),
+        ("/a/file", ExpectedEntry::File(moved), Ok(EntryKind::File(moved))),
+        ("/a", ExpectedEntry::AnyDirectory, Ok(EntryKind::Directory)),
+    ] {
+        fixture.set_precondition(path, entry);
+        assert_eq!(fixture.apply_change(build_remove(path)), expected, "{path} {entry:?}");
+    }
+}
+
+#[test]
+fn the_preconditions_of_a_creation_apply_when_it_links_the_path() {
+    for is_moved_back in [false, true] {
+        let mut fixture = Fixture::new();
+        fixture.apply_concurrent_change(build_create_directory("/run"));
+        fixture.set_precondition("/run", fixture.identify_directory("/run"));
+        let request = fixture.create_request(build_create("/run/data", false));
+        let file = fixture.begin_creation(&request);
+        fixture.apply_concurrent_change(build_rename("/run", "/previous", false));
+        fixture.apply_concurrent_change(build_create_directory("/run"));
+        assert_eq!(fixture.begin_creation(&request), file);
+        let (expected, expected_deletions) = if is_moved_back {
+            fixture.apply_concurrent_change(build_rename("/previous", "/run", true));
+            (Ok(EntryKind::File(file)), vec![])
+        } else {
+            (Err(ErrorKind::Conflict), vec![file])
+        };
+        assert_eq!(fixture.complete_request(&request), expected);
+        assert_eq!(fixture.get_kind("/run/data").ok(), expected.ok());
+        assert_eq!(fixture.list_deletions(), expected_deletions);
+    }
+}
+
+#[test]
+fn a_retry_succeeds_although_its_precondition_no_longer_holds() {
+    let mut fixture = Fixture::new();
+    let file = fixture.create_file("/run/data");
+    fixture.set_precondition("/run", fixture.identify_directory("/run"));
+    let request = fixture.create_request(build_remove("/run/data"));
+    fixture.complete_request(&request).unwrap();
+    fixture.apply_concurrent_change(build_remove("/run"));
+    assert_eq!(fixture.complete_request(&request), Ok(EntryKind::File(file)));
+}
+
+#[test]
+fn the_creation_mode_applies_only_to_the_new_entry() {
+    let mut fixture = Fixture::new();
+    fixture.create_file("/existing");
+    fixture.options.creation_mode = Some(0o700);
+    fixture.create_file("/parent/file");
+    fixture.apply_change(build_create_directory("/directory")).unwrap();
+    fixture.apply_change(build_create("/existing", true)).unwrap();
+    let modes = ["/parent/file", "/directory", "/parent", "/existing"]
+        .map(|path| fixture.namespace.tree.get_entry(&parse_path(path)).unwrap().mode);
+    assert_eq!(modes, [0o700, 0o700, 0o755, 0o644]);
+    fixture.options.creation_mode = Some(0o10000);
+    assert_eq!(fixture.apply_change(build_create("/new", false)), Err(ErrorKind::InvalidArgument));
 }

@@ -12,7 +12,7 @@ use piecelog_proto::limits::MAX_PATH_BYTES;
 use piecelog_proto::namespace::{DirectoryPage, Entry, EntryKind, Inode, ModificationTime};
 use piecelog_proto::path::StorePath;
 use piecelog_proto::{Error, FileId, FileKey, Result, format_error};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 
 use crate::config::require;
@@ -50,16 +50,21 @@ impl DirectoryTree {
         Ok(self.get_location(path)?.inode)
     }
 
+    pub(super) fn get_directory(&self, path: &StorePath) -> Result<Inode> {
+        let inode = self.get_inode(path)?;
+        if !inode.is_directory() {
+            return Err(format_error!(NotADirectory, "{:?} is not a directory", path.as_str()));
+        }
+        Ok(inode)
+    }
+
     pub(crate) fn list_directory(
         &self,
         path: &StorePath,
         start_after: Option<String>,
         max_count: usize,
     ) -> Result<DirectoryPage> {
-        let directory = self.get_location(path)?.inode;
-        if !directory.is_directory() {
-            return Err(format_error!(NotADirectory, "{:?} is not a directory", path.as_str()));
-        }
+        let directory = self.get_directory(path)?;
         let mut children = self.list_children(directory, start_after.unwrap_or_default());
         let entries = children.by_ref().take(max_count).collect();
         Ok(DirectoryPage { entries, has_more: children.next().is_some() })
@@ -67,34 +72,15 @@ impl DirectoryTree {
 
     /// Scans all inodes. A path that a rename has made too long to use is `None`.
     pub(crate) fn find_paths(&self, files: &[FileId]) -> Vec<Option<StorePath>> {
-        let mut file_keys: FxHashMap<_, _> = files.iter().map(|&file| (file, None)).collect();
-        let mut directory_keys = FxHashMap::default();
-        for (key, inode) in &self.inodes {
-            match inode.entry.kind {
-                EntryKind::Directory => _ = directory_keys.insert(inode.id, key),
-                EntryKind::File(file) => {
-                    _ = file_keys.entry(file.id).and_modify(|slot| *slot = Some(key))
-                }
-            }
-        }
-        let build_path = |key: &EntryKey| {
-            let keys = successors(Some(key), |key| directory_keys.get(&key.0).copied());
-            let mut names: Vec<_> = keys.take(MAX_PATH_BYTES).map(|key| key.1.as_str()).collect();
-            names.reverse();
-            StorePath::parse(&names.join("/")).ok()
-        };
-        files.iter().map(|file| file_keys[file].and_then(build_path)).collect()
+        let ids = FxHashSet::from_iter(files);
+        let matches = self.scan_files(|file, _| ids.contains(&file.id));
+        let paths = FxHashMap::from_iter(matches.into_iter().map(|(file, path)| (file.id, path)));
+        files.iter().map(|id| paths.get(id).cloned()).collect()
     }
 
     /// Scans all inodes, and returns the files whose names satisfy `is_match`.
     pub(crate) fn find_files(&self, is_match: impl Fn(&str) -> bool) -> Vec<(FileKey, StorePath)> {
-        let get_match = |(key, inode): (&EntryKey, &Inode)| match inode.entry.kind {
-            EntryKind::File(file) if is_match(&key.1) => Some((file, file.id)),
-            _ => None,
-        };
-        let (files, ids): (Vec<_>, Vec<_>) = self.inodes.iter().filter_map(get_match).unzip();
-        let paths = if ids.is_empty() { Vec::new() } else { self.find_paths(&ids) };
-        files.into_iter().zip(paths).filter_map(|(file, path)| Some((file, path?))).collect()
+        self.scan_files(|_, name| is_match(name))
     }
 
     /// Creates `path` and its missing parents. [`Self::find_entry`] must return `None` for it.
@@ -102,9 +88,11 @@ impl DirectoryTree {
         &mut self,
         path: &StorePath,
         kind: EntryKind,
+        mode: Option<u16>,
         unix_ms: u64,
     ) -> Entry {
-        let inode = self.allocate_inode(kind, unix_ms);
+        let mut inode = self.allocate_inode(kind, unix_ms);
+        inode.entry.mode = mode.unwrap_or(inode.entry.mode);
         self.link_inode(path, inode, unix_ms);
         inode.entry
     }
@@ -156,11 +144,30 @@ impl DirectoryTree {
     ) -> Result<Entry> {
         let key = self.get_location(path)?.key;
         let entry = &mut self.inodes[&key].entry;
-        let mode = mode.unwrap_or(entry.mode);
-        require!(mode <= MAX_MODE, "mode {mode:#o} exceeds {MAX_MODE:#o}");
-        entry.mode = mode;
+        validate_mode(mode)?;
+        entry.mode = mode.unwrap_or(entry.mode);
         entry.modified = modified.unwrap_or(entry.modified);
         Ok(*entry)
+    }
+
+    /// Returns the files whose key and name satisfy `is_match`, unless their path is too long.
+    fn scan_files(&self, is_match: impl Fn(FileKey, &str) -> bool) -> Vec<(FileKey, StorePath)> {
+        let mut matches = Vec::new();
+        let mut directory_keys = FxHashMap::default();
+        for (key, inode) in &self.inodes {
+            match inode.entry.kind {
+                EntryKind::Directory => _ = directory_keys.insert(inode.id, key),
+                EntryKind::File(file) if is_match(file, &key.1) => matches.push((file, key)),
+                EntryKind::File(_) => {}
+            }
+        }
+        let build_path = |key: &EntryKey| {
+            let keys = successors(Some(key), |key| directory_keys.get(&key.0).copied());
+            let mut names: Vec<_> = keys.take(MAX_PATH_BYTES).map(|key| key.1.as_str()).collect();
+            names.reverse();
+            StorePath::parse(&names.join("/")).ok()
+        };
+        matches.into_iter().filter_map(|(file, key)| Some((file, build_path(key)?))).collect()
     }
 
     fn get_root_location(&self) -> Location {
@@ -257,4 +264,14 @@ struct Location {
 
 pub(super) fn describe_existing_path(path: &StorePath) -> Error {
     format_error!(AlreadyExists, "{:?} already exists", path.as_str())
+}
+
+pub(super) fn describe_unexpected_directory(path: &StorePath) -> Error {
+    format_error!(IsADirectory, "{:?} is a directory", path.as_str())
+}
+
+pub(super) fn validate_mode(mode: Option<u16>) -> Result<()> {
+    let mode = mode.unwrap_or_default();
+    require!(mode <= MAX_MODE, "mode {mode:#o} exceeds {MAX_MODE:#o}");
+    Ok(())
 }
