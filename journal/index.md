@@ -84,6 +84,11 @@ unpacking and packing at each analysis, so it starts at 8 million entries. With 
 pruning took 2.4 µs. In a 2 GiB file, three alternating runs gave 0.86 to 0.99 µs per commit before and 0.88 to 1.10 after,
 and 21 to 24 µs against 23 to 25 for resolving a block.
 
+Packing first made replicas diverge. `iter_suffix` returned unpacked entries backwards and packed ones forwards, and a
+conditional write treats the strided writes after the first 262,144 rows of a block as contiguous. A replica from a snapshot
+therefore committed a write that another refused. The property tests never have that many rows, so they now compare the
+order of the entries.
+
 After compaction the benchmark process has 1.5 GiB with 4 KiB or 64 B writes, and 1.1 GiB with 40 KB writes, where the
 index is estimated at 87 MiB. The allocator probably cannot return the partly used pages.
 

@@ -193,7 +193,7 @@ impl Block {
             .map(|hidden| hidden.entry)
     }
 
-    /// Iterates, in no particular order, over the unpruned entries of versions after `version`.
+    /// Iterates, in one order on all replicas, over the unpruned entries after `version`.
     pub fn iter_newer(&self, version: Version) -> impl Iterator<Item = Entry> {
         let entries = self.entries.iter_suffix(move |entry| entry.version > version);
         entries.chain(self.archive.iter_newer(version))

@@ -163,10 +163,11 @@ impl<T: ListItem> EntryList<T> {
         self.iter_packed().chain(self.items.iter().copied())
     }
 
-    /// Iterates, in no particular order, over the items that satisfy `is_in_suffix`.
+    /// Iterates backwards over the items that satisfy `is_in_suffix`. The order affects conflicts,
+    /// so it must not depend on packing.
     pub fn iter_suffix(&self, is_in_suffix: impl Fn(&T) -> bool + Copy) -> impl Iterator<Item = T> {
         let items = self.items.iter().rev().copied().take_while(is_in_suffix);
-        items.chain(self.iter_packed().filter(is_in_suffix))
+        items.chain(Vec::from_iter(self.iter_packed().filter(is_in_suffix)).into_iter().rev())
     }
 
     /// Ends early if the bytes are malformed, which the validation of a snapshot detects.

@@ -1,4 +1,4 @@
-//! Snapshots that decode but contradict themselves.
+//! Snapshots that decode but contradict themselves, or the replica that wrote them.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
@@ -6,7 +6,7 @@ use std::time::Duration;
 use piecelog_history::{Command, HistoryOptions, LogState};
 use piecelog_proto::log::{Change, VersionSelector};
 use piecelog_proto::publication::NewTag;
-use piecelog_proto::{ByteRange, FileId, Version};
+use piecelog_proto::{ByteRange, FileId, StridedRange, Version};
 
 use crate::harness::*;
 
@@ -80,4 +80,34 @@ fn a_snapshot_that_several_threads_validate_is_accepted() {
     (0..10_000).for_each(|index| _ = harness.write_range(index * 64, 100));
     let snapshot: Vec<u8> = harness.state.create_snapshot().flatten().collect();
     assert!(restore_and_replay(&snapshot, &[]));
+}
+
+/// Beyond `MAX_EXACT_ROWS`, some strided writes conflict with their gaps. Which ones must not depend
+/// on whether the replica's entries are packed, as those from a snapshot are.
+#[test]
+fn a_restored_replica_refuses_the_same_conditional_writes() {
+    let mut harness = Harness::default();
+    let first_bytes = ByteRange::new(0, 10);
+    harness.write_range(0, first_bytes.end);
+    let image = harness.create_record(&[first_bytes.into()]);
+    harness.commit_image(FILE, Version(1), vec![first_bytes], &image).unwrap();
+    let offsets = (1..=8).map(|index| index * 100_000);
+    for offset in offsets.clone() {
+        let record =
+            harness.create_record(&[StridedRange { offset, length: 1, stride: 2, count: 50_000 }]);
+        harness.commit_change(FILE, create_write(record)).unwrap();
+    }
+    let mut restored = LogState::new(GROUP, HistoryOptions::default());
+    harness.state.create_snapshot().for_each(|chunk| restored.restore_chunk(&chunk).unwrap());
+
+    let mut conflict_count = 0;
+    for offset in offsets {
+        let record = harness.create_record(&[ByteRange::new(offset + 1, offset + 2).into()]);
+        let write = Change::Write { record, if_unchanged_since: Some(Version(0)) };
+        let command = Command::Commit(harness.create_commit(FILE, write));
+        let response = harness.apply(command.clone());
+        assert_eq!(restored.apply(command), response, "offset {offset}");
+        conflict_count += usize::from(response.is_err());
+    }
+    assert_eq!(conflict_count, 3);
 }

@@ -110,7 +110,11 @@ impl Scenario {
                 // Replicas differ in packing, which `charged_index_bytes` ignores.
                 let mut status = state.get_status();
                 status.index_bytes = 0;
-                format!("{:?}", (status, state.list_fragmented_blocks(None, 1000)))
+                // The pieces are in the order of the entries, on which conflicts may depend.
+                let request =
+                    ListLivePieces { group: GROUP, file: None, cursor: Default::default() };
+                let pieces = state.list_live_pieces(&request);
+                format!("{:?}", (status, state.list_fragmented_blocks(None, 1000), pieces))
             });
             assert_eq!(actual, expected);
             self.harness.state = restored;
