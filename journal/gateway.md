@@ -27,9 +27,21 @@ The root group now records the version per URL, for all clients together. A rang
 | Expire old entries | A paused reader looks new again. |
 | Refuse new URLs once the table is full | In a durable table that would last forever. A Bloom filter of all URLs makes eviction safe instead. |
 
-The connection of a `HEAD`, and any aiohttp client at its address, at first kept getting the superseded version. That made a later, unrelated range stale (P3), such as that of fsspec's `cat_file`. Only an open fsspec file gets it now, which `Accept-Encoding: identity` identifies.
+The connection of a `HEAD`, and any aiohttp client at its address, at first kept getting the superseded version. That made a later, unrelated range stale (P3), such as that of fsspec's `cat_file`. Next, only an open fsspec file got it, which `Accept-Encoding: identity` identifies.
 
-That exception was keyed by address and never expired, so another process that opened the URL with `size=`, and therefore without `HEAD`, got a stale version. It now belongs to the connection of the `HEAD`, for the pin duration. On that connection, "open, write, read" and "open, close, write, open with `size=`, read" are the same requests, so both get the resolved version. Answering 409 to both would make plain fsspec fail at the first overwrite.
+That exception was keyed by address and never expired, so another process that opened the URL with `size=`, and therefore without `HEAD`, got a stale version. It then belonged to the connection of the `HEAD`, for the pin duration. On that connection, "open, write, read" and "open, close, write, open with `size=`, read" are the same requests, so the second was still stale (P3). The exception is gone: both get 409, and a plain fsspec file fails at the first overwrite.
+
+In fsspec 2027.1, nothing that the gateway can set reaches the ranges of one handle only:
+
+| Carrier | Why not |
+|---|---|
+| The redirect's URL, or the ETag | `_open` keeps only the size and `Accept-Ranges` from its `HEAD`. |
+| A cookie, or the connection | Both belong to the aiohttp session, which all handles of a file system share. |
+| `Accept-Ranges: none` | The handle becomes a single `GET`, which is one version. It cannot seek, so h5py would fail even on a file that never changes. |
+
+`fs.info(url)["url"]` does return the redirect's URL, so the caller can keep the version in one expression. fsspec's exception omits the body of a response, so the 409 names that expression in its reason phrase. `?version=1` did not redirect, so the advice would have failed for a replaced path. Its `HEAD` now redirects. Its `GET` does not, because curl without `--location` would save an empty file.
+
+The fault recorder had hidden the stale answers: it recorded the later ranges of a reader only as reads of the first version. It now also records each as a query of the latest version.
 
 A URL costs at most two log entries in its lifetime, and each request to it one quorum check. Immutable URLs do not involve the root group.
 

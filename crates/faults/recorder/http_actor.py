@@ -156,7 +156,7 @@ class HttpActor(Actor):
             self.record_read(file, pin, self.choose_gateway(), target)
 
     def read_unversioned_ranges(self, _: SharedFile) -> Task:
-        """A reader that keeps no redirect must get its first version or an error.
+        """A reader that keeps no redirect must get neither a second nor a superseded version.
 
         The file is new, because a URL that has served several versions refuses all such ranges.
         """
@@ -181,8 +181,10 @@ class HttpActor(Actor):
             yield
             if random.random() < 0.5:
                 self.writer.write_range(file)
-            selector = describe_selector(version)
-            self.record_read(file, selector, self.choose_gateway(), target, user_agent)
+            gateway, selector = self.choose_gateway(), describe_selector(version)
+            # One request is both a read of `version` (P2) and a query of the latest version (P3).
+            with self.record_call(file.path, describe_stat("latest")) as operation:
+                operation.set_reply(self.record_read(file, selector, gateway, target, user_agent))
 
     def revalidate_content(self, file: SharedFile) -> None:
         """Status 304 states that the previous response is still the latest version."""

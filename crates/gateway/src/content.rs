@@ -1,10 +1,8 @@
 //! `GET` and `HEAD /files/PATH`: redirects, conditional requests and ranges.
 
 use std::ops::Range;
-use std::sync::Arc;
 use std::time::Duration;
 
-use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::header::{self, HeaderName, HeaderValue};
@@ -21,25 +19,24 @@ use piecelog_client::{Snapshot, VersionSelector};
 
 use crate::error::{HttpError, HttpResult};
 use crate::file_request::FileRequest;
-use crate::server::Connection;
+use crate::mutable_urls::admit_request;
 use crate::state::{GatewayState, SharedState};
-use crate::version_selection::select_version;
 
 const VERSION_HEADER: HeaderName = HeaderName::from_static("x-piecelog-version");
 const IMMUTABLE: HeaderValue = HeaderValue::from_static("private, max-age=86400, immutable");
 
 pub(crate) async fn serve_file(
     State(state): State<SharedState>,
-    Extension(connection): Extension<Arc<Connection>>,
     file: FileRequest,
     request: Parts,
 ) -> HttpResult<Response> {
     let (key, snapshot) = state.pins.pin_version(&state.client, &file, Duration::ZERO).await?;
     if file.get_version_key().is_none() {
-        let selected = select_version(&state, &connection, &file, &request, key).await?;
-        if selected != key || !matches!(file.selector, VersionSelector::Number(_)) {
-            let redirect = Redirect::temporary(&file.format_immutable_url(selected));
-            return Ok(([(VERSION_HEADER, selected.version.0)], redirect).into_response());
+        admit_request(&state.client, &file, &request, key).await?;
+        // `HEAD` resolves every mutable URL, which is the remedy for a refused range.
+        if request.method == Method::HEAD || !matches!(file.selector, VersionSelector::Number(_)) {
+            let redirect = Redirect::temporary(&file.format_immutable_url(key));
+            return Ok(([(VERSION_HEADER, key.version.0)], redirect).into_response());
         }
     }
     let etag = format!("\"{}-{}\"", key.file.id, key.version).parse().expect("the ETag is valid");

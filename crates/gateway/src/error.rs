@@ -1,8 +1,9 @@
 //! Errors as HTTP responses with a JSON body.
 
-use axum::Json;
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
+use axum::{Extension, Json};
+use hyper::ext::ReasonPhrase;
 use piecelog_client::{Error, ErrorKind};
 use serde_json::json;
 
@@ -12,11 +13,17 @@ pub(crate) type HttpResult<T> = Result<T, HttpError>;
 pub(crate) struct HttpError {
     pub(crate) status: StatusCode,
     message: String,
+    reason_phrase: Option<ReasonPhrase>,
 }
 
 impl HttpError {
     pub(crate) fn new(status: StatusCode, message: impl ToString) -> Self {
-        Self { status, message: message.to_string() }
+        Self { status, message: message.to_string(), reason_phrase: None }
+    }
+
+    /// Replaces the text of the status line, which is all that some clients report of an error.
+    pub(crate) fn with_reason_phrase(self, phrase: &'static str) -> Self {
+        Self { reason_phrase: Some(ReasonPhrase::from_static(phrase.as_bytes())), ..self }
     }
 
     pub(crate) fn from_bad_request(message: impl ToString) -> Self {
@@ -37,12 +44,13 @@ impl From<Error> for HttpError {
             ErrorKind::Unavailable | ErrorKind::OutcomeUnknown => StatusCode::SERVICE_UNAVAILABLE,
             _ => StatusCode::BAD_GATEWAY,
         };
-        Self { status, message }
+        Self::new(status, message)
     }
 }
 
 impl IntoResponse for HttpError {
     fn into_response(self) -> Response {
-        (self.status, Json(json!({ "error": self.message }))).into_response()
+        let body = Json(json!({ "error": self.message }));
+        (self.status, self.reason_phrase.map(Extension), body).into_response()
     }
 }

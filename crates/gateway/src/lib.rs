@@ -13,6 +13,7 @@ mod dashboard;
 mod error;
 mod file_request;
 mod metrics;
+mod mutable_urls;
 mod pins;
 mod routes;
 mod sampler;
@@ -21,7 +22,6 @@ mod signature;
 mod state;
 mod tls;
 mod token_cache;
-mod version_selection;
 
 pub use server::{Gateway, GatewayOptions};
 pub use tls::CertificateFiles;

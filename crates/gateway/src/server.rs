@@ -20,13 +20,11 @@ use crate::pins::MAX_URL_TTL;
 use crate::routes::build_router;
 use crate::state::{GatewayState, SharedState};
 use crate::tls::{CertificateFiles, TlsIdentity};
-use crate::version_selection::OpenedUrls;
 
 /// A connection is closed if it has not authenticated when this many later ones have arrived.
 const MAX_UNAUTHENTICATED_CONNECTIONS: usize = 4096;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
-/// The least time for which a connection may be idle.
-const MIN_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Debug)]
@@ -45,7 +43,6 @@ pub struct GatewayOptions {
 pub(crate) struct Connection {
     pub(crate) scheme: &'static str,
     pub(crate) is_authenticated: AtomicBool,
-    pub(crate) opened_urls: OpenedUrls,
 }
 
 pub struct Gateway {
@@ -122,9 +119,8 @@ impl Gateway {
 
     fn spawn_connection(&self, stream: TcpStream, service: ConnectionService) -> AbortHandle {
         let acceptor = self.tls.as_ref().map(TlsIdentity::get_acceptor);
-        let idle_timeout = self.state.pins.pin_duration.max(MIN_IDLE_TIMEOUT);
         let task = tokio::spawn(async move {
-            if let Err(error) = serve_connection(stream, acceptor, service, idle_timeout).await {
+            if let Err(error) = serve_connection(stream, acceptor, service).await {
                 tracing::debug!("a connection ended: {error:#}");
             }
         });
@@ -146,12 +142,11 @@ async fn serve_connection(
     stream: TcpStream,
     acceptor: Option<TlsAcceptor>,
     service: ConnectionService,
-    idle_timeout: Duration,
 ) -> Result<()> {
     stream.set_nodelay(true)?;
     let service = TowerToHyperService::new(service);
     let mut http = http1::Builder::new();
-    http.timer(TokioTimer::new()).header_read_timeout(idle_timeout).title_case_headers(true);
+    http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT).title_case_headers(true);
     let Some(acceptor) = acceptor else {
         return Ok(http.serve_connection(TokioIo::new(stream), service).await?);
     };

@@ -50,6 +50,15 @@ def gateway(cluster, start_gateway):
 
 
 @pytest.fixture
+def restart_gateway(cluster, start_gateway, gateway):
+    def restart():
+        gateway.stop()
+        return start_gateway(cluster, address=gateway.url.removeprefix("http://"))
+
+    return restart
+
+
+@pytest.fixture
 def path(file, directory):
     """The path of the fixture `file`."""
     return f"{directory}/grid"

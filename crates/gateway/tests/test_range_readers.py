@@ -3,13 +3,14 @@
 import itertools
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from urllib.parse import quote
 
 import aiohttp
 import fsspec
 import netCDF4
 import numpy
 import pytest
-from cluster_fixtures import wait_until
+import xarray
 
 SHAPE = (8, 181, 360)
 
@@ -56,65 +57,106 @@ def test_netcdf_reads_one_version(gateway, file, path):
                 assert numpy.all(dataset["temperature"][level] == signed["version"] % 5)
 
 
-@pytest.mark.parametrize("is_signed", [False, True])
-def test_fsspec_reads_one_version(gateway, file, path, overwritten_contents, is_signed):
-    if is_signed:
-        url, headers = gateway.get_json(f"/api/sign{path}")["url"], {}
-    else:
-        url, headers = f"{gateway.url}/files{path}", gateway.headers
-    chunks = []
-    with fsspec.filesystem("http", headers=headers).open(url, cache_type="none") as reader:
-        while chunk := reader.read(100_000):
-            chunks.append(chunk)
-            wait_for_overwrite(file)
-    assert len(chunks) > 20 and b"".join(chunks) in overwritten_contents
+@pytest.fixture
+def file_system(gateway):
+    return fsspec.filesystem("http", headers=gateway.headers, cache_type="none")
 
 
-def test_fsspec_gets_an_error_instead_of_mixed_versions(gateway, file, path):
-    file_system, url = (
-        fsspec.filesystem("http", headers=gateway.headers),
-        f"{gateway.url}/files{path}",
-    )
+@pytest.fixture
+def mutable_url(gateway, path):
+    return f"{gateway.url}/files{path}"
+
+
+@pytest.fixture(params=["signed", "resolved"])
+def open_immutable_url(request, gateway, file_system, path, mutable_url):
+    def open_signed_url():
+        url = gateway.get_json(f"/api/sign{path}")["url"]
+        return fsspec.filesystem("http").open(url, cache_type="none")
+
+    def open_resolved_url():
+        return file_system.open(file_system.info(mutable_url)["url"])
+
+    return open_signed_url if request.param == "signed" else open_resolved_url
+
+
+def expect_conflict():
+    """fsspec reports only the status line, so that must name the remedy."""
+    return pytest.raises(aiohttp.ClientResponseError, match=r'409.*fs\.info\(url\)\["url"\]')
+
+
+def test_each_fsspec_reader_gets_the_version_at_its_start(
+    open_immutable_url, file, overwritten_contents
+):
+    for _ in range(3):
+        min_version, chunks = file.stat().version, []
+        with open_immutable_url() as reader:
+            versions = range(min_version, file.stat().version + 1)
+            while chunk := reader.read(100_000):
+                chunks.append(chunk)
+                wait_for_overwrite(file)
+        assert len(chunks) > 20
+        assert overwritten_contents.index(b"".join(chunks)) in [version % 5 for version in versions]
+
+
+@pytest.mark.usefixtures("overwritten_contents")
+def test_xarray_reads_one_version_through_fsspec(open_immutable_url, file):
+    for _ in range(2):
+        values = set()
+        with (
+            open_immutable_url() as reader,
+            xarray.open_dataset(reader, engine="h5netcdf") as dataset,
+        ):
+            for level in range(SHAPE[0]):
+                wait_for_overwrite(file)
+                values.update(numpy.unique(dataset.temperature[level]))
+        assert len(values) == 1
+
+
+def test_fsspec_reader_keeps_its_version_after_a_reconnection(
+    open_immutable_url, restart_gateway, file
+):
     file.write(0, b"old content")
-    with file_system.open(url, cache_type="none") as reader:
+    with open_immutable_url() as reader:
+        assert reader.read(4) == b"old "
+        restart_gateway()
+        file.write(0, b"NEW CONTENT")
+        assert open_immutable_url().read(3) == b"NEW"
+        assert reader.read(7) == b"content"
+
+
+@pytest.mark.parametrize("query", ["", "?version=1", "?version=step-*"])
+def test_fsspec_resolves_every_mutable_url(gateway, file_system, client, directory, query):
+    path = f"{directory}/münchen 50%25 +#?.nc"
+    url, contents, readers = f"{gateway.url}/files{quote(path)}{query}", [b"old", b"NEW"], []
+    for content in contents:
+        file = client.create(path)
+        file.write(0, content)
+        file.add_tag("step-1")
+        readers.append(file_system.open(file_system.info(url)["url"]))
+        client.remove(path)
+    assert [reader.read(3) for reader in readers] == contents
+
+
+@pytest.mark.parametrize("has_second_reader", [False, True])
+def test_fsspec_reader_of_a_mutable_url_fails_after_a_write(
+    file_system, file, mutable_url, has_second_reader
+):
+    file.write(0, b"old content")
+    with file_system.open(mutable_url) as reader:
         assert reader.read(3) == b"old"
         file.write(0, b"NEW CONTENT")
-        file_system.open(url).close()
-        with pytest.raises(aiohttp.ClientResponseError, match="409"):
+        if has_second_reader:
+            file_system.open(mutable_url).close()
+        with expect_conflict():
             reader.read(3)
 
 
-def test_new_fsspec_read_gets_no_superseded_version(gateway, file, path):
-    file_system = fsspec.filesystem("http", headers=gateway.headers)
-    url = f"{gateway.url}/files{path}"
+def test_new_fsspec_read_gets_no_superseded_version(file_system, file, mutable_url):
+    """Neither read sends `HEAD`, and both use the connection of the first reader's `HEAD`."""
     file.write(0, b"old content")
-    file_system.open(url).close()
+    file_system.open(mutable_url).close()
     file.write(0, b"NEW CONTENT")
-    with pytest.raises(aiohttp.ClientResponseError, match="409"):
-        file_system.cat_file(url, 0, 3)
-
-
-def test_fsspec_client_that_sends_no_head_gets_no_version_of_another(gateway, file, path):
-    first, second = (
-        fsspec.filesystem("http", headers=gateway.headers, skip_instance_cache=True)
-        for _ in range(2)
-    )
-    url = f"{gateway.url}/files{path}"
-    file.write(0, b"old content")
-    with first.open(url, cache_type="none") as reader:
-        file.write(0, b"NEW CONTENT")
-        with pytest.raises(aiohttp.ClientResponseError, match="409"):
-            second.open(url, size=11).read(3)
-        assert reader.read(3) == b"old"
-
-
-def test_fsspec_keeps_a_superseded_version_only_for_the_pin_duration(
-    start_gateway, cluster, file, path
-):
-    gateway = start_gateway(cluster, "--pin-duration", "1s")
-    file_system = fsspec.filesystem("http", headers=gateway.headers)
-    file.write(0, b"old")
-    with file_system.open(f"{gateway.url}/files{path}", cache_type="none") as reader:
-        file.write(0, b"NEW")
-        with pytest.raises(aiohttp.ClientResponseError, match="409"):
-            wait_until(lambda: (reader.seek(0), reader.read(3)) != (0, b"old"))
+    with expect_conflict():
+        file_system.open(mutable_url, size=11).read(3)
+    with expect_conflict():
+        file_system.cat_file(mutable_url, 0, 3)

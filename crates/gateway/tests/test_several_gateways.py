@@ -19,15 +19,6 @@ def run_curl(gateway, url, *options):
     return int(output[-3:]), output[:-3]
 
 
-@pytest.fixture
-def restart_gateway(cluster, start_gateway, gateway):
-    def restart():
-        gateway.stop()
-        return start_gateway(cluster, address=gateway.url.removeprefix("http://"))
-
-    return restart
-
-
 def test_first_range_gets_the_latest_version(gateway, file, path):
     for content in [b"first", b"other", b"final"]:
         file.write(0, content)
