@@ -227,6 +227,16 @@ def test_cluster_removes_the_temporary_file_of_a_killed_writer_only(private_clus
     assert fs.cat_file("/alive") == b"data"
 
 
+def test_writer_releases_its_lock_after_publishing(private_cluster):
+    """The cluster removes a file with a temporary name only if it has no writer lock."""
+    fs = fsspec.filesystem("piecelog", config=str(private_cluster.config))
+    with fs.open("/published", "wb") as writer:
+        [temporary_entry] = fs.client.list("/")
+        writer.write(b"data")
+    fs.client.rename("/published", f"/{temporary_entry.name}")
+    wait_until(lambda: fs.client.list("/") == [])
+
+
 def test_new_temporary_file_stays_for_a_lease_timeout_without_a_lock(private_cluster):
     with piecelog.connect(private_cluster.config) as client:
         client.create("/.piecelog-partial-grid")
