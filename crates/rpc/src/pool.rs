@@ -168,11 +168,18 @@ impl ConnectionPool {
         state.entries.get(address).is_some_and(|entry| entry.connection.is_connecting())
     }
 
-    /// Sends a keepalive if `address` has answered no request for `timeout`. Returns whether it has
-    /// then sent nothing for another `timeout`.
-    pub fn check_silence(&self, address: &str, timeout: Duration) -> bool {
+    /// Sends a keepalive to each of `addresses` that has answered no request for `timeout`. Returns
+    /// the indexes of those that have then sent nothing for another `timeout`.
+    pub fn find_silent_indexes<'a>(
+        &self,
+        addresses: impl IntoIterator<Item = &'a str>,
+        timeout: Duration,
+    ) -> Vec<usize> {
         let state = self.0.state.lock();
-        state.entries.get(address).is_some_and(|entry| entry.connection.check_silence(timeout))
+        let check_address = |(index, address): (usize, &str)| {
+            state.entries.get(address)?.connection.check_silence(timeout).then_some(index)
+        };
+        addresses.into_iter().enumerate().filter_map(check_address).collect()
     }
 
     pub(crate) fn options(&self) -> &PoolOptions {

@@ -36,7 +36,7 @@ const MAX_FULL_NODE_COUNT: usize = 32;
 /// A hedge waits this long for handshakes. It would otherwise add more of them when thousands of
 /// clients start together.
 const HANDSHAKE_HEDGE_DELAY: Duration = Duration::from_secs(2);
-/// The least `timeout` of `ConnectionPool::check_silence`, which is otherwise the hedge delay.
+/// The least `timeout` of `ConnectionPool::find_silent_indexes`, otherwise the hedge delay.
 const MIN_SILENCE_TIMEOUT: Duration = Duration::from_millis(100);
 
 /// A durable piece, which may be committed until this is dropped.
@@ -74,8 +74,9 @@ pub(crate) async fn upload_piece(
         let group =
             session.placement.lock().choose_group(&map, &upload.full_nodes, allow_any_group);
         if let Some(group) = group {
-            upload.start_attempt(&map, group, false);
-            if let Some(attempt_index) = upload.wait_for_quorum().await? {
+            let hedge_delay = upload.get_hedge_delay();
+            upload.start_attempt(&map, group, hedge_delay, false);
+            if let Some(attempt_index) = upload.wait_for_quorum(hedge_delay).await? {
                 permit.record_success();
                 return Ok(upload.accept_attempt(attempt_index));
             }
@@ -105,17 +106,17 @@ struct Upload<'a> {
     last_error: Option<RpcError>,
 }
 
-type UnsentCopy = (NodeId, Endpoint, UploadPiece);
+type Member = (NodeId, Endpoint);
 
 struct Attempt<'a> {
     session: &'a Session,
-    group: StorageGroupId,
+    request: UploadPiece,
     start_time: Instant,
     is_hedge: bool,
     unanswered: SmallVec<[(NodeId, Call<UploadPiece>); REPLICA_COUNT]>,
-    deferred_copy: Option<Box<UnsentCopy>>,
+    deferred_copy: Option<Member>,
     /// One is sent after each acknowledgement, and all after a failure or a delay.
-    queued_copies: Vec<UnsentCopy>,
+    queued_copies: Vec<Member>,
     acknowledgement_count: usize,
 }
 
@@ -124,15 +125,10 @@ impl Attempt<'_> {
         self.acknowledgement_count + self.unanswered.len() + self.queued_copies.len()
     }
 
-    fn send_copy(
-        &mut self,
-        (node, endpoint, request): UnsentCopy,
-        data: &Bytes,
-        deadline: Instant,
-    ) {
+    fn send_copy(&mut self, (node, endpoint): Member, data: &Bytes, deadline: Instant) {
         let pool = self.session.router.pool();
-        self.unanswered
-            .push((node, pool.call_with_payload(&endpoint, &request, data.clone(), deadline)));
+        let call = pool.call_with_payload(&endpoint, &self.request, data.clone(), deadline);
+        self.unanswered.push((node, call));
     }
 
     fn is_waiting_for_handshakes(&self, map: &ClusterMap) -> bool {
@@ -148,14 +144,20 @@ impl Attempt<'_> {
 impl Drop for Attempt<'_> {
     fn drop(&mut self) {
         let mut placement = self.session.placement.lock();
-        let load = placement.get_load(self.group);
+        let load = placement.get_load(self.request.storage_group);
         load.upload_count -= 1;
         load.latency.add_sample(self.start_time.elapsed());
     }
 }
 
 impl Upload<'_> {
-    fn start_attempt(&mut self, map: &ClusterMap, group: StorageGroupId, is_hedge: bool) {
+    fn start_attempt(
+        &mut self,
+        map: &ClusterMap,
+        group: StorageGroupId,
+        hedge_delay: Duration,
+        is_hedge: bool,
+    ) {
         let sequence_index = self.find_or_allocate_sequence(group);
         let sequence = self.sequences[sequence_index].1.sequence;
         let membership = &map.storage_groups[&group].current;
@@ -165,47 +167,44 @@ impl Upload<'_> {
             epoch: membership.epoch,
             checksums: compute_chunk_checksums(&self.data),
         };
-        let pool = self.session.router.pool();
         let get_member = |node| Some((node, map.get_endpoint(node)?));
         let mut members: SmallVec<[_; REPLICA_COUNT]> =
             membership.members.into_iter().filter_map(get_member).collect();
-        let silent_member = self.find_silent_member(&members).map(|index| members.remove(index));
+        let deferred_copy =
+            self.find_silent_member(&members, hedge_delay).map(|index| members.remove(index));
         let mut queued_copies = Vec::new();
         if self.copy_count == REPLICA_COUNT && !members.is_empty() {
-            let build_copy = |(node, endpoint)| (node, endpoint, request.clone());
-            queued_copies.extend(members.drain(1..).map(build_copy));
+            queued_copies.extend(members.drain(1..));
         }
-        let calls = members.iter().map(|(node, endpoint)| {
-            (*node, pool.call_with_payload(endpoint, &request, self.data.clone(), self.deadline))
-        });
         self.session.placement.lock().get_load(group).upload_count += 1;
-        self.attempts.push(Attempt {
+        let mut attempt = Attempt {
             session: self.session,
-            group,
+            request,
             start_time: Instant::now(),
             is_hedge,
-            unanswered: calls.collect(),
-            deferred_copy: silent_member
-                .map(|(node, endpoint)| Box::new((node, endpoint, request))),
+            unanswered: SmallVec::new(),
+            deferred_copy,
             queued_copies,
             acknowledgement_count: 0,
-        });
+        };
+        for member in members {
+            attempt.send_copy(member, &self.data, self.deadline);
+        }
+        self.attempts.push(attempt);
     }
 
     /// Returns the index of the member that is silent while a quorum is not.
-    fn find_silent_member(&self, members: &[(NodeId, Endpoint)]) -> Option<usize> {
-        let (pool, timeout) =
-            (self.session.router.pool(), MIN_SILENCE_TIMEOUT.max(self.get_hedge_delay()));
-        let mut indexes = (0..members.len())
-            .filter(|&index| pool.check_silence(&members[index].1.address, timeout));
-        indexes.next().filter(|_| members.len() - indexes.count() > QUORUM_COUNT)
+    fn find_silent_member(&self, members: &[Member], hedge_delay: Duration) -> Option<usize> {
+        let addresses = members.iter().map(|(_, endpoint)| &*endpoint.address);
+        let timeout = MIN_SILENCE_TIMEOUT.max(hedge_delay);
+        let indexes = self.session.router.pool().find_silent_indexes(addresses, timeout);
+        indexes.first().copied().filter(|_| members.len() - indexes.len() >= QUORUM_COUNT)
     }
 
     fn send_remaining_copies(&mut self) {
         for attempt in &mut self.attempts {
-            let deferred_copy = attempt.deferred_copy.take().map(|copy| *copy);
-            for copy in std::mem::take(&mut attempt.queued_copies).into_iter().chain(deferred_copy)
-            {
+            let queued_copies = std::mem::take(&mut attempt.queued_copies);
+            for copy in queued_copies.into_iter().chain(attempt.deferred_copy.take()) {
                 attempt.send_copy(copy, &self.data, self.deadline);
             }
         }
@@ -223,8 +222,7 @@ impl Upload<'_> {
     }
 
     /// Returns the index of the attempt that succeeded, or `None` once all have failed.
-    async fn wait_for_quorum(&mut self) -> Result<Option<usize>> {
-        let mut hedge_delay = self.get_hedge_delay();
+    async fn wait_for_quorum(&mut self, mut hedge_delay: Duration) -> Result<Option<usize>> {
         let mut hedge_time = Instant::now() + hedge_delay;
         loop {
             self.attempts.retain(|attempt| attempt.count_possible_copies() >= QUORUM_COUNT);
@@ -317,13 +315,14 @@ impl Upload<'_> {
         if let Some(group) = group
             && (self.last_error.is_some() || self.session.hedge_policy.lock().try_charge_hedge())
         {
-            self.start_attempt(&map, group, true);
+            self.start_attempt(&map, group, self.get_hedge_delay(), true);
         }
     }
 
     /// Cancels the other attempts. An unanswered request of the accepted one is still sent.
     fn accept_attempt(mut self, attempt_index: usize) -> StoredPiece {
-        let Attempt { group, start_time, is_hedge, .. } = self.attempts.remove(attempt_index);
+        let group = self.attempts[attempt_index].request.storage_group;
+        let Attempt { start_time, is_hedge, .. } = self.attempts.remove(attempt_index);
         let (transfer, latency) = (self.get_transfer(), start_time.elapsed());
         self.session.hedge_policy.lock().record_success(transfer, latency, is_hedge);
         for (node, call) in self.attempts.iter_mut().flat_map(|loser| loser.unanswered.drain(..)) {

@@ -143,13 +143,14 @@ fn a_node_is_silent_only_while_it_answers_no_keepalive() {
         let (pool, endpoint) =
             (cluster.client.pool(), cluster.client.get_endpoint(get_node_id(0)).unwrap());
         cluster.group.lock().response_delay = Duration::from_secs(60);
+        let check_silence = || pool.find_silent_indexes([&*endpoint.address], timeout) == [0];
         let check_silence_after_request = async || {
             let request = OpenLease { group: GROUP, client: Default::default() };
             let _call = pool.call(&endpoint, &request, get_deadline());
             sleep(timeout).await;
-            assert!(!pool.check_silence(&endpoint.address, timeout));
+            assert!(!check_silence());
             sleep(timeout).await;
-            pool.check_silence(&endpoint.address, timeout)
+            check_silence()
         };
         assert!(!check_silence_after_request().await);
         cluster.machines[0].pause_process();
