@@ -22,11 +22,24 @@ class _Array(Protocol):
 _Buffer: TypeAlias = Buffer | _Array
 _Selector: TypeAlias = int | str
 
-__all__ = ["VERSION", "Client", "File", "Scan", "Snapshot", "Transaction", "Watch", "connect"]
+__all__ = [
+    "TEMPORARY_NAME_PREFIX",
+    "VERSION",
+    "Client",
+    "File",
+    "Scan",
+    "Snapshot",
+    "Transaction",
+    "Watch",
+    "connect",
+    "is_temporary_name",
+]
 
+TEMPORARY_NAME_PREFIX: Final[str]
 VERSION: Final[str]
 
 def connect(config: str | PathLike[str] | None = None, timeout: float = 60.0) -> Client: ...
+def is_temporary_name(name: str) -> bool: ...
 
 @final
 class Client:

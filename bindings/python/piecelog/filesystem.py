@@ -21,13 +21,8 @@ from fsspec.core import get_compression
 from fsspec.spec import AbstractBufferedFile, AbstractFileSystem
 
 import piecelog
-from piecelog.streams import (
-    TEMPORARY_NAME,
-    EncodingWriter,
-    SnapshotReader,
-    TransactionWriter,
-    describe_file,
-)
+from piecelog._native import is_temporary_name
+from piecelog.streams import EncodingWriter, SnapshotReader, TransactionWriter, describe_file
 
 if TYPE_CHECKING:
     from typing_extensions import Buffer
@@ -249,7 +244,7 @@ class PiecelogFileSystem(AbstractFileSystem):
         paths: list[str] = []
         temporary_paths: list[str] = []
         for entry in self.client.list(directory):
-            output = temporary_paths if TEMPORARY_NAME.fullmatch(entry.name) else paths
+            output = temporary_paths if is_temporary_name(entry.name) else paths
             output.append(f"{directory.rstrip('/')}/{entry.name}")
         return paths, temporary_paths
 

@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import io
-import re
 import uuid
 from contextlib import suppress
 from typing import TYPE_CHECKING, Any, Self
@@ -11,14 +10,12 @@ from typing import TYPE_CHECKING, Any, Self
 from fsspec.spec import AbstractBufferedFile
 
 import piecelog
+from piecelog._native import TEMPORARY_NAME_PREFIX
 
 if TYPE_CHECKING:
     from typing_extensions import Buffer
 
     from piecelog.filesystem import PiecelogFileSystem
-
-# The cluster removes a file with such a name once it has no writer lock.
-TEMPORARY_NAME = re.compile(r"\.piecelog-partial-[0-9a-f-]{36}")
 
 
 class SnapshotReader(AbstractBufferedFile):
@@ -79,7 +76,7 @@ class TransactionWriter(AbstractBufferedFile):
         # A new path must not exist before the commit.
         self._temporary_path = None
         if not fs.exists(path):
-            self._temporary_path = f"{fs._parent(path)}/.piecelog-partial-{uuid.uuid4()}"
+            self._temporary_path = f"{fs._parent(path)}/{TEMPORARY_NAME_PREFIX}{uuid.uuid4()}"
         file = fs.client.create(self._temporary_path or path, exist_ok=mode != "xb")
         if self._temporary_path:
             file._set_writer_lock(True)

@@ -24,4 +24,13 @@ mod native {
 
     #[pymodule_export]
     const VERSION: &str = env!("CARGO_PKG_VERSION");
+
+    #[pymodule_export]
+    const TEMPORARY_NAME_PREFIX: &str = piecelog_proto::path::TEMPORARY_NAME_PREFIX;
+
+    /// Return whether `name` is `TEMPORARY_NAME_PREFIX` followed by a UUID.
+    #[pyo3::pyfunction]
+    fn is_temporary_name(name: &str) -> bool {
+        piecelog_proto::path::is_temporary_name(name)
+    }
 }

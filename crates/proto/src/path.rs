@@ -7,6 +7,17 @@ use serde::{Deserialize, Serialize};
 use crate::limits::{MAX_NAME_BYTES, MAX_PATH_BYTES};
 use crate::{Error, Result, format_error};
 
+/// This prefix and a UUID name a file that its writer has not published yet.
+pub const TEMPORARY_NAME_PREFIX: &str = ".piecelog-partial-";
+
+/// Returns whether the root group removes a file with this `name` once it has no writer lock.
+pub fn is_temporary_name(name: &str) -> bool {
+    name.strip_prefix(TEMPORARY_NAME_PREFIX).is_some_and(|uuid| {
+        uuid.len() == 36
+            && uuid.bytes().all(|byte| matches!(byte, b'0'..=b'9' | b'a'..=b'f' | b'-'))
+    })
+}
+
 /// An absolute UTF-8 path without empty, `.` or `..` components and without a trailing slash.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(try_from = "String")]

@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use futures::{StreamExt, stream};
 use piecelog_proto::log::locks::{FindLockConflict, Lock, LockKind, LockMode};
 use piecelog_proto::namespace::{ChangeNamespace, NamespaceChange, WRITER_LOCK_RANGE};
-use piecelog_proto::path::StorePath;
+use piecelog_proto::path::{StorePath, is_temporary_name};
 use piecelog_proto::{FileKey, LeaseId, RpcError};
 
 use super::RootService;
@@ -23,14 +23,6 @@ const QUERY_LOCK: Lock = Lock {
     range: WRITER_LOCK_RANGE,
     mode: LockMode::Exclusive,
 };
-
-/// Matches the names that the Python binding generates, which end with a UUID.
-fn is_temporary_name(name: &str) -> bool {
-    name.strip_prefix(".piecelog-partial-").is_some_and(|uuid| {
-        uuid.len() == 36
-            && uuid.bytes().all(|byte| matches!(byte, b'0'..=b'9' | b'a'..=b'f' | b'-'))
-    })
-}
 
 impl RootService {
     pub(super) async fn remove_abandoned_files(&self) {
