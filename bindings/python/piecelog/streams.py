@@ -17,6 +17,9 @@ if TYPE_CHECKING:
 
     from piecelog.filesystem import PiecelogFileSystem
 
+# The end of a lease discards its uploads and its temporary files.
+_LEASE_ERRORS = (piecelog.UnavailableError, piecelog.NotFoundError)
+
 
 class SnapshotReader(AbstractBufferedFile):
     """One pinned version. Reads of at least `block_size` bytes bypass the cache."""
@@ -88,7 +91,10 @@ class TransactionWriter(AbstractBufferedFile):
     def write(self, data: Buffer) -> int:
         if self.closed:
             raise ValueError("I/O operation on closed file.")
-        self.transaction.write(self.loc, data)
+        try:
+            self.transaction.write(self.loc, data)
+        except _LEASE_ERRORS as error:
+            raise self._describe_error(error) from error
         byte_count = memoryview(data).nbytes
         self.loc += byte_count
         self.size = max(self.size, self.loc)
@@ -111,10 +117,21 @@ class TransactionWriter(AbstractBufferedFile):
             self.version = self.transaction.commit()
             if self._temporary_path:
                 self._publish_file(self._temporary_path)
+        except _LEASE_ERRORS as error:
+            raise self._describe_error(error) from error
         finally:
             if self._temporary_path:
                 with suppress(piecelog.Error):
                     self.discard()
+
+    def _describe_error(self, error: piecelog.Error) -> piecelog.Error:
+        message = f"cannot write {self.path!r}: {error}"
+        if self._temporary_path and isinstance(error, piecelog.NotFoundError):
+            message += (
+                f"; the cluster removes the temporary file {self._temporary_path!r} if the "
+                "writer is paused or disconnected until its lease ends"
+            )
+        return type(error)(message)
 
     def _publish_file(self, temporary_path: str) -> None:
         try:

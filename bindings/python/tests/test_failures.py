@@ -4,11 +4,27 @@ import multiprocessing
 import os
 import signal
 import tomllib
+from contextlib import contextmanager
 
+import fsspec
 import pytest
 from cluster_fixtures import is_expired, wait_until
 
 import piecelog
+
+
+@contextmanager
+def run_paused_process(target):
+    """Forks `target`, which stops itself. It continues after the body, and must succeed."""
+    process = multiprocessing.get_context("fork").Process(target=target)
+    process.start()
+    os.waitid(os.P_PID, process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+    try:
+        yield
+    finally:
+        os.kill(process.pid, signal.SIGCONT)
+    process.join()
+    assert process.exitcode == 0
 
 
 def test_missing_configuration_is_named(tmp_path):
@@ -61,14 +77,27 @@ def test_paused_client_replaces_its_expired_lease(private_cluster):
         with pytest.raises(piecelog.VersionExpiredError):
             snapshot.read()
 
-    process = multiprocessing.get_context("fork").Process(target=write_across_pause)
-    process.start()
-    os.waitid(os.P_PID, process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
-    try:
+    with run_paused_process(write_across_pause):
         file.write(0, b"other")
         wait_until(lambda: is_expired(file, 1))
-    finally:
-        os.kill(process.pid, signal.SIGCONT)
-    process.join()
-    assert process.exitcode == 0
     assert file.read() == (3, b"third")
+
+
+def test_error_of_a_paused_fsspec_writer_names_the_path_and_the_lease(private_cluster):
+    fs = fsspec.filesystem("piecelog", config=str(private_cluster.config))
+    fs.pipe_file("/existing", b"saved")
+
+    def write_across_pause():
+        writers = [fs.open(path, "wb") for path in ["/small", "/large", "/existing", "/existing"]]
+        for writer in writers:
+            writer.write(bytes(1 if writer.path == "/small" else 3 << 20))
+        os.kill(os.getpid(), signal.SIGSTOP)
+        for writer in writers[:-1]:
+            with pytest.raises(piecelog.Error, match=f"'{writer.path}'.*lease"):
+                writer.close()
+        with pytest.raises(piecelog.Error, match="'/existing'.*lease"), writers[-1] as writer:
+            writer.writelines([bytes(1 << 20)] * 100)
+
+    with run_paused_process(write_across_pause):
+        wait_until(lambda: len(fs.client.list("/")) == 1)
+    assert fs.cat("/*") == {"/existing": b"saved"}

@@ -4,7 +4,7 @@
 //! between both, `NotFound` says nothing about the path, which may have existed throughout.
 
 use piecelog_proto::log::VersionSelector;
-use piecelog_proto::{ErrorKind, FileKey, Result};
+use piecelog_proto::{ErrorKind, FileKey, Result, format_error};
 
 use crate::client::get_file_key;
 use crate::{Client, parse_selector};
@@ -35,7 +35,9 @@ impl Client {
             (Err(error), Some((path, selector)))
                 if matches!(error.kind, ErrorKind::NotFound | ErrorKind::InvalidArgument) =>
             {
-                let selector = parse_selector(selector)?;
+                let selector = parse_selector(selector).map_err(|error| {
+                    format_error!(InvalidArgument, "{:?}: {error}", format!("{path}@{selector}"))
+                })?;
                 self.run_on_path(path, allow_stale, |key| operation(key, selector.clone())).await
             }
             (result, _) => result,

@@ -5,6 +5,12 @@ use piecelog_proto::{Result, Version, format_error};
 
 /// Parses a version number, or else a tag name or pattern.
 pub fn parse_selector(text: &str) -> Result<VersionSelector> {
+    if text.is_empty() {
+        return Err(format_error!(
+            InvalidArgument,
+            "the version selector is empty; expected a version number, a tag or a tag pattern"
+        ));
+    }
     if !text.bytes().all(|byte| byte.is_ascii_digit()) {
         return Ok(VersionSelector::Tag(text.to_owned()));
     }

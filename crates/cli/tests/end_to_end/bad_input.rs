@@ -44,6 +44,7 @@ fn overflowing_offsets_and_bad_paths_are_refused() {
         cli.assert_failure("create /file/child", 1, "is a file");
         cli.assert_failure("write /missing --offset 0", 1, "/missing");
         cli.assert_failure("read /", 1, "is a directory");
+        cli.assert_failure("read /file@", 1, "\"/file@\": the version selector is empty; expected");
     });
 }
 
