@@ -15,7 +15,7 @@ from python_actor import PythonActor
 import piecelog
 
 SOCKET_TIMEOUT_SECONDS = 15
-# fsspec, netCDF-C, and clients that the gateway does not know.
+# The gateway must make no exception for fsspec, netCDF-C or any other client.
 USER_AGENTS = ("Python/3.11 aiohttp/3.9.5", "oc4.9.2", "python-requests/2.32.3", "curl/8.5.0")
 ERROR_KINDS = {
     401: "PermissionDenied",
