@@ -105,6 +105,8 @@ impl Service {
                     self.endpoint_path.with_extension(self.mount_points.len().to_string());
                 fs::create_dir(&directory)?;
                 command.arg("mount").arg(&directory);
+                command
+                    .args((!rustix::process::geteuid().is_root()).then_some("--allow-cached-size"));
                 self.mount_points.push(directory);
             }
             ServiceKind::Gateway => {

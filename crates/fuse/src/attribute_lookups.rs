@@ -4,23 +4,22 @@
 //! mount that is killed during one never exits.
 
 use std::ffi::OsStr;
+use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
-use std::{io, thread};
 
 use fuser::asynchronous::EntryResponse;
-use fuser::{FileAttr, Generation, INodeNo};
+use fuser::{Errno, FileAttr, Generation, INodeNo};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
-use tokio::task::spawn_blocking;
 
 use crate::attributes::{VersionStatus, build_attributes};
 use crate::error::Result;
+use crate::helper_threads::start_helper_thread;
 use crate::mount::Mount;
-use crate::session::close_thread_descriptors;
 
 /// It is not UTF-8, so no file has it.
 const RESERVED_NAME: &[u8] = b"\xff";
@@ -40,17 +39,15 @@ impl AttributeLookups {
         Self { path, pending_updates: Mutex::default() }
     }
 
-    pub(crate) async fn send_attributes(self: &Arc<Self>, updates: Vec<Update>) {
+    pub(crate) async fn send_attributes(self: &Arc<Self>, updates: Vec<Update>) -> Result<()> {
         let lookups = self.clone();
-        let run_thread = || thread::spawn(move || lookups.look_up_nodes(updates)).join();
-        let result = spawn_blocking(run_thread).await;
-        if !matches!(result, Ok(Ok(Ok(())))) {
-            tracing::warn!(?result, "cannot update the attributes of an open file");
-        }
+        start_helper_thread(move || lookups.look_up_nodes(updates), drop).await.map_err(|error| {
+            tracing::warn!(%error, "cannot update an open file; the mount point may have moved");
+            Errno::EIO
+        })
     }
 
     fn look_up_nodes(&self, updates: Vec<Update>) -> io::Result<()> {
-        close_thread_descriptors()?;
         let thread_id = rustix::thread::gettid().as_raw_pid() as u32;
         let result = updates.into_iter().try_for_each(|update| {
             self.pending_updates.lock().insert(thread_id, update);

@@ -71,27 +71,26 @@ impl Mount {
                 build_attributes(&node, Default::default()),
             ));
         }
-        let (status, ttl) = match node.open_file.upgrade() {
-            Some(file) if file.is_snapshot() => {
-                (file.fetch_status().await?, SNAPSHOT_ATTRIBUTE_TTL)
-            }
-            Some(file) => (file.fetch_status().await?, Duration::ZERO),
+        let open_file = node.open_file.upgrade();
+        let is_snapshot = open_file.as_ref().is_some_and(|file| file.is_snapshot());
+        let status = match open_file {
+            Some(file) => file.fetch_status().await?,
             None => {
                 let status = self.fetch_status(&node).await;
-                (status.map_err(|error| self.request_new_lookup(&node, error))?, Duration::ZERO)
+                status.map_err(|error| self.request_new_lookup(&node, error))?
             }
         };
         if let EntryKind::File(key) = node.entry.kind {
             self.kernel_cache.record_attributes(key, number, status, thread_id).await;
-            // The attributes of a snapshot never change.
-            if is_seek && ttl.is_zero() {
-                self.kernel_cache.prepare_seek(key, number, status).await;
+            if is_seek && !is_snapshot {
+                self.kernel_cache.prepare_seek(key, number, status).await?;
             }
         } else {
             node.entry = self.confirm_path(&node).await?;
             self.nodes.lock().get_node(number)?.entry = node.entry;
         }
         self.nodes.lock().get_node(number)?.reported_status = Some(status);
+        let ttl = if is_snapshot { SNAPSHOT_ATTRIBUTE_TTL } else { Duration::ZERO };
         Ok(AttrResponse::new(ttl, build_attributes(&node, status)))
     }
 

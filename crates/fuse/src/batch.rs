@@ -4,6 +4,7 @@ use bytes::Bytes;
 use fuser::Errno;
 use piecelog_client::{File, Transaction, TransactionMode};
 use piecelog_proto::limits::MAX_RUNS_PER_VERSION;
+use piecelog_proto::log::CommitResult;
 
 use crate::error::{Result, convert_error};
 
@@ -31,8 +32,8 @@ impl PendingVersion {
         self.transaction.write(offset, data).await.map_err(convert_error)
     }
 
-    pub(crate) async fn commit(self) -> Result<()> {
-        self.transaction.commit().await.map(drop).map_err(convert_error)
+    pub(crate) async fn commit(self) -> Result<CommitResult> {
+        self.transaction.commit().await.map_err(convert_error)
     }
 }
 

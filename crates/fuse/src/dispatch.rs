@@ -11,7 +11,8 @@ use fuser::asynchronous::{
 };
 use fuser::{
     CopyFileRangeFlags, Errno, FileHandle, FopenFlags, Forget, INodeNo, InitFlags, KernelConfig,
-    LockOwner, LockType, Mode, OpenFlags, Owner, RenameFlags, SecurityContext, SetAttr, WriteFlags,
+    LockOwner, LockType, Mode, OpenAccMode, OpenFlags, Owner, RenameFlags, SecurityContext,
+    SetAttr, WriteFlags,
 };
 use piecelog_client::ByteRange;
 use piecelog_proto::log::locks::LockKind;
@@ -19,8 +20,10 @@ use piecelog_proto::namespace::NamespaceChange;
 
 use crate::attributes::VersionStatus;
 use crate::error::Result;
+use crate::helper_threads::is_own_thread;
 use crate::locks::{LockRequest, WHOLE_FILE};
 use crate::mount::Mount;
+use crate::read_guard::EVENT_HANDLE;
 use crate::system_call::MAX_REQUEST_BYTES;
 use crate::writer::WritePart;
 
@@ -55,6 +58,7 @@ impl AsyncFilesystem for Dispatcher {
         if let Some(update) = self.0.kernel_cache.lookups.find_update(context.pid()) {
             return self.0.build_update_entry(update);
         }
+        self.0.wait_for_read_guard().await;
         self.0.look_up_path(self.0.build_path(parent, name)?.as_str()).await
     }
 
@@ -117,6 +121,9 @@ impl AsyncFilesystem for Dispatcher {
         _: &[SecurityContext<'_>],
     ) -> Result<(EntryResponse, OpenResponse)> {
         let (path, exist_ok) = (self.0.build_path(parent, name)?, flags.0 & libc::O_EXCL == 0);
+        if flags.acc_mode() == OpenAccMode::O_RDWR {
+            self.0.require_read_guard()?;
+        }
         let mut node = self.0.create_file(&path, mode, exist_ok).await?;
         let (handle, response) = self.0.open_node(context.pid(), &mut node, flags).await?;
         let status = match node.open_file.upgrade().filter(|file| file.is_snapshot()) {
@@ -189,9 +196,12 @@ impl AsyncFilesystem for Dispatcher {
         flags: OpenFlags,
         _kill_suid_gid: bool,
     ) -> Result<OpenResponse> {
+        if let Some(response) = self.0.read_guard.open_for_event(context.pid(), number) {
+            return Ok(response);
+        }
         let mut node = self.0.get_node(number)?;
         let (handle, response) = self.0.open_node(context.pid(), &mut node, flags).await?;
-        self.0.nodes.lock().get_node(number)?.open_file = node.open_file;
+        self.0.nodes.lock().get_node(number)?.record_open(node);
         self.0.track_open(number, handle, flags).await?;
         Ok(response)
     }
@@ -295,6 +305,9 @@ impl AsyncFilesystem for Dispatcher {
         handle: FileHandle,
         owner: LockOwner,
     ) -> Result<()> {
+        if is_own_thread(context.pid()) {
+            return Ok(());
+        }
         let result = self.fsync(context, number, handle, false).await;
         let key = self.0.files.get_item(handle)?.file.key();
         self.0.release_locks(key, |request| request.owner == owner).await;
@@ -309,6 +322,9 @@ impl AsyncFilesystem for Dispatcher {
         _: Option<LockOwner>,
         _needs_flush: bool,
     ) -> Result<()> {
+        if handle == EVENT_HANDLE {
+            return Ok(());
+        }
         let open_file = self.0.files.remove_item(handle)?;
         let result = open_file.commit_batch().await;
         self.0.release_locks(open_file.file.key(), |request| request.handle == handle).await;
@@ -321,7 +337,7 @@ impl AsyncFilesystem for Dispatcher {
 
     async fn getlk(
         &self,
-        _: &RequestContext,
+        context: &RequestContext,
         _: INodeNo,
         handle: FileHandle,
         owner: LockOwner,
@@ -329,7 +345,8 @@ impl AsyncFilesystem for Dispatcher {
         last: u64,
         lock_type: LockType,
     ) -> Result<Option<LockResponse>> {
-        let (kind, range) = (LockKind::Fcntl, ByteRange::new(start, last + 1));
+        let range = self.0.resolve_lock_range(context.pid(), handle, start, last).await?;
+        let kind = LockKind::Fcntl;
         self.0
             .find_lock_conflict(LockRequest {
                 handle,
@@ -354,7 +371,8 @@ impl AsyncFilesystem for Dispatcher {
         process_id: u32,
         non_blocking: bool,
     ) -> Result<()> {
-        let (kind, range) = (LockKind::Fcntl, ByteRange::new(start, last + 1));
+        let range = self.0.resolve_lock_range(context.pid(), handle, start, last).await?;
+        let kind = LockKind::Fcntl;
         let request = LockRequest { handle, kind, owner, range, lock_type, process_id };
         self.0.set_lock(context, request, !non_blocking).await
     }

@@ -21,7 +21,8 @@ use crate::mount::Mount;
 use crate::nodes::Node;
 use crate::parallel_readahead::ParallelReadahead;
 use crate::prefetch::Prefetcher;
-use crate::system_call::{find_process_id, is_copy_shortened, is_splicing};
+use crate::system_call::{is_copy_shortened, is_splicing};
+use crate::thread_status::find_process_id;
 use crate::writer::Writer;
 
 pub(crate) struct HandleTable<T> {
@@ -58,6 +59,8 @@ pub(crate) struct OpenFile {
     access: Access,
     readahead: ParallelReadahead,
     _hold: Hold,
+    /// An earlier open of the same node, which must continue to determine its attributes.
+    _first_open: Option<Arc<OpenFile>>,
 }
 
 enum Access {
@@ -153,12 +156,19 @@ impl Mount {
         let key = node.get_file_key()?;
         let is_read_only =
             flags.acc_mode() == OpenAccMode::O_RDONLY && flags.0 & libc::O_TRUNC == 0;
-        if !is_read_only && node.selector.is_some() {
+        // A write would change the size and the pages under the reader of a pinned version.
+        let is_pinned = node.usage.has_snapshot && !node.usage.has_latest;
+        if !is_read_only && (node.selector.is_some() || is_pinned) {
             return Err(Errno::EROFS);
+        }
+        let is_snapshot = is_read_only && node.selector != Some(VersionSelector::Latest);
+        node.usage.has_snapshot |= is_snapshot;
+        node.usage.has_latest |= !is_snapshot;
+        if node.usage.has_latest && flags.acc_mode() != OpenAccMode::O_WRONLY {
+            self.require_read_guard()?;
         }
         let hold = self.held_files.hold_file(key).await?;
         let first_open = node.open_file.upgrade();
-        let is_snapshot = is_read_only && node.selector != Some(VersionSelector::Latest);
         let (file, access) = if is_snapshot {
             let selector = first_open.as_ref().map(|file| file.get_selector());
             let selector = selector.or(node.selector.clone()).unwrap_or_default();
@@ -181,14 +191,14 @@ impl Mount {
             access,
             readahead: ParallelReadahead::default(),
             _hold: hold,
+            _first_open: first_open.clone(),
         });
         node.open_file = Arc::downgrade(first_open.as_ref().unwrap_or(&file));
 
         // Direct I/O also makes the kernel refuse shared mappings. Writing back their whole pages
         // would overwrite the bytes of other writers.
-        let is_cached = is_snapshot && first_open.is_none_or(|file| file.is_snapshot());
         let direct_flags = FopenFlags::FOPEN_DIRECT_IO | FopenFlags::FOPEN_PARALLEL_DIRECT_WRITES;
-        let open_flags = if is_cached { FopenFlags::empty() } else { direct_flags };
+        let open_flags = if node.usage.has_latest { direct_flags } else { FopenFlags::empty() };
         let handle = self.files.insert_item(file);
         Ok((handle, OpenResponse::new(handle, open_flags)))
     }
@@ -206,8 +216,7 @@ impl Mount {
             (status.version, status.size) = (status.version.next(), 0);
             self.kernel_cache.refresh_process(&open_file, 0).await;
         }
-        let is_latest = node.open_file.upgrade().is_some_and(|file| !file.is_snapshot());
-        if is_latest && flags.acc_mode() != OpenAccMode::O_WRONLY {
+        if node.usage.has_latest && flags.acc_mode() != OpenAccMode::O_WRONLY {
             self.kernel_cache.add_open(&open_file, number, handle, status);
         }
         Ok(())

@@ -1,9 +1,10 @@
 //! Keeps the kernel's size and pages of each descriptor that reads the latest version up to date.
 //!
-//! `sendfile`, `splice` and `copy_file_range` use both without sending a request. Each open has a node
-//! of its own, so the kernel does not even notice writes through other descriptors. The mount therefore
-//! updates the nodes of a process before it reveals a newer version to that process, and watches the
-//! file for the writes of others. journal/mount.md has the rejected designs.
+//! Private mappings and `FIONREAD` use them without a request or a permission event, and so does every
+//! call that `read_guard` would check if the mount runs without it. Each open has a node of its own, so
+//! the kernel does not even notice writes through other descriptors. The mount therefore updates the
+//! nodes of a process before it reveals a newer version to that process, and watches the file for the
+//! writes of others.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,8 +19,9 @@ use tokio::task::AbortHandle;
 
 use crate::attribute_lookups::AttributeLookups;
 use crate::attributes::VersionStatus;
+use crate::error::Result;
 use crate::handles::OpenFile;
-use crate::system_call::find_process_id;
+use crate::thread_status::find_process_id;
 
 /// The least time between two requests of a watch, which bounds the load on a busy file's log group.
 const WATCH_INTERVAL: Duration = Duration::from_millis(250);
@@ -146,13 +148,18 @@ impl KernelCache {
 
     /// Sets the exact size, because `lseek` uses the kernel's size, and the kernel ignores a response
     /// if it has received other attributes since the request.
-    pub(crate) async fn prepare_seek(&self, key: FileKey, number: INodeNo, status: VersionStatus) {
+    pub(crate) async fn prepare_seek(
+        &self,
+        key: FileKey,
+        number: INodeNo,
+        status: VersionStatus,
+    ) -> Result<()> {
         let cached = self.find_file(key);
         let _guard =
             OptionFuture::from(cached.as_ref().map(|cached| cached.update_lock.lock())).await;
         self.modify_node(key, number, |node| node.status.size = status.size);
         // An older `fstat` can overtake the first update. Any that overtakes the second is newer.
-        self.lookups.send_attributes(vec![(number, status); 2]).await;
+        self.lookups.send_attributes(vec![(number, status); 2]).await
     }
 
     async fn refresh_nodes(
@@ -203,7 +210,7 @@ impl CachedFile {
         };
         let updates: Vec<_> = self.nodes.lock().iter_mut().filter_map(find_update).collect();
         if !updates.is_empty() {
-            self.lookups.send_attributes(updates).await;
+            let _ = self.lookups.send_attributes(updates).await;
         }
     }
 }

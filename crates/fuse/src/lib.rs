@@ -2,18 +2,23 @@
 //!
 //! - Each `write(2)` is one durable version, even if the kernel splits it (`writer`).
 //! - A read-only descriptor is one pinned version, with a page cache of its own (`nodes`).
+//! - Any other descriptor reads the latest version, even where the kernel sends no request (`read_guard`).
 //! - Advisory locks hold across the cluster (`locks`).
 //!
 //! The kernel caches no file attributes and no written data.
 #![allow(clippy::disallowed_methods, reason = "this crate does not run in the simulator")]
 
+mod append_position;
 mod attribute_lookups;
 mod attributes;
 mod batch;
 mod caller_memory;
+mod caller_stop;
 mod dispatch;
 mod error;
+mod guard_process;
 mod handles;
+mod helper_threads;
 mod holds;
 mod kernel_cache;
 mod locks;
@@ -23,8 +28,10 @@ mod namespace;
 mod nodes;
 mod parallel_readahead;
 mod prefetch;
+mod read_guard;
 mod session;
 mod system_call;
+mod thread_status;
 mod writer;
 
 pub use mount::MountOptions;

@@ -19,6 +19,7 @@ use rustc_hash::FxHashMap;
 use crate::error::{Result, convert_error};
 use crate::handles::OpenFile;
 use crate::mount::Mount;
+use crate::system_call::find_lock_distance_from_end;
 
 pub(crate) const WHOLE_FILE: ByteRange = ByteRange { start: 0, end: 1 << 63 };
 /// The kernel releases a `flock` only after `close` has returned. A non-blocking request waits this
@@ -82,6 +83,25 @@ pub(crate) struct LockTable {
 }
 
 impl Mount {
+    /// Returns the range of an `fcntl` call of `thread_id`. The kernel has computed `start` and
+    /// `last` from its cached size if the range is relative to the end of the file.
+    pub(crate) async fn resolve_lock_range(
+        &self,
+        thread_id: u32,
+        handle: FileHandle,
+        start: u64,
+        last: u64,
+    ) -> Result<ByteRange> {
+        let Some(distance) = find_lock_distance_from_end(thread_id).await else {
+            return Ok(ByteRange::new(start, last + 1));
+        };
+        let size = self.files.get_item(handle)?.fetch_status().await?.size;
+        let new_start = size.checked_add_signed(distance).filter(|&start| start < WHOLE_FILE.end);
+        let new_start = new_start.ok_or(Errno::EINVAL)?;
+        let length = if last + 1 == WHOLE_FILE.end { WHOLE_FILE.end } else { last + 1 - start };
+        Ok(ByteRange::new(new_start, WHOLE_FILE.end.min(new_start + length)))
+    }
+
     pub(crate) async fn set_lock(
         &self,
         context: &RequestContext,

@@ -1,15 +1,17 @@
 //! The options and the state of a mount.
 
+use std::io;
 use std::path::Path;
 use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
-use fuser::Notifier;
+use fuser::{Errno, Notifier};
 use parking_lot::Mutex;
 use piecelog_admin::SpaceStatus;
 use piecelog_client::Client;
 
 use crate::attribute_lookups::AttributeLookups;
+use crate::error::Result;
 use crate::handles::{HandleTable, OpenFile};
 use crate::holds::HeldFiles;
 use crate::kernel_cache::KernelCache;
@@ -17,6 +19,7 @@ use crate::locks::LockTable;
 use crate::lookup_retries::RetriedPaths;
 use crate::namespace::Listing;
 use crate::nodes::NodeTable;
+use crate::read_guard::ReadGuard;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct MountOptions {
@@ -28,8 +31,27 @@ pub struct MountOptions {
     /// land in the middle of a large call (journal/mount.md); turn it on for io_uring, or where the
     /// mount may not trace its callers, if no concurrent calls overlap or append.
     pub allow_split_calls: bool,
+    /// Accepts the kernel's cached file size where the mount cannot correct it. It is off because a
+    /// copy may then end early (journal/mount.md); turn it on to open files read-write without
+    /// `CAP_SYS_ADMIN`, if no program splices from a file that another is changing.
+    pub allow_cached_size: bool,
     pub allow_other: bool,
     pub read_only: bool,
+}
+
+impl MountOptions {
+    /// Decides about a call of `thread_id` whose inspection failed with `error`.
+    pub(crate) fn accept_unknown_call(self, thread_id: u32, error: &io::Error) -> Result<()> {
+        if self.allow_split_calls {
+            return Ok(());
+        }
+        tracing::error!(
+            thread_id,
+            "refusing a call whose length is unknown ({error}); give the mount CAP_SYS_PTRACE, or \
+             pass --allow-split-calls"
+        );
+        Err(Errno::EPERM)
+    }
 }
 
 pub(crate) struct Mount {
@@ -40,6 +62,7 @@ pub(crate) struct Mount {
     pub(crate) files: HandleTable<OpenFile>,
     pub(crate) listings: HandleTable<Listing>,
     pub(crate) kernel_cache: KernelCache,
+    pub(crate) read_guard: ReadGuard,
     pub(crate) locks: LockTable,
     pub(crate) held_files: Arc<HeldFiles>,
     pub(crate) retried_paths: RetriedPaths,
@@ -57,6 +80,7 @@ impl Mount {
             files: HandleTable::new(),
             listings: HandleTable::new(),
             kernel_cache: KernelCache::new(AttributeLookups::new(directory)),
+            read_guard: ReadGuard::default(),
             locks: LockTable::default(),
             retried_paths: RetriedPaths::default(),
             space_cache: tokio::sync::Mutex::default(),

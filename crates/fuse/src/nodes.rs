@@ -28,6 +28,14 @@ pub(crate) struct Node {
     pub(crate) open_file: Weak<OpenFile>,
     /// The last attributes that the kernel received.
     pub(crate) reported_status: Option<VersionStatus>,
+    pub(crate) usage: NodeUsage,
+}
+
+/// The kinds of opens that a node has had, which share its size and pages.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct NodeUsage {
+    pub(crate) has_snapshot: bool,
+    pub(crate) has_latest: bool,
 }
 
 impl Node {
@@ -39,12 +47,18 @@ impl Node {
             selector: None,
             open_file: Weak::new(),
             reported_status: None,
+            usage: NodeUsage::default(),
         }
     }
 
     pub(crate) fn from_inode(path: &str, inode: Inode) -> Self {
         let directory_id = inode.is_directory().then_some(inode.id);
         Self { directory_id, ..Self::new(path.to_owned(), inode.entry) }
+    }
+
+    /// Takes over what an open has recorded in `copy`, a clone of this node.
+    pub(crate) fn record_open(&mut self, copy: Self) {
+        (self.open_file, self.usage) = (copy.open_file, copy.usage);
     }
 
     pub(crate) fn get_file_key(&self) -> Result<FileKey> {

@@ -6,18 +6,16 @@
 
 use std::num::NonZeroU64;
 use std::os::fd::{OwnedFd, RawFd};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, mpsc};
 use std::time::Duration;
 use std::{io, thread};
 
 use parking_lot::Mutex;
 use piecelog_client::ByteRange;
 use rustix::fs::{Advice, fadvise};
-use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
-use tokio::task::spawn_blocking;
 
-use crate::session::close_thread_descriptors;
+use crate::helper_threads::{duplicate_descriptor, start_helper_thread};
 use crate::system_call::{MAX_REQUEST_BYTES, find_blocked_read};
 
 const STEP_BYTES: u64 = MAX_REQUEST_BYTES as u64;
@@ -47,15 +45,11 @@ impl ParallelReadahead {
         let pending_requests = self.pending_requests.clone();
         let result = read.await;
         if let Some((descriptor, remainder)) = self.find_new_call(thread_id, range) {
-            let (duplicated_sender, duplicated) = mpsc::channel();
-            let _ = thread::Builder::new().spawn(move || {
-                let file = duplicate_descriptor(thread_id, descriptor);
-                let _ = duplicated_sender.send(());
-                request_readahead(&file?, remainder, &pending_requests)
-            });
+            let request_steps =
+                move |file| drop(request_readahead(&file, remainder, &pending_requests));
+            let duplicate = move || duplicate_descriptor(thread_id, descriptor);
             // Until it has the response, the caller cannot reuse the descriptor for another file.
-            // The helper cannot wake a task, because it has lost the descriptors of the runtime.
-            let _ = spawn_blocking(move || duplicated.recv()).await;
+            let _ = start_helper_thread(duplicate, request_steps).await;
         }
         result
     }
@@ -73,15 +67,6 @@ impl ParallelReadahead {
         let start = call.end.min(range.start + INITIAL_DISTANCE_BYTES);
         Some((descriptor, ByteRange::new(start, call.end)))
     }
-}
-
-fn duplicate_descriptor(thread_id: u32, descriptor: RawFd) -> io::Result<OwnedFd> {
-    close_thread_descriptors()?;
-    let thread = Pid::from_raw(thread_id as i32).ok_or(io::ErrorKind::NotFound)?;
-    // Before Linux 6.9, this works only for the main thread of a process.
-    let thread = pidfd_open(thread, PidfdFlags::empty())
-        .or_else(|_| pidfd_open(thread, PidfdFlags::from_bits_retain(libc::PIDFD_THREAD)))?;
-    Ok(pidfd_getfd(thread, descriptor, PidfdGetfdFlags::empty())?)
 }
 
 /// Uses this thread and one more.

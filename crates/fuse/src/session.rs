@@ -36,6 +36,7 @@ pub async fn serve_mount(
     mount.notifier.get_or_init(|| session.notifier());
     let mut unmounter = session.unmount_callable();
     let requests = spawn_blocking(|| session.run());
+    mount.start_read_guard(directory.to_owned()).await;
     tracing::info!(?directory, "mounted");
 
     let path = directory.to_owned();
@@ -48,16 +49,6 @@ pub async fn serve_mount(
         () = mount.held_files.renew_holds() => {}
     }
     mount.commit_batches(None).await.map_err(|number| io::Error::from_raw_os_error(number.code()))
-}
-
-/// Prepares a new thread for calls on this mount, which wait for an answer even after SIGKILL. The
-/// thread gets a descriptor table without `/dev/fuse`, so that the connection can still end.
-pub(crate) fn close_thread_descriptors() -> io::Result<()> {
-    // SAFETY: Only this new thread loses descriptors, and it uses none but the standard streams.
-    match unsafe { libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_UNSHARE) } {
-        0 => Ok(()),
-        _ => Err(io::Error::last_os_error()),
-    }
 }
 
 fn build_config(options: MountOptions) -> Config {

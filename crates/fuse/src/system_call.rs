@@ -30,6 +30,8 @@ pub(crate) struct SystemCall {
     pub(crate) byte_count: u64,
     /// Whether the call has `RWF_APPEND`, which a request does not report.
     pub(crate) is_append: bool,
+    /// The descriptor, if the call moves its position.
+    pub(crate) moved_descriptor: Option<RawFd>,
     /// May be empty for a call that has only one request.
     pub(crate) buffers: CallerBuffers,
 }
@@ -64,14 +66,61 @@ pub(crate) async fn inspect_call(
             find_aio_buffers(thread_id, arguments[2], arguments[1], offset, length).await?
         }
         _ if SPLICE_CALLS.contains(&number) => return Ok(SystemCall::from_request(length)),
-        _ => return Err(io::Error::other(format!("the caller is in system call {number}"))),
+        _ => return Err(describe_unexpected_call(number)),
     };
     let byte_count = clamp_call_length(buffers.count_bytes());
     if byte_count < length {
         return Err(io::Error::other(format!("the caller transfers only {byte_count} bytes")));
     }
     let is_append = number == libc::SYS_pwritev2 && arguments[5] & libc::RWF_APPEND as u64 != 0;
-    Ok(SystemCall { byte_count, is_append, buffers })
+    let moves_position = matches!(number, libc::SYS_write | libc::SYS_writev)
+        || number == libc::SYS_pwritev2 && arguments[3] == u64::MAX;
+    let moved_descriptor = moves_position.then_some(arguments[0] as RawFd);
+    Ok(SystemCall { byte_count, is_append, moved_descriptor, buffers })
+}
+
+/// How a read of the latest version depends on the kernel's cache.
+#[derive(Clone, Copy)]
+pub(crate) enum ReadKind {
+    /// It always sends a request.
+    Direct,
+    /// It uses the cached size or pages.
+    Cached,
+    /// A `copy_file_range`, which uses the cached size even before its permission event.
+    Copy { offset: u64, length: u64 },
+}
+
+pub(crate) async fn classify_read(thread_id: u32) -> io::Result<ReadKind> {
+    let (number, [descriptor, offset_address, _, _, length, _]) = read_arguments(thread_id).await?;
+    match number {
+        libc::SYS_read
+        | libc::SYS_pread64
+        | libc::SYS_readv
+        | libc::SYS_preadv
+        | libc::SYS_preadv2 => Ok(ReadKind::Direct),
+        libc::SYS_sendfile | libc::SYS_splice | libc::SYS_io_submit => Ok(ReadKind::Cached),
+        libc::SYS_copy_file_range => {
+            let offset = match offset_address {
+                0 => read_descriptor_state(thread_id, descriptor)?.0,
+                address => read_words(thread_id, address, 1).await?[0],
+            };
+            Ok(ReadKind::Copy { offset, length })
+        }
+        _ => Err(describe_unexpected_call(number)),
+    }
+}
+
+/// Returns the start of the range in an `fcntl` call of `thread_id`, if it is known to be relative
+/// to the end of the file.
+pub(crate) async fn find_lock_distance_from_end(thread_id: u32) -> Option<i64> {
+    let (libc::SYS_fcntl, [_, _, address, ..]) = read_arguments(thread_id).await.ok()? else {
+        return None;
+    };
+    // The first word of `struct flock` holds `l_type` and `l_whence`.
+    let [header, start, length] = read_words(thread_id, address, 3).await.ok()?.try_into().ok()?;
+    let [_, _, whence @ .., _, _, _, _] = header.to_ne_bytes();
+    (i32::from(i16::from_ne_bytes(whence)) == libc::SEEK_END)
+        .then(|| (start as i64).saturating_add((length as i64).min(0)))
 }
 
 /// Returns whether `thread_id` is known to be in `sendfile`, `splice` or `copy_file_range`.
@@ -94,23 +143,24 @@ pub(crate) fn find_blocked_read(thread_id: u32, min_bytes: u64) -> Option<(RawFd
     if !matches!(number, libc::SYS_read | libc::SYS_pread64) || length < min_bytes {
         return None;
     }
-    let info = fs::read_to_string(format!("/proc/{thread_id}/fdinfo/{descriptor}")).ok()?;
+    let (position, flags) = read_descriptor_state(thread_id, descriptor).ok()?;
+    let offset = if number == libc::SYS_read { position } else { offset };
+    let range = ByteRange::from_offset(offset, clamp_call_length(length)).ok()?;
+    (flags as i32 & libc::O_ACCMODE == libc::O_RDONLY).then_some((descriptor as RawFd, range))
+}
+
+/// Returns the position and the flags of `descriptor`.
+fn read_descriptor_state(thread_id: u32, descriptor: u64) -> io::Result<(u64, u64)> {
+    let info = fs::read_to_string(format!("/proc/{thread_id}/fdinfo/{}", descriptor as RawFd))?;
     let parse_field = |name, radix| {
         let value = info.lines().find_map(|line| line.strip_prefix(name))?;
         u64::from_str_radix(value.trim(), radix).ok()
     };
-    let offset = if number == libc::SYS_read { parse_field("pos:", 10)? } else { offset };
-    let range = ByteRange::from_offset(offset, clamp_call_length(length)).ok()?;
-    let is_read_only = parse_field("flags:", 8)? as i32 & libc::O_ACCMODE == libc::O_RDONLY;
-    is_read_only.then_some((descriptor as RawFd, range))
+    Ok(parse_field("pos:", 10).zip(parse_field("flags:", 8)).ok_or(io::ErrorKind::InvalidData)?)
 }
 
-/// Returns `None` for a thread in another PID namespace.
-pub(crate) fn find_process_id(thread_id: u32) -> Option<u32> {
-    let status = fs::read(format!("/proc/{thread_id}/status")).ok()?;
-    String::from_utf8_lossy(&status)
-        .lines()
-        .find_map(|line| line.strip_prefix("Tgid:")?.trim().parse().ok())
+fn describe_unexpected_call(number: libc::c_long) -> io::Error {
+    io::Error::other(format!("the caller is in system call {number}"))
 }
 
 /// Linux shortens every longer call to `MAX_RW_COUNT`.

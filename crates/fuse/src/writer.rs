@@ -6,6 +6,7 @@
 
 use std::collections::VecDeque;
 use std::pin::pin;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use fuser::Errno;
@@ -15,6 +16,7 @@ use parking_lot::Mutex;
 use piecelog_client::{ByteRange, File, TransactionMode, VersionSelector, WriteRange};
 use rustc_hash::FxHashMap;
 
+use crate::append_position::AppendPosition;
 use crate::attributes::VersionStatus;
 use crate::batch::{Batch, PendingVersion};
 use crate::caller_memory::CallerBuffers;
@@ -37,11 +39,12 @@ pub(crate) struct WritePart {
 }
 
 pub(crate) struct Writer {
-    allow_split_calls: bool,
+    options: MountOptions,
     /// For each thread, the offsets of a stored call whose parts are still to come.
     stored_writes: Mutex<FxHashMap<u32, ByteRange>>,
     reads: Mutex<FxHashMap<u32, ReadCall>>,
     batch: Option<tokio::sync::Mutex<Batch>>,
+    append_position: Arc<AppendPosition>,
 }
 
 struct ReadCall {
@@ -80,10 +83,11 @@ impl ReadCall {
 impl Writer {
     pub(crate) fn new(options: MountOptions) -> Self {
         Self {
-            allow_split_calls: options.allow_split_calls,
+            options,
             stored_writes: Mutex::default(),
             reads: Mutex::default(),
             batch: options.batch_writes.then(Default::default),
+            append_position: Arc::default(),
         }
     }
 
@@ -149,15 +153,8 @@ impl Writer {
 
     async fn describe_call(&self, thread_id: u32, offset: u64, length: u64) -> Result<SystemCall> {
         inspect_call(thread_id, offset, length).await.or_else(|error| {
-            if self.allow_split_calls {
-                return Ok(SystemCall::from_request(length));
-            }
-            tracing::error!(
-                thread_id,
-                "refusing a call whose length is unknown ({error}); give the mount CAP_SYS_PTRACE, \
-                 or pass --allow-split-calls"
-            );
-            Err(Errno::EPERM)
+            self.options.accept_unknown_call(thread_id, &error)?;
+            Ok(SystemCall::from_request(length))
         })
     }
 
@@ -172,18 +169,35 @@ impl Writer {
         if let Some(batch) = &self.batch {
             let chunks = chunks.try_collect().await?;
             batch.lock().await.add_call(file, mode, chunks).await?;
-        } else if range.len() <= MAX_REQUEST_BYTES.into()
+            return Ok(range);
+        }
+        let commit = if range.len() <= MAX_REQUEST_BYTES.into()
             && let Some((offset, data)) = chunks.try_next().await?
         {
             let write = WriteRange::new(if is_append { 0 } else { offset }, data);
             let writes = [write.map_err(convert_error)?];
-            file.write_ranges(mode, &writes).await.map_err(convert_error)?;
+            file.write_ranges(mode, &writes).await.map_err(convert_error)?
         } else {
             let mut version = PendingVersion::new(file, mode);
             while let Some((offset, data)) = chunks.try_next().await? {
                 version.add_part(offset, data).await?;
             }
-            version.commit().await?;
+            version.commit().await?
+        };
+        if is_append && let Some(descriptor) = call.moved_descriptor {
+            let (position, end) = (&self.append_position, commit.previous_size + range.len());
+            let result =
+                position.correct_after_call(part.thread_id, descriptor, range.end, end).await;
+            if let Err(error) = result
+                && !self.options.allow_cached_size
+            {
+                tracing::error!(
+                    part.thread_id,
+                    "an append is stored but fails, because the mount cannot set the position \
+                     ({error}); pass --allow-cached-size if no program uses it"
+                );
+                return Err(Errno::EIO);
+            }
         }
         Ok(range)
     }

@@ -1,5 +1,6 @@
 """Real mounts. Two mounts of one cluster stand for two machines."""
 
+import os
 import subprocess
 
 import pytest
@@ -10,6 +11,8 @@ class Mount:
     def __init__(self, cluster, path, options, launcher):
         self.path = path
         command = [*launcher, "piecelog", "mount", path, *options]
+        if os.geteuid() != 0 and "--allow-cached-size" not in options:
+            command.append("--allow-cached-size")
         self.process = subprocess.Popen(command, env=cluster.get_environment())
         wait_until(lambda: self.process.poll() is not None or path.is_mount())
         assert path.is_mount()

@@ -1,6 +1,5 @@
 """The calls that use the kernel's size and pages of a file do not return an earlier version."""
 
-import errno
 import fcntl
 import mmap
 import os
@@ -11,27 +10,20 @@ import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack
 
 import pytest
 from cluster_fixtures import wait_until
+from mount_calls import MIB, allow_refusal, copy_range, read_with_sendfile
 
-MIB = 1 << 20
-
-
-def read_with_sendfile(descriptor):
-    with open(os.memfd_create("output"), "rb") as output:
-        os.sendfile(output.fileno(), descriptor, 0, MIB)
-        return os.pread(output.fileno(), MIB, 0)
+WITHOUT_FANOTIFY = ["strace", "-Df", "-o", os.devnull, "--seccomp-bpf", "--trace=fanotify_init"]
+WITHOUT_FANOTIFY += ["--inject=fanotify_init:error=EPERM"]
 
 
-@contextmanager
-def allow_refusal():
-    """After EINVAL, programs use `read` instead."""
-    try:
-        yield
-    except OSError as error:
-        assert error.errno == errno.EINVAL
+@pytest.fixture(params=[[], WITHOUT_FANOTIFY], ids=["guarded", "unguarded"])
+def path(request, start_mount, file):
+    options = ["--allow-cached-size"] if request.param else []
+    return start_mount(*options, launcher=request.param).path / file.path[1:]
 
 
 def test_sendfile_from_a_writable_descriptor_returns_no_overwritten_bytes(path, file):
@@ -64,12 +56,6 @@ def source(path, file):
     file.write(0, b"old")
     with path.open("r+b", buffering=0) as stream:
         yield stream.fileno()
-
-
-def copy_range(source, path, offset, length):
-    with path.with_name("copy").open("w+b") as target:
-        os.copy_file_range(source, target.fileno(), length, offset, 0)
-        return target.read()
 
 
 def test_copy_from_a_writable_descriptor_is_not_truncated_to_an_earlier_size(source, path, file):

@@ -127,3 +127,16 @@ def test_holder_whose_lease_expired_cannot_write(private_cluster, start_mount):
         fcntl.lockf(first, fcntl.LOCK_EX)
         first.write(b"S")
         assert os.pread(second.fileno(), 100, 0) == b"Second"
+
+
+def test_lock_relative_to_the_end_uses_the_latest_size(paths, file):
+    with paths[0].open("wb") as first, paths[1].open("wb") as second:
+        first.truncate(20)
+        file.truncate(100)
+        fcntl.lockf(first, fcntl.LOCK_EX, -10, -5, os.SEEK_END)
+        fcntl.lockf(first, fcntl.LOCK_EX, 0, 0, os.SEEK_END)
+        for offset in (85, 94, 100, 1 << 40):
+            with pytest.raises(BlockingIOError):
+                fcntl.lockf(second, fcntl.LOCK_EX | fcntl.LOCK_NB, 1, offset)
+        for offset, length in ((0, 85), (95, 5)):
+            fcntl.lockf(second, fcntl.LOCK_EX | fcntl.LOCK_NB, length, offset)

@@ -31,7 +31,8 @@ def home(cluster):
         yield directory
 
 
-def test_ordinary_user_writes_locks_and_reads(home, file):
+@pytest.mark.parametrize("mount_options", [[], ["--allow-cached-size"]])
+def test_ordinary_user_writes_locks_and_reads(home, file, mount_options):
     options = {"user": NOBODY_ID, "group": NOBODY_ID, "extra_groups": [], "cwd": home}
     run_shell = partial(subprocess.check_output, shell=True, timeout=60, **options)
     path, data = f"mount{file.path}", os.urandom(3_000_000)
@@ -40,13 +41,15 @@ def test_ordinary_user_writes_locks_and_reads(home, file):
         return f"{home}/mount " in Path("/proc/mounts").read_text()
 
     run_shell("mkdir mount")
-    command = ["./piecelog", "mount", "mount", "--config", "client.toml"]
+    command = ["./piecelog", "mount", "mount", "--config", "client.toml", *mount_options]
     with subprocess.Popen(command, **options) as mount:
         try:
             wait_until(is_mounted)
             run_shell(f"flock {path} dd of={path} bs={len(data)} iflag=fullblock", input=data)
             assert file.read() == (1, data)
             assert run_shell(f"cat {path}") == data
+            output = run_shell(f"(cat <> {path}) 2>&1 || true")
+            assert output == data if mount_options else b"not permitted" in output
         finally:
             mount.terminate()
     assert mount.returncode == 0 and not is_mounted()

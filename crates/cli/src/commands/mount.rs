@@ -25,6 +25,10 @@ pub struct MountCommand {
     /// versions and a large read may span versions
     #[arg(long)]
     allow_split_calls: bool,
+    /// Open files read-write without CAP_SYS_ADMIN, although sendfile, splice and copy_file_range
+    /// from them may then miss recent writes of other processes
+    #[arg(long)]
+    allow_cached_size: bool,
     /// Let other users access the mount, subject to file modes
     #[arg(long)]
     allow_other: bool,
@@ -35,9 +39,21 @@ pub struct MountCommand {
 
 impl MountCommand {
     pub fn run(self, options: &GlobalOptions) -> Result<()> {
-        let Self { directory, batch_writes, allow_split_calls, allow_other, read_only } = self;
-        let mount_options =
-            MountOptions { batch_writes, allow_split_calls, allow_other, read_only };
+        let Self {
+            directory,
+            batch_writes,
+            allow_split_calls,
+            allow_cached_size,
+            allow_other,
+            read_only,
+        } = self;
+        let mount_options = MountOptions {
+            batch_writes,
+            allow_split_calls,
+            allow_cached_size,
+            allow_other,
+            read_only,
+        };
         let access = load_config(options.config.as_deref())?;
         run_service(async {
             let environment = Environment::from_current_runtime();

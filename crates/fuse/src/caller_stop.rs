@@ -1,0 +1,136 @@
+//! Stops a blocked caller at the end of its system call, before it can use the result.
+//!
+//! The mount attaches with `PTRACE_SEIZE` for that one call, which neither the program nor its parent
+//! can observe. A thread has only one tracer, so under a debugger the mount stops the debugger
+//! instead, and makes the caller wait for it.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Weak, mpsc};
+use std::time::{Duration, Instant};
+use std::{io, thread};
+
+use nix::sys::ptrace;
+use nix::sys::wait::{WaitPidFlag, WaitStatus, waitpid};
+use nix::unistd::Pid;
+use parking_lot::Mutex;
+
+use crate::helper_threads::signal_thread;
+use crate::thread_status::ThreadStatus;
+
+/// The time for which an earlier stop, or another mount, may still be attached to a debugger.
+const DETACH_TIMEOUT: Duration = Duration::from_secs(10);
+const POLL_INTERVAL: Duration = Duration::from_micros(100);
+
+/// Each stopped debugger continues when its sender is dropped.
+static STOPPED_DEBUGGERS: Mutex<BTreeMap<u32, Weak<mpsc::Sender<()>>>> =
+    Mutex::new(BTreeMap::new());
+
+/// Only the thread that created it can use it. The caller continues at the latest when that exits.
+pub(crate) struct CallerStop {
+    thread_id: u32,
+    debugger: Option<Arc<mpsc::Sender<()>>>,
+}
+
+impl CallerStop {
+    /// Must precede the response for which `thread_id` waits.
+    pub(crate) fn request(thread_id: u32) -> io::Result<Self> {
+        let debugger = interrupt_thread(thread_id)?.map(stop_debugger).transpose()?;
+        if debugger.is_some() {
+            let status = ThreadStatus::read(thread_id)?;
+            if status.blocks_signal(libc::SIGURG) {
+                return Err(io::Error::other("the caller has a debugger and blocks SIGURG"));
+            }
+            // Programs ignore this signal, but every signal stops a thread that has a tracer.
+            signal_thread(status.process_id, thread_id, libc::SIGURG)?;
+        }
+        Ok(Self { thread_id, debugger })
+    }
+
+    /// Runs `action` once the caller has stopped or exited.
+    pub(crate) fn run_after_call(self, action: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
+        if self.debugger.is_some() {
+            let is_in_call =
+                |status: ThreadStatus| status.tracer_id.is_some() && !status.is_stopped;
+            while ThreadStatus::read(self.thread_id).is_ok_and(is_in_call) {
+                thread::sleep(POLL_INTERVAL);
+            }
+            return action();
+        }
+        let thread = Pid::from_raw(self.thread_id as i32);
+        let signal = match waitpid(thread, Some(WaitPidFlag::__WALL))? {
+            WaitStatus::Stopped(_, signal) => Some(signal),
+            _ => None,
+        };
+        let result = action();
+        // This fails only if the caller has been killed.
+        let _ = ptrace::detach(thread, signal);
+        result
+    }
+}
+
+/// Calls `resume`, and makes the kernel repeat the call of `thread_id` if it then returns 0. Fails
+/// without calling `resume` if that is impossible.
+#[cfg(target_arch = "x86_64")]
+pub(crate) fn restart_if_empty(thread_id: u32, resume: impl FnOnce()) -> io::Result<()> {
+    /// The result with which the kernel restarts a call, whichever signals are pending.
+    const ERESTARTNOINTR: i64 = -513;
+    if interrupt_thread(thread_id)?.is_some() {
+        return Err(io::Error::other("the caller has a debugger"));
+    }
+    resume();
+    CallerStop { thread_id, debugger: None }.run_after_call(|| {
+        let thread = Pid::from_raw(thread_id as i32);
+        let mut registers = ptrace::getregs(thread)?;
+        if registers.rax == 0 {
+            registers.rax = ERESTARTNOINTR as u64;
+            ptrace::setregs(thread, registers)?;
+        }
+        Ok(())
+    })
+}
+
+#[cfg(not(target_arch = "x86_64"))]
+pub(crate) fn restart_if_empty(_: u32, _: impl FnOnce()) -> io::Result<()> {
+    Err(io::Error::other("the mount can restart a call only on x86-64"))
+}
+
+/// Attaches to `thread_id` and makes it stop before it returns to user space. If it has a debugger,
+/// returns the thread ID of that instead.
+fn interrupt_thread(thread_id: u32) -> io::Result<Option<u32>> {
+    let thread = Pid::from_raw(thread_id as i32);
+    let attach = || ptrace::seize(thread, ptrace::Options::empty());
+    if attach().is_err() {
+        if let Some(tracer_id) = ThreadStatus::read(thread_id)?.tracer_id {
+            return Ok(Some(tracer_id));
+        }
+        // A tracer may just have detached.
+        attach()?;
+    }
+    ptrace::interrupt(thread)?;
+    Ok(None)
+}
+
+/// Concurrent callers share the stop, because one may hold a lock of the file that another needs.
+fn stop_debugger(thread_id: u32) -> io::Result<Arc<mpsc::Sender<()>>> {
+    let mut debuggers = STOPPED_DEBUGGERS.lock();
+    debuggers.retain(|_, sender| sender.strong_count() > 0);
+    if let Some(sender) = debuggers.get(&thread_id).and_then(Weak::upgrade) {
+        return Ok(sender);
+    }
+    let ((result_sender, result), (sender, release)) = (mpsc::channel(), mpsc::channel());
+    thread::Builder::new().spawn(move || {
+        let (mut result, start) = (interrupt_thread(thread_id), Instant::now());
+        while matches!(result, Ok(Some(_))) && start.elapsed() < DETACH_TIMEOUT {
+            thread::sleep(POLL_INTERVAL);
+            result = interrupt_thread(thread_id);
+        }
+        let _ = result_sender.send(result);
+        let _ = release.recv();
+    })?;
+    if result.recv().map_err(io::Error::other)??.is_some() {
+        return Err(io::Error::other("the debugger of the caller has a debugger"));
+    }
+    let sender = Arc::new(sender);
+    debuggers.insert(thread_id, Arc::downgrade(&sender));
+    Ok(sender)
+}

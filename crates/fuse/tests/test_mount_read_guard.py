@@ -1,0 +1,160 @@
+"""Calls that Linux answers from its cache reflect every write, without any other call before them."""
+
+import ctypes
+import errno
+import fcntl
+import mmap
+import os
+import platform
+import signal
+import struct
+import subprocess
+import sys
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, suppress
+from pathlib import Path
+
+import pytest
+from cluster_fixtures import wait_until
+from mount_calls import MIB, allow_refusal, copy_range, read_with_sendfile
+
+pytestmark = pytest.mark.skipif(
+    os.geteuid() != 0 or platform.machine() != "x86_64",
+    reason="fanotify needs root, and the mount restarts calls only on x86-64",
+)
+SYS_IO_SETUP, SYS_IO_DESTROY, SYS_IO_GETEVENTS, SYS_IO_SUBMIT = range(206, 210)
+
+
+@pytest.fixture(params=[("", "r+b"), ("", "a+b"), ("@", "rb")], ids=["update", "append", "latest"])
+def source(request, path, file):
+    """A descriptor that reads the latest version of a file of three bytes."""
+    suffix, mode = request.param
+    file.write(0, b"old")
+    with open(f"{path}{suffix}", mode, buffering=0) as stream:
+        yield stream.fileno()
+
+
+def test_copy_at_the_old_end_returns_the_appended_bytes(source, path, file):
+    os.lseek(source, 3, os.SEEK_SET)
+    for index in range(20):
+        offset = file.append(bytes([index])).offset
+        assert copy_range(source, path, offset if index >= 10 else None, MIB) == bytes([index])
+        assert copy_range(source, path, offset + 1, MIB) == b""
+        assert copy_range(source, path, 0, 0) == b""
+
+
+def test_threads_copy_their_appends_through_one_descriptor(source, path, file):
+    def append_and_copy(index):
+        with path.with_name(f"copy{index}").open("w+b") as target:
+            for count in range(30):
+                offset = file.append(bytes([index, count])).offset
+                assert os.copy_file_range(source, target.fileno(), 2, offset, 0) == 2
+                assert os.pread(target.fileno(), 2, 0) == bytes([index, count])
+
+    with ThreadPoolExecutor(6) as executor:
+        list(executor.map(append_and_copy, range(6)))
+
+
+def test_sendfile_and_splice_do_not_end_at_the_old_size(source, file):
+    reader, writer = os.pipe()
+    with open(reader), open(writer, "w"):
+        for _ in range(5):
+            with allow_refusal():
+                assert os.sendfile(writer, source, file.append(b"x").offset, 1) == 1
+            with allow_refusal():
+                assert os.splice(source, writer, 1, file.append(b"x").offset) == 1
+
+
+def test_sendfile_returns_no_mapped_page_that_another_machine_has_overwritten(source, file):
+    with mmap.mmap(source, 3, access=mmap.ACCESS_COPY) as mapping:
+        for data in (b"one", b"two", b"new"):
+            assert mapping[:] != data
+            file.write(0, data)
+            with allow_refusal():
+                assert read_with_sendfile(source) == data
+
+
+def test_asynchronous_direct_read_does_not_end_at_the_old_size(source, file):
+    call_kernel, context = ctypes.CDLL(None).syscall, ctypes.c_ulong()
+    buffer, event = ctypes.create_string_buffer(3), (ctypes.c_long * 4)()
+    fcntl.fcntl(source, fcntl.F_SETFL, os.O_DIRECT)
+    assert call_kernel(SYS_IO_SETUP, 1, ctypes.byref(context)) == 0
+    for data in (b"one", b"two", b"new"):
+        offset = file.append(data).offset
+        block = struct.pack("20xIQQq16x", source, ctypes.addressof(buffer), 3, offset)
+        assert call_kernel(SYS_IO_SUBMIT, context, 1, (ctypes.c_char_p * 1)(block)) == 1
+        assert call_kernel(SYS_IO_GETEVENTS, context, 1, 1, event, None) == 1
+        assert (event[2], buffer.raw) == (3, data)
+    assert call_kernel(SYS_IO_DESTROY, context) == 0
+
+
+def test_copy_waits_for_a_paused_mount(start_mount, file):
+    mount = start_mount()
+    path = mount.path / file.path[1:]
+    with path.open("r+b") as source, path.with_name("copy").open("wb") as target:
+        mount.process.send_signal(signal.SIGSTOP)
+        try:
+            file.write(0, b"new")
+        finally:
+            threading.Timer(0.5, mount.process.send_signal, [signal.SIGCONT]).start()
+        assert os.copy_file_range(source.fileno(), target.fileno(), MIB) == 3
+
+
+def test_copy_under_a_debugger_does_not_end_at_the_old_size(path, file, cluster):
+    script = """import os, sys, piecelog
+source, target = (os.open(sys.argv[1] + suffix, os.O_RDWR | os.O_CREAT) for suffix in ("", "2"))
+piecelog.connect().open(sys.argv[2]).write(0, b"new")
+os.copy_file_range(source, target, 3)"""
+    command = ["strace", "-o", os.devnull, sys.executable, "-c", script, path, file.path]
+    result = subprocess.run(
+        command, env=cluster.get_environment(), capture_output=True, timeout=60, check=False
+    )
+    assert b"PermissionError" in result.stderr and file.read().data == b"new"
+
+
+def is_running(process_id):
+    with suppress(FileNotFoundError, ProcessLookupError):
+        return Path(f"/proc/{process_id}/cmdline").read_bytes() != b""
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGTERM])
+def test_calls_fail_after_the_mount_has_exited(cluster, tmp_path, file, signal_number):
+    with ExitStack() as stack:
+        command = ["piecelog", "mount", tmp_path]
+        mount = stack.enter_context(subprocess.Popen(command, env=cluster.get_environment()))
+        stack.callback(mount.kill)
+        wait_until(tmp_path.is_mount)
+        stack.callback(subprocess.run, ["umount", "-c", "--quiet", tmp_path])
+        source = os.open(tmp_path / file.path[1:], os.O_RDWR)
+        stack.callback(pytest.raises, OSError, os.close, source)
+        lists = Path(f"/proc/{mount.pid}/task").glob("*/children")
+        (guard_id,) = "".join(children.read_text() for children in lists).split()
+        mount.send_signal(signal_number)
+        mount.wait(30)
+        file.write(0, b"new")
+        with pytest.raises(PermissionError):
+            read_with_sendfile(source)
+    wait_until(lambda: not is_running(guard_id))
+
+
+def test_reopened_snapshot_keeps_its_size_and_is_read_only(path, file):
+    file.write(0, b"old content")
+    with ExitStack() as stack:
+        with path.open("rb") as first:
+            second = stack.enter_context(open(f"/dev/fd/{first.fileno()}", "rb"))
+        with pytest.raises(OSError) as error:
+            os.open(f"/dev/fd/{second.fileno()}", os.O_WRONLY | os.O_TRUNC)
+        assert error.value.errno == errno.EROFS
+        file.truncate(3)
+        os.fchmod(second.fileno(), 0o600)
+        assert second.read() == b"old content"
+
+
+def test_copy_from_a_reopened_writer_is_not_truncated_to_the_latest_size(path, file):
+    file.write(0, b"old content")
+    with path.open("ab") as writer, open(f"/dev/fd/{writer.fileno()}", "rb") as reader:
+        writer.truncate(3)
+        with pytest.raises(PermissionError):
+            copy_range(reader.fileno(), path, 0, MIB)
+        assert reader.read() == b"old content"
