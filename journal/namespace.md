@@ -38,7 +38,11 @@ removed entries of the new directory, `mkdir` added some, and `fchmod` changed i
 |---|---|
 | The leader checks under a lock, and logs the old command | No new format. Not exact: another leader may link a new file, in a later command |
 | Name entries by `(directory ID, name)` | Calls in a renamed directory would succeed. It needs an index from IDs to parents, and a second form of every change. The mount would still have to validate the kernel's cached paths |
-| **Preconditions on the existing requests** | Chosen. One check serves changes, lookups and each page of a listing |
+| **Preconditions on the existing requests** | Chosen. One check serves changes and each page of a listing |
+
+Lookups had a precondition at first. A `mkdir` by absolute path then failed with `ESTALE` after a single
+replacement, because the kernel does not repeat that call if the lookup of its last component fails. A lookup
+now names `(directory ID, name)`, which is the key of the tree and needs no index.
 
 The intent of a creation keeps its preconditions, because the path is linked later. A retry must find that
 intent before it checks them: otherwise it reports `Conflict`, the directory moves back, and the file

@@ -6,7 +6,7 @@ use std::time::Duration;
 use piecelog_proto::log::{FileStatus, VersionSelector};
 use piecelog_proto::namespace::{
     ChangeNamespace, ChangeNamespaceIf, ChangeOptions, DirectoryPage, Entry, EntryKind,
-    GetNamespaceRevision, Inode, ListDirectory, ListDirectoryIf, LookupInode, LookupInodeIf,
+    GetNamespaceRevision, Inode, ListDirectory, ListDirectoryIf, LookupChild, LookupInode,
     LookupPath, NamespaceChange, Precondition,
 };
 use piecelog_proto::path::StorePath;
@@ -204,9 +204,9 @@ impl Client {
         self.session.query_group(GroupId::ROOT, &request).await
     }
 
-    /// Like [`Self::lookup_inode`], in a state in which `precondition` holds.
-    pub async fn lookup_inode_if(&self, path: &str, precondition: Precondition) -> Result<Inode> {
-        let request = LookupInodeIf { path: StorePath::parse(path)?, precondition };
+    /// Like [`Self::lookup_inode`], for `name` in a directory, whatever its current path is.
+    pub async fn lookup_child(&self, directory_id: u64, name: &str) -> Result<Inode> {
+        let request = LookupChild { directory_id, name: name.into() };
         self.session.query_group(GroupId::ROOT, &request).await
     }
 

@@ -131,19 +131,24 @@ impl Mount {
         // A truncation sets the time by itself.
         let time = changes.mtime.filter(|_| changes.size.is_none());
         if mode.is_some() || time.is_some() {
-            self.confirm_path(&node).await?;
-            self.store_attributes(&mut node, mode, time).await?;
+            let entry = self.store_attributes(&node, mode, time).await;
+            node.entry = entry.map_err(|error| self.request_new_lookup(&node, error))?;
             self.nodes.lock().get_node(number)?.entry = node.entry;
+            // After a later `ESTALE`, the kernel would repeat the change on another directory.
+            if node.entry.kind == EntryKind::Directory {
+                let attributes = build_attributes(&node, Default::default());
+                return Ok(AttrResponse::new(Duration::ZERO, attributes));
+            }
         }
         self.get_attributes(thread_id, number, false).await
     }
 
-    pub(crate) async fn store_attributes(
+    async fn store_attributes(
         &self,
-        node: &mut Node,
+        node: &Node,
         mode: Option<u16>,
         time: Option<TimeOrNow>,
-    ) -> Result<()> {
+    ) -> Result<Entry> {
         let mut modified = None;
         if let Some(time) = time {
             let version = self.fetch_status(node).await?.version;
@@ -151,8 +156,15 @@ impl Mount {
         }
         let path = StorePath::parse(&node.path).map_err(convert_error)?;
         let change = NamespaceChange::SetAttributes { path, mode, modified };
-        node.entry = self.client.change_namespace(change).await.map_err(convert_error)?;
-        Ok(())
+        match self.apply_change(change, vec![node.build_precondition()?], None).await {
+            // A removed file has no entry in the root group, so only this node changes.
+            Err(Errno::ENOENT) => Ok(Entry {
+                mode: mode.unwrap_or(node.entry.mode),
+                modified: modified.unwrap_or(node.entry.modified),
+                ..node.entry
+            }),
+            result => result,
+        }
     }
 
     /// Reports the space for user data, which is a third of that on the disks.

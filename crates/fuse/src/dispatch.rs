@@ -16,7 +16,7 @@ use fuser::{
 };
 use piecelog_client::ByteRange;
 use piecelog_proto::log::locks::LockKind;
-use piecelog_proto::namespace::NamespaceChange;
+use piecelog_proto::namespace::ExpectedEntry;
 
 use crate::attributes::VersionStatus;
 use crate::error::Result;
@@ -59,7 +59,7 @@ impl AsyncFilesystem for Dispatcher {
             return self.0.build_update_entry(update);
         }
         self.0.wait_for_read_guard().await;
-        self.0.look_up_path(self.0.build_path(parent, name)?.as_str()).await
+        self.0.look_up_name(parent, name).await
     }
 
     async fn forget(&self, forgets: &[Forget]) {
@@ -102,10 +102,7 @@ impl AsyncFilesystem for Dispatcher {
         _: Owner,
         _: &[SecurityContext<'_>],
     ) -> Result<EntryResponse> {
-        let path = self.0.build_path(parent, name)?;
-        let change = NamespaceChange::CreateDirectory { path: path.clone(), exist_ok: false };
-        self.0.create_entry(&path, change, mode).await?;
-        self.0.look_up_path(path.as_str()).await
+        self.0.create_directory(self.0.build_path(parent, name)?, mode).await
     }
 
     async fn create(
@@ -124,7 +121,7 @@ impl AsyncFilesystem for Dispatcher {
         if flags.acc_mode() == OpenAccMode::O_RDWR {
             self.0.require_read_guard()?;
         }
-        let mut node = self.0.create_file(&path, mode, exist_ok).await?;
+        let mut node = self.0.create_file(path, mode, exist_ok).await?;
         let (handle, response) = self.0.open_node(context.pid(), &mut node, flags).await?;
         let status = match node.open_file.upgrade().filter(|file| file.is_snapshot()) {
             Some(file) => file.fetch_status().await?,
@@ -136,11 +133,11 @@ impl AsyncFilesystem for Dispatcher {
     }
 
     async fn unlink(&self, _: &RequestContext, parent: INodeNo, name: &OsStr) -> Result<()> {
-        self.0.remove_path(self.0.build_path(parent, name)?.as_str()).await
+        self.0.remove_path(self.0.build_path(parent, name)?, ExpectedEntry::AnyFile).await
     }
 
-    async fn rmdir(&self, context: &RequestContext, parent: INodeNo, name: &OsStr) -> Result<()> {
-        self.unlink(context, parent, name).await
+    async fn rmdir(&self, _: &RequestContext, parent: INodeNo, name: &OsStr) -> Result<()> {
+        self.0.remove_path(self.0.build_path(parent, name)?, ExpectedEntry::AnyDirectory).await
     }
 
     async fn rename(
@@ -155,7 +152,7 @@ impl AsyncFilesystem for Dispatcher {
     ) -> Result<()> {
         let source = self.0.build_path(parent, name)?;
         let target = self.0.build_path(new_parent, new_name)?;
-        self.0.rename_path(source.as_str(), target.as_str(), flags).await
+        self.0.rename_path(source, target, flags).await
     }
 
     async fn opendir(

@@ -26,3 +26,9 @@ pub(crate) fn convert_error(error: Error) -> Errno {
     tracing::warn!(kind = ?error.kind, "{error}");
     number
 }
+
+/// Converts the error of a request with preconditions. If another machine has moved or replaced an
+/// expected entry, `ESTALE` makes the kernel resolve the path of its system call again.
+pub(crate) fn convert_namespace_error(error: Error) -> Errno {
+    if error.kind == ErrorKind::Conflict { Errno::ESTALE } else { convert_error(error) }
+}

@@ -24,7 +24,7 @@ pub(crate) struct RetriedPaths(Mutex<FxHashMap<String, Instant>>);
 impl Mount {
     /// Converts the error of a request for `node`, so that the kernel retries if its file is gone.
     pub(crate) fn request_new_lookup(&self, node: &Node, number: Errno) -> Errno {
-        if number != Errno::ENOENT {
+        if !matches!(number, Errno::ENOENT | Errno::ESTALE) {
             return number;
         }
         let mut paths = self.retried_paths.0.lock();

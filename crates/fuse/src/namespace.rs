@@ -7,11 +7,13 @@ use fuser::asynchronous::EntryResponse;
 use fuser::{Errno, FileAttr, FileType, Generation, INodeNo, Mode, RenameFlags};
 use piecelog_client::{EntryKind, ErrorKind, VersionSelector, parse_selector};
 use piecelog_proto::limits::MAX_NAME_BYTES;
-use piecelog_proto::namespace::NamespaceChange;
+use piecelog_proto::namespace::{
+    ChangeOptions, Entry, ExpectedEntry, NamespaceChange, Precondition,
+};
 use piecelog_proto::path::StorePath;
 
 use crate::attributes::{VersionStatus, build_attributes, identify_entry};
-use crate::error::{Result, convert_error};
+use crate::error::{Result, convert_error, convert_namespace_error};
 use crate::mount::Mount;
 use crate::nodes::Node;
 
@@ -21,21 +23,34 @@ const DIRECTORY_ENTRY_TTL: Duration = Duration::from_secs(1);
 /// The entries of a directory at the time when it was opened.
 pub(crate) type Listing = Vec<(String, INodeNo, FileType)>;
 
+/// The path of a name in a directory, which is valid only while `parent` holds.
+pub(crate) struct ChildPath {
+    parent: Precondition,
+    path: StorePath,
+}
+
 impl Mount {
     pub(crate) fn get_node(&self, number: INodeNo) -> Result<Node> {
         self.nodes.lock().get_node(number).cloned()
     }
 
-    pub(crate) fn build_path(&self, parent: INodeNo, name: &OsStr) -> Result<StorePath> {
+    pub(crate) fn build_path(&self, parent: INodeNo, name: &OsStr) -> Result<ChildPath> {
         if name.len() > MAX_NAME_BYTES {
             return Err(Errno::ENAMETOOLONG);
         }
-        let path = join_path(&self.get_node(parent)?.path, name.to_str().ok_or(Errno::EILSEQ)?);
-        StorePath::parse(&path).map_err(convert_error)
+        let parent = self.get_node(parent)?.build_precondition()?;
+        let path = join_path(parent.path.as_str(), name.to_str().ok_or(Errno::EILSEQ)?);
+        Ok(ChildPath { parent, path: StorePath::parse(&path).map_err(convert_error)? })
     }
 
-    pub(crate) async fn look_up_path(&self, path: &str) -> Result<EntryResponse> {
-        let mut node = self.find_node(path).await?;
+    pub(crate) async fn look_up_name(
+        &self,
+        parent: INodeNo,
+        name: &OsStr,
+    ) -> Result<EntryResponse> {
+        let parent_id = self.get_node(parent)?.get_directory_id()?;
+        let path = self.build_path(parent, name)?.path;
+        let mut node = self.find_node(parent_id, path.as_str()).await?;
         loop {
             self.hold_if_retried(&node).await?;
             match self.fetch_status(&node).await {
@@ -44,7 +59,7 @@ impl Mount {
                 status => return Ok(self.register_node(node, status?).1),
             }
             let previous_kind = node.entry.kind;
-            node = self.find_node(path).await?;
+            node = self.find_node(parent_id, path.as_str()).await?;
             if node.entry.kind == previous_kind {
                 return Err(Errno::ENOENT);
             }
@@ -58,64 +73,76 @@ impl Mount {
     ) -> (INodeNo, EntryResponse) {
         node.reported_status = Some(status);
         let attributes = build_attributes(&node, status);
-        let is_directory = attributes.kind == FileType::Directory;
-        let entry_ttl = if is_directory { DIRECTORY_ENTRY_TTL } else { Duration::ZERO };
+        let entry_ttl =
+            if node.directory_id.is_some() { DIRECTORY_ENTRY_TTL } else { Duration::ZERO };
         // In an entry, `ino` is the node. Programs see only the `ino` of a later `getattr`.
         let attributes = FileAttr { ino: self.nodes.lock().add_lookup(node), ..attributes };
         (attributes.ino, EntryResponse::new(Duration::ZERO, entry_ttl, attributes, Generation(0)))
     }
 
-    /// Applies a `change` that creates `path`, and sets the mode of the new entry.
-    pub(crate) async fn create_entry(
+    pub(crate) async fn apply_change(
         &self,
-        path: &StorePath,
         change: NamespaceChange,
+        preconditions: Vec<Precondition>,
+        creation_mode: Option<u16>,
+    ) -> Result<Entry> {
+        let options = ChangeOptions { preconditions, creation_mode };
+        self.client.change_namespace_if(change, options).await.map_err(convert_namespace_error)
+    }
+
+    pub(crate) async fn create_directory(
+        &self,
+        ChildPath { parent, path }: ChildPath,
         mode: Mode,
-    ) -> Result<Node> {
-        let entry = self.client.change_namespace(change).await.map_err(convert_error)?;
-        let (mut node, mode) = (Node::new(path.to_string(), entry), mode.bits());
-        if entry.mode != mode {
-            self.store_attributes(&mut node, Some(mode), None).await?;
-        }
-        Ok(node)
+    ) -> Result<EntryResponse> {
+        let change = NamespaceChange::CreateDirectory { path: path.clone(), exist_ok: false };
+        let entry = self.apply_change(change, vec![parent], Some(mode.bits())).await?;
+        // A lookup of the ID could fail, although the directory has been created.
+        Ok(self.register_node(Node::new(path.to_string(), entry), VersionStatus::default()).1)
     }
 
     pub(crate) async fn create_file(
         &self,
-        path: &StorePath,
+        ChildPath { parent, path }: ChildPath,
         mode: Mode,
         exist_ok: bool,
     ) -> Result<Node> {
-        let change = NamespaceChange::CreateFile { path: path.clone(), exist_ok: false };
-        match self.create_entry(path, change, mode).await {
-            Err(Errno::EEXIST) if exist_ok => self.find_node(path.as_str()).await,
-            result => result,
-        }
+        let change = NamespaceChange::CreateFile { path: path.clone(), exist_ok };
+        let entry = self.apply_change(change, vec![parent], Some(mode.bits())).await?;
+        Ok(Node::new(path.to_string(), entry))
     }
 
-    pub(crate) async fn remove_path(&self, path: &str) -> Result<()> {
-        self.client.remove(path).await.map_err(convert_error)
+    pub(crate) async fn remove_path(
+        &self,
+        ChildPath { parent, path }: ChildPath,
+        expected: ExpectedEntry,
+    ) -> Result<()> {
+        let preconditions = vec![parent, Precondition { path: path.clone(), expected }];
+        self.apply_change(NamespaceChange::Remove { path }, preconditions, None).await.map(drop)
     }
 
     pub(crate) async fn rename_path(
         &self,
-        source: &str,
-        target: &str,
+        source: ChildPath,
+        target: ChildPath,
         flags: RenameFlags,
     ) -> Result<()> {
         if !RenameFlags::RENAME_NOREPLACE.contains(flags) {
             return Err(Errno::EINVAL);
         }
-        // Each lookup gives another node, so the kernel does not notice that both names are one.
-        if source != target {
-            self.client.rename(source, target, flags.is_empty()).await.map_err(convert_error)?;
-            self.nodes.lock().record_rename(source, target);
-        }
+        let change = NamespaceChange::Rename {
+            source: source.path.clone(),
+            target: target.path.clone(),
+            replace: flags.is_empty(),
+        };
+        self.apply_change(change, vec![source.parent, target.parent], None).await?;
+        self.nodes.lock().record_rename(source.path.as_str(), target.path.as_str());
         Ok(())
     }
 
     pub(crate) async fn list_directory(&self, number: INodeNo) -> Result<Listing> {
-        let path = self.get_node(number)?.path;
+        let node = self.get_node(number)?;
+        let (precondition, path) = (node.build_precondition()?, node.path);
         let describe_entry = |name: &str, path: &str, kind| {
             let (ino, file_type) = identify_entry(path, kind);
             (name.to_owned(), ino, file_type)
@@ -125,15 +152,19 @@ impl Mount {
             describe_entry(".", &path, EntryKind::Directory),
             describe_entry("..", parent_path, EntryKind::Directory),
         ];
-        for entry in self.client.list(&path).await.map_err(convert_error)? {
+        for entry in
+            self.client.list_if(&path, precondition).await.map_err(convert_namespace_error)?
+        {
             listing.push(describe_entry(&entry.name, &join_path(&path, &entry.name), entry.kind));
         }
         Ok(listing)
     }
 
-    /// Resolves `PATH` or, if that does not exist, `PATH@SELECTOR`.
-    async fn find_node(&self, path: &str) -> Result<Node> {
-        match self.client.lookup_inode(path).await {
+    /// Resolves `PATH` or, if that does not exist, `PATH@SELECTOR`. It names the parent by ID,
+    /// because the kernel does not repeat a `mkdir` whose lookup fails with `ESTALE`.
+    async fn find_node(&self, parent_id: u64, path: &str) -> Result<Node> {
+        let name_start = path.rfind('/').map_or(0, |index| index + 1);
+        match self.client.lookup_child(parent_id, &path[name_start..]).await {
             Err(error) if error.kind == ErrorKind::NotFound => {}
             result => return Ok(Node::from_inode(path, result.map_err(convert_error)?)),
         }
@@ -143,7 +174,8 @@ impl Mount {
             "" => Some(VersionSelector::Latest),
             text => Some(parse_selector(text).map_err(|_| Errno::ENOENT)?),
         };
-        let entry = self.client.lookup_entry(path, false).await.map_err(convert_error)?;
+        let inode = self.client.lookup_child(parent_id, &path[name_start..]).await;
+        let entry = inode.map_err(convert_error)?.entry;
         match entry.kind {
             EntryKind::File(_) => Ok(Node { selector, ..Node::new(path.to_owned(), entry) }),
             EntryKind::Directory => Err(Errno::ENOENT),

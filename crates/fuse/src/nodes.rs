@@ -8,11 +8,12 @@ use std::sync::Weak;
 
 use fuser::{Errno, INodeNo};
 use piecelog_client::{EntryKind, FileKey, VersionSelector};
-use piecelog_proto::namespace::{Entry, Inode};
+use piecelog_proto::namespace::{Entry, ExpectedEntry, Inode, Precondition};
+use piecelog_proto::path::StorePath;
 use rustc_hash::FxHashMap;
 
 use crate::attributes::VersionStatus;
-use crate::error::Result;
+use crate::error::{Result, convert_error};
 use crate::handles::OpenFile;
 
 #[derive(Clone)]
@@ -20,7 +21,8 @@ pub(crate) struct Node {
     /// The path as far as this mount knows, without a selector.
     pub(crate) path: String,
     pub(crate) entry: Entry,
-    /// Requests name a directory by its path, which another directory may have taken.
+    /// Requests name a directory by its path, which another directory may have taken. The node
+    /// that `mkdir` returns has no ID, and the kernel replaces it with a lookup before any use.
     pub(crate) directory_id: Option<u64>,
     /// Present for the read-only names `NAME@SELECTOR` and `NAME@`. The latter has `Latest`.
     pub(crate) selector: Option<VersionSelector>,
@@ -59,6 +61,19 @@ impl Node {
     /// Takes over what an open has recorded in `copy`, a clone of this node.
     pub(crate) fn record_open(&mut self, copy: Self) {
         (self.open_file, self.usage) = (copy.open_file, copy.usage);
+    }
+
+    /// Returns the precondition that the node's path still names its file or directory.
+    pub(crate) fn build_precondition(&self) -> Result<Precondition> {
+        let expected = match self.entry.kind {
+            EntryKind::File(key) => ExpectedEntry::File(key),
+            EntryKind::Directory => ExpectedEntry::Directory(self.get_directory_id()?),
+        };
+        Ok(Precondition { path: StorePath::parse(&self.path).map_err(convert_error)?, expected })
+    }
+
+    pub(crate) fn get_directory_id(&self) -> Result<u64> {
+        self.directory_id.ok_or(Errno::ESTALE)
     }
 
     pub(crate) fn get_file_key(&self) -> Result<FileKey> {

@@ -4,9 +4,14 @@ import ctypes
 import errno
 import os
 import shutil
+import signal
 import stat
 import subprocess
+import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, contextmanager, suppress
+from pathlib import Path
 
 import pytest
 from cluster_fixtures import wait_until
@@ -14,6 +19,70 @@ from cluster_fixtures import wait_until
 import piecelog
 
 AT_FDCWD, RENAME_NOREPLACE = -100, 1
+RACE_THREAD_COUNT, RACE_ROUND_COUNT = 24, 3
+
+
+@contextmanager
+def pause_mount(mount):
+    """Stops the mount while its callers are at arbitrary points of their system calls."""
+    time.sleep(0.3)
+    mount.process.send_signal(signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        mount.process.send_signal(signal.SIGCONT)
+
+
+def describe_tree(root):
+    statuses = {path.relative_to(root): path.stat() for path in root.rglob("*")}
+    return {path: (status.st_mode, status.st_mtime_ns) for path, status in statuses.items()}
+
+
+def unlink_and_create(parent, _):
+    os.unlink("data", dir_fd=parent)
+    os.close(os.open("data", os.O_CREAT | os.O_WRONLY, dir_fd=parent))
+
+
+def create_and_unlink(parent, _):
+    os.close(os.open("new", os.O_CREAT | os.O_WRONLY, 0o600, dir_fd=parent))
+    os.unlink("new", dir_fd=parent)
+
+
+def remove_and_create_directory(parent, _):
+    os.rmdir("empty", dir_fd=parent)
+    os.mkdir("empty", dir_fd=parent)
+
+
+def create_and_remove_directory(parent, _):
+    os.mkdir("new", 0o700, dir_fd=parent)
+    os.rmdir("new", dir_fd=parent)
+
+
+def rename_twice(parent, _):
+    os.rename("data", "new", src_dir_fd=parent, dst_dir_fd=parent)
+    os.rename("new", "data", src_dir_fd=parent, dst_dir_fd=parent)
+
+
+def look_up_marker(parent, _):
+    with pytest.raises(FileNotFoundError):
+        os.stat("marker", dir_fd=parent)
+
+
+def list_names(parent, _):
+    # `os.listdir` would fail in the `fstat` between these calls.
+    descriptor, buffer = os.open(".", os.O_RDONLY, dir_fd=parent), ctypes.create_string_buffer(1024)
+    ctypes.CDLL(None).getdents64(descriptor, buffer, len(buffer))
+    os.close(descriptor)
+    assert b"data" in buffer.raw and b"marker" not in buffer.raw
+
+
+def set_file_attributes(_, file):
+    os.chmod(file, 0o600)
+    os.utime(file, (1, 1))
+
+
+def set_directory_mode(parent, _):
+    os.chmod(parent, 0o700)
 
 
 def test_changes_are_visible_at_once_in_another_mount(paths):
@@ -56,6 +125,121 @@ def test_descriptor_does_not_use_another_directory_that_takes_its_path(path, cli
     assert (path.parent / "previous/inner/data").read_text() == "first"
     assert os.stat("data", dir_fd=descriptor).st_size == len("first")
     os.close(descriptor)
+
+
+@pytest.mark.parametrize(
+    "operation",
+    [
+        unlink_and_create,
+        create_and_unlink,
+        remove_and_create_directory,
+        create_and_remove_directory,
+        rename_twice,
+        look_up_marker,
+        list_names,
+        set_file_attributes,
+        set_directory_mode,
+    ],
+)
+def test_running_call_does_not_use_a_directory_that_takes_its_path(
+    start_mount, client, directory, operation
+):
+    def create_entries(base, index):
+        for name in ("run", "next"):
+            client.create(f"{base}/{name}/{index}/data")
+            client.create_directory(f"{base}/{name}/{index}/empty")
+        client.create(f"{base}/next/{index}/marker")
+
+    def repeat_until_stale(descriptors):
+        deadline = time.monotonic() + 60
+        with pytest.raises(OSError) as error:
+            while time.monotonic() < deadline:
+                operation(*descriptors)
+        return error.value.errno
+
+    def open_descriptor(path):
+        descriptor = os.open(path, os.O_RDONLY)
+        stack.callback(os.close, descriptor)
+        return descriptor
+
+    mount, indexes = start_mount(), range(RACE_THREAD_COUNT)
+    for round_index in range(RACE_ROUND_COUNT):
+        base = f"{directory}/{round_index}"
+        root = mount.path / base[1:]
+        with ExitStack() as stack, ThreadPoolExecutor(RACE_THREAD_COUNT) as executor:
+            list(executor.map(create_entries, [base] * RACE_THREAD_COUNT, indexes))
+            expected = describe_tree(root / "next")
+            descriptors = [
+                [open_descriptor(root / f"run/{index}" / name) for name in (".", "data")]
+                for index in indexes
+            ]
+            error_numbers = executor.map(repeat_until_stale, descriptors)
+            with pause_mount(mount):
+                client.rename(f"{base}/run", f"{base}/previous")
+                client.rename(f"{base}/next", f"{base}/run")
+        assert describe_tree(root / "run") == expected
+        assert set(error_numbers) == {errno.ESTALE}
+
+
+def test_running_call_by_absolute_path_applies_once_if_its_directory_is_replaced(
+    start_mount, client, directory
+):
+    def create_until_stopped(index):
+        names = []
+        while not stop.is_set():
+            names.append(f"{index}-{len(names)}")
+            create = Path.mkdir if index % 2 else Path.touch
+            create(root / "run" / names[-1], 0o700, exist_ok=False)
+        return names
+
+    mount, stop = start_mount(), threading.Event()
+    root = mount.path / directory[1:]
+    client.create_directory(f"{directory}/run")
+    with ThreadPoolExecutor(RACE_THREAD_COUNT) as executor:
+        results = executor.map(create_until_stopped, range(RACE_THREAD_COUNT))
+        with pause_mount(mount):
+            stop.set()
+            client.rename(f"{directory}/run", f"{directory}/previous")
+            client.create_directory(f"{directory}/run")
+    created = [(path.name, stat.S_IMODE(path.stat().st_mode)) for path in root.glob("*/*")]
+    assert sorted(created) == sorted((name, 0o700) for names in results for name in names)
+
+
+@pytest.mark.parametrize("is_directory", [False, True])
+def test_removal_refuses_another_type_of_entry_that_takes_the_name(
+    start_mount, client, directory, is_directory
+):
+    def create_and_remove(path):
+        # `create` fails once the other type of entry has the name.
+        with suppress(piecelog.AlreadyExistsError, IsADirectoryError, NotADirectoryError):
+            while not replaced.is_set():
+                create(path)
+                remove(mount.path / path[1:])
+
+    def replace_entry(path):
+        while True:
+            with suppress(piecelog.NotFoundError):
+                client.remove(path)
+            with suppress(piecelog.AlreadyExistsError):
+                return create_other(path)
+
+    create, create_other, remove = (
+        (client.create_directory, client.create, os.rmdir)
+        if is_directory
+        else (client.create, client.create_directory, os.unlink)
+    )
+    mount, replaced = start_mount(), threading.Event()
+    for round_index in range(RACE_ROUND_COUNT):
+        paths = [f"{directory}/{round_index}/{index}/entry" for index in range(RACE_THREAD_COUNT)]
+        replaced.clear()
+        with ThreadPoolExecutor(RACE_THREAD_COUNT) as executor:
+            results = executor.map(create_and_remove, paths)
+            with pause_mount(mount):
+                replaced.set()
+                for path in paths:
+                    replace_entry(path)
+            list(results)
+        assert [path for path in paths if not (mount.path / path[1:]).exists()] == []
 
 
 def test_directory_that_another_machine_renamed_is_found_at_once(path, client, directory):
@@ -163,3 +347,19 @@ def test_replaced_path_always_exists(start_mount, republished_path):
     path = start_mount().path / republished_path[1:]
     for _ in range(300):
         assert (path.stat().st_size, path.read_bytes()) == (7, b"content")
+
+
+def test_attributes_of_a_replaced_path_can_always_be_set(start_mount, republished_path):
+    path = start_mount().path / republished_path[1:]
+    for _ in range(100):
+        path.chmod(0o600)
+        os.utime(path, (1, 1))
+
+
+def test_mode_of_a_replaced_file_changes_only_for_its_descriptor(paths):
+    with paths[0].open("rb") as stream:
+        paths[1].with_name("next").touch(0o640)
+        paths[1].with_name("next").rename(paths[1])
+        os.chmod(stream.fileno(), 0o600)
+        assert stat.S_IMODE(os.stat(stream.fileno()).st_mode) == 0o600
+    assert stat.S_IMODE(paths[0].stat().st_mode) == 0o640

@@ -68,9 +68,10 @@ async fn run_workload(client: &Client, directory: &str) -> Result<()> {
     file.restore(first, true).await?;
     client.rename(&clone_path, &renamed_path, false).await?;
     client.list(directory).await?;
-    let expected = ExpectedEntry::Directory(client.lookup_inode(directory).await?.id);
+    let directory_id = client.lookup_inode(directory).await?.id;
+    client.lookup_child(directory_id, "a").await?;
+    let expected = ExpectedEntry::Directory(directory_id);
     let precondition = Precondition { path: StorePath::parse(directory)?, expected };
-    client.lookup_inode_if(&path, precondition.clone()).await?;
     client.list_if(directory, precondition.clone()).await?;
     let change =
         NamespaceChange::CreateFile { path: StorePath::parse(&clone_path)?, exist_ok: true };

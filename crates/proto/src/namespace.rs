@@ -13,7 +13,7 @@ define_methods! {
     204, Reader: HoldFiles => ();
     205, Reader: FindPaths => Vec<Option<StorePath>>;
     206, Reader: LookupInode => Inode;
-    207, Reader: LookupInodeIf => Inode;
+    207, Reader: LookupChild => Inode;
     208, Reader: ListDirectoryIf => DirectoryPage;
     209, Writer: ChangeNamespaceIf => Entry;
 }
@@ -76,6 +76,13 @@ pub struct LookupPath {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LookupInode {
     pub path: StorePath,
+}
+
+/// Looks `name` up in a directory, whatever its current path is.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LookupChild {
+    pub directory_id: u64,
+    pub name: String,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -184,13 +191,6 @@ pub enum ExpectedEntry {
     AnyFile,
     /// A file gives `NotADirectory`, and no entry `NotFound`.
     AnyDirectory,
-}
-
-/// A [`LookupInode`] with a precondition.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct LookupInodeIf {
-    pub path: StorePath,
-    pub precondition: Precondition,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -18,7 +18,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use piecelog_proto::log::{AcquirePin, CloseLease, Commit, GetFileStatus, OpenLease, RenewLease};
-use piecelog_proto::namespace::{LookupInode, LookupInodeIf, LookupPath};
+use piecelog_proto::namespace::{LookupChild, LookupInode, LookupPath};
 use piecelog_proto::{NodeId, Request, RpcError};
 use piecelog_runtime::Task;
 use tokio::sync::mpsc;
@@ -50,7 +50,7 @@ macro_rules! define_relayed_requests {
 define_relayed_requests!(
     LookupPath,
     LookupInode,
-    LookupInodeIf,
+    LookupChild,
     GetFileStatus,
     OpenLease,
     RenewLease,

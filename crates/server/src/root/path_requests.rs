@@ -3,10 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use piecelog_proto::limits::MAX_NAME_BYTES;
 use piecelog_proto::namespace::{
     ChangeNamespace, ChangeNamespaceIf, ChangeOptions, DirectoryPage, Entry, FindPaths,
-    GetNamespaceRevision, HoldFiles, Inode, ListDirectory, ListDirectoryIf, LookupInode,
-    LookupInodeIf, LookupPath, MAX_FIND_FILES, MAX_HELD_FILES, MAX_PRECONDITIONS, Precondition,
+    GetNamespaceRevision, HoldFiles, Inode, ListDirectory, ListDirectoryIf, LookupChild,
+    LookupInode, LookupPath, MAX_FIND_FILES, MAX_HELD_FILES, MAX_PRECONDITIONS, Precondition,
 };
 use piecelog_proto::path::StorePath;
 use piecelog_proto::{FileKey, Result, RpcError};
@@ -25,7 +26,7 @@ impl RootService {
     pub(super) fn register_path_requests(self: &Arc<Self>, router: &mut Router) {
         router.add_async_handler(self, Self::look_up_path);
         router.add_async_handler(self, Self::look_up_inode);
-        router.add_async_handler(self, Self::look_up_inode_if);
+        router.add_async_handler(self, Self::look_up_child);
         router.add_async_handler(self, |service, request| service.list_directory(request, None));
         router.add_async_handler(self, |service, ListDirectoryIf { request, precondition }| {
             service.list_directory(request, Some(precondition))
@@ -53,15 +54,16 @@ impl RootService {
         Ok(self.query_latest(|state| state.namespace.tree.get_inode(&request.path)).await??)
     }
 
-    async fn look_up_inode_if(
+    async fn look_up_child(
         self: Arc<Self>,
-        LookupInodeIf { path, precondition }: LookupInodeIf,
+        LookupChild { directory_id, name }: LookupChild,
     ) -> Result<Inode, RpcError> {
-        let query = self.query_latest(|state| {
-            state.namespace.check_precondition(&precondition)?;
-            state.namespace.tree.get_inode(&path)
-        });
-        Ok(query.await??)
+        let length = name.len();
+        require!(
+            length <= MAX_NAME_BYTES,
+            "name length {length} exceeds the limit of {MAX_NAME_BYTES} bytes"
+        );
+        Ok(self.query_latest(|state| state.namespace.tree.get_child(directory_id, &name)).await??)
     }
 
     async fn list_directory(

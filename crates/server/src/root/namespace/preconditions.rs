@@ -11,10 +11,7 @@ impl Namespace {
         preconditions.iter().try_for_each(|precondition| self.check_precondition(precondition))
     }
 
-    pub(crate) fn check_precondition(
-        &self,
-        Precondition { path, expected }: &Precondition,
-    ) -> Result<()> {
+    fn check_precondition(&self, Precondition { path, expected }: &Precondition) -> Result<()> {
         let find_inode = || self.tree.get_inode(path).ok();
         match *expected {
             ExpectedEntry::AnyDirectory => self.tree.get_directory(path).map(drop),

@@ -205,7 +205,10 @@ fn invalid_changes_leave_the_tree_unchanged() {
 fn a_rename_moves_a_subtree_and_deletes_a_replaced_file() {
     let mut fixture = Fixture::new();
     let [moved, replaced] = ["/a/b/moved", "/replaced"].map(|path| fixture.create_file(path));
+    let parent = fixture.namespace.tree.get_inode(&parse_path("/a/b")).unwrap();
     fixture.apply_change(build_rename("/a", "/x/y", false)).unwrap();
+    let child = fixture.namespace.tree.get_child(parent.id, "moved").unwrap();
+    assert_eq!(child.entry.kind, EntryKind::File(moved));
     let paths = fixture.namespace.tree.find_paths(&[moved.id, FileId(0)]);
     assert_eq!(paths, [Some(parse_path("/x/y/b/moved")), None]);
     let files = fixture.namespace.tree.find_files(|name| ["b", "moved"].contains(&name));

@@ -50,6 +50,13 @@ impl DirectoryTree {
         Ok(self.get_location(path)?.inode)
     }
 
+    pub(crate) fn get_child(&self, directory_id: u64, name: &str) -> Result<Inode> {
+        let inode = self.inodes.get(&EntryKey(directory_id, name.into())).copied();
+        inode.ok_or_else(|| {
+            format_error!(NotFound, "{name:?} does not exist in directory {directory_id}")
+        })
+    }
+
     pub(super) fn get_directory(&self, path: &StorePath) -> Result<Inode> {
         let inode = self.get_inode(path)?;
         if !inode.is_directory() {
