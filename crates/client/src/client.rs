@@ -6,8 +6,8 @@ use std::time::Duration;
 use piecelog_proto::log::{FileStatus, VersionSelector};
 use piecelog_proto::namespace::{
     ChangeNamespace, ChangeNamespaceIf, ChangeOptions, DirectoryPage, Entry, EntryKind,
-    GetNamespaceRevision, Inode, ListDirectory, ListDirectoryIf, LookupChild, LookupInode,
-    LookupPath, NamespaceChange, Precondition,
+    ExpectedEntry, GetNamespaceRevision, Inode, ListDirectory, ListDirectoryIf, LookupChild,
+    LookupInode, LookupPath, NamespaceChange, Precondition,
 };
 use piecelog_proto::path::StorePath;
 use piecelog_proto::{ErrorKind, FileKey, GroupId, Request, Result, format_error};
@@ -145,9 +145,24 @@ impl Client {
         self.session.fetch_file_status(key, false).await
     }
 
-    /// Returns the entries of a directory, ordered by name.
+    /// Returns the entries of a directory, ordered by name. An entry that is added or removed
+    /// during the call may be missing.
     pub async fn list(&self, path: &str) -> Result<Vec<DirectoryEntry>> {
-        self.list_pages(path, |request| request).await
+        let request = ListDirectory { path: StorePath::parse(path)?, start_after: None };
+        let deadline = self.session.compute_deadline();
+        while Instant::now() < deadline {
+            let page = self.session.query_group(GroupId::ROOT, &request).await?;
+            if !page.has_more {
+                return Ok(list_page_entries(page).collect());
+            }
+            // All pages must come from one directory, although a rename may replace it.
+            let expected = ExpectedEntry::Directory(self.lookup_inode(path).await?.id);
+            match self.list_if(path, Precondition { path: request.path.clone(), expected }).await {
+                Err(error) if error.kind == ErrorKind::Conflict => {}
+                result => return result,
+            }
+        }
+        Err(format_error!(Unavailable, "{path:?} was replaced during every listing"))
     }
 
     /// Like [`Self::list`], with every page from a state in which `precondition` holds.
@@ -156,9 +171,17 @@ impl Client {
         path: &str,
         precondition: Precondition,
     ) -> Result<Vec<DirectoryEntry>> {
-        let build_request =
-            |request| ListDirectoryIf { request, precondition: precondition.clone() };
-        self.list_pages(path, build_request).await
+        let request = ListDirectory { path: StorePath::parse(path)?, start_after: None };
+        let (mut request, mut entries) = (ListDirectoryIf { request, precondition }, Vec::new());
+        loop {
+            let page = self.session.query_group(GroupId::ROOT, &request).await?;
+            request.request.start_after = page.entries.last().map(|(name, _)| name.clone());
+            let has_more = page.has_more;
+            entries.extend(list_page_entries(page));
+            if !has_more {
+                return Ok(entries);
+            }
+        }
     }
 
     /// Moves a file or directory. An existing target gives `AlreadyExists` unless `replace` is set.
@@ -210,27 +233,6 @@ impl Client {
         self.session.query_group(GroupId::ROOT, &request).await
     }
 
-    async fn list_pages<R: Request<Response = DirectoryPage>>(
-        &self,
-        path: &str,
-        build_request: impl Fn(ListDirectory) -> R,
-    ) -> Result<Vec<DirectoryEntry>> {
-        let path = StorePath::parse(path)?;
-        let mut entries = Vec::<DirectoryEntry>::new();
-        loop {
-            let start_after = entries.last().map(|entry| entry.name.clone());
-            let request = build_request(ListDirectory { path: path.clone(), start_after });
-            let page = self.session.query_group(GroupId::ROOT, &request).await?;
-            let page_entries = page.entries.into_iter();
-            entries.extend(
-                page_entries.map(|(name, entry)| DirectoryEntry { name, kind: entry.kind }),
-            );
-            if !page.has_more {
-                return Ok(entries);
-            }
-        }
-    }
-
     async fn send_change<R: Request<Response = Entry>>(
         &self,
         change: NamespaceChange,
@@ -261,4 +263,8 @@ pub(crate) fn get_file_key(path: &str, entry: Entry) -> Result<FileKey> {
         EntryKind::File(key) => Ok(key),
         EntryKind::Directory => Err(format_error!(IsADirectory, "{path:?} is a directory")),
     }
+}
+
+fn list_page_entries(page: DirectoryPage) -> impl Iterator<Item = DirectoryEntry> {
+    page.entries.into_iter().map(|(name, entry)| DirectoryEntry { name, kind: entry.kind })
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use piecelog_client::Client;
 use piecelog_proto::log::GetLogStatus;
 use piecelog_proto::namespace::{
@@ -146,5 +146,27 @@ fn a_removed_file_stays_usable_only_while_it_is_held() {
         }
         assert_eq!(read_text(&held).await.unwrap(), "xxxx");
         wait_for_history_count(cluster, client, 1).await;
+    });
+}
+
+#[test]
+fn listing_of_several_pages_comes_from_one_directory() {
+    run_cluster(3, async |_, client| {
+        for name in ["a", "b"] {
+            let paths = Vec::from_iter((0..450).map(|index| format!("/{name}/{index}{name}")));
+            try_join_all(paths.iter().map(|path| client.create(path, false))).await.unwrap();
+        }
+        let listings = [client.list("/a").await.unwrap(), client.list("/b").await.unwrap()];
+        for request_count in 1..5 {
+            let mut listing = Box::pin(client.list("/a"));
+            for _ in 0..request_count {
+                assert!(futures::poll!(&mut listing).is_pending());
+                sleep(Duration::from_millis(20)).await;
+            }
+            for (source, target) in [("/a", "/c"), ("/b", "/a"), ("/c", "/b")] {
+                client.rename(source, target, false).await.unwrap();
+            }
+            assert!(listings.contains(&listing.await.unwrap()));
+        }
     });
 }
