@@ -77,7 +77,7 @@ again. `open` fetches that size before the mount pins a version, so a reader tha
 got one version's bytes cut to an earlier version's size. If the sizes differ, the mount now pins the
 version that it reported, which was also current during the `open`.
 
-Since Linux 6.5, splicing goes through the page cache even with `FOPEN_DIRECT_IO`, so it returned
+In Linux 7.3, splicing goes through the page cache even with `FOPEN_DIRECT_IO`, so it returned
 overwritten bytes from a read-write descriptor. Invalidating each page after serving it would race
 with the splice. The mount refuses such page reads with `EINVAL`, the error for which callers fall
 back to `read`.
@@ -102,12 +102,49 @@ size that it has: `SEEK_END` returned 1,048,576 for a file truncated to 28 bytes
 sets the exact size with another update before it answers an `lseek`. Conversely, a concurrent write made
 the kernel ignore 170 of 400 updates, so each is repeated until `AT_STATX_DONT_SYNC` shows it.
 
+### The last 250 ms
+
+The updates left a copy at the old end returning 0 for up to one watch interval, and indefinitely on a
+paused or cut-off mount. `copy_file_range` clamps its length in the VFS, before any FUSE code runs.
+
+| Option | Result |
+|---|---|
+| Leases on the size, which extending writes revoke | A lock on the write path, and a paused mount still outlives its lease |
+| A huge size, with `SEEK_END` emulated through `ptrace` | Not built. It needs no privilege and survives the mount's exit, but an append then shows other threads a huge position and trips `ulimit -f`: likelier wrong answers than the one it removes |
+| **fanotify's permission event, which precedes every read** | Chosen. It needs `CAP_SYS_ADMIN`, so other mounts refuse read-write opens unless `--allow-cached-size` |
+
+The event comes after the clamp, and does not tell its result. What did not work:
+
+| Attempt | Result |
+|---|---|
+| Allow the copy, and restart it with `ptrace` if it returns 0 | A copy between two mounts restarted forever, because the pending stop interrupts it. The mount now denies the first attempt, and restarts that |
+| One group with four listeners | 200 threads made 2,200-2,600 reads/s. Each response wakes all waiters, whose arguments are unreadable while they run. Four groups that classify a batch before responding: 10,800-11,100 (shared machine) |
+| A child process that keeps the group open and denies reads after the mount's exit (7765512) | Calls with unanswered events hung, and it kept mount namespaces alive. Both can be mended, but killing the service's cgroup ends the child too, so it guarantees nothing. Removed |
+| Answer the permission check of `fanotify_mark` like any `getattr` | The listener then waited for the file's log group, and the response dropped the pages |
+
+## The position after an append
+
+The kernel sets it to its cached size plus the length, so concurrent appenders that index their records with
+`lseek` got each other's offsets. `SEEK_CUR` sends no request.
+
+| Option | Result |
+|---|---|
+| `FOPEN_NONSEEKABLE` | Exact by refusal, but `ftell` fails for a single appender too |
+| Seek a duplicate of the descriptor, queued on the kernel's position lock | Not built. The caller's next call can take that mutex first |
+| **Stop the caller with `ptrace` at the end of the call, then seek the duplicate** | Chosen, and only when the offsets differ |
+
+The first version deadlocked with `execve`, which holds a lock of `ptrace` while it waits for the appender. It
+also moved the position of whichever file had taken the descriptor's number through `dup2`. The seek is now a
+`SEEK_DATA`, which reaches the mount with the handle.
+
 ## Directories
 
 A directory node was only a path. After another machine had renamed the directory and created a new one
 there, `rm x` in the old working directory removed the new directory's file. A node now has the root
-group's inode ID, and the permission check that precedes each operation compares it. The operation itself
-still names a path, so the check is not atomic with it; that would need new replicated commands.
+group's inode ID, and the permission check that precedes each operation compares it. That check
+is not atomic with the operation, so the root group checks the ID again when it applies it (namespace.md,
+"Preconditions"). `mkdir` returns a node without an ID and with a TTL of 0, because a second lookup could fail
+after the directory was created.
 
 ## Locks
 

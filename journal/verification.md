@@ -101,7 +101,7 @@ history of that interface is checked against the promise while nodes fail.
 | An unlinked file stays usable | Mount | M, for one lease timeout |
 | `SEEK_END`, and `copy_file_range` after a `stat`, are current | Mount | M |
 | Immutable and signed URLs last, at any gateway; ranges, `ETag` and 304 are right | Gateway | H |
-| A range reader of a mutable URL never gets a second version | Gateway | H |
+| A range reader of a mutable URL never gets a second or superseded version | Gateway | H |
 | A majority serves writes, and redundancy returns by itself | Guarantees, repair | The fault runner's probes, `status` and `fsck` |
 | Compaction and cleaning change no version; full disks lose nothing | Compaction | All four |
 | Dead pieces are reclaimed | Repair | The simulator |

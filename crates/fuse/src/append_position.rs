@@ -4,25 +4,34 @@
 //! use the position to index their records.
 
 use std::io;
-use std::os::fd::RawFd;
+use std::os::fd::{OwnedFd, RawFd};
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
-use parking_lot::Mutex;
 use rustix::fs::{SeekFrom, seek};
 
 use crate::caller_stop::CallerStop;
 use crate::helper_threads::{duplicate_descriptor, start_helper_thread};
+use crate::mount::find_device;
+use crate::thread_status::ThreadStatus;
+
+const KILL_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// The state of one open file. Each unfinished correction holds a reference.
-#[derive(Default)]
 pub(crate) struct AppendPosition {
+    /// The `st_dev` of the mount.
+    device: u64,
     /// The end of the last append of any thread or process that shares the position.
     last_end: AtomicU64,
-    seek_lock: Mutex<()>,
 }
 
 impl AppendPosition {
+    pub(crate) fn new(device: u64) -> Self {
+        Self { device, last_end: AtomicU64::new(0) }
+    }
+
     /// Must precede the response to an append that ended at `end`, for which the kernel computes
     /// `kernel_end`.
     pub(crate) async fn correct_after_call(
@@ -33,24 +42,54 @@ impl AppendPosition {
         end: u64,
     ) -> io::Result<()> {
         self.last_end.store(end, Ordering::SeqCst);
-        if end == kernel_end && Arc::strong_count(self) == 1 {
+        if end == kernel_end && self.find_correction().is_none() {
             return Ok(());
         }
-        let position = self.clone();
-        let prepare = move || {
-            Ok((duplicate_descriptor(thread_id, descriptor)?, CallerStop::request(thread_id)?))
+        let (position, device) = (self.clone(), self.device);
+        let prepare_seek = move || {
+            let file = duplicate_on_device(thread_id, descriptor, device)?;
+            file.map(|file| Ok((file, CallerStop::request(thread_id)?))).transpose()
         };
-        start_helper_thread(prepare, move |(file, stop)| {
-            let file = &file;
-            let result = stop.run_after_call(move || {
-                let _guard = position.seek_lock.lock();
-                seek(file, SeekFrom::Start(position.last_end.load(Ordering::SeqCst)))?;
-                Ok(())
+        let finish_seek = move |prepared: Option<(OwnedFd, CallerStop)>| {
+            let Some((file, stop)) = prepared else { return };
+            // This fails only if the caller or its file is gone.
+            let _ = stop.run_after_call(|| {
+                let _position = position;
+                Ok(seek(&file, SeekFrom::Data(0)).map(drop)?)
             });
-            if let Err(error) = result {
-                tracing::warn!(thread_id, %error, "cannot set the position after an append");
-            }
-        })
-        .await
+        };
+        tokio::select! {
+            result = start_helper_thread(prepare_seek, finish_seek) => result,
+            // An `execve` kills the other threads and waits for them, with a lock that `ptrace` needs.
+            () = wait_for_kill(thread_id) => Ok(()),
+        }
+    }
+
+    /// Returns the response to the mount's own `SEEK_DATA`. The kernel makes it the position while
+    /// it excludes other appends.
+    pub(crate) fn find_correction(self: &Arc<Self>) -> Option<u64> {
+        (Arc::strong_count(self) > 1).then(|| self.last_end.load(Ordering::SeqCst))
+    }
+}
+
+/// Returns `None` if another thread has closed `descriptor`, or reused it outside this mount.
+fn duplicate_on_device(
+    thread_id: u32,
+    descriptor: RawFd,
+    device: u64,
+) -> io::Result<Option<OwnedFd>> {
+    let file = match duplicate_descriptor(thread_id, descriptor) {
+        Err(error) if error.raw_os_error() == Some(libc::EBADF) => return Ok(None),
+        result => result?,
+    };
+    Ok(find_device(&file, Path::new("")).is_ok_and(|other| other == device).then_some(file))
+}
+
+async fn wait_for_kill(thread_id: u32) {
+    loop {
+        tokio::time::sleep(KILL_POLL_INTERVAL).await;
+        if ThreadStatus::read(thread_id).is_ok_and(|status| status.is_killed) {
+            return;
+        }
     }
 }

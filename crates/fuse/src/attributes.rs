@@ -15,6 +15,7 @@ use rustc_hash::FxBuildHasher;
 use rustix::process::{getgid, getuid};
 
 use crate::error::{Result, convert_error};
+use crate::helper_threads::is_own_thread;
 use crate::mount::Mount;
 use crate::nodes::Node;
 
@@ -64,8 +65,13 @@ impl Mount {
         is_seek: bool,
     ) -> Result<AttrResponse> {
         let mut node = self.get_node(number)?;
-        // An update checks the permissions of the root directory, and must not need the root group.
-        if self.kernel_cache.lookups.find_update(thread_id).is_some() {
+        // The permission checks of helper threads need only the mode, and must not wait for a group.
+        let is_listener = self.read_guard.is_listener(thread_id);
+        if is_listener {
+            // This makes the kernel discard the attributes after the check.
+            self.notifier.wait().inval_inode(number, -1, 0)?;
+        }
+        if is_listener || number == INodeNo::ROOT && is_own_thread(thread_id) {
             return Ok(AttrResponse::new(
                 Duration::ZERO,
                 build_attributes(&node, Default::default()),
@@ -74,7 +80,13 @@ impl Mount {
         let open_file = node.open_file.upgrade();
         let is_snapshot = open_file.as_ref().is_some_and(|file| file.is_snapshot());
         let status = match open_file {
-            Some(file) => file.fetch_status().await?,
+            Some(file) => {
+                // `read_guard` seeks before a read, which must see the descriptor's own writes.
+                if is_seek && is_own_thread(thread_id) {
+                    file.commit_batch().await?;
+                }
+                file.fetch_status().await?
+            }
             None => {
                 let status = self.fetch_status(&node).await;
                 status.map_err(|error| self.request_new_lookup(&node, error))?

@@ -1,8 +1,8 @@
 //! Stops a blocked caller at the end of its system call, before it can use the result.
 //!
-//! The mount attaches with `PTRACE_SEIZE` for that one call, which neither the program nor its parent
-//! can observe. A thread has only one tracer, so under a debugger the mount stops the debugger
-//! instead, and makes the caller wait for it.
+//! The mount attaches with `PTRACE_SEIZE` for that one call. The kernel then treats the call as
+//! interrupted by a signal, so the rest of it must not be interruptible. A thread has only one tracer,
+//! so under a debugger the mount stops the debugger instead, and makes the caller wait for it.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak, mpsc};
@@ -34,15 +34,23 @@ pub(crate) struct CallerStop {
 impl CallerStop {
     /// Must precede the response for which `thread_id` waits.
     pub(crate) fn request(thread_id: u32) -> io::Result<Self> {
-        let debugger = interrupt_thread(thread_id)?.map(stop_debugger).transpose()?;
-        if debugger.is_some() {
-            let status = ThreadStatus::read(thread_id)?;
-            if status.blocks_signal(libc::SIGURG) {
-                return Err(io::Error::other("the caller has a debugger and blocks SIGURG"));
+        let debugger = match interrupt_thread(thread_id)? {
+            None => None,
+            // The caller is itself a debugger that the mount is stopping.
+            Some(_) if STOPPED_DEBUGGERS.lock().contains_key(&thread_id) => {
+                Some(stop_debugger(thread_id)?)
             }
-            // Programs ignore this signal, but every signal stops a thread that has a tracer.
-            signal_thread(status.process_id, thread_id, libc::SIGURG)?;
-        }
+            Some(tracer_id) => {
+                let status = ThreadStatus::read(thread_id)?;
+                if status.blocks_signal(libc::SIGURG) {
+                    return Err(io::Error::other("the caller has a debugger and blocks SIGURG"));
+                }
+                let debugger = stop_debugger(tracer_id)?;
+                // Programs ignore this signal, but every signal stops a thread that has a tracer.
+                signal_thread(status.process_id, thread_id, libc::SIGURG)?;
+                Some(debugger)
+            }
+        };
         Ok(Self { thread_id, debugger })
     }
 
@@ -68,29 +76,26 @@ impl CallerStop {
     }
 }
 
-/// Calls `resume`, and makes the kernel repeat the call of `thread_id` if it then returns 0. Fails
-/// without calling `resume` if that is impossible.
+/// Runs `fail_call`, and makes the kernel repeat the call of `thread_id` instead of returning its
+/// error. If that is impossible, it does not run `fail_call`.
 #[cfg(target_arch = "x86_64")]
-pub(crate) fn restart_if_empty(thread_id: u32, resume: impl FnOnce()) -> io::Result<()> {
+pub(crate) fn restart_call(thread_id: u32, fail_call: impl FnOnce()) -> io::Result<()> {
     /// The result with which the kernel restarts a call, whichever signals are pending.
     const ERESTARTNOINTR: i64 = -513;
     if interrupt_thread(thread_id)?.is_some() {
         return Err(io::Error::other("the caller has a debugger"));
     }
-    resume();
+    fail_call();
     CallerStop { thread_id, debugger: None }.run_after_call(|| {
         let thread = Pid::from_raw(thread_id as i32);
         let mut registers = ptrace::getregs(thread)?;
-        if registers.rax == 0 {
-            registers.rax = ERESTARTNOINTR as u64;
-            ptrace::setregs(thread, registers)?;
-        }
-        Ok(())
+        registers.rax = ERESTARTNOINTR as u64;
+        Ok(ptrace::setregs(thread, registers)?)
     })
 }
 
 #[cfg(not(target_arch = "x86_64"))]
-pub(crate) fn restart_if_empty(_: u32, _: impl FnOnce()) -> io::Result<()> {
+pub(crate) fn restart_call(_: u32, _: impl FnOnce()) -> io::Result<()> {
     Err(io::Error::other("the mount can restart a call only on x86-64"))
 }
 
@@ -113,7 +118,7 @@ fn interrupt_thread(thread_id: u32) -> io::Result<Option<u32>> {
 /// Concurrent callers share the stop, because one may hold a lock of the file that another needs.
 fn stop_debugger(thread_id: u32) -> io::Result<Arc<mpsc::Sender<()>>> {
     let mut debuggers = STOPPED_DEBUGGERS.lock();
-    debuggers.retain(|_, sender| sender.strong_count() > 0);
+    debuggers.retain(|&id, _| ThreadStatus::read(id).is_ok());
     if let Some(sender) = debuggers.get(&thread_id).and_then(Weak::upgrade) {
         return Ok(sender);
     }

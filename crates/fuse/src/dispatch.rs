@@ -12,7 +12,7 @@ use fuser::asynchronous::{
 use fuser::{
     CopyFileRangeFlags, Errno, FileHandle, FopenFlags, Forget, INodeNo, InitFlags, KernelConfig,
     LockOwner, LockType, Mode, OpenAccMode, OpenFlags, Owner, RenameFlags, SecurityContext,
-    SetAttr, WriteFlags,
+    SetAttr, Whence, WriteFlags,
 };
 use piecelog_client::ByteRange;
 use piecelog_proto::log::locks::LockKind;
@@ -257,6 +257,25 @@ impl AsyncFilesystem for Dispatcher {
         Ok(length)
     }
 
+    async fn lseek(
+        &self,
+        context: &RequestContext,
+        _: INodeNo,
+        handle: FileHandle,
+        offset: u64,
+        whence: Whence,
+    ) -> Result<u64> {
+        let open_file = self.0.files.get_item(handle)?;
+        if is_own_thread(context.pid()) {
+            let writer = open_file.get_writer().ok_or(Errno::ENXIO)?;
+            return writer.append_position.find_correction().ok_or(Errno::ENXIO);
+        }
+        // Holes count as data.
+        let size = open_file.fetch_status().await?.size;
+        let position = if whence == Whence::Data { offset } else { size };
+        if offset < size { Ok(position) } else { Err(Errno::ENXIO) }
+    }
+
     async fn copy_file_range(
         &self,
         context: &RequestContext,
@@ -342,18 +361,9 @@ impl AsyncFilesystem for Dispatcher {
         last: u64,
         lock_type: LockType,
     ) -> Result<Option<LockResponse>> {
-        let range = self.0.resolve_lock_range(context.pid(), handle, start, last).await?;
-        let kind = LockKind::Fcntl;
-        self.0
-            .find_lock_conflict(LockRequest {
-                handle,
-                kind,
-                owner,
-                range,
-                lock_type,
-                process_id: 0,
-            })
-            .await
+        let (kind, range) = (LockKind::Fcntl, ByteRange::new(start, last + 1));
+        let request = LockRequest { handle, kind, owner, range, lock_type, process_id: 0 };
+        self.0.find_lock_conflict(self.0.resolve_lock_range(context.pid(), request).await?).await
     }
 
     async fn setlk(
@@ -368,9 +378,9 @@ impl AsyncFilesystem for Dispatcher {
         process_id: u32,
         non_blocking: bool,
     ) -> Result<()> {
-        let range = self.0.resolve_lock_range(context.pid(), handle, start, last).await?;
-        let kind = LockKind::Fcntl;
+        let (kind, range) = (LockKind::Fcntl, ByteRange::new(start, last + 1));
         let request = LockRequest { handle, kind, owner, range, lock_type, process_id };
+        let request = self.0.resolve_lock_range(context.pid(), request).await?;
         self.0.set_lock(context, request, !non_blocking).await
     }
 

@@ -117,7 +117,7 @@ impl OpenFile {
             Access::Latest(writer) if is_direct => {
                 writer.read_part(&self.file, thread_id, offset, length).await
             }
-            // Since Linux 6.5, splicing ignores `FOPEN_DIRECT_IO`, and would return these pages
+            // In some kernels, splicing ignores `FOPEN_DIRECT_IO`, and would return these pages
             // again after they are overwritten. `EINVAL` makes callers fall back to `read`.
             Access::Latest(_) if is_splicing(thread_id).await => Err(Errno::EINVAL),
             Access::Latest(_) => {
@@ -156,15 +156,12 @@ impl Mount {
         let key = node.get_file_key()?;
         let is_read_only =
             flags.acc_mode() == OpenAccMode::O_RDONLY && flags.0 & libc::O_TRUNC == 0;
-        // A write would change the size and the pages under the reader of a pinned version.
-        let is_pinned = node.usage.has_snapshot && !node.usage.has_latest;
-        if !is_read_only && (node.selector.is_some() || is_pinned) {
+        if !is_read_only && (node.selector.is_some() || node.is_pinned == Some(true)) {
             return Err(Errno::EROFS);
         }
-        let is_snapshot = is_read_only && node.selector != Some(VersionSelector::Latest);
-        node.usage.has_snapshot |= is_snapshot;
-        node.usage.has_latest |= !is_snapshot;
-        if node.usage.has_latest && flags.acc_mode() != OpenAccMode::O_WRONLY {
+        let can_pin = is_read_only && node.selector != Some(VersionSelector::Latest);
+        let is_snapshot = *node.is_pinned.get_or_insert(can_pin);
+        if !is_snapshot && flags.acc_mode() != OpenAccMode::O_WRONLY {
             self.require_read_guard()?;
         }
         let hold = self.held_files.hold_file(key).await?;
@@ -181,7 +178,7 @@ impl Mount {
             if flags.0 & libc::O_TRUNC != 0 && file.stat().await.map_err(convert_error)?.size > 0 {
                 file.truncate(0).await.map_err(convert_error)?;
             }
-            (file, Access::Latest(Box::new(Writer::new(self.options))))
+            (file, Access::Latest(Box::new(Writer::new(self.options, *self.device.wait().await))))
         };
         let last_lost_lease = self.locks.find_last_lost_lease(key);
         let file = Arc::new(OpenFile {
@@ -198,7 +195,7 @@ impl Mount {
         // Direct I/O also makes the kernel refuse shared mappings. Writing back their whole pages
         // would overwrite the bytes of other writers.
         let direct_flags = FopenFlags::FOPEN_DIRECT_IO | FopenFlags::FOPEN_PARALLEL_DIRECT_WRITES;
-        let open_flags = if node.usage.has_latest { direct_flags } else { FopenFlags::empty() };
+        let open_flags = if is_snapshot { FopenFlags::empty() } else { direct_flags };
         let handle = self.files.insert_item(file);
         Ok((handle, OpenResponse::new(handle, open_flags)))
     }
@@ -216,7 +213,7 @@ impl Mount {
             (status.version, status.size) = (status.version.next(), 0);
             self.kernel_cache.refresh_process(&open_file, 0).await;
         }
-        if node.usage.has_latest && flags.acc_mode() != OpenAccMode::O_WRONLY {
+        if !open_file.is_snapshot() && flags.acc_mode() != OpenAccMode::O_WRONLY {
             self.kernel_cache.add_open(&open_file, number, handle, status);
         }
         Ok(())

@@ -47,6 +47,8 @@ struct CachedNode {
     status: VersionStatus,
     /// Whether a private mapping or `posix_fadvise` has read pages since the last update.
     has_pages: bool,
+    /// Whether the kernel has yet to receive `status`.
+    is_updating: bool,
 }
 
 impl KernelCache {
@@ -115,14 +117,18 @@ impl KernelCache {
     /// To do that for all processes after each write would slow down ranks that extend one file.
     pub(crate) async fn refresh_process(&self, open_file: &OpenFile, end: u64) {
         let is_selected = |_, node: &CachedNode| {
-            node.is_open_in(open_file.process_id) && (node.has_pages || node.status.size < end)
+            node.is_open_in(open_file.process_id)
+                && (node.has_pages || node.is_updating || node.status.size < end)
         };
         self.refresh_nodes(open_file.file.key(), is_selected).await;
     }
 
     /// Updates all nodes with the writes that were made through the node `number`.
     pub(crate) async fn publish_writes(&self, key: FileKey, number: INodeNo) {
-        self.refresh_nodes(key, |other, node| node.has_pages || other != number).await;
+        self.refresh_nodes(key, |other, node| {
+            node.has_pages || node.is_updating || other != number
+        })
+        .await;
     }
 
     /// Must precede each response that gives `thread_id` the attributes `status` of node `number`.
@@ -206,11 +212,13 @@ impl CachedFile {
     async fn update_kernel(&self, update_node: impl Fn(INodeNo, &mut CachedNode) -> bool) {
         let _guard = self.update_lock.lock().await;
         let find_update = |(&number, node): (&INodeNo, &mut CachedNode)| {
-            update_node(number, node).then_some((number, node.status))
+            node.is_updating = update_node(number, node);
+            node.is_updating.then_some((number, node.status))
         };
         let updates: Vec<_> = self.nodes.lock().iter_mut().filter_map(find_update).collect();
         if !updates.is_empty() {
             let _ = self.lookups.send_attributes(updates).await;
+            self.nodes.lock().values_mut().for_each(|node| node.is_updating = false);
         }
     }
 }

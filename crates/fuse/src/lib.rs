@@ -16,7 +16,6 @@ mod caller_memory;
 mod caller_stop;
 mod dispatch;
 mod error;
-mod guard_process;
 mod handles;
 mod helper_threads;
 mod holds;

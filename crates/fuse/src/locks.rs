@@ -83,23 +83,32 @@ pub(crate) struct LockTable {
 }
 
 impl Mount {
-    /// Returns the range of an `fcntl` call of `thread_id`. The kernel has computed `start` and
-    /// `last` from its cached size if the range is relative to the end of the file.
+    /// Corrects the range of an `fcntl` request of `thread_id`. If it is relative to the end of the
+    /// file, the kernel has computed it from its cached size.
     pub(crate) async fn resolve_lock_range(
         &self,
         thread_id: u32,
-        handle: FileHandle,
-        start: u64,
-        last: u64,
-    ) -> Result<ByteRange> {
-        let Some(distance) = find_lock_distance_from_end(thread_id).await else {
-            return Ok(ByteRange::new(start, last + 1));
-        };
-        let size = self.files.get_item(handle)?.fetch_status().await?.size;
-        let new_start = size.checked_add_signed(distance).filter(|&start| start < WHOLE_FILE.end);
-        let new_start = new_start.ok_or(Errno::EINVAL)?;
-        let length = if last + 1 == WHOLE_FILE.end { WHOLE_FILE.end } else { last + 1 - start };
-        Ok(ByteRange::new(new_start, WHOLE_FILE.end.min(new_start + length)))
+        mut request: LockRequest,
+    ) -> Result<LockRequest> {
+        let open_file = self.files.get_item(request.handle)?;
+        if open_file.is_snapshot() {
+            return Ok(request);
+        }
+        match find_lock_distance_from_end(thread_id).await {
+            Ok(Some(distance)) => {
+                let start = open_file.fetch_status().await?.size.checked_add_signed(distance);
+                let start = start.filter(|&start| start < WHOLE_FILE.end).ok_or(Errno::EINVAL)?;
+                if request.range.end < WHOLE_FILE.end {
+                    request.range.end = WHOLE_FILE.end.min(start + request.range.len());
+                }
+                request.range.start = start;
+            }
+            Err(error) if request.range != WHOLE_FILE => {
+                self.options.accept_unknown_call(thread_id, &error)?;
+            }
+            _ => {}
+        }
+        Ok(request)
     }
 
     pub(crate) async fn set_lock(

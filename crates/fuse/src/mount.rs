@@ -1,6 +1,7 @@
 //! The options and the state of a mount.
 
 use std::io;
+use std::os::fd::AsFd;
 use std::path::Path;
 use std::sync::{Arc, OnceLock};
 use std::time::Instant;
@@ -9,6 +10,8 @@ use fuser::{Errno, Notifier};
 use parking_lot::Mutex;
 use piecelog_admin::SpaceStatus;
 use piecelog_client::Client;
+use rustix::fs::{AtFlags, StatxFlags, makedev, statx};
+use tokio::sync::SetOnce;
 
 use crate::attribute_lookups::AttributeLookups;
 use crate::error::Result;
@@ -47,7 +50,7 @@ impl MountOptions {
         }
         tracing::error!(
             thread_id,
-            "refusing a call whose length is unknown ({error}); give the mount CAP_SYS_PTRACE, or \
+            "refusing a call whose arguments are unknown ({error}); give the mount CAP_SYS_PTRACE, or \
              pass --allow-split-calls"
         );
         Err(Errno::EPERM)
@@ -58,6 +61,8 @@ pub(crate) struct Mount {
     pub(crate) client: Client,
     pub(crate) options: MountOptions,
     pub(crate) notifier: OnceLock<Notifier>,
+    /// The `st_dev` of all files.
+    pub(crate) device: SetOnce<u64>,
     pub(crate) nodes: Mutex<NodeTable>,
     pub(crate) files: HandleTable<OpenFile>,
     pub(crate) listings: HandleTable<Listing>,
@@ -76,6 +81,7 @@ impl Mount {
             client,
             options,
             notifier: OnceLock::new(),
+            device: SetOnce::new(),
             nodes: Mutex::new(NodeTable::new()),
             files: HandleTable::new(),
             listings: HandleTable::new(),
@@ -86,4 +92,11 @@ impl Mount {
             space_cache: tokio::sync::Mutex::default(),
         }
     }
+}
+
+/// Returns the `st_dev` of `path`, or of `base` if that is empty, without a request.
+pub(crate) fn find_device(base: impl AsFd, path: &Path) -> io::Result<u64> {
+    let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
+    let status = statx(base, path, flags, StatxFlags::empty())?;
+    Ok(makedev(status.stx_dev_major, status.stx_dev_minor))
 }

@@ -10,7 +10,7 @@ use fuser::{Errno, INodeNo};
 use piecelog_client::{EntryKind, FileKey, VersionSelector};
 use piecelog_proto::namespace::{Entry, ExpectedEntry, Inode, Precondition};
 use piecelog_proto::path::StorePath;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::attributes::VersionStatus;
 use crate::error::{Result, convert_error};
@@ -30,14 +30,10 @@ pub(crate) struct Node {
     pub(crate) open_file: Weak<OpenFile>,
     /// The last attributes that the kernel received.
     pub(crate) reported_status: Option<VersionStatus>,
-    pub(crate) usage: NodeUsage,
-}
-
-/// The kinds of opens that a node has had, which share its size and pages.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct NodeUsage {
-    pub(crate) has_snapshot: bool,
-    pub(crate) has_latest: bool,
+    /// Whether the first open pinned a version. Later opens follow it, because they share its cache.
+    pub(crate) is_pinned: Option<bool>,
+    /// The thread and the source offset of each `copy_file_range` that `read_guard` is restarting.
+    pub(crate) restarted_copies: FxHashSet<(u32, u64)>,
 }
 
 impl Node {
@@ -49,7 +45,8 @@ impl Node {
             selector: None,
             open_file: Weak::new(),
             reported_status: None,
-            usage: NodeUsage::default(),
+            is_pinned: None,
+            restarted_copies: FxHashSet::default(),
         }
     }
 
@@ -60,7 +57,7 @@ impl Node {
 
     /// Takes over what an open has recorded in `copy`, a clone of this node.
     pub(crate) fn record_open(&mut self, copy: Self) {
-        (self.open_file, self.usage) = (copy.open_file, copy.usage);
+        (self.open_file, self.is_pinned) = (copy.open_file, copy.is_pinned);
     }
 
     /// Returns the precondition that the node's path still names its file or directory.

@@ -4,31 +4,35 @@
 //! Every read does cause a fanotify permission event, and waits for the response. journal/mount.md has
 //! the rejected designs.
 
-use std::os::fd::{AsFd, BorrowedFd};
+use std::hash::BuildHasher;
+use std::os::fd::BorrowedFd;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{io, mem, thread};
 
 use fuser::asynchronous::OpenResponse;
 use fuser::{Errno, FileHandle, FopenFlags, INodeNo};
+use futures::future::join_all;
 use nix::sys::fanotify::{
     EventFFlags, Fanotify, FanotifyEvent, FanotifyResponse, InitFlags, MarkFlags, MaskFlags,
     Response,
 };
 use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxBuildHasher, FxHashMap};
 use rustix::fs::{CWD, SeekFrom, seek};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::SetOnce;
 
-use crate::caller_stop::restart_if_empty;
+use crate::caller_stop::restart_call;
 use crate::error::Result;
-use crate::guard_process::spawn_guard_process;
 use crate::helper_threads::start_helper_thread;
 use crate::mount::Mount;
+use crate::nodes::Node;
 use crate::system_call::{ReadKind, classify_read};
 
-const LISTENER_COUNT: usize = 4;
+/// A response wakes all callers that wait on its group, so the nodes are spread over several. By
+/// default, Linux allows 128 groups per user.
+const GROUP_COUNT: usize = 4;
 /// The handle of the descriptors in events. No open file has it.
 pub(crate) const EVENT_HANDLE: FileHandle = FileHandle(0);
 
@@ -40,6 +44,10 @@ pub(crate) struct ReadGuard {
 }
 
 impl ReadGuard {
+    pub(crate) fn is_listener(&self, thread_id: u32) -> bool {
+        self.event_nodes.lock().contains_key(&thread_id)
+    }
+
     /// Returns the response if `thread_id` opens the node `number` by receiving an event.
     pub(crate) fn open_for_event(&self, thread_id: u32, number: INodeNo) -> Option<OpenResponse> {
         self.event_nodes.lock().get_mut(&thread_id)?.push(number);
@@ -83,22 +91,23 @@ fn start_listeners(mount: &Arc<Mount>, directory: &Path) -> io::Result<()> {
     // The kernel would allow the calls that do not fit into a limited queue.
     let flags =
         InitFlags::FAN_CLASS_CONTENT | InitFlags::FAN_REPORT_TID | InitFlags::FAN_UNLIMITED_QUEUE;
-    let group = Fanotify::init(flags, EventFFlags::O_RDONLY)?;
-    let flags = MarkFlags::FAN_MARK_ADD | MarkFlags::FAN_MARK_FILESYSTEM;
-    group.mark(flags, MaskFlags::FAN_ACCESS_PERM, CWD, Some(directory))?;
-    spawn_guard_process(group.as_fd())?;
-    let listener = Arc::new(Listener { mount: mount.clone(), group });
-    for _ in 0..LISTENER_COUNT {
+    // A blocking open would wait for the holder of a lease.
+    let create_group = |_| Fanotify::init(flags, EventFFlags::O_RDONLY | EventFFlags::O_NONBLOCK);
+    let groups: Arc<[_]> = (0..GROUP_COUNT).map(create_group).collect::<nix::Result<_>>()?;
+    for index in 0..GROUP_COUNT {
         let runtime = Builder::new_current_thread().enable_time().build()?;
-        let listener = listener.clone();
+        let listener = Arc::new(Listener { mount: mount.clone(), groups: groups.clone(), index });
         thread::Builder::new().spawn(move || listener.receive_events(&runtime))?;
     }
-    Ok(())
+    let flags = MarkFlags::FAN_MARK_ADD | MarkFlags::FAN_MARK_FILESYSTEM;
+    Ok(groups[0].mark(flags, MaskFlags::FAN_ACCESS_PERM, CWD, Some(directory))?)
 }
 
+/// Receives the events of the group at `index`. The first event of each node goes to group 0.
 struct Listener {
     mount: Arc<Mount>,
-    group: Fanotify,
+    groups: Arc<[Fanotify]>,
+    index: usize,
 }
 
 impl Listener {
@@ -109,68 +118,87 @@ impl Listener {
         take_nodes();
         loop {
             // The kernel denies a call whose event it cannot deliver.
-            let events = self.group.read_events().unwrap_or_else(|error| {
+            let events = self.groups[self.index].read_events().unwrap_or_else(|error| {
                 tracing::warn!(%error, "refusing a read whose event cannot be received");
                 Vec::new()
             });
-            for (event, number) in events.into_iter().zip(take_nodes()) {
-                runtime.block_on(PendingRead { listener: self.clone(), event }.check_call(number));
+            // A response would wake the other callers, whose arguments are then unreadable.
+            let kinds = join_all(events.iter().map(|event| classify_read(event.pid() as u32)));
+            let events = events.into_iter().zip(take_nodes());
+            for ((event, number), kind) in events.zip(runtime.block_on(kinds)) {
+                PendingRead { listener: self.clone(), event, number }.check_call(kind);
             }
         }
     }
 }
 
-/// A call that waits for its response. It fails with `EPERM` unless it is allowed.
+/// A call on the node `number` that waits for its response. Unless allowed, it fails with `EPERM`.
 struct PendingRead {
     listener: Arc<Listener>,
     event: FanotifyEvent,
+    number: INodeNo,
 }
 
 impl PendingRead {
-    async fn check_call(self, number: INodeNo) {
-        let (mount, thread_id) = (&self.listener.mount, self.event.pid() as u32);
-        let Ok(usage) = mount.nodes.lock().get_node(number).map(|node| node.usage) else { return };
-        if !usage.has_latest {
-            self.allow_call();
-            return self.ignore_node();
-        }
-        match classify_read(thread_id).await {
+    fn check_call(self, kind: io::Result<ReadKind>) {
+        let (options, thread_id) = (self.listener.mount.options, self.event.pid() as u32);
+        let is_pinned = self.update_node(|node| node.is_pinned == Some(true));
+        // A failure costs only time.
+        let _ = self.move_later_events(is_pinned);
+        match if is_pinned { Ok(ReadKind::Direct) } else { kind } {
             Ok(ReadKind::Direct) => self.allow_call(),
-            Ok(_) if usage.has_snapshot => {
-                tracing::warn!(thread_id, "refusing a read that uses the size of another open");
-            }
             Ok(kind) => drop(thread::Builder::new().spawn(move || {
-                if let Err(error) = self.allow_after_update(kind) {
+                if let Err(error) = self.allow_after_update(thread_id, kind) {
                     tracing::warn!(thread_id, %error, "refusing a read that uses a cached size");
                 }
             })),
-            Err(error) if mount.options.accept_unknown_call(thread_id, &error).is_ok() => {
+            Err(error) if options.accept_unknown_call(thread_id, &error).is_ok() => {
                 self.allow_call();
             }
             Err(_) => {}
         }
     }
 
-    fn allow_after_update(&self, kind: ReadKind) -> io::Result<()> {
-        // The mount updates the size and the pages before it answers a seek.
-        let size = seek(self.get_file(), SeekFrom::End(0))?;
-        match kind {
-            // The kernel has already limited a copy to the size that it had before the event.
-            ReadKind::Copy { offset, length } if offset < size && length > 0 => {
-                restart_if_empty(self.event.pid() as u32, || self.allow_call())?;
+    fn allow_after_update(&self, thread_id: u32, kind: ReadKind) -> io::Result<()> {
+        let copy = match kind {
+            ReadKind::Copy { offset } => Some((thread_id, offset)),
+            _ => None,
+        };
+        if !copy.is_some_and(|copy| self.update_node(|node| node.restarted_copies.remove(&copy))) {
+            // The mount updates the size and the pages before it answers a seek.
+            seek(self.get_file(), SeekFrom::End(0))?;
+            if let Some(copy) = copy {
+                let record_restart = || {
+                    self.update_node(|node| node.restarted_copies.insert(copy));
+                    self.send_response(Response::FAN_DENY);
+                };
+                return restart_call(thread_id, record_restart);
             }
-            _ => self.allow_call(),
         }
+        self.allow_call();
         Ok(())
     }
 
-    /// Ends the events of a snapshot. A failure costs only time.
-    fn ignore_node(&self) {
-        let flags = MarkFlags::FAN_MARK_ADD
-            | MarkFlags::FAN_MARK_IGNORED_MASK
-            | MarkFlags::FAN_MARK_EVICTABLE;
-        let group = &self.listener.group;
-        let _ = group.mark(flags, MaskFlags::FAN_ACCESS_PERM, self.get_file(), None::<&Path>);
+    /// Moves the node's events from group 0 to its own group. A pinned version needs none.
+    fn move_later_events(&self, is_pinned: bool) -> nix::Result<()> {
+        let add_mark = |index: usize, flags| {
+            let flags = flags | MarkFlags::FAN_MARK_ADD | MarkFlags::FAN_MARK_EVICTABLE;
+            let group = &self.listener.groups[index];
+            group.mark(flags, MaskFlags::FAN_ACCESS_PERM, self.get_file(), None::<&Path>)
+        };
+        if !is_pinned {
+            let index = FxBuildHasher.hash_one(self.number) as usize % GROUP_COUNT;
+            if index == self.listener.index {
+                return Ok(());
+            }
+            add_mark(index, MarkFlags::empty())?;
+        }
+        add_mark(0, MarkFlags::FAN_MARK_IGNORED_MASK | MarkFlags::FAN_MARK_IGNORED_SURV_MODIFY)
+    }
+
+    /// Returns the result of `update`.
+    fn update_node(&self, update: impl FnOnce(&mut Node) -> bool) -> bool {
+        self.listener.mount.nodes.lock().get_node(self.number).is_ok_and(update)
     }
 
     fn allow_call(&self) {
@@ -179,8 +207,8 @@ impl PendingRead {
 
     /// The kernel rejects every response but the first.
     fn send_response(&self, response: Response) {
-        let _ =
-            self.listener.group.write_response(FanotifyResponse::new(self.get_file(), response));
+        let response = FanotifyResponse::new(self.get_file(), response);
+        let _ = self.listener.groups[self.listener.index].write_response(response);
     }
 
     fn get_file(&self) -> BorrowedFd<'_> {

@@ -1,6 +1,5 @@
 //! Mounts the file system, serves it, and unmounts it.
 
-use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::Arc;
 use std::{fs, io};
@@ -8,11 +7,12 @@ use std::{fs, io};
 use fuser::asynchronous::AsyncAdapter;
 use fuser::{Config, MountOption, Session, SessionACL};
 use piecelog_client::Client;
+use rustix::fs::CWD;
 use tokio::runtime::Handle;
 use tokio::task::spawn_blocking;
 
 use crate::dispatch::Dispatcher;
-use crate::mount::{Mount, MountOptions};
+use crate::mount::{Mount, MountOptions, find_device};
 
 /// The number of threads that copy requests from the kernel.
 const SESSION_THREAD_COUNT: usize = 4;
@@ -40,7 +40,9 @@ pub async fn serve_mount(
     tracing::info!(?directory, "mounted");
 
     let path = directory.to_owned();
-    if let Err(error) = spawn_blocking(move || raise_readahead(&path)).await? {
+    let device = spawn_blocking(move || find_device(CWD, &path)).await??;
+    let _ = mount.device.set(device);
+    if let Err(error) = raise_readahead(device) {
         tracing::info!(%error, "sequential reads use the default readahead of the kernel");
     }
     tokio::select! {
@@ -66,8 +68,7 @@ fn build_config(options: MountOptions) -> Config {
 }
 
 /// The FUSE handshake can only lower the readahead of a mount. Raising it needs root.
-fn raise_readahead(directory: &Path) -> io::Result<()> {
-    let device = fs::metadata(directory)?.dev();
+fn raise_readahead(device: u64) -> io::Result<()> {
     let (major, minor) = (rustix::fs::major(device), rustix::fs::minor(device));
     fs::write(format!("/sys/class/bdi/{major}:{minor}/read_ahead_kb"), READAHEAD_KIB)
 }

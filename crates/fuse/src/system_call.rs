@@ -28,8 +28,8 @@ const SPLICE_CALLS: [libc::c_long; 3] =
 #[derive(Default)]
 pub(crate) struct SystemCall {
     pub(crate) byte_count: u64,
-    /// Whether the call has `RWF_APPEND`, which a request does not report.
-    pub(crate) is_append: bool,
+    /// Whether the call appends, if `RWF_APPEND` or `RWF_NOAPPEND` overrides its descriptor.
+    pub(crate) is_append: Option<bool>,
     /// The descriptor, if the call moves its position.
     pub(crate) moved_descriptor: Option<RawFd>,
     /// May be empty for a call that has only one request.
@@ -72,7 +72,9 @@ pub(crate) async fn inspect_call(
     if byte_count < length {
         return Err(io::Error::other(format!("the caller transfers only {byte_count} bytes")));
     }
-    let is_append = number == libc::SYS_pwritev2 && arguments[5] & libc::RWF_APPEND as u64 != 0;
+    let flags = arguments[5] as i32 & (libc::RWF_APPEND | libc::RWF_NOAPPEND);
+    let is_append =
+        (number == libc::SYS_pwritev2 && flags != 0).then_some(flags == libc::RWF_APPEND);
     let moves_position = matches!(number, libc::SYS_write | libc::SYS_writev)
         || number == libc::SYS_pwritev2 && arguments[3] == u64::MAX;
     let moved_descriptor = moves_position.then_some(arguments[0] as RawFd);
@@ -87,11 +89,11 @@ pub(crate) enum ReadKind {
     /// It uses the cached size or pages.
     Cached,
     /// A `copy_file_range`, which uses the cached size even before its permission event.
-    Copy { offset: u64, length: u64 },
+    Copy { offset: u64 },
 }
 
 pub(crate) async fn classify_read(thread_id: u32) -> io::Result<ReadKind> {
-    let (number, [descriptor, offset_address, _, _, length, _]) = read_arguments(thread_id).await?;
+    let (number, [descriptor, offset_address, ..]) = read_arguments(thread_id).await?;
     match number {
         libc::SYS_read
         | libc::SYS_pread64
@@ -104,23 +106,25 @@ pub(crate) async fn classify_read(thread_id: u32) -> io::Result<ReadKind> {
                 0 => read_descriptor_state(thread_id, descriptor)?.0,
                 address => read_words(thread_id, address, 1).await?[0],
             };
-            Ok(ReadKind::Copy { offset, length })
+            Ok(ReadKind::Copy { offset })
         }
         _ => Err(describe_unexpected_call(number)),
     }
 }
 
-/// Returns the start of the range in an `fcntl` call of `thread_id`, if it is known to be relative
-/// to the end of the file.
-pub(crate) async fn find_lock_distance_from_end(thread_id: u32) -> Option<i64> {
-    let (libc::SYS_fcntl, [_, _, address, ..]) = read_arguments(thread_id).await.ok()? else {
-        return None;
-    };
+/// Returns the start of the range in an `fcntl` call of `thread_id`, if it is relative to the end
+/// of the file.
+pub(crate) async fn find_lock_distance_from_end(thread_id: u32) -> io::Result<Option<i64>> {
+    let (number, arguments) = read_arguments(thread_id).await?;
+    if number != libc::SYS_fcntl {
+        return Err(describe_unexpected_call(number));
+    }
     // The first word of `struct flock` holds `l_type` and `l_whence`.
-    let [header, start, length] = read_words(thread_id, address, 3).await.ok()?.try_into().ok()?;
-    let [_, _, whence @ .., _, _, _, _] = header.to_ne_bytes();
-    (i32::from(i16::from_ne_bytes(whence)) == libc::SEEK_END)
-        .then(|| (start as i64).saturating_add((length as i64).min(0)))
+    let words = read_words(thread_id, arguments[2], 3).await?;
+    let ([_, _, whence @ .., _, _, _, _], start, length) =
+        (words[0].to_ne_bytes(), words[1] as i64, words[2] as i64);
+    let is_from_end = i32::from(i16::from_ne_bytes(whence)) == libc::SEEK_END;
+    Ok(is_from_end.then(|| start.saturating_add(length.min(0))))
 }
 
 /// Returns whether `thread_id` is known to be in `sendfile`, `splice` or `copy_file_range`.

@@ -24,6 +24,7 @@ use crate::error::{Result, convert_error};
 use crate::mount::MountOptions;
 use crate::prefetch::concatenate_chunks;
 use crate::system_call::{MAX_REQUEST_BYTES, SystemCall, inspect_call};
+use crate::thread_status::find_file_size_limit;
 
 /// The number of chunks of one call that are copied from the caller's memory at a time.
 const MAX_CONCURRENT_COPIES: usize = 4;
@@ -44,7 +45,7 @@ pub(crate) struct Writer {
     stored_writes: Mutex<FxHashMap<u32, ByteRange>>,
     reads: Mutex<FxHashMap<u32, ReadCall>>,
     batch: Option<tokio::sync::Mutex<Batch>>,
-    append_position: Arc<AppendPosition>,
+    pub(crate) append_position: Arc<AppendPosition>,
 }
 
 struct ReadCall {
@@ -81,13 +82,13 @@ impl ReadCall {
 }
 
 impl Writer {
-    pub(crate) fn new(options: MountOptions) -> Self {
+    pub(crate) fn new(options: MountOptions, device: u64) -> Self {
         Self {
             options,
             stored_writes: Mutex::default(),
             reads: Mutex::default(),
             batch: options.batch_writes.then(Default::default),
-            append_position: Arc::default(),
+            append_position: Arc::new(AppendPosition::new(device)),
         }
     }
 
@@ -160,10 +161,16 @@ impl Writer {
 
     /// Stores the whole call that begins with `part`, and returns its offsets.
     async fn store_call(&self, file: &File, part: WritePart) -> Result<ByteRange> {
-        let call = self.describe_call(part.thread_id, part.offset, part.data.len() as u64).await?;
+        let length = part.data.len() as u64;
+        let mut call = self.describe_call(part.thread_id, part.offset, length).await?;
+        if call.byte_count > length
+            && let Some(limit) = find_file_size_limit(part.thread_id)?
+        {
+            call.byte_count = limit.saturating_sub(part.offset).clamp(length, call.byte_count);
+        }
         let range =
             ByteRange::from_offset(part.offset, call.byte_count).map_err(|_| Errno::EFBIG)?;
-        let is_append = part.is_append || call.is_append;
+        let is_append = call.is_append.unwrap_or(part.is_append);
         let mode = if is_append { TransactionMode::Append } else { TransactionMode::Write };
         let mut chunks = pin!(read_call_data(call.buffers, range, part.data).await?);
         if let Some(batch) = &self.batch {

@@ -2,11 +2,15 @@
 
 import json
 import os
+import signal
 import subprocess
 import sys
+import threading
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
+from cluster_fixtures import wait_until
 
 APPEND_AND_PRINT_ENDS = """import json, os, signal, sys
 signal.signal(signal.SIGALRM, lambda *_: None)
@@ -60,3 +64,33 @@ def test_shared_position_is_the_end_of_the_last_append(path, file):
             file.append(b"x")
             list(executor.map(stream.write, [b"y"] * 4))
             assert stream.tell() == 5 * count
+
+
+def test_append_does_not_move_the_file_that_takes_its_descriptor(start_mount, file):
+    mount = start_mount()
+    with (mount.path / file.path[1:]).open("ab") as stream, open(os.memfd_create("")) as other:
+        descriptor = os.dup(stream.fileno())
+        file.append(b"x")
+        with ThreadPoolExecutor(1) as executor:
+            calls = Path(f"/proc/{executor.submit(threading.get_native_id).result()}/syscall")
+            mount.process.send_signal(signal.SIGSTOP)
+            try:
+                append = executor.submit(os.write, descriptor, b"y")
+                wait_until(lambda: calls.read_text().split()[1:2] == [hex(descriptor)])
+            finally:
+                threading.Timer(0.5, mount.process.send_signal, [signal.SIGCONT]).start()
+            os.close(os.dup2(other.fileno(), descriptor))
+        assert (append.result(), other.tell(), file.read().data) == (1, 0, b"xy")
+
+
+def test_exec_ends_a_thread_that_appends(path):
+    script = """import os, sys, threading
+descriptors, started = [os.open(sys.argv[1], os.O_WRONLY | os.O_APPEND) for _ in "ab"], threading.Event()
+def append_forever():
+    while [os.write(descriptor, b"x") for descriptor in descriptors]:
+        started.set()
+threading.Thread(target=append_forever).start()
+started.wait()
+os.execlp("true", "true")"""
+    for _ in range(10):
+        subprocess.run([sys.executable, "-c", script, path], check=True, timeout=30)

@@ -58,18 +58,15 @@ def test_shared_lock_of_a_snapshot_downgrades_the_write_lock_of_its_process(path
     with (
         paths[0].open("r+b") as writer,
         paths[0].open("rb") as reader,
-        open(f"/proc/self/fd/{writer.fileno()}", "rb") as reopened_reader,
         paths[1].open("r+b") as other,
     ):
-        for snapshot in (reader, reopened_reader):
-            fcntl.lockf(writer, fcntl.LOCK_EX, 10, 10)
-            fcntl.lockf(snapshot, fcntl.LOCK_SH, 15, 0)
-            for mode, offset in ((fcntl.LOCK_EX, 14), (fcntl.LOCK_SH, 15)):
-                with pytest.raises(BlockingIOError):
-                    fcntl.lockf(other, mode | fcntl.LOCK_NB, 1, offset)
-            fcntl.lockf(other, fcntl.LOCK_EX | fcntl.LOCK_NB, 10, 0)
-            fcntl.lockf(other, fcntl.LOCK_SH | fcntl.LOCK_NB, 5, 10)
-            fcntl.lockf(other, fcntl.LOCK_UN)
+        fcntl.lockf(writer, fcntl.LOCK_EX, 10, 10)
+        fcntl.lockf(reader, fcntl.LOCK_SH, 15, 0)
+        for mode, offset in ((fcntl.LOCK_EX, 14), (fcntl.LOCK_SH, 15)):
+            with pytest.raises(BlockingIOError):
+                fcntl.lockf(other, mode | fcntl.LOCK_NB, 1, offset)
+        fcntl.lockf(other, fcntl.LOCK_EX | fcntl.LOCK_NB, 10, 0)
+        fcntl.lockf(other, fcntl.LOCK_SH | fcntl.LOCK_NB, 5, 10)
 
 
 def test_interrupted_wait_is_never_granted(paths):

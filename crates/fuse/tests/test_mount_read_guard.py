@@ -12,8 +12,7 @@ import subprocess
 import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, suppress
-from pathlib import Path
+from contextlib import ExitStack
 
 import pytest
 from cluster_fixtures import wait_until
@@ -113,29 +112,47 @@ os.copy_file_range(source, target, 3)"""
     assert b"PermissionError" in result.stderr and file.read().data == b"new"
 
 
-def is_running(process_id):
-    with suppress(FileNotFoundError, ProcessLookupError):
-        return Path(f"/proc/{process_id}/cmdline").read_bytes() != b""
-
-
 @pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGTERM])
-def test_calls_fail_after_the_mount_has_exited(cluster, tmp_path, file, signal_number):
-    with ExitStack() as stack:
+def test_reads_and_closes_fail_when_the_mount_exits(cluster, tmp_path, file, signal_number):
+    def read_until_failure(descriptor):
+        with pytest.raises(OSError):
+            while True:
+                assert os.pread(descriptor, 3, 0) == b"old"
+                active_descriptors.add(descriptor)
+        with pytest.raises(OSError):
+            os.close(descriptor)
+
+    file.write(0, b"old")
+    active_descriptors = set()
+    with ThreadPoolExecutor(16) as executor, ExitStack() as stack:
         command = ["piecelog", "mount", tmp_path]
         mount = stack.enter_context(subprocess.Popen(command, env=cluster.get_environment()))
         stack.callback(mount.kill)
         wait_until(tmp_path.is_mount)
-        stack.callback(subprocess.run, ["umount", "-c", "--quiet", tmp_path])
-        source = os.open(tmp_path / file.path[1:], os.O_RDWR)
-        stack.callback(pytest.raises, OSError, os.close, source)
-        lists = Path(f"/proc/{mount.pid}/task").glob("*/children")
-        (guard_id,) = "".join(children.read_text() for children in lists).split()
+        stack.callback(subprocess.run, ["umount", "-c", "--quiet", "--lazy", tmp_path])
+        descriptors = {os.open(tmp_path / file.path[1:], os.O_RDWR) for _ in range(16)}
+        results = executor.map(read_until_failure, descriptors, timeout=60)
+        wait_until(lambda: active_descriptors == descriptors)
         mount.send_signal(signal_number)
         mount.wait(30)
-        file.write(0, b"new")
-        with pytest.raises(PermissionError):
-            read_with_sendfile(source)
-    wait_until(lambda: not is_running(guard_id))
+        list(results)
+
+
+def test_copy_of_cached_pages_to_another_mount_returns(paths, file):
+    file.write(0, b"old")
+    with paths[0].open("r+b") as stream, mmap.mmap(stream.fileno(), 3, mmap.MAP_PRIVATE) as mapping:
+        assert mapping[:] == b"old"
+        with allow_refusal():
+            assert copy_range(stream.fileno(), paths[1], 0, 3) == b"old"
+
+
+def test_sendfile_reflects_the_batch_of_its_descriptor(start_mount, file):
+    file.write(0, b"old")
+    path = start_mount("--batch-writes").path / file.path[1:]
+    with path.open("r+b", buffering=0) as stream:
+        stream.write(b"new")
+        with mmap.mmap(stream.fileno(), 3, mmap.MAP_PRIVATE | mmap.MAP_POPULATE), allow_refusal():
+            assert read_with_sendfile(stream.fileno()) == b"new"
 
 
 def test_reopened_snapshot_keeps_its_size_and_is_read_only(path, file):
@@ -151,10 +168,7 @@ def test_reopened_snapshot_keeps_its_size_and_is_read_only(path, file):
         assert second.read() == b"old content"
 
 
-def test_copy_from_a_reopened_writer_is_not_truncated_to_the_latest_size(path, file):
-    file.write(0, b"old content")
+def test_reopened_writer_reads_the_latest_version(path, file):
     with path.open("ab") as writer, open(f"/dev/fd/{writer.fileno()}", "rb") as reader:
-        writer.truncate(3)
-        with pytest.raises(PermissionError):
-            copy_range(reader.fileno(), path, 0, MIB)
-        assert reader.read() == b"old content"
+        file.write(0, b"new")
+        assert copy_range(reader.fileno(), path, 0, MIB) == reader.read() == b"new"

@@ -7,6 +7,7 @@ import mmap
 import os
 import random
 import subprocess
+import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -16,6 +17,7 @@ import pytest
 from cluster_fixtures import wait_until
 
 MIB = 1 << 20
+RWF_NOAPPEND = 0x20
 WITHOUT_PTRACE = ["setpriv", "--bounding-set=-sys_ptrace"]
 
 
@@ -131,6 +133,27 @@ def test_failed_write_of_several_requests_returns_its_error(path, file, buffers)
                 os.writev(stream.fileno(), buffers)
             assert error.value.errno == errno.ESTALE
     assert file.read() == (1, b"")
+
+
+def test_call_can_override_the_append_mode(path, file):
+    file.write(0, b"old content")
+    with path.open("ab") as stream:
+        try:
+            os.pwritev(stream.fileno(), [b"new"], 0, RWF_NOAPPEND)
+        except OSError as error:
+            assert error.errno == errno.EOPNOTSUPP
+            pytest.skip("RWF_NOAPPEND needs Linux 6.9")
+    assert file.read().data == b"new content"
+
+
+def test_file_size_limit_shortens_a_write(path, file):
+    script = """import os, resource, sys
+descriptor = os.open(sys.argv[1], os.O_WRONLY)
+for limit, data in ((4, b"a" * 10), (7, b"b" * 3)):
+    resource.setrlimit(resource.RLIMIT_FSIZE, (limit, 7))
+    print(os.write(descriptor, data))"""
+    assert subprocess.check_output([sys.executable, "-c", script, path]).split() == [b"4", b"3"]
+    assert file.read() == (2, b"aaaabbb")
 
 
 def test_write_from_a_partly_unreadable_buffer_stores_nothing(path, file):
