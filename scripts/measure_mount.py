@@ -8,6 +8,7 @@ import argparse
 import csv
 import fcntl
 import gzip
+import io
 import os
 import statistics
 import time
@@ -68,28 +69,29 @@ def compare_transfers(file: piecelog.File, path: Path, call_bytes: int) -> None:
         with file.pin() as snapshot:
             assert sum(snapshot.read_into(offset, buffer) for offset in offsets) == TOTAL_BYTES
 
-    def read_through_mount() -> None:
-        with path.open("rb", buffering=0) as stream:
+    def read_through_mount(mode: str) -> None:
+        with io.FileIO(path, mode) as stream:
             assert sum(stream.readinto(buffer) for _ in offsets) == TOTAL_BYTES
 
     unit, megabytes = f"MB/s in calls of {call_bytes >> 20} MiB", TOTAL_BYTES / 1e6
     compare_rates(
         f"write {unit}", megabytes, {"native": write_natively, "mount": write_through_mount}
     )
-    compare_rates(f"read {unit}", megabytes, {"native": read_natively, "mount": read_through_mount})
+    readers = {f"mount {mode}": partial(read_through_mount, mode) for mode in ("rb", "r+b")}
+    compare_rates(f"read {unit}", megabytes, {"native": read_natively, **readers})
     assert buffer == data
 
 
-def compare_writer_counts(path: Path) -> None:
-    operations = [("write", index * 50_000, 4096) for index in range(3200)]
+def compare_process_counts(path: Path, name: str) -> None:
+    operations = [(name, index * 50_000, 4096) for index in range(3200)]
     jobs: dict[str, Job] = {
-        f"{count} writers": partial(
+        f"{count} processes": partial(
             run_processes,
             [partial(replay_operations, path, operations[rank::count]) for rank in range(count)],
         )
         for count in (1, 16)
     }
-    compare_rates("writes of 4 KiB per second", len(operations), jobs)
+    compare_rates(f"{name}s of 4 KiB per second", len(operations), jobs)
 
 
 def replay_operations(path: Path, operations: list[Operation]) -> None:
@@ -97,7 +99,7 @@ def replay_operations(path: Path, operations: list[Operation]) -> None:
     descriptor = os.open(path, os.O_RDWR)
     actions: dict[str, Callable[[int, int], object]] = {
         "write": lambda offset, length: os.pwrite(descriptor, data[:length], offset),
-        "append": lambda _, length: os.pwritev(descriptor, [data[:length]], 0, os.RWF_APPEND),
+        "append": lambda _, length: os.pwritev(descriptor, [data[:length]], -1, os.RWF_APPEND),
         "read": lambda offset, length: os.pread(descriptor, length, offset),
         "lock_write": lambda offset, length: fcntl.lockf(descriptor, fcntl.LOCK_EX, length, offset),
         "unlock": lambda offset, length: fcntl.lockf(descriptor, fcntl.LOCK_UN, length, offset),
@@ -135,7 +137,8 @@ def main() -> None:
         if not arguments.traces:
             for call_bytes in (1 << 20, 16 << 20, TOTAL_BYTES):
                 compare_transfers(file, paths[0], call_bytes)
-            compare_writer_counts(paths[0])
+            for name in ("write", "read", "append"):
+                compare_process_counts(paths[0], name)
         client.remove(file.path)
 
 
