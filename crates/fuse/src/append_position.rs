@@ -53,9 +53,12 @@ impl AppendPosition {
         let finish_seek = move |prepared: Option<(OwnedFd, CallerStop)>| {
             let Some((file, stop)) = prepared else { return };
             // This fails only if the caller or its file is gone.
-            let _ = stop.run_after_call(|| {
-                let _position = position;
-                Ok(seek(&file, SeekFrom::Data(0)).map(drop)?)
+            let _ = stop.run_after_call(move || {
+                seek(&file, SeekFrom::Data(0))?;
+                drop(position);
+                // Once the caller continues, the duplicate must not keep the mount busy.
+                drop(file);
+                Ok(())
             });
         };
         tokio::select! {

@@ -95,7 +95,7 @@ impl Mount {
         if let EntryKind::File(key) = node.entry.kind {
             self.kernel_cache.record_attributes(key, number, status, thread_id).await;
             if is_seek && !is_snapshot {
-                self.kernel_cache.prepare_seek(key, number, status).await?;
+                self.kernel_cache.set_exact_size(key, number, status).await?;
             }
         } else {
             node.entry = self.confirm_path(&node).await?;

@@ -32,6 +32,12 @@ pub(crate) struct CallerStop {
 }
 
 impl CallerStop {
+    /// Returns whether [`Self::request`] is known to fail for `thread_id`.
+    pub(crate) fn is_impossible(thread_id: u32) -> bool {
+        ThreadStatus::read(thread_id)
+            .is_ok_and(|status| status.tracer_id.is_some() && status.blocks_signal(libc::SIGURG))
+    }
+
     /// Must precede the response for which `thread_id` waits.
     pub(crate) fn request(thread_id: u32) -> io::Result<Self> {
         let debugger = match interrupt_thread(thread_id)? {
@@ -41,13 +47,12 @@ impl CallerStop {
                 Some(stop_debugger(thread_id)?)
             }
             Some(tracer_id) => {
-                let status = ThreadStatus::read(thread_id)?;
-                if status.blocks_signal(libc::SIGURG) {
+                if Self::is_impossible(thread_id) {
                     return Err(io::Error::other("the caller has a debugger and blocks SIGURG"));
                 }
                 let debugger = stop_debugger(tracer_id)?;
                 // Programs ignore this signal, but every signal stops a thread that has a tracer.
-                signal_thread(status.process_id, thread_id, libc::SIGURG)?;
+                signal_thread(ThreadStatus::read(thread_id)?.process_id, thread_id, libc::SIGURG)?;
                 Some(debugger)
             }
         };

@@ -196,11 +196,7 @@ impl AsyncFilesystem for Dispatcher {
         if let Some(response) = self.0.read_guard.open_for_event(context.pid(), number) {
             return Ok(response);
         }
-        let mut node = self.0.get_node(number)?;
-        let (handle, response) = self.0.open_node(context.pid(), &mut node, flags).await?;
-        self.0.nodes.lock().get_node(number)?.record_open(node);
-        self.0.track_open(number, handle, flags).await?;
-        Ok(response)
+        self.0.open_number(context.pid(), number, flags).await
     }
 
     async fn read(
@@ -387,7 +383,7 @@ impl AsyncFilesystem for Dispatcher {
     async fn flock(
         &self,
         context: &RequestContext,
-        _: INodeNo,
+        number: INodeNo,
         handle: FileHandle,
         owner: LockOwner,
         lock_type: LockType,
@@ -396,6 +392,6 @@ impl AsyncFilesystem for Dispatcher {
     ) -> Result<()> {
         let (kind, range) = (LockKind::Flock, WHOLE_FILE);
         let request = LockRequest { handle, kind, owner, range, lock_type, process_id };
-        self.0.set_lock(context, request, !non_blocking).await
+        self.0.set_flock(context, number, request, !non_blocking).await
     }
 }

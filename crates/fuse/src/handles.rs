@@ -4,25 +4,22 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
-use fuser::asynchronous::OpenResponse;
-use fuser::{Errno, FileHandle, FopenFlags, INodeNo, OpenAccMode, OpenFlags};
+use fuser::{Errno, FileHandle, INodeNo};
 use futures::TryStreamExt;
 use futures::future::join_all;
 use parking_lot::Mutex;
-use piecelog_client::{ByteRange, File, FileKey, Snapshot, TransactionMode, VersionSelector};
+use piecelog_client::{ByteRange, File, FileKey, TransactionMode, VersionSelector};
 use piecelog_proto::LeaseId;
 use rustc_hash::FxHashMap;
 
-use crate::attributes::{VersionStatus, describe_snapshot};
+use crate::attributes::VersionStatus;
 use crate::batch::PendingVersion;
 use crate::error::{Result, convert_error};
 use crate::holds::Hold;
 use crate::mount::Mount;
-use crate::nodes::Node;
 use crate::parallel_readahead::ParallelReadahead;
-use crate::prefetch::Prefetcher;
+use crate::pinned_version::PinnedVersion;
 use crate::system_call::{is_copy_shortened, is_splicing};
-use crate::thread_status::find_process_id;
 use crate::writer::Writer;
 
 pub(crate) struct HandleTable<T> {
@@ -56,15 +53,15 @@ pub(crate) struct OpenFile {
     pub(crate) last_lost_lease: Option<LeaseId>,
     /// The process that opened the file, unless it is a snapshot.
     pub(crate) process_id: Option<u32>,
-    access: Access,
-    readahead: ParallelReadahead,
-    _hold: Hold,
+    pub(crate) access: Access,
+    pub(crate) readahead: ParallelReadahead,
+    pub(crate) _hold: Hold,
     /// An earlier open of the same node, which must continue to determine its attributes.
-    _first_open: Option<Arc<OpenFile>>,
+    pub(crate) _first_open: Option<Arc<OpenFile>>,
 }
 
-enum Access {
-    Snapshot(Prefetcher, VersionStatus),
+pub(crate) enum Access {
+    Snapshot(PinnedVersion),
     Latest(Box<Writer>),
 }
 
@@ -80,10 +77,10 @@ impl OpenFile {
         }
     }
 
-    pub(crate) fn get_selector(&self) -> VersionSelector {
+    fn use_selector(&self) -> VersionSelector {
         match &self.access {
-            Access::Snapshot(prefetcher, _) => {
-                VersionSelector::Number(prefetcher.snapshot.version())
+            Access::Snapshot(version) => {
+                VersionSelector::Number(version.use_version().snapshot.version())
             }
             Access::Latest(_) => VersionSelector::Latest,
         }
@@ -91,7 +88,7 @@ impl OpenFile {
 
     pub(crate) async fn fetch_status(&self) -> Result<VersionStatus> {
         match &self.access {
-            Access::Snapshot(_, status) => Ok(*status),
+            Access::Snapshot(version) => Ok(version.get_status()),
             Access::Latest(writer) => writer.fetch_status(&self.file).await,
         }
     }
@@ -105,13 +102,17 @@ impl OpenFile {
         length: u64,
     ) -> Result<Bytes> {
         match &self.access {
-            Access::Snapshot(prefetcher, _) if is_direct => {
-                prefetcher.read_range(offset, length).await
+            Access::Snapshot(version) if is_direct => {
+                version.use_version().read_range(offset, length).await
             }
-            Access::Snapshot(prefetcher, _) => {
+            Access::Snapshot(version) => {
                 let range = ByteRange::new(offset, offset + length);
                 self.readahead
-                    .serve_request(thread_id, range, prefetcher.read_range(offset, length))
+                    .serve_request(
+                        thread_id,
+                        range,
+                        version.use_version().read_range(offset, length),
+                    )
                     .await
             }
             Access::Latest(writer) if is_direct => {
@@ -135,90 +136,6 @@ impl OpenFile {
 }
 
 impl Mount {
-    /// Opens `node`, and records in it the open file that determines its attributes.
-    pub(crate) async fn open_node(
-        &self,
-        thread_id: u32,
-        node: &mut Node,
-        flags: OpenFlags,
-    ) -> Result<(FileHandle, OpenResponse)> {
-        self.open_file(thread_id, node, flags)
-            .await
-            .map_err(|error| self.request_new_lookup(node, error))
-    }
-
-    async fn open_file(
-        &self,
-        thread_id: u32,
-        node: &mut Node,
-        flags: OpenFlags,
-    ) -> Result<(FileHandle, OpenResponse)> {
-        let key = node.get_file_key()?;
-        let is_read_only =
-            flags.acc_mode() == OpenAccMode::O_RDONLY && flags.0 & libc::O_TRUNC == 0;
-        if !is_read_only && (node.selector.is_some() || node.is_pinned == Some(true)) {
-            return Err(Errno::EROFS);
-        }
-        let can_pin = is_read_only && node.selector != Some(VersionSelector::Latest);
-        let is_snapshot = *node.is_pinned.get_or_insert(can_pin);
-        if !is_snapshot && flags.acc_mode() != OpenAccMode::O_WRONLY {
-            self.require_read_guard()?;
-        }
-        let hold = self.held_files.hold_file(key).await?;
-        let first_open = node.open_file.upgrade();
-        let (file, access) = if is_snapshot {
-            let selector = first_open.as_ref().map(|file| file.get_selector());
-            let selector = selector.or(node.selector.clone()).unwrap_or_default();
-            let file = self.client.attach_file(key, 0);
-            let snapshot = pin_with_reported_size(&file, selector, node.reported_status).await?;
-            let status = describe_snapshot(&snapshot).await?;
-            (snapshot.file().clone(), Access::Snapshot(Prefetcher::new(snapshot), status))
-        } else {
-            let file = self.client.open_key(key).await.map_err(convert_error)?;
-            if flags.0 & libc::O_TRUNC != 0 && file.stat().await.map_err(convert_error)?.size > 0 {
-                file.truncate(0).await.map_err(convert_error)?;
-            }
-            (file, Access::Latest(Box::new(Writer::new(self.options, *self.device.wait().await))))
-        };
-        let last_lost_lease = self.locks.find_last_lost_lease(key);
-        let file = Arc::new(OpenFile {
-            file,
-            last_lost_lease,
-            process_id: if is_snapshot { None } else { find_process_id(thread_id) },
-            access,
-            readahead: ParallelReadahead::default(),
-            _hold: hold,
-            _first_open: first_open.clone(),
-        });
-        node.open_file = Arc::downgrade(first_open.as_ref().unwrap_or(&file));
-
-        // Direct I/O also makes the kernel refuse shared mappings. Writing back their whole pages
-        // would overwrite the bytes of other writers.
-        let direct_flags = FopenFlags::FOPEN_DIRECT_IO | FopenFlags::FOPEN_PARALLEL_DIRECT_WRITES;
-        let open_flags = if is_snapshot { FopenFlags::empty() } else { direct_flags };
-        let handle = self.files.insert_item(file);
-        Ok((handle, OpenResponse::new(handle, open_flags)))
-    }
-
-    /// Reports to the kernel cache that the node `number` has just been opened with `flags`.
-    pub(crate) async fn track_open(
-        &self,
-        number: INodeNo,
-        handle: FileHandle,
-        flags: OpenFlags,
-    ) -> Result<()> {
-        let (node, open_file) = (self.get_node(number)?, self.files.get_item(handle)?);
-        let mut status = node.reported_status.unwrap_or_default();
-        if flags.0 & libc::O_TRUNC != 0 && status.size > 0 {
-            (status.version, status.size) = (status.version.next(), 0);
-            self.kernel_cache.refresh_process(&open_file, 0).await;
-        }
-        if !open_file.is_snapshot() && flags.acc_mode() != OpenAccMode::O_WRONLY {
-            self.kernel_cache.add_open(&open_file, number, handle, status);
-        }
-        Ok(())
-    }
-
     /// No later open uses the pages of a closed node, and the next lookup of its path would
     /// otherwise wait while the kernel frees them.
     pub(crate) fn free_page_cache(&self, number: INodeNo) {
@@ -239,7 +156,7 @@ impl Mount {
     ) -> Result<u64> {
         source.commit_batch().await?;
         target.commit_batch().await?;
-        let snapshot = source.file.pin(source.get_selector()).await.map_err(convert_error)?;
+        let snapshot = source.file.pin(source.use_selector()).await.map_err(convert_error)?;
         self.kernel_cache.refresh_process(source, snapshot.size()).await;
         // The kernel ends `range` at its last known size, which may be that of an earlier version.
         if !source.is_snapshot()
@@ -271,21 +188,5 @@ impl Mount {
         let mut files: Vec<_> = self.files.items.lock().values().cloned().collect();
         files.retain(|open_file| key.is_none_or(|key| key == open_file.file.key()));
         join_all(files.iter().map(|file| file.commit_batch())).await.into_iter().collect()
-    }
-}
-
-/// Pins `selector`, or the `reported` version if the size has changed since. `sendfile`, `splice`,
-/// `copy_file_range` and `mmap` use the size that the kernel fetched earlier in the same `open`.
-async fn pin_with_reported_size(
-    file: &File,
-    selector: VersionSelector,
-    reported: Option<VersionStatus>,
-) -> Result<Snapshot> {
-    let snapshot = file.pin(selector).await.map_err(convert_error)?;
-    match reported.filter(|status| status.size != snapshot.size()) {
-        Some(status) => {
-            file.pin(VersionSelector::Number(status.version)).await.map_err(convert_error)
-        }
-        None => Ok(snapshot),
     }
 }

@@ -152,9 +152,9 @@ impl KernelCache {
         cached.update_kernel(update_node).await;
     }
 
-    /// Sets the exact size, because `lseek` uses the kernel's size, and the kernel ignores a response
+    /// Sets the size for a call such as `lseek`. A response cannot, because the kernel ignores it
     /// if it has received other attributes since the request.
-    pub(crate) async fn prepare_seek(
+    pub(crate) async fn set_exact_size(
         &self,
         key: FileKey,
         number: INodeNo,

@@ -8,7 +8,7 @@ use std::time::Duration;
 use std::{future, iter};
 
 use fuser::asynchronous::{LockResponse, RequestContext};
-use fuser::{Errno, FileHandle, LockOwner, LockType};
+use fuser::{Errno, FileHandle, INodeNo, LockOwner, LockType};
 use parking_lot::Mutex;
 use piecelog_client::{ByteRange, ErrorKind, File, FileKey};
 use piecelog_proto::LeaseId;
@@ -17,11 +17,14 @@ use rangemap::RangeSet;
 use rustc_hash::FxHashMap;
 
 use crate::error::{Result, convert_error};
-use crate::handles::OpenFile;
+use crate::handles::{Access, OpenFile};
 use crate::mount::Mount;
 use crate::system_call::find_lock_distance_from_end;
 
 pub(crate) const WHOLE_FILE: ByteRange = ByteRange { start: 0, end: 1 << 63 };
+/// The range of a snapshot's shared `flock`, which overlaps no lock of a writable descriptor.
+const SNAPSHOT_RANGE: ByteRange = ByteRange { start: WHOLE_FILE.end, end: u64::MAX };
+const ALL_RANGES: ByteRange = ByteRange { start: 0, end: u64::MAX };
 /// The kernel releases a `flock` only after `close` has returned. A non-blocking request waits this
 /// long, or a program that closes a file and opens it again would conflict with itself.
 const FLOCK_RELEASE_DELAY: Duration = Duration::from_millis(250);
@@ -52,9 +55,9 @@ impl LockRequest {
         }
     }
 
-    /// A snapshot never changes, so its shared locks need to exclude nobody.
+    /// A snapshot never changes, so its shared locks need not exclude writers.
     fn is_redundant(&self, file: &OpenFile) -> bool {
-        self.lock_type == LockType::Read && file.is_snapshot()
+        self.lock_type == LockType::Read && file.is_snapshot() && self.range != SNAPSHOT_RANGE
     }
 }
 
@@ -71,6 +74,11 @@ struct Holder {
 }
 
 impl Holder {
+    /// Returns false for the shared `flock` of a snapshot, whose expiry must not stop writers.
+    fn is_binding(&self) -> bool {
+        self.ranges.first() != Some(&(SNAPSHOT_RANGE.start..SNAPSHOT_RANGE.end))
+    }
+
     fn is_sender_of(&self, request: &LockRequest) -> bool {
         (self.last_request.kind, self.last_request.owner) == (request.kind, request.owner)
     }
@@ -111,6 +119,40 @@ impl Mount {
         Ok(request)
     }
 
+    /// Like [`Self::set_lock`], for a `flock` on the node `number`.
+    pub(crate) async fn set_flock(
+        &self,
+        context: &RequestContext,
+        number: INodeNo,
+        request: LockRequest,
+        is_blocking: bool,
+    ) -> Result<()> {
+        let open_file = self.files.get_item(request.handle)?;
+        let Access::Snapshot(version) = &open_file.access else {
+            return self.set_lock(context, request, is_blocking).await;
+        };
+        let set_range = |range, lock_type| {
+            self.set_lock(context, LockRequest { range, lock_type, ..request }, is_blocking)
+        };
+        match request.lock_type {
+            // HDF5 readers never wait, and must need neither a commit nor the role `writer`.
+            LockType::Read if is_blocking || version.get_status().size == 0 => {
+                set_range(SNAPSHOT_RANGE, LockType::Read).await?;
+                set_range(WHOLE_FILE, LockType::Unlock).await
+            }
+            LockType::Read | LockType::Unlock => set_range(ALL_RANGES, LockType::Unlock).await,
+            LockType::Write => {
+                set_range(ALL_RANGES, LockType::Write).await?;
+                // The holder must read what earlier holders have written.
+                let result = self.advance_pin(number, &open_file.file, version).await;
+                if result.is_err() {
+                    set_range(ALL_RANGES, LockType::Unlock).await?;
+                }
+                result
+            }
+        }
+    }
+
     pub(crate) async fn set_lock(
         &self,
         context: &RequestContext,
@@ -129,16 +171,13 @@ impl Mount {
         &self,
         context: &RequestContext,
         open_file: &OpenFile,
-        mut request: LockRequest,
+        request: LockRequest,
         is_blocking: bool,
     ) -> Result<()> {
         let file = &open_file.file;
         self.commit_batches(Some(file.key())).await?;
         if request.is_redundant(open_file) {
-            if request.kind == LockKind::Fcntl {
-                return self.locks.downgrade_locks(file, request).await;
-            }
-            request.lock_type = LockType::Unlock;
+            return self.locks.downgrade_locks(file, request).await;
         }
         if request.kind == LockKind::Flock {
             if self.locks.send_request(file, request, future::ready(())).await? {
@@ -220,7 +259,9 @@ impl LockTable {
                 holder.file.get_bound_lease_id() > open_file.last_lost_lease
                     || Some(holder.last_request.owner) == owner
             });
-        let oldest = binding_holders.min_by_key(|holder| holder.file.get_bound_lease_id());
+        let oldest = binding_holders
+            .filter(|holder| holder.is_binding())
+            .min_by_key(|holder| holder.file.get_bound_lease_id());
         open_file.file.share_lease(oldest.map_or(&open_file.file, |holder| &holder.file))
     }
 
@@ -314,7 +355,7 @@ impl LockTable {
 /// Returns false if the cluster did not answer. The lease may outlive that outage, with its locks.
 async fn try_release_holder(holder: &Holder) -> bool {
     let unlock =
-        LockRequest { range: WHOLE_FILE, lock_type: LockType::Unlock, ..holder.last_request };
+        LockRequest { range: ALL_RANGES, lock_type: LockType::Unlock, ..holder.last_request };
     let result = holder.file.set_lock(unlock.build_lock(holder.id), future::ready(())).await;
     !result.is_err_and(|error| {
         matches!(error.kind, ErrorKind::Unavailable | ErrorKind::OutcomeUnknown)

@@ -4,7 +4,7 @@
 //! therefore creates a new node, so that each open has its own: readers of different versions never
 //! share a page, and writers never wait for each other. `st_ino` still identifies the file.
 
-use std::sync::Weak;
+use std::sync::{Arc, Weak};
 
 use fuser::{Errno, INodeNo};
 use piecelog_client::{EntryKind, FileKey, VersionSelector};
@@ -26,14 +26,17 @@ pub(crate) struct Node {
     pub(crate) directory_id: Option<u64>,
     /// Present for the read-only names `NAME@SELECTOR` and `NAME@`. The latter has `Latest`.
     pub(crate) selector: Option<VersionSelector>,
-    /// The first open of the node. There are more only through `/proc/PID/fd`.
+    /// The first of the current opens of the node.
     pub(crate) open_file: Weak<OpenFile>,
     /// The last attributes that the kernel received.
     pub(crate) reported_status: Option<VersionStatus>,
-    /// Whether the first open pinned a version. Later opens follow it, because they share its cache.
+    /// Whether the last open pinned a version.
     pub(crate) is_pinned: Option<bool>,
-    /// The thread and the source offset of each `copy_file_range` that `read_guard` is restarting.
-    pub(crate) restarted_copies: FxHashSet<(u32, u64)>,
+    /// Once an open has, `read_guard` ignores the node.
+    pub(crate) has_been_pinned: bool,
+    pub(crate) open_lock: Arc<tokio::sync::Mutex<()>>,
+    /// The threads whose `copy_file_range` `read_guard` is restarting.
+    pub(crate) restarted_threads: FxHashSet<u32>,
 }
 
 impl Node {
@@ -46,7 +49,9 @@ impl Node {
             open_file: Weak::new(),
             reported_status: None,
             is_pinned: None,
-            restarted_copies: FxHashSet::default(),
+            has_been_pinned: false,
+            open_lock: Arc::default(),
+            restarted_threads: FxHashSet::default(),
         }
     }
 
@@ -58,6 +63,7 @@ impl Node {
     /// Takes over what an open has recorded in `copy`, a clone of this node.
     pub(crate) fn record_open(&mut self, copy: Self) {
         (self.open_file, self.is_pinned) = (copy.open_file, copy.is_pinned);
+        self.has_been_pinned = copy.has_been_pinned;
     }
 
     /// Returns the precondition that the node's path still names its file or directory.

@@ -19,7 +19,7 @@ use nix::sys::fanotify::{
 };
 use parking_lot::Mutex;
 use rustc_hash::{FxBuildHasher, FxHashMap};
-use rustix::fs::{CWD, SeekFrom, seek};
+use rustix::fs::{AtFlags, CWD, SeekFrom, StatxFlags, seek, statx};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::SetOnce;
 
@@ -64,7 +64,7 @@ impl Mount {
         if let Err(error) = &result
             && !self.options.allow_cached_size
         {
-            tracing::warn!(%error, "cannot use fanotify, so {MISSING_GUARD_MESSAGE}");
+            tracing::warn!(%error, "{MISSING_GUARD_MESSAGE}");
         }
         let _ = self.read_guard.is_running.set(result.is_ok());
     }
@@ -84,8 +84,9 @@ impl Mount {
     }
 }
 
-const MISSING_GUARD_MESSAGE: &str = "the mount refuses to open a file read-write or as NAME@; run \
-    it as root, give it CAP_SYS_ADMIN, or pass --allow-cached-size";
+const MISSING_GUARD_MESSAGE: &str = "cannot use fanotify, so the mount refuses to open a file \
+    read-write or as NAME@; run it as root within fs.fanotify.max_user_groups, or pass \
+    --allow-cached-size";
 
 fn start_listeners(mount: &Arc<Mount>, directory: &Path) -> io::Result<()> {
     // The kernel would allow the calls that do not fit into a limited queue.
@@ -160,20 +161,20 @@ impl PendingRead {
     }
 
     fn allow_after_update(&self, thread_id: u32, kind: ReadKind) -> io::Result<()> {
-        let copy = match kind {
-            ReadKind::Copy { offset } => Some((thread_id, offset)),
-            _ => None,
-        };
-        if !copy.is_some_and(|copy| self.update_node(|node| node.restarted_copies.remove(&copy))) {
-            // The mount updates the size and the pages before it answers a seek.
-            seek(self.get_file(), SeekFrom::End(0))?;
-            if let Some(copy) = copy {
-                let record_restart = || {
-                    self.update_node(|node| node.restarted_copies.insert(copy));
-                    self.send_response(Response::FAN_DENY);
-                };
-                return restart_call(thread_id, record_restart);
-            }
+        let is_restarted = self.update_node(|node| node.restarted_threads.remove(&thread_id));
+        let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
+        let cached_size = statx(self.get_file(), "", flags, StatxFlags::SIZE)?.stx_size;
+        // The mount updates the size and the pages before it answers a seek.
+        let size = seek(self.get_file(), SeekFrom::End(0))?;
+        // The kernel clamped a copy before the event, and only a restart tells to which size.
+        if let ReadKind::Copy { offset } = kind
+            && offset < size
+            && !(is_restarted && offset < cached_size)
+        {
+            return restart_call(thread_id, || {
+                self.update_node(|node| node.restarted_threads.insert(thread_id));
+                self.send_response(Response::FAN_DENY);
+            });
         }
         self.allow_call();
         Ok(())

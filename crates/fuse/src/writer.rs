@@ -20,6 +20,7 @@ use crate::append_position::AppendPosition;
 use crate::attributes::VersionStatus;
 use crate::batch::{Batch, PendingVersion};
 use crate::caller_memory::CallerBuffers;
+use crate::caller_stop::CallerStop;
 use crate::error::{Result, convert_error};
 use crate::mount::MountOptions;
 use crate::prefetch::concatenate_chunks;
@@ -159,6 +160,27 @@ impl Writer {
         })
     }
 
+    /// Refuses an append at the kernel's `offset` if its position would stay wrong.
+    async fn require_append_position(
+        &self,
+        file: &File,
+        thread_id: u32,
+        offset: u64,
+    ) -> Result<()> {
+        if self.options.allow_cached_size
+            || !CallerStop::is_impossible(thread_id)
+            || self.fetch_status(file).await?.size == offset
+        {
+            return Ok(());
+        }
+        tracing::error!(
+            thread_id,
+            "refusing an append whose caller has a debugger and blocks SIGURG; pass \
+             --allow-cached-size if no program uses the position after an append"
+        );
+        Err(Errno::EPERM)
+    }
+
     /// Stores the whole call that begins with `part`, and returns its offsets.
     async fn store_call(&self, file: &File, part: WritePart) -> Result<ByteRange> {
         let length = part.data.len() as u64;
@@ -172,6 +194,10 @@ impl Writer {
             ByteRange::from_offset(part.offset, call.byte_count).map_err(|_| Errno::EFBIG)?;
         let is_append = call.is_append.unwrap_or(part.is_append);
         let mode = if is_append { TransactionMode::Append } else { TransactionMode::Write };
+        let append_descriptor = call.moved_descriptor.filter(|_| is_append && self.batch.is_none());
+        if append_descriptor.is_some() {
+            self.require_append_position(file, part.thread_id, part.offset).await?;
+        }
         let mut chunks = pin!(read_call_data(call.buffers, range, part.data).await?);
         if let Some(batch) = &self.batch {
             let chunks = chunks.try_collect().await?;
@@ -191,7 +217,7 @@ impl Writer {
             }
             version.commit().await?
         };
-        if is_append && let Some(descriptor) = call.moved_descriptor {
+        if let Some(descriptor) = append_descriptor {
             let (position, end) = (&self.append_position, commit.previous_size + range.len());
             let result =
                 position.correct_after_call(part.thread_id, descriptor, range.end, end).await;

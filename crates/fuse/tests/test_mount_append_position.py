@@ -94,3 +94,14 @@ started.wait()
 os.execlp("true", "true")"""
     for _ in range(10):
         subprocess.run([sys.executable, "-c", script, path], check=True, timeout=30)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="other users' mounts accept a wrong position")
+def test_append_whose_position_cannot_be_set_stores_nothing(path, file):
+    script = """import signal, sys
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGURG])
+for stream in [open(sys.argv[1], "ab", buffering=0) for _ in range(2)]:
+    stream.write(b"x")"""
+    command = [*STRACE, sys.executable, "-c", script, path]
+    result = subprocess.run(command, capture_output=True, timeout=60, check=False)
+    assert b"PermissionError" in result.stderr and file.read().data == b"x"

@@ -137,3 +137,38 @@ def test_lock_relative_to_the_end_uses_the_latest_size(paths, file):
                 fcntl.lockf(second, fcntl.LOCK_EX | fcntl.LOCK_NB, 1, offset)
         for offset, length in ((0, 85), (95, 5)):
             fcntl.lockf(second, fcntl.LOCK_EX | fcntl.LOCK_NB, length, offset)
+
+
+def test_exclusive_flock_of_a_reader_reflects_earlier_holders(paths, file):
+    file.write(0, b"1\n")
+    script = 'for _ in $(seq 20); do (flock 9; read n <&9; echo $((n + 1)) > "$0") 9< "$0"; done'
+    with ThreadPoolExecutor() as executor:
+        list(executor.map(subprocess.check_call, [["sh", "-ec", script, path] for path in paths]))
+    assert file.read().data == b"41\n"
+
+
+def test_exclusive_flock_fails_after_a_read_of_a_superseded_version(paths, file):
+    file.write(0, b"old")
+    with paths[0].open("rb") as reader, paths[1].open("rb") as other:
+        assert reader.read(1) == b"o"
+        file.write(0, b"new")
+        with pytest.raises(OSError) as error:
+            fcntl.flock(reader, fcntl.LOCK_EX)
+        assert error.value.errno == errno.ESTALE
+        fcntl.flock(other, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        assert (reader.read(), other.read()) == (b"ld", b"new")
+
+
+@pytest.mark.parametrize("first_mode", [fcntl.LOCK_SH, fcntl.LOCK_EX])
+def test_read_only_descriptors_of_a_lock_file_exclude_each_other(paths, first_mode):
+    second_mode = fcntl.LOCK_SH + fcntl.LOCK_EX - first_mode
+    with paths[1].open("rb") as second:
+        with paths[0].open("rb") as first:
+            fcntl.flock(first, first_mode)
+            with pytest.raises(BlockingIOError):
+                fcntl.flock(second, second_mode | fcntl.LOCK_NB)
+            for stream in (first, second):
+                fcntl.flock(stream, fcntl.LOCK_SH | fcntl.LOCK_NB)
+            with paths[1].open("r+b") as writer:
+                fcntl.flock(writer, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        fcntl.flock(second, fcntl.LOCK_EX)

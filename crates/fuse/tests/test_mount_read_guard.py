@@ -1,7 +1,6 @@
 """Calls that Linux answers from its cache reflect every write, without any other call before them."""
 
 import ctypes
-import errno
 import fcntl
 import mmap
 import os
@@ -155,20 +154,14 @@ def test_sendfile_reflects_the_batch_of_its_descriptor(start_mount, file):
             assert read_with_sendfile(stream.fileno()) == b"new"
 
 
-def test_reopened_snapshot_keeps_its_size_and_is_read_only(path, file):
-    file.write(0, b"old content")
-    with ExitStack() as stack:
-        with path.open("rb") as first:
-            second = stack.enter_context(open(f"/dev/fd/{first.fileno()}", "rb"))
-        with pytest.raises(OSError) as error:
-            os.open(f"/dev/fd/{second.fileno()}", os.O_WRONLY | os.O_TRUNC)
-        assert error.value.errno == errno.EROFS
-        file.truncate(3)
-        os.fchmod(second.fileno(), 0o600)
-        assert second.read() == b"old content"
-
-
-def test_reopened_writer_reads_the_latest_version(path, file):
-    with path.open("ab") as writer, open(f"/dev/fd/{writer.fileno()}", "rb") as reader:
-        file.write(0, b"new")
-        assert copy_range(reader.fileno(), path, 0, MIB) == reader.read() == b"new"
+def test_copy_is_current_after_a_restart_that_the_kernel_refused(path, file):
+    with path.open("r+b") as stream:
+        for _ in range(10):
+            file.write(0, b"old")
+            # The ranges overlap only at the updated size.
+            with pytest.raises(OSError, match="Invalid argument"):
+                os.copy_file_range(stream.fileno(), stream.fileno(), 3, 0, 1)
+            stream.truncate(0)
+            file.write(0, b"new")
+            assert copy_range(stream.fileno(), path, 0, MIB) == b"new"
+            stream.truncate(0)

@@ -1,0 +1,167 @@
+//! Opens a node, and decides whether it reads a pinned or the latest version.
+//!
+//! A node is opened again only through `/proc/PID/fd` or a bind mount of its file. Concurrent opens
+//! share its size and pages, so one that would need another version fails with `ESTALE`.
+
+use std::sync::Arc;
+
+use fuser::asynchronous::OpenResponse;
+use fuser::{Errno, FileHandle, FopenFlags, INodeNo, OpenAccMode, OpenFlags};
+use piecelog_client::{File, Snapshot, VersionSelector};
+
+use crate::attributes::VersionStatus;
+use crate::error::{Result, convert_error};
+use crate::handles::{Access, OpenFile};
+use crate::mount::Mount;
+use crate::nodes::Node;
+use crate::parallel_readahead::ParallelReadahead;
+use crate::pinned_version::PinnedVersion;
+use crate::thread_status::find_process_id;
+use crate::writer::Writer;
+
+impl Mount {
+    /// Opens the node `number`, which the kernel has looked up.
+    pub(crate) async fn open_number(
+        &self,
+        thread_id: u32,
+        number: INodeNo,
+        flags: OpenFlags,
+    ) -> Result<OpenResponse> {
+        let _guard = self.get_node(number)?.open_lock.lock_owned().await;
+        let mut node = self.get_node(number)?;
+        let is_reused = node.is_pinned.is_some() && node.open_file.strong_count() == 0;
+        if is_reused {
+            // The kernel may still cache the attributes of a closed snapshot.
+            let status = self.fetch_status(&node).await?;
+            self.kernel_cache.set_exact_size(node.get_file_key()?, number, status).await?;
+            self.nodes.lock().get_node(number)?.reported_status = Some(status);
+            node.reported_status = Some(status);
+        }
+        let (handle, response) = self.open_node(thread_id, &mut node, flags).await?;
+        self.nodes.lock().get_node(number)?.record_open(node);
+        self.track_open(number, handle, flags).await?;
+        Ok(response)
+    }
+
+    /// Opens `node`, and records in it the open file that determines its attributes.
+    pub(crate) async fn open_node(
+        &self,
+        thread_id: u32,
+        node: &mut Node,
+        flags: OpenFlags,
+    ) -> Result<(FileHandle, OpenResponse)> {
+        self.open_file(thread_id, node, flags)
+            .await
+            .map_err(|error| self.request_new_lookup(node, error))
+    }
+
+    /// Reports to the kernel cache that the node `number` has just been opened with `flags`.
+    pub(crate) async fn track_open(
+        &self,
+        number: INodeNo,
+        handle: FileHandle,
+        flags: OpenFlags,
+    ) -> Result<()> {
+        let (node, open_file) = (self.get_node(number)?, self.files.get_item(handle)?);
+        let mut status = node.reported_status.unwrap_or_default();
+        if flags.0 & libc::O_TRUNC != 0 && status.size > 0 {
+            (status.version, status.size) = (status.version.next(), 0);
+            self.kernel_cache.refresh_process(&open_file, 0).await;
+        }
+        if !open_file.is_snapshot() && flags.acc_mode() != OpenAccMode::O_WRONLY {
+            self.kernel_cache.add_open(&open_file, number, handle, status);
+        }
+        Ok(())
+    }
+
+    async fn open_file(
+        &self,
+        thread_id: u32,
+        node: &mut Node,
+        flags: OpenFlags,
+    ) -> Result<(FileHandle, OpenResponse)> {
+        let key = node.get_file_key()?;
+        let is_read_only =
+            flags.acc_mode() == OpenAccMode::O_RDONLY && flags.0 & libc::O_TRUNC == 0;
+        if !is_read_only && node.selector.is_some() {
+            return Err(Errno::EROFS);
+        }
+        let is_snapshot = is_read_only && node.selector != Some(VersionSelector::Latest);
+        let first_open = node.open_file.upgrade();
+        require_shareable_node(
+            first_open.as_ref().is_none_or(|file| file.is_snapshot() == is_snapshot),
+        )?;
+        if !is_snapshot && flags.acc_mode() != OpenAccMode::O_WRONLY {
+            require_shareable_node(!node.has_been_pinned)?;
+            self.require_read_guard()?;
+        }
+        let hold = self.held_files.hold_file(key).await?;
+        let (file, access) = if is_snapshot {
+            let (file, selector) =
+                (self.client.attach_file(key, 0), node.selector.clone().unwrap_or_default());
+            let reported = node.reported_status.filter(|_| first_open.is_none());
+            let snapshot = pin_with_reported_size(&file, selector, reported).await?;
+            if let Some(Access::Snapshot(first)) = first_open.as_ref().map(|file| &file.access) {
+                require_shareable_node(
+                    first.use_version().snapshot.version() == snapshot.version(),
+                )?;
+            }
+            let (file, version) = (snapshot.file().clone(), PinnedVersion::new(snapshot).await?);
+            if first_open.is_some() {
+                version.use_version();
+            }
+            (file, Access::Snapshot(version))
+        } else {
+            let file = self.client.open_key(key).await.map_err(convert_error)?;
+            if flags.0 & libc::O_TRUNC != 0 && file.stat().await.map_err(convert_error)?.size > 0 {
+                file.truncate(0).await.map_err(convert_error)?;
+            }
+            (file, Access::Latest(Box::new(Writer::new(self.options, *self.device.wait().await))))
+        };
+        let file = Arc::new(OpenFile {
+            file,
+            last_lost_lease: self.locks.find_last_lost_lease(key),
+            process_id: if is_snapshot { None } else { find_process_id(thread_id) },
+            access,
+            readahead: ParallelReadahead::default(),
+            _hold: hold,
+            _first_open: first_open.clone(),
+        });
+        node.open_file = Arc::downgrade(first_open.as_ref().unwrap_or(&file));
+        node.is_pinned = Some(is_snapshot);
+        node.has_been_pinned |= is_snapshot;
+
+        // Direct I/O also makes the kernel refuse shared mappings. Writing back their whole pages
+        // would overwrite the bytes of other writers.
+        let direct_flags = FopenFlags::FOPEN_DIRECT_IO | FopenFlags::FOPEN_PARALLEL_DIRECT_WRITES;
+        let open_flags = if is_snapshot { FopenFlags::empty() } else { direct_flags };
+        let handle = self.files.insert_item(file);
+        Ok((handle, OpenResponse::new(handle, open_flags)))
+    }
+}
+
+fn require_shareable_node(is_shareable: bool) -> Result<()> {
+    if is_shareable {
+        return Ok(());
+    }
+    tracing::warn!(
+        "refusing to reopen a file at another version; open its path in a directory of the mount"
+    );
+    Err(Errno::ESTALE)
+}
+
+/// Pins `selector`, or the `reported` version if the size has changed since. `sendfile`, `splice`,
+/// `copy_file_range` and `mmap` use the size that the kernel fetched earlier in the same `open`.
+async fn pin_with_reported_size(
+    file: &File,
+    selector: VersionSelector,
+    reported: Option<VersionStatus>,
+) -> Result<Snapshot> {
+    let snapshot = file.pin(selector).await.map_err(convert_error)?;
+    match reported.filter(|status| status.size != snapshot.size()) {
+        Some(status) => {
+            file.pin(VersionSelector::Number(status.version)).await.map_err(convert_error)
+        }
+        None => Ok(snapshot),
+    }
+}

@@ -1,0 +1,63 @@
+//! The version that a read-only descriptor reads. An exclusive lock can advance it until it is used.
+
+use std::sync::Arc;
+
+use fuser::{Errno, INodeNo};
+use parking_lot::Mutex;
+use piecelog_client::{File, Snapshot, VersionSelector};
+
+use crate::attributes::{VersionStatus, describe_snapshot};
+use crate::error::{Result, convert_error};
+use crate::mount::Mount;
+use crate::prefetch::Prefetcher;
+
+pub(crate) struct PinnedVersion(Mutex<State>);
+
+struct State {
+    prefetcher: Arc<Prefetcher>,
+    status: VersionStatus,
+    is_used: bool,
+}
+
+impl PinnedVersion {
+    pub(crate) async fn new(snapshot: Snapshot) -> Result<Self> {
+        let status = describe_snapshot(&snapshot).await?;
+        let prefetcher = Arc::new(Prefetcher::new(snapshot));
+        Ok(Self(Mutex::new(State { prefetcher, status, is_used: false })))
+    }
+
+    pub(crate) fn get_status(&self) -> VersionStatus {
+        self.0.lock().status
+    }
+
+    /// Returns the reader of the version, which can then no longer change.
+    pub(crate) fn use_version(&self) -> Arc<Prefetcher> {
+        let mut state = self.0.lock();
+        state.is_used = true;
+        state.prefetcher.clone()
+    }
+}
+
+impl Mount {
+    /// Moves `pinned`, an open of the node `number`, to the latest version of `file`, unless the
+    /// node's name selects a version.
+    pub(crate) async fn advance_pin(
+        &self,
+        number: INodeNo,
+        file: &File,
+        pinned: &PinnedVersion,
+    ) -> Result<()> {
+        if self.get_node(number)?.selector.is_some()
+            || file.stat().await.map_err(convert_error)?.version == pinned.get_status().version
+        {
+            return Ok(());
+        }
+        let snapshot = file.pin(VersionSelector::Latest).await.map_err(convert_error)?;
+        let latest = PinnedVersion::new(snapshot).await?.0.into_inner();
+        match &mut *pinned.0.lock() {
+            State { is_used: true, .. } => return Err(Errno::ESTALE),
+            state => *state = latest,
+        }
+        self.kernel_cache.set_exact_size(file.key(), number, pinned.get_status()).await
+    }
+}
