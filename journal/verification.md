@@ -57,6 +57,10 @@ Other promises reduce to the same calls:
 - A lock holder calls `fstat` and writes at that size. It is recorded as an append, which it is only if the lock
   excludes others.
 - `SEEK_END` is recorded as a stat. A `stat` and the `copy_file_range` after it are recorded as one read.
+- A copy without a `stat` is a read too. It starts at or before a size that Linux cached about 20 ms earlier, and half
+  of them find cached pages. A `sendfile` or `splice` may be short, so its length is its count unless that is 0.
+- The position after an append is recorded as the size of its version.
+- A call through the descriptor of a moved directory is recorded under the directory's new path.
 - A path that is replaced by renames is recorded as one file, whose n-th content has n bytes.
 
 ### Order between machines
@@ -99,7 +103,9 @@ history of that interface is checked against the promise while nodes fail.
 | A read-only open is one version, with `fstat` and `mmap`; `NAME@SELECTOR` and `NAME@` | Mount | M |
 | `fcntl` locks and `flock` exclude other machines, and an expired holder cannot write | Mount | M |
 | An unlinked file stays usable | Mount | M, for one lease timeout |
-| `SEEK_END`, and `copy_file_range` after a `stat`, are current | Mount | M |
+| `SEEK_END` is current; `copy_file_range`, `sendfile` and `splice` are current or fail | Mount | M; without root, only `SEEK_END` and `copy_file_range` after a `stat` |
+| The position after an append is the end of its data | Mount | M, as root |
+| A call never acts on a directory that took the path of the one it resolved | Mount | M, for creating and unlinking |
 | Immutable and signed URLs last, at any gateway; ranges, `ETag` and 304 are right | Gateway | H |
 | A range reader of a mutable URL never gets a second or superseded version | Gateway | H |
 | A majority serves writes, and redundancy returns by itself | Guarantees, repair | The fault runner's probes, `status` and `fsck` |
@@ -109,12 +115,13 @@ history of that interface is checked against the promise while nodes fail.
 | A failed storage node or leader delays writes by about 100 ms or under 1 s | README | `piecelog-faults stall` |
 
 Only ordinary tests, without a history under faults, cover C and Fortran, the CLI's exit codes, `fork`,
-`--batch-writes`, `sendfile` and `splice`, tag patterns with several matches, directory renames, the order of lock
-waits, the removal of abandoned temporary files, tokens and TLS, the limits, and recovery from the loss of a
-majority. The other speed figures belong to the benchmarks.
+`--batch-writes`, asynchronous reads, callers under a debugger, appenders that share a position, locks relative to
+`SEEK_END`, reopening through `/proc`, listings of several pages, tag patterns with several matches, directory renames
+through the mount, the order of lock waits, the removal of abandoned temporary files, tokens and TLS, the limits, and
+recovery from the loss of a majority. The other speed figures belong to the benchmarks.
 
 **Does the check detect wrong answers?** `test_interfaces.py` changes one reply, repeats one read late and adds one
-lost write in a real history, for each interface. `crates/faults/planted-bugs.toml` has eleven bugs in the interfaces'
+lost write in a real history, for each interface. `crates/faults/planted-bugs.toml` has sixteen bugs in the interfaces'
 own code.
 
 One was at first not detected: a gateway that resolves the latest version at any replica. Three other steps of a

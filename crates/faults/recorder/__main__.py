@@ -13,6 +13,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 from actor import Actor, SharedFile, Workload
+from directory_actor import DirectoryActor
 from history import History, ServerClock, read_monotonic_us
 from http_actor import HttpActor
 from lock_actor import LockActor
@@ -65,7 +66,9 @@ def create_actors(interface: str, workload: Workload, arguments: argparse.Namesp
         return [PythonActor(workload, arguments.timeout_seconds) for _ in range(3)]
     if interface == "mount":
         classes = [MountActor] * 4 + [LockActor] * 2
-        return [create(workload, arguments.mount, arguments.lease_timeout_us) for create in classes]
+        settings = workload, arguments.mount, arguments.lease_timeout_us
+        other_actor = PythonActor(workload, arguments.timeout_seconds)
+        return [*(create(*settings) for create in classes), DirectoryActor(*settings, other_actor)]
     return [
         create_http_actor(workload, arguments.gateway, arguments.timeout_seconds) for _ in range(3)
     ]

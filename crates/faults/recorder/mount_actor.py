@@ -7,13 +7,15 @@ outcome. The checker finds the versions, and most errors count as unknown outcom
 import errno
 import os
 import random
+import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
-from actor import WHOLE_FILE_BYTES, Actions, Actor, SharedFile, Task, Workload
+from actor import WHOLE_FILE_BYTES, Actions, Actor, SharedFile, Task, Workload, generate_length
 from history import (
     Json,
+    Operation,
     describe_append,
     describe_read,
     describe_selector,
@@ -28,8 +30,34 @@ from system_calls import (
     read_fully,
     read_mapping,
     read_once,
+    read_with_sendfile,
+    read_with_splice,
+    require_running_mount,
+    write_at_position,
     write_once,
 )
+
+# For any user but root, the fault runner mounts with `--allow-cached-size`.
+ALLOWS_CACHED_SIZE = os.geteuid() != 0
+
+
+@contextmanager
+def allow_copy_refusal() -> Iterator[None]:
+    """Convert the errors that are valid only for a copy to EIO. EXDEV follows a mount's restart."""
+    try:
+        yield
+    except OSError as error:
+        if error.errno in (errno.EINVAL, errno.EPERM, errno.EXDEV):
+            raise OSError(errno.EIO, f"the copy was refused: {error}") from error
+        raise
+
+
+def record_copy(operation: Operation, source: int, target: int, offset: int, length: int) -> None:
+    with allow_copy_refusal():
+        byte_count = os.copy_file_range(source, target, length, offset, 0)
+    operation.mark_end()
+    require_running_mount(source)
+    operation.set_reply(None, read_fully(target, 0, byte_count))
 
 
 class MountActor(Actor):
@@ -45,13 +73,17 @@ class MountActor(Actor):
 
     def list_actions(self, file: SharedFile) -> Actions:
         write_weight = float(self.interface in file.writers)
+        exact_size_weight = float(not ALLOWS_CACHED_SIZE)
         return {
             self.write_range: 30 * write_weight,
             self.append_data: 8 * write_weight,
+            self.append_at_position: 5 * write_weight * exact_size_weight,
             self.truncate_file: 3 * write_weight,
             self.copy_range: 3 * write_weight,
             self.read_latest: 14,
             self.copy_latest: 4,
+            self.copy_tail: 4 * exact_size_weight,
+            self.splice_tail: 4 * exact_size_weight,
             self.seek_to_end: 6,
             self.stat_file: 4,
             self.read_range: 8,
@@ -115,6 +147,17 @@ class MountActor(Actor):
         call = describe_append(data)
         self.record_commit(file, flags, call, lambda target: write_once(target, data, 0))
 
+    def append_at_position(self, file: SharedFile) -> None:
+        """The position after an append is recorded as the size of the version that it created."""
+        data, flags = file.generate_data(), random.choice([os.O_WRONLY, os.O_RDWR]) | os.O_APPEND
+        with self.use_descriptor(file, flags) as (descriptor, opened_us):
+            with self.record_call(file.path, describe_append(data), opened_us) as operation:
+                write_at_position(descriptor, data)
+                position = os.lseek(descriptor, 0, os.SEEK_CUR)
+                operation.set_reply(None)
+            require_running_mount(descriptor)
+            operation.set_reply(None, size=position)
+
     def truncate_file(self, file: SharedFile) -> None:
         size = file.generate_offset()
         call = {"truncate": {"size": size}}
@@ -156,18 +199,42 @@ class MountActor(Actor):
             self.record_call(file.path, describe_read("latest", offset, length)) as operation,
         ):
             os.stat(source if random.random() < 0.5 else self.get_local_path(file.path))
-            try:
-                byte_count = os.copy_file_range(source, target, length, offset, 0)
-            except OSError as error:
-                if error.errno not in (errno.EINVAL, errno.EXDEV):
-                    raise
-                # The file has grown since the `stat`, or the mount has been restarted.
-                operation.set_error("Unavailable", str(error))
-                return
-            operation.mark_end()
-            # This fails if the mount of `source` was killed, and so has missed the `stat`.
-            os.fsync(source)
-            operation.set_reply(None, read_fully(target, 0, byte_count))
+            record_copy(operation, source, target, offset, length)
+
+    def copy_tail(self, file: SharedFile) -> None:
+        """Read with `copy_file_range`, which must also reflect the writes since the last `stat`."""
+        with (
+            self.open_temporary_file() as target,
+            self.use_descriptor(file, random.choice([os.O_RDWR, os.O_RDONLY])) as (source, _),
+        ):
+            offset, length = self.prepare_tail_read(file, source)
+            with self.record_call(file.path, describe_read("latest", offset, length)) as operation:
+                record_copy(operation, source, target, offset, length)
+
+    def splice_tail(self, file: SharedFile) -> None:
+        """Read with `sendfile` or `splice`. Only a count of 0 means the end of the file."""
+        read_bytes = random.choice([read_with_sendfile, read_with_splice])
+        with self.use_descriptor(file, random.choice([os.O_RDWR, os.O_RDONLY])) as (source, _):
+            offset, length = self.prepare_tail_read(file, source)
+            with self.record_call(file.path, describe_read("latest", offset, length)) as operation:
+                with allow_copy_refusal():
+                    data = read_bytes(source, offset, length)
+                operation.mark_end()
+                require_running_mount(source)
+                operation.fields["call"] = describe_read("latest", offset, len(data) or length)
+                operation.set_reply(None, data)
+
+    def prepare_tail_read(self, file: SharedFile, descriptor: int) -> tuple[int, int]:
+        """Let Linux cache the size and pages, wait for writes, and return a range at that size."""
+        offset, length = file.max_offset, generate_length(file.max_offset)
+        # The read must also be attempted while the mount is cut off.
+        with suppress(OSError):
+            distance = random.choice([0, generate_length(file.max_offset)])
+            offset = max(os.fstat(descriptor).st_size - distance, 0)
+            if random.random() < 0.5:
+                os.posix_fadvise(descriptor, offset, length, os.POSIX_FADV_WILLNEED)
+        time.sleep(random.expovariate(0.5) * self.workload.mean_pause_seconds)
+        return offset, length
 
     @contextmanager
     def open_temporary_file(self) -> Iterator[int]:

@@ -41,6 +41,12 @@ def write_once(descriptor: int, data: bytes, offset: int) -> None:
     check_write_length(descriptor, byte_count, len(data))
 
 
+def write_at_position(descriptor: int, data: bytes) -> None:
+    buffers = split_buffer(data)
+    byte_count = os.write(descriptor, data) if len(buffers) == 1 else os.writev(descriptor, buffers)
+    check_write_length(descriptor, byte_count, len(data))
+
+
 def check_write_length(descriptor: int, byte_count: int, expected_count: int) -> None:
     """A short write is a failed one, whose error `fsync` must return."""
     if byte_count < expected_count:
@@ -72,6 +78,22 @@ def read_mapping(descriptor: int, offset: int, length: int) -> bytes:
             with memoryview(mapping) as view, view[start : offset + length] as part:
                 copy.write(part)
         return read_fully(copy.fileno(), 0, length)
+
+
+def read_with_sendfile(descriptor: int, offset: int, length: int) -> bytes:
+    with open(os.memfd_create("copy"), "r+b", buffering=0) as copy:
+        return read_fully(copy.fileno(), 0, os.sendfile(copy.fileno(), descriptor, offset, length))
+
+
+def read_with_splice(descriptor: int, offset: int, length: int) -> bytes:
+    reader, writer = os.pipe()
+    with open(reader, "rb"), open(writer, "wb"):
+        return os.read(reader, os.splice(descriptor, writer, length, offset))
+
+
+def require_running_mount(descriptor: int) -> None:
+    """Fail if the mount of `descriptor` has exited, because Linux then answers from its cache."""
+    os.fsync(descriptor)
 
 
 def set_range_lock(descriptor: int, flags: int) -> None:
