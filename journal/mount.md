@@ -154,6 +154,12 @@ file could conflict with itself. A non-blocking `flock` waits 250 ms for that re
 Writes under a lock first went through the lock holder's handle. That handle also carried its fence
 count, so a fenced descriptor could write while a newer one held a lock. They now share only the lease.
 
+Locks on read-only descriptors at first left the pin alone, and a shared one did nothing. A counter under
+`(flock 9; read n <&9; ...) 9<file` lost half of its updates, because each reader had pinned its version
+before it waited. A `flock` now moves a pin that is still unread. A shared one takes a range beyond all offsets,
+which only an exclusive `flock` of another snapshot covers, so it still never conflicts with a writer. That rule
+has a price: a read-only SQLite connection saw half a transaction in 21 of 229 queries, and a read-write one never.
+
 ## Batching
 
 Seconds to replay traces of 16 ranks through two mounts, one run each:

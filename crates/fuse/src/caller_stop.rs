@@ -19,6 +19,8 @@ use crate::thread_status::ThreadStatus;
 
 /// The time for which an earlier stop, or another mount, may still be attached to a debugger.
 const DETACH_TIMEOUT: Duration = Duration::from_secs(10);
+/// A tracer that has just detached causes the same error as a missing permission.
+const MAX_ATTACH_COUNT: u32 = 32;
 const POLL_INTERVAL: Duration = Duration::from_micros(100);
 
 /// Each stopped debugger continues when its sender is dropped.
@@ -108,13 +110,15 @@ pub(crate) fn restart_call(_: u32, _: impl FnOnce()) -> io::Result<()> {
 /// returns the thread ID of that instead.
 fn interrupt_thread(thread_id: u32) -> io::Result<Option<u32>> {
     let thread = Pid::from_raw(thread_id as i32);
-    let attach = || ptrace::seize(thread, ptrace::Options::empty());
-    if attach().is_err() {
+    let mut attempt_count = 1;
+    while let Err(error) = ptrace::seize(thread, ptrace::Options::empty()) {
         if let Some(tracer_id) = ThreadStatus::read(thread_id)?.tracer_id {
             return Ok(Some(tracer_id));
         }
-        // A tracer may just have detached.
-        attach()?;
+        if attempt_count == MAX_ATTACH_COUNT {
+            return Err(error.into());
+        }
+        attempt_count += 1;
     }
     ptrace::interrupt(thread)?;
     Ok(None)

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use bytes::Bytes;
 use fuser::{Errno, FileHandle, INodeNo};
@@ -21,6 +22,10 @@ use crate::parallel_readahead::ParallelReadahead;
 use crate::pinned_version::PinnedVersion;
 use crate::system_call::{is_copy_shortened, is_splicing};
 use crate::writer::Writer;
+
+/// The kernel releases a file and its `flock` only after `close` has returned. A request that conflicts
+/// with them waits this long, or a program that opens the file again would conflict with itself.
+pub(crate) const RELEASE_DELAY: Duration = Duration::from_millis(250);
 
 pub(crate) struct HandleTable<T> {
     items: Mutex<FxHashMap<FileHandle, Arc<T>>>,

@@ -4,11 +4,10 @@
 //! that lock. If the lease expires, another machine may take the lock, and those writes fail.
 
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
 use std::{future, iter};
 
 use fuser::asynchronous::{LockResponse, RequestContext};
-use fuser::{Errno, FileHandle, INodeNo, LockOwner, LockType};
+use fuser::{Errno, FileHandle, LockOwner, LockType};
 use parking_lot::Mutex;
 use piecelog_client::{ByteRange, ErrorKind, File, FileKey};
 use piecelog_proto::LeaseId;
@@ -17,17 +16,14 @@ use rangemap::RangeSet;
 use rustc_hash::FxHashMap;
 
 use crate::error::{Result, convert_error};
-use crate::handles::{Access, OpenFile};
+use crate::handles::{OpenFile, RELEASE_DELAY};
 use crate::mount::Mount;
 use crate::system_call::find_lock_distance_from_end;
 
 pub(crate) const WHOLE_FILE: ByteRange = ByteRange { start: 0, end: 1 << 63 };
 /// The range of a snapshot's shared `flock`, which overlaps no lock of a writable descriptor.
-const SNAPSHOT_RANGE: ByteRange = ByteRange { start: WHOLE_FILE.end, end: u64::MAX };
-const ALL_RANGES: ByteRange = ByteRange { start: 0, end: u64::MAX };
-/// The kernel releases a `flock` only after `close` has returned. A non-blocking request waits this
-/// long, or a program that closes a file and opens it again would conflict with itself.
-const FLOCK_RELEASE_DELAY: Duration = Duration::from_millis(250);
+pub(crate) const SNAPSHOT_RANGE: ByteRange = ByteRange { start: WHOLE_FILE.end, end: u64::MAX };
+pub(crate) const ALL_RANGES: ByteRange = ByteRange { start: 0, end: u64::MAX };
 
 #[derive(Clone, Copy)]
 pub(crate) struct LockRequest {
@@ -119,40 +115,6 @@ impl Mount {
         Ok(request)
     }
 
-    /// Like [`Self::set_lock`], for a `flock` on the node `number`.
-    pub(crate) async fn set_flock(
-        &self,
-        context: &RequestContext,
-        number: INodeNo,
-        request: LockRequest,
-        is_blocking: bool,
-    ) -> Result<()> {
-        let open_file = self.files.get_item(request.handle)?;
-        let Access::Snapshot(version) = &open_file.access else {
-            return self.set_lock(context, request, is_blocking).await;
-        };
-        let set_range = |range, lock_type| {
-            self.set_lock(context, LockRequest { range, lock_type, ..request }, is_blocking)
-        };
-        match request.lock_type {
-            // HDF5 readers never wait, and must need neither a commit nor the role `writer`.
-            LockType::Read if is_blocking || version.get_status().size == 0 => {
-                set_range(SNAPSHOT_RANGE, LockType::Read).await?;
-                set_range(WHOLE_FILE, LockType::Unlock).await
-            }
-            LockType::Read | LockType::Unlock => set_range(ALL_RANGES, LockType::Unlock).await,
-            LockType::Write => {
-                set_range(ALL_RANGES, LockType::Write).await?;
-                // The holder must read what earlier holders have written.
-                let result = self.advance_pin(number, &open_file.file, version).await;
-                if result.is_err() {
-                    set_range(ALL_RANGES, LockType::Unlock).await?;
-                }
-                result
-            }
-        }
-    }
-
     pub(crate) async fn set_lock(
         &self,
         context: &RequestContext,
@@ -191,7 +153,7 @@ impl Mount {
             if is_blocking {
                 let _ = context.interruptible(future::pending::<()>()).await;
             } else if request.kind == LockKind::Flock {
-                tokio::time::sleep(FLOCK_RELEASE_DELAY).await;
+                tokio::time::sleep(RELEASE_DELAY).await;
             }
         };
         match self.locks.send_request(file, request, cancellation).await? {
@@ -265,6 +227,13 @@ impl LockTable {
         open_file.file.share_lease(oldest.map_or(&open_file.file, |holder| &holder.file))
     }
 
+    /// Returns whether the sender of `request` may hold a lock on the first byte of the file `key`.
+    pub(crate) fn holds_first_byte(&self, key: FileKey, request: &LockRequest) -> bool {
+        self.update_holders(key, |holders| {
+            holders.iter().any(|holder| holder.is_sender_of(request) && holder.ranges.contains(&0))
+        })
+    }
+
     pub(crate) fn find_last_lost_lease(&self, key: FileKey) -> Option<LeaseId> {
         let holders = self.holders.lock();
         let files = holders.get(&key)?.iter().map(|holder| &holder.file);
@@ -313,7 +282,11 @@ impl LockTable {
                 let range = request.range.start..request.range.end;
                 match (is_unlock, result) {
                     (true, Ok(true)) => holder.ranges.remove(range),
-                    (false, Ok(true) | Err(_)) => holder.ranges.insert(range),
+                    (false, Ok(true)) => holder.ranges.insert(range),
+                    // The outcome is unknown.
+                    (false, Err(Errno::EIO)) if !file.has_lost_lease() => {
+                        holder.ranges.insert(range)
+                    }
                     _ => {}
                 }
             }

@@ -11,7 +11,7 @@ use piecelog_client::{File, Snapshot, VersionSelector};
 
 use crate::attributes::VersionStatus;
 use crate::error::{Result, convert_error};
-use crate::handles::{Access, OpenFile};
+use crate::handles::{Access, OpenFile, RELEASE_DELAY};
 use crate::mount::Mount;
 use crate::nodes::Node;
 use crate::parallel_readahead::ParallelReadahead;
@@ -37,7 +37,12 @@ impl Mount {
             self.nodes.lock().get_node(number)?.reported_status = Some(status);
             node.reported_status = Some(status);
         }
-        let (handle, response) = self.open_node(thread_id, &mut node, flags).await?;
+        let result = self.open_node(thread_id, &mut node, flags).await;
+        if matches!(result, Err(Errno::ESTALE)) && node.open_file.strong_count() > 0 {
+            // The kernel repeats the open once.
+            tokio::time::sleep(RELEASE_DELAY).await;
+        }
+        let (handle, response) = result?;
         self.nodes.lock().get_node(number)?.record_open(node);
         self.track_open(number, handle, flags).await?;
         Ok(response)

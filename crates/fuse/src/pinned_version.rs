@@ -1,8 +1,9 @@
-//! The version that a read-only descriptor reads. An exclusive lock can advance it until it is used.
+//! The version that a read-only descriptor reads. A `flock` can advance it until it is used.
 
+use std::mem;
 use std::sync::Arc;
 
-use fuser::{Errno, INodeNo};
+use fuser::INodeNo;
 use parking_lot::Mutex;
 use piecelog_client::{File, Snapshot, VersionSelector};
 
@@ -39,25 +40,25 @@ impl PinnedVersion {
 }
 
 impl Mount {
-    /// Moves `pinned`, an open of the node `number`, to the latest version of `file`, unless the
-    /// node's name selects a version.
+    /// Moves `pinned`, an open of the node `number`, to the latest version of `file`. Returns false if
+    /// it has been used at an earlier one.
     pub(crate) async fn advance_pin(
         &self,
         number: INodeNo,
         file: &File,
         pinned: &PinnedVersion,
-    ) -> Result<()> {
-        if self.get_node(number)?.selector.is_some()
-            || file.stat().await.map_err(convert_error)?.version == pinned.get_status().version
-        {
-            return Ok(());
+    ) -> Result<bool> {
+        if file.stat().await.map_err(convert_error)?.version == pinned.get_status().version {
+            return Ok(true);
         }
         let snapshot = file.pin(VersionSelector::Latest).await.map_err(convert_error)?;
         let latest = PinnedVersion::new(snapshot).await?.0.into_inner();
-        match &mut *pinned.0.lock() {
-            State { is_used: true, .. } => return Err(Errno::ESTALE),
-            state => *state = latest,
-        }
-        self.kernel_cache.set_exact_size(file.key(), number, pinned.get_status()).await
+        let previous = match &mut *pinned.0.lock() {
+            State { is_used: true, .. } => return Ok(false),
+            state => mem::replace(state, latest),
+        };
+        let result =
+            self.kernel_cache.set_exact_size(file.key(), number, pinned.get_status()).await;
+        result.map(|()| true).inspect_err(|_| *pinned.0.lock() = previous)
     }
 }

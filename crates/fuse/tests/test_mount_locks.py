@@ -3,6 +3,7 @@
 import errno
 import fcntl
 import os
+import re
 import signal
 import struct
 import subprocess
@@ -157,6 +158,31 @@ def test_exclusive_flock_fails_after_a_read_of_a_superseded_version(paths, file)
         assert error.value.errno == errno.ESTALE
         fcntl.flock(other, fcntl.LOCK_EX | fcntl.LOCK_NB)
         assert (reader.read(), other.read()) == (b"ld", b"new")
+        file.write(0, b"own")
+        fcntl.flock(other, fcntl.LOCK_EX)
+        with pytest.raises(BlockingIOError):
+            fcntl.flock(reader, fcntl.LOCK_EX | fcntl.LOCK_NB)
+
+
+def test_shared_flock_of_a_reader_reflects_earlier_holders(path, file):
+    file.write(0, b"half")
+    with path.open("rb") as reader, open(f"{path}@1", "rb") as selected:
+        file.write(0, b"complete")
+        for stream, expected in ((reader, b"complete"), (selected, b"half")):
+            fcntl.flock(stream, fcntl.LOCK_SH)
+            assert stream.read() == expected
+
+
+def test_shared_flock_needs_only_the_role_reader(cluster, start_mount, file, tmp_path):
+    command = ["piecelog", "token", "create", "flock-reader", "--role", "reader"]
+    token = subprocess.check_output(command, env=cluster.get_environment(), text=True).strip()
+    config = tmp_path / "reader.toml"
+    config.write_text(re.sub(r"(?m)^token = .*", f'token = "{token}"', cluster.config.read_text()))
+    with (start_mount("--config", config).path / file.path[1:]).open("rb") as reader:
+        with pytest.raises(PermissionError):
+            fcntl.flock(reader, fcntl.LOCK_EX)
+        fcntl.flock(reader, fcntl.LOCK_SH)
+        fcntl.flock(reader, fcntl.LOCK_UN)
 
 
 @pytest.mark.parametrize("first_mode", [fcntl.LOCK_SH, fcntl.LOCK_EX])

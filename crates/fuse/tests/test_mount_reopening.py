@@ -2,11 +2,10 @@
 
 import errno
 import os
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
-from cluster_fixtures import wait_until
 
 
 @pytest.fixture
@@ -16,19 +15,6 @@ def alias(path, file):
     descriptor = os.open(path, os.O_PATH)
     yield Path(f"/dev/fd/{descriptor}")
     os.close(descriptor)
-
-
-def open_after_release(path, mode):
-    """The kernel releases the previous open only after `close` has returned."""
-    streams = []
-
-    def try_open():
-        with suppress(OSError):
-            streams.append(path.open(mode, buffering=0))
-        return streams
-
-    wait_until(try_open)
-    return streams[0]
 
 
 def assert_stale(path, mode):
@@ -49,7 +35,7 @@ def test_snapshot_keeps_its_size_after_the_first_open_is_closed(alias, file):
 def test_open_that_needs_another_version_is_refused(alias, file):
     with alias.open("r+b"), alias.open("ab"):
         assert_stale(alias, "rb")
-    with open_after_release(alias, "rb") as reader:
+    with alias.open("rb") as reader:
         assert_stale(alias, "wb")
         file.write(0, b"new")
         assert_stale(alias, "rb")
@@ -58,9 +44,9 @@ def test_open_that_needs_another_version_is_refused(alias, file):
 
 def test_each_successive_reader_pins_the_latest_version(alias, file):
     for count in range(1, 4):
-        with open_after_release(alias, "wb") as writer:
+        with alias.open("wb") as writer:
             writer.write(b"old" * count)
-        with open_after_release(alias, "rb") as reader:
+        with alias.open("rb") as reader:
             file.write(0, b"new" * 5)
             assert os.fstat(reader.fileno()).st_size == 3 * count
             assert reader.read() == b"old" * count
