@@ -69,16 +69,20 @@ def compare_transfers(file: piecelog.File, path: Path, call_bytes: int) -> None:
         with file.pin() as snapshot:
             assert sum(snapshot.read_into(offset, buffer) for offset in offsets) == TOTAL_BYTES
 
+    def read_latest_natively() -> None:
+        assert sum(len(file.read(offset, call_bytes).data) for offset in offsets) == TOTAL_BYTES
+
     def read_through_mount(mode: str) -> None:
         with io.FileIO(path, mode) as stream:
             assert sum(stream.readinto(buffer) for _ in offsets) == TOTAL_BYTES
 
     unit, megabytes = f"MB/s in calls of {call_bytes >> 20} MiB", TOTAL_BYTES / 1e6
-    compare_rates(
-        f"write {unit}", megabytes, {"native": write_natively, "mount": write_through_mount}
-    )
-    readers = {f"mount {mode}": partial(read_through_mount, mode) for mode in ("rb", "r+b")}
-    compare_rates(f"read {unit}", megabytes, {"native": read_natively, **readers})
+    for title, native_job, mount_job in (
+        ("write", write_natively, write_through_mount),
+        ("read pinned", read_natively, partial(read_through_mount, "rb")),
+        ("read latest", read_latest_natively, partial(read_through_mount, "r+b")),
+    ):
+        compare_rates(f"{title} {unit}", megabytes, {"native": native_job, "mount": mount_job})
     assert buffer == data
 
 
