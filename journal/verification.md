@@ -102,6 +102,7 @@ history of that interface is checked against the promise while nodes fail.
 | A system call of any size is one version | Mount | M, up to 8 MiB and 600 buffers |
 | A read-only open is one version, with `fstat` and `mmap`; `NAME@SELECTOR` and `NAME@` | Mount | M |
 | `fcntl` locks and `flock` exclude other machines, and an expired holder cannot write | Mount | M |
+| An exclusive `flock` on a pinned version does the same, and moves the pin | Mount | M |
 | An unlinked file stays usable | Mount | M, for one lease timeout |
 | `SEEK_END` is current; `copy_file_range`, `sendfile` and `splice` are current or fail | Mount | M; without root, only `SEEK_END` and `copy_file_range` after a `stat` |
 | The position after an append is the end of its data | Mount | M, as root |
@@ -116,12 +117,12 @@ history of that interface is checked against the promise while nodes fail.
 
 Only ordinary tests, without a history under faults, cover C and Fortran, the CLI's exit codes, `fork`,
 `--batch-writes`, asynchronous reads, callers under a debugger, appenders that share a position, locks relative to
-`SEEK_END`, reopening through `/proc`, listings of several pages, tag patterns with several matches, directory renames
-through the mount, the order of lock waits, the removal of abandoned temporary files, tokens and TLS, the limits, and
-recovery from the loss of a majority. The other speed figures belong to the benchmarks.
+`SEEK_END`, shared locks, reopening through `/proc`, listings of several pages, tag patterns with several matches, directory
+renames through the mount, the order of lock waits, the removal of abandoned temporary files, tokens and TLS, the limits,
+and recovery from the loss of a majority. The other speed figures belong to the benchmarks.
 
 **Does the check detect wrong answers?** `test_interfaces.py` changes one reply, repeats one read late and adds one
-lost write in a real history, for each interface. `crates/faults/planted-bugs.toml` has sixteen bugs in the interfaces'
+lost write in a real history, for each interface. `crates/faults/planted-bugs.toml` has seventeen bugs in the interfaces'
 own code.
 
 One was at first not detected: a gateway that resolves the latest version at any replica. Three other steps of a
@@ -289,3 +290,37 @@ machine, or in 500 simulation seeds. Twelve reads could not be verified.
 The recorder's change in 45c7273 was checked separately: after a pause beyond the lease timeout, the unlinked
 target gave `ENOENT` in 3 of 3 trials, while the source was correct. Those violations had also exposed a promise
 that was too broad, since the manual kept an unlinked file usable without that limit.
+
+## An independent check at 322eb39
+
+The separate machines were as above. The 26 faults of their first run were 11 power losses (5 of all servers), 3 kills
+(1 of all), 4 pauses, 7 partitions and a lossy link. The second repeated the last three faults after another power loss.
+
+| Run | Faults | Operations: Rust, Python, mount, HTTP | Unknown writes | Reads verified | Violations |
+|---|---|---|---|---|---|
+| Separate machines, 13 min | 26 | 401,489; 224,374; 101,233; 174,179 | 1,336 | 320,334 | 0 |
+| Separate machines, 2 min | 4 | 56,676; 32,101; 17,029; 25,417 | 215 | 46,684 | 0 |
+| `--seed 311` | 16 | 117,605; 49,058; 21,774; 30,137 | 382 | 76,179 | 0 |
+| `--nodes 5 --seed 312` | 17 | 131,593; 53,943; 24,440; 36,231 | 353 | 86,239 | 0 |
+| `--nodes 4 --disk-size 1GiB --seed 313` | 19 | 163,785; 71,599; 36,781; 48,786 | 277 | 113,862 | 0 |
+| Cut-offs, pauses and kills of all nodes, seed 314 | 15 | 69,678; 27,358; 8,899; 14,354 | 269 | 40,657 | 0 |
+
+Every read and write was verified, no version was undecided, and `fsck` was clean. The benchmarks had no mismatch, and
+errors only on full disks. Their longest write on separate machines took 13.7 s, in a run with outages of up to 12 s. The
+simulator passed 2,000 seeds from 9,300,000, and all 17 planted bugs of the interfaces were detected. At fff14da, seeds 300
+to 303 had no violation in 591,780 operations.
+
+**A planted bug was at first not detected:** a mount that sends no precondition with a namespace change. The recorder
+called only after the directory had moved, when the kernel's permission check already fails with `ESTALE`. Its calls now
+race with the move.
+
+**A copy may fail with `EPERM` during an outage,** because the mount denies the fanotify event when it cannot fetch the
+size. The recorder accepts that error for copies, and for no other call.
+
+**`status` understated a partition.** While one node heard no other node for 10 s, but still answered clients, the
+status named only one of its Raft groups as behind. A follower compares itself with the last commit index that it has received.
+
+**Not explained.** After the first run's last power loss, the command that waits for a healthy status and then stops the
+recorders took three minutes longer than expected, and it kept no output. The nodes' logs show that recovery ended within
+3 s of the restart, and the clients were served throughout. The second run logged the status twice a second, and it was
+healthy within 3 s of each restart. We cannot tell whether the first command started late or the status stayed degraded.
