@@ -87,3 +87,18 @@ fn leadership_moves_to_the_requested_voter_unless_that_is_slow() {
         }
     });
 }
+
+#[test]
+fn a_follower_that_receives_nothing_is_not_caught_up() {
+    run_cluster(0, async |cluster| {
+        let is_caught_up = async || cluster.get_replica(3).get_status().is_caught_up;
+        cluster.append_numbers(0..1).await;
+        cluster.wait_until("a current follower", is_caught_up).await;
+        for sender in ["1", "2"] {
+            cluster.simulation.network.set_link_blocked(sender, "3", true);
+        }
+        cluster.append_numbers(1..2).await;
+        sleep(Duration::from_secs(3)).await;
+        assert!(!is_caught_up().await);
+    });
+}
