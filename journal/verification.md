@@ -324,3 +324,28 @@ status named only one of its Raft groups as behind. A follower compares itself w
 recorders took three minutes longer than expected, and it kept no output. The nodes' logs show that recovery ended within
 3 s of the restart, and the clients were served throughout. The second run logged the status twice a second, and it was
 healthy within 3 s of each restart. We cannot tell whether the first command started late or the status stayed degraded.
+
+## Repetition at 9b53d99
+
+The separate machines were as above. Their faults were 9 power losses (4 of all servers), 3 kills (1 of all), 3 pauses and
+6 partitions (3 one-way).
+
+| Run | Faults | Operations: Rust, Python, mount, HTTP | Unknown writes | Reads verified; not verified | Violations |
+|---|---|---|---|---|---|
+| Separate machines, 6 min | 21 | 213,357; 99,205; 35,777; 72,270 | 824 | 148,759; 2 | 0 |
+| `--seed 411` | 16 | 151,367; 61,321; 29,395; 38,462 | 365 | 99,184; 0 | 0 |
+| `--nodes 5 --seed 412` | 17 | 128,394; 53,200; 26,115; 28,353 | 374 | 81,471; 0 | 1 |
+
+No version was undecided, and `fsck` was clean after the first two runs; the third ended before it. The benchmarks had no
+error or mismatch, and their longest write on separate machines took 6.2 s. The simulator passed 500 seeds from 9,500,000.
+
+**The violation was an unexpected error code: `EPERM` from a `pread` whose mount was killed.** To deliver a fanotify event,
+the kernel opens the file through the mount, and it denies the read if that open fails. With four readers in a loop, at least
+one got `EPERM` in 22 of 40 trials with SIGKILL, and in 19 of 40 with SIGTERM. In 40 more, we paused the mount and read its
+kernel stacks before the kill: `EPERM` occurred in all 21 trials with a listener in a FUSE request, and in none of the other
+19. No read failed before the signal or returned wrong bytes. At this commit, neither the manual nor the recorder expects that error.
+
+**`status` now names a node that receives nothing from its peers,** within 1.3 s in all six partitions. Four machines polled it
+about once per second. It was healthy within 4 s of the end of every fault, and the final wait took 2.6 s, so the delay of three
+minutes did not recur. A leadership transfer can show as a problem: 1 of one machine's 137 polls between faults was degraded,
+and named the previous leader.
