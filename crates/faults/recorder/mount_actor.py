@@ -30,6 +30,7 @@ from system_calls import (
     read_fully,
     read_mapping,
     read_once,
+    read_unvectored,
     read_with_sendfile,
     read_with_splice,
     require_running_mount,
@@ -187,7 +188,7 @@ class MountActor(Actor):
             operation.mark_end()
             if len(data) < length:
                 # A short read is the end of the file, unless the next read reports an error.
-                os.pread(descriptor, 1, offset + len(data))
+                read_unvectored(descriptor, offset + len(data), 1)
             operation.set_reply(None, data)
 
     def copy_latest(self, file: SharedFile) -> None:
@@ -337,4 +338,4 @@ class MountActor(Actor):
                 operation.set_reply(None)
             yield
             with self.record_call(path, describe_read("latest", 0, 200)) as operation:
-                operation.set_reply(None, os.pread(descriptor, 200, 0))
+                operation.set_reply(None, read_unvectored(descriptor, 0, 200))

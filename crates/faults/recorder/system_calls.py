@@ -54,14 +54,32 @@ def check_write_length(descriptor: int, byte_count: int, expected_count: int) ->
         raise OSError(f"only {byte_count} of {expected_count} bytes were written, without an error")
 
 
+@contextmanager
+def report_mount_exit(descriptor: int) -> Iterator[None]:
+    """Replace EPERM with ENOTCONN only if the mount has exited, when Linux denies a pending read."""
+    try:
+        yield
+    except PermissionError:
+        require_running_mount(descriptor)
+        raise
+
+
+def read_unvectored(descriptor: int, offset: int, length: int) -> bytes:
+    with report_mount_exit(descriptor):
+        return os.pread(descriptor, length, offset)
+
+
 def read_once(descriptor: int, offset: int, length: int) -> bytes:
     buffer = bytearray(length)
-    return bytes(buffer[: os.preadv(descriptor, split_buffer(buffer), offset)])
+    with report_mount_exit(descriptor):
+        return bytes(buffer[: os.preadv(descriptor, split_buffer(buffer), offset)])
 
 
 def read_fully(descriptor: int, offset: int, length: int) -> bytes:
     data = b""
-    while chunk := os.pread(descriptor, min(length - len(data), 4 << 20), offset + len(data)):
+    while chunk := read_unvectored(
+        descriptor, offset + len(data), min(length - len(data), 4 << 20)
+    ):
         data += chunk
     return data
 
