@@ -122,6 +122,18 @@ The event comes after the clamp, and does not tell its result. What did not work
 | A child process that keeps the group open and denies reads after the mount's exit (7765512) | Calls with unanswered events hung, and it kept mount namespaces alive. Both can be mended, but killing the service's cgroup ends the child too, so it guarantees nothing. Removed |
 | Answer the permission check of `fanotify_mark` like any `getattr` | The listener then waited for the file's log group, and the response dropped the pages |
 
+The event costs five more thread wake-ups per read. Calls of 4 KiB per second by 1 and 16 processes, as the range of
+three alternating runs on an idle machine:
+
+| | Before (0561907) | After (322eb39) |
+|---|---|---|
+| Read of the latest version | 2,292-2,574; 11,038-13,248 | 1,470-1,648; 7,214-8,591 |
+| Append, with the correction below | 788-887; 4,420-4,963 | 660-812; 3,212-3,560 |
+
+Writes, pinned reads and large reads did not change beyond the noise. Latest reads of 16 MiB reach 60-65% of the native
+client, before and after. One `File::read` instead of a scan in chunks gave 715 and 515 MB/s against 638 and 608 in two
+noisy runs, and was slower at 256 MiB, so it was dropped.
+
 ## The position after an append
 
 The kernel sets it to its cached size plus the length, so concurrent appenders that index their records with
