@@ -349,3 +349,27 @@ kernel stacks before the kill: `EPERM` occurred in all 21 trials with a listener
 about once per second. It was healthy within 4 s of the end of every fault, and the final wait took 2.6 s, so the delay of three
 minutes did not recur. A leadership transfer can show as a problem: 1 of one machine's 137 polls between faults was degraded,
 and named the previous leader.
+
+## The recorder's handling of `EPERM` at b877145
+
+After a read fails with `EPERM`, the recorder now calls `fsync`, and records that call's error if it has one. Without
+`--batch-writes`, which the runner never passes, `fsync` has nothing to commit and succeeds on a running mount. The product is
+unchanged since 9b53d99. The following checks were made independently of the change.
+
+- **A second violation, in `test_interfaces.py`, also coincided with a kill,** the one that ends the recording. The mount's last
+  successful call ended 5.5 ms before the `EPERM`, and its first `ENOTCONN` came 1.7 ms after it.
+- **The mount cannot choose the error.** In the source of Linux 6.12, `fanotify_read` itself denies an event whose file it cannot
+  open. The later `FAN_DENY_ERRNO` applies only to responses, and a killed process sends none.
+- **A running mount's `EPERM` is still a violation.** A planted bug denied every 100th read, in runs that killed the mounts only
+  at the end. With the old and with the new recorder, 14 denials gave 14 violations.
+- **An exiting mount's `EPERM` is recorded as unavailable.** Six readers used the recorder's functions during 400 exits by SIGKILL
+  and 100 by SIGTERM. All 3,000 failed reads were classified as unavailable, including the 488 with `EPERM`.
+
+| Run | Faults; mount kills | Operations: Rust, Python, mount, HTTP | Unknown writes | Reads verified | Violations |
+|---|---|---|---|---|---|
+| `--nodes 5 --seed 412` | 17; 6 | 124,241; 51,066; 23,677; 35,922 | 318 | 82,176 | 0 |
+| `--seed 521` | 16; 6 | 88,758; 35,334; 14,243; 23,625 | 292 | 55,739 | 0 |
+| `--seed 522 --service-fault-interval 5s` | 16; 42 | 100,116; 40,194; 13,413; 17,703 | 537 | 58,784 | 0 |
+
+Each ran once. Every read and write was verified, no version was undecided, and the benchmarks had no error. The seed does not
+select the times of the mounts' kills, so seed 412 did not replay the earlier race.
