@@ -56,7 +56,7 @@ def check_write_length(descriptor: int, byte_count: int, expected_count: int) ->
 
 @contextmanager
 def report_mount_exit(descriptor: int) -> Iterator[None]:
-    """Replace EPERM with ENOTCONN only if the mount has exited, when Linux denies a pending read."""
+    """Linux denies a read that is pending when the mount exits. Raise the exit's error instead."""
     try:
         yield
     except PermissionError:
