@@ -373,3 +373,10 @@ unchanged since 9b53d99. The following checks were made independently of the cha
 
 Each ran once. Every read and write was verified, no version was undecided, and the benchmarks had no error. The seed does not
 select the times of the mounts' kills, so seed 412 did not replay the earlier race.
+
+## Denied copies
+
+b27d676 accepted every `EPERM` of a copy, because that is how fanotify reports a mount without a majority. That
+loosened the test: a run in which all 43 copies were denied had no violation. A running mount's denial now counts as a
+violation unless it took half the operation timeout, and 2 of 2 injected denials were found. Seven real ones took 0.50 to
+0.72 s. Confirming the outage with a seek would be flaky, since it succeeded after three of them.

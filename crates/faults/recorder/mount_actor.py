@@ -40,21 +40,27 @@ from system_calls import (
 
 # For any user but root, the fault runner mounts with `--allow-cached-size`.
 ALLOWS_CACHED_SIZE = os.geteuid() != 0
+# Half the default `--operation-timeout`, after which a mount without a cluster denies a copy.
+MIN_DENIAL_SECONDS = 0.25
 
 
 @contextmanager
-def allow_copy_refusal() -> Iterator[None]:
+def allow_copy_refusal(source: int) -> Iterator[None]:
     """Convert the errors that are valid only for a copy to EIO. EXDEV follows a mount's restart."""
+    start_time = time.monotonic()
     try:
         yield
     except OSError as error:
+        if error.errno == errno.EPERM and time.monotonic() - start_time < MIN_DENIAL_SECONDS:
+            require_running_mount(source)
+            raise
         if error.errno in (errno.EINVAL, errno.EPERM, errno.EXDEV):
             raise OSError(errno.EIO, f"the copy was refused: {error}") from error
         raise
 
 
 def record_copy(operation: Operation, source: int, target: int, offset: int, length: int) -> None:
-    with allow_copy_refusal():
+    with allow_copy_refusal(source):
         byte_count = os.copy_file_range(source, target, length, offset, 0)
     operation.mark_end()
     require_running_mount(source)
@@ -218,7 +224,7 @@ class MountActor(Actor):
         with self.use_descriptor(file, random.choice([os.O_RDWR, os.O_RDONLY])) as (source, _):
             offset, length = self.prepare_tail_read(file, source)
             with self.record_call(file.path, describe_read("latest", offset, length)) as operation:
-                with allow_copy_refusal():
+                with allow_copy_refusal(source):
                     data = read_bytes(source, offset, length)
                 operation.mark_end()
                 require_running_mount(source)
