@@ -80,8 +80,11 @@ async fn a_corrupt_copy_does_not_count_as_absent() {
     let mut fixture = Fixture::start(4).await;
     fixture.upload_pieces(0..2, &[1, 2, 3]).await;
     fixture.stop_node(1);
+    // Node 2 could otherwise repair its copy from node 3 between the two calls.
+    let pause_guard = fixture.pause_node(2).await;
     corrupt_piece(&fixture, 2, 0);
     corrupt_piece(&fixture, 3, 0);
+    drop(pause_guard);
     fixture.replace_member(1, 4);
     assert_waits_for(&fixture, 4, 1).await;
     fixture.start_node(1).await;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -21,6 +21,7 @@ use piecelog_server::storage::{StorageOptions, StorageService, apply_storage_com
 use piecelog_storage::StoreOptions;
 use tempfile::TempDir;
 use tokio::runtime::Runtime;
+use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 pub const STORAGE_GROUP: StorageGroupId = StorageGroupId(0);
@@ -142,6 +143,18 @@ impl Fixture {
 
     pub fn stop_node(&mut self, number: u64) {
         self.processes.remove(&number);
+    }
+
+    /// Blocks the only worker thread of the node until the result is dropped.
+    pub async fn pause_node(&self, number: u64) -> mpsc::Sender<()> {
+        let (_, _, runtime) = self.processes[&number].0.as_ref().unwrap();
+        let (guard_sender, guard_receiver) = oneshot::channel();
+        runtime.spawn(async {
+            let (guard, receiver) = mpsc::channel();
+            guard_sender.send(guard).unwrap();
+            receiver.recv().ok();
+        });
+        guard_receiver.await.unwrap()
     }
 
     pub fn get_directory(&self, number: u64) -> PathBuf {

@@ -14,18 +14,22 @@ fn create_fragment(sequence: u64, offset: u32, length: u32) -> Fragment {
     Fragment { piece: create_piece_id(sequence), offset, length }
 }
 
-/// Changes one byte of a stored piece.
+/// Changes one byte in each record of a stored piece. An upload that overlaps with the piece's repair
+/// leaves two records, of which the node reads only one.
 pub fn corrupt_piece(fixture: &Fixture, number: u64, sequence: u64) {
     let data = create_piece_data(sequence);
+    let mut record_count = 0;
     for entry in fixture.get_directory(number).join("pieces").read_dir().unwrap() {
         let path = entry.unwrap().path();
         let content = std::fs::read(&path).unwrap_or_default();
-        if let Some(offset) = content.windows(data.len()).position(|window| window == data) {
-            let file = std::fs::File::options().write(true).open(path).unwrap();
-            return file.write_all_at(b"!", offset as u64).unwrap();
+        let windows = content.windows(data.len()).zip(0..);
+        for (_, offset) in windows.filter(|(window, _)| *window == data) {
+            let file = std::fs::File::options().write(true).open(&path).unwrap();
+            file.write_all_at(b"!", offset).unwrap();
+            record_count += 1;
         }
     }
-    panic!("node {number} does not store piece {sequence}");
+    assert_ne!(record_count, 0, "node {number} does not store piece {sequence}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
