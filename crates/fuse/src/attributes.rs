@@ -93,6 +93,7 @@ impl Mount {
             }
         };
         if let EntryKind::File(key) = node.entry.kind {
+            self.nodes.lock().get_node(number)?.record_size(status.size);
             self.kernel_cache.record_attributes(key, number, status, thread_id).await;
             if is_seek && !is_snapshot {
                 self.kernel_cache.set_exact_size(key, number, status).await?;

@@ -12,7 +12,7 @@ use tokio::time::Instant;
 use crate::error::{Result, convert_error};
 
 /// A closed file stays held for up to this long, so that opening it again needs no request.
-const RELEASE_DELAY: Duration = Duration::from_millis(500);
+const MAX_IDLE_DURATION: Duration = Duration::from_millis(500);
 
 pub(crate) struct HeldFiles {
     client: Client,
@@ -57,7 +57,7 @@ impl HeldFiles {
     pub(crate) async fn renew_holds(&self) {
         loop {
             let renewal_interval = self.client.router().poll_lease_timeout() / 4;
-            tokio::time::sleep(RELEASE_DELAY.min(renewal_interval)).await;
+            tokio::time::sleep(MAX_IDLE_DURATION.min(renewal_interval)).await;
             let mut report = self.last_report.lock().await;
             let is_due = report.time.is_none_or(|time| time.elapsed() >= renewal_interval);
             let files = &report.request.files;

@@ -10,7 +10,7 @@ use fuser::{Errno, INodeNo};
 use piecelog_client::{EntryKind, FileKey, VersionSelector};
 use piecelog_proto::namespace::{Entry, ExpectedEntry, Inode, Precondition};
 use piecelog_proto::path::StorePath;
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 
 use crate::attributes::VersionStatus;
 use crate::error::{Result, convert_error};
@@ -35,8 +35,9 @@ pub(crate) struct Node {
     /// Once an open has, `read_guard` ignores the node.
     pub(crate) has_been_pinned: bool,
     pub(crate) open_lock: Arc<tokio::sync::Mutex<()>>,
-    /// The threads whose `copy_file_range` `read_guard` is restarting.
-    pub(crate) restarted_threads: FxHashSet<u32>,
+    /// For each thread whose call `read_guard` may restart, the kernel's least size since that call.
+    /// An entry remains if the restarted call fails before its event.
+    pub(crate) min_sizes: FxHashMap<u32, u64>,
 }
 
 impl Node {
@@ -51,7 +52,7 @@ impl Node {
             is_pinned: None,
             has_been_pinned: false,
             open_lock: Arc::default(),
-            restarted_threads: FxHashSet::default(),
+            min_sizes: FxHashMap::default(),
         }
     }
 
@@ -64,6 +65,11 @@ impl Node {
     pub(crate) fn record_open(&mut self, copy: Self) {
         (self.open_file, self.is_pinned) = (copy.open_file, copy.is_pinned);
         self.has_been_pinned = copy.has_been_pinned;
+    }
+
+    /// Must precede each response that can lower the kernel's size to `size`.
+    pub(crate) fn record_size(&mut self, size: u64) {
+        self.min_sizes.values_mut().for_each(|min_size| *min_size = size.min(*min_size));
     }
 
     /// Returns the precondition that the node's path still names its file or directory.

@@ -69,9 +69,12 @@ impl Mount {
     ) -> Result<()> {
         let (node, open_file) = (self.get_node(number)?, self.files.get_item(handle)?);
         let mut status = node.reported_status.unwrap_or_default();
-        if flags.0 & libc::O_TRUNC != 0 && status.size > 0 {
-            (status.version, status.size) = (status.version.next(), 0);
-            self.kernel_cache.refresh_process(&open_file, 0).await;
+        if flags.0 & libc::O_TRUNC != 0 {
+            self.nodes.lock().get_node(number)?.record_size(0);
+            if status.size > 0 {
+                (status.version, status.size) = (status.version.next(), 0);
+                self.kernel_cache.refresh_process(&open_file, 0).await;
+            }
         }
         if !open_file.is_snapshot() && flags.acc_mode() != OpenAccMode::O_WRONLY {
             self.kernel_cache.add_open(&open_file, number, handle, status);

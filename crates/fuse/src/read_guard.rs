@@ -161,21 +161,20 @@ impl PendingRead {
     }
 
     fn allow_after_update(&self, thread_id: u32, kind: ReadKind) -> io::Result<()> {
-        let is_restarted = self.update_node(|node| node.restarted_threads.remove(&thread_id));
         let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
         let cached_size = statx(self.get_file(), "", flags, StatxFlags::SIZE)?.stx_size;
+        let min_size = self.update_node(|node| node.min_sizes.insert(thread_id, u64::MAX));
         // The mount updates the size and the pages before it answers a seek.
-        let size = seek(self.get_file(), SeekFrom::End(0))?;
+        let size = seek(self.get_file(), SeekFrom::End(0));
         // The kernel clamped a copy before the event, and only a restart tells to which size.
         if let ReadKind::Copy { offset } = kind
-            && offset < size
-            && !(is_restarted && offset < cached_size)
+            && size.is_ok_and(|size| offset < size)
+            && offset >= cached_size.min(min_size.unwrap_or(0))
         {
-            return restart_call(thread_id, || {
-                self.update_node(|node| node.restarted_threads.insert(thread_id));
-                self.send_response(Response::FAN_DENY);
-            });
+            return restart_call(thread_id, || self.send_response(Response::FAN_DENY));
         }
+        self.update_node(|node| node.min_sizes.remove(&thread_id));
+        size?;
         self.allow_call();
         Ok(())
     }
@@ -197,9 +196,8 @@ impl PendingRead {
         add_mark(0, MarkFlags::FAN_MARK_IGNORED_MASK | MarkFlags::FAN_MARK_IGNORED_SURV_MODIFY)
     }
 
-    /// Returns the result of `update`.
-    fn update_node(&self, update: impl FnOnce(&mut Node) -> bool) -> bool {
-        self.listener.mount.nodes.lock().get_node(self.number).is_ok_and(update)
+    fn update_node<T: Default>(&self, update: impl FnOnce(&mut Node) -> T) -> T {
+        self.listener.mount.nodes.lock().get_node(self.number).map(update).unwrap_or_default()
     }
 
     fn allow_call(&self) {

@@ -10,6 +10,7 @@ import struct
 import subprocess
 import sys
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 
@@ -164,4 +165,26 @@ def test_copy_is_current_after_a_restart_that_the_kernel_refused(path, file):
             stream.truncate(0)
             file.write(0, b"new")
             assert copy_range(stream.fileno(), path, 0, MIB) == b"new"
+            stream.truncate(0)
+
+
+@pytest.mark.parametrize("is_truncated", [False, True])
+def test_copy_is_current_after_a_refused_restart_and_a_concurrent_update(path, file, is_truncated):
+    with (
+        path.open("r+b") as stream,
+        path.with_name("copy").open("wb") as target,
+        ThreadPoolExecutor(1) as executor,
+    ):
+        source = stream.fileno()
+        for index in range(200):
+            file.write(0, b"old")
+            with pytest.raises(OSError, match="Invalid argument"):
+                os.copy_file_range(source, source, 3, 0, 1)
+            if is_truncated:
+                stream.truncate(0)
+            offset = file.append(b"new").offset
+            update = executor.submit(os.fstat, source)
+            time.sleep(index * 5e-6)
+            assert os.copy_file_range(source, target.fileno(), 3, offset) == 3
+            update.result()
             stream.truncate(0)
