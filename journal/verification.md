@@ -380,3 +380,20 @@ b27d676 accepted every `EPERM` of a copy, because that is how fanotify reports a
 loosened the test: a run in which all 43 copies were denied had no violation. A running mount's denial now counts as a
 violation unless it took half the operation timeout, and 2 of 2 injected denials were found. Seven real ones took 0.50 to
 0.72 s. Confirming the outage with a seek would be flaky, since it succeeded after three of them.
+
+## A corruption that missed its copy
+
+`a_corrupt_copy_does_not_count_as_absent` timed out once in CI, and in 10 of 3,000 runs with 48 at a time. The suspicion was that the
+change had completed without the piece. Instead, every node had a valid copy: repair had overlapped with the upload, the node had
+written two records, and the test corrupted only the superseded one (13 of 13 examined failures). It now corrupts every record, and
+passed 9,000 runs. Its timeout is unchanged.
+
+An independent check confirmed the cause in 781 of 785 failures. The other four match a repair between the two corruptions, which the
+test now prevents by pausing a node. The old and the new test detect the same planted bugs. The check also found:
+
+| Finding | Action |
+|---|---|
+| A repair response that is delayed by 400 ms restores the copy | The test restarts both nodes first |
+| No test detected a corrupt count that is lost between pages of a listing, or a corrupt copy that verifies as valid | Added a case with ten pieces, and an assertion |
+| `a_dead_member_is_replaced_without_its_help` passed in 15 of 200 runs under load after repair had already made its copies | Unchanged |
+| `start_with_live_pieces` also counts the queries of repair, so a 2 s pause of one node can fail its test | Unchanged: 0 failures in 2,000 runs under load |

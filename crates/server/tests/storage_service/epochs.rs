@@ -77,8 +77,23 @@ async fn a_change_waits_for_the_only_node_that_may_have_a_piece() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_corrupt_copy_does_not_count_as_absent() {
+    assert_waits_for_the_valid_copy(2).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_corrupt_copy_on_an_earlier_page_does_not_count_as_absent() {
+    assert_waits_for_the_valid_copy(10).await;
+}
+
+async fn assert_waits_for_the_valid_copy(piece_count: u64) {
     let mut fixture = Fixture::start(4).await;
-    fixture.upload_pieces(0..2, &[1, 2, 3]).await;
+    fixture.upload_pieces(0..piece_count, &[1, 2, 3]).await;
+    // A restart ends any repair that began before an upload, and could replace the corrupt copy.
+    for number in [2, 3] {
+        fixture.stop_node(number);
+        fixture.start_node(number).await;
+    }
+    fixture.wait_for_completion().await;
     fixture.stop_node(1);
     // Node 2 could otherwise repair its copy from node 3 between the two calls.
     let pause_guard = fixture.pause_node(2).await;
@@ -87,9 +102,10 @@ async fn a_corrupt_copy_does_not_count_as_absent() {
     drop(pause_guard);
     fixture.replace_member(1, 4);
     assert_waits_for(&fixture, 4, 1).await;
+    fixture.wait_for_pieces(&[2, 3, 4], 1..piece_count).await;
     fixture.start_node(1).await;
     fixture.wait_for_completion().await;
-    fixture.wait_for_pieces(&[2, 3, 4], 0..2).await;
+    fixture.wait_for_pieces(&[2, 3, 4], 0..piece_count).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
