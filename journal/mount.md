@@ -134,6 +134,22 @@ Writes, pinned reads and large reads did not change beyond the noise. Latest rea
 client, before and after. One `File::read` instead of a scan in chunks gave 715 and 515 MB/s against 638 and 608 in two
 noisy runs, and was slower at 256 MiB, so it was dropped.
 
+A restarted copy was first recognized by its thread ID alone. If the kernel refused the restart before its event, the entry
+remained, and the thread's next copy returned 0 whenever a concurrent `fstat` raised the size between the clamp and the event.
+This was dismissed as theoretical, and a test then hit it within 200 attempts. Each entry now holds the least size since the restart.
+
+### After the mount's exit
+
+A huge size is harmless once nothing else works, so a terminated mount leaves it on every node that reads the latest version.
+
+| Attempt | Result |
+|---|---|
+| Send it with the reserved lookup | The kernel ignored it in 15 of 15 runs with concurrent truncations, and in 1 of 15 with writes |
+| **Send it in the response to a `chown` of the reserved name** | Chosen: 25 of 25 runs pass. That call holds the inode lock, and its attributes always apply. It first sends a `getattr`, which must succeed |
+
+SIGKILL and crashes remain. Only a second process could act then, with the limits found for the child process above.
+On Linux 7.3, `MAP_POPULATE` of an uncached page spins until its process is killed once the mount has exited, also before this change.
+
 ## The position after an append
 
 The kernel sets it to its cached size plus the length, so concurrent appenders that index their records with

@@ -4,17 +4,17 @@
 //! mount that is killed during one never exits.
 
 use std::ffi::OsStr;
-use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use fuser::asynchronous::EntryResponse;
+use fuser::asynchronous::{AttrResponse, EntryResponse};
 use fuser::{Errno, FileAttr, Generation, INodeNo};
 use parking_lot::Mutex;
+use piecelog_proto::limits::MAX_FILE_BYTES;
 use rustc_hash::FxHashMap;
-use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
+use rustix::fs::{AtFlags, CWD, StatxFlags, chown, statx};
 
 use crate::attributes::{VersionStatus, build_attributes};
 use crate::error::Result;
@@ -40,32 +40,50 @@ impl AttributeLookups {
     }
 
     pub(crate) async fn send_attributes(self: &Arc<Self>, updates: Vec<Update>) -> Result<()> {
+        self.run_updates(updates, Self::look_up_until_applied).await
+    }
+
+    /// Sends the attributes in response to a `chown` that changes nothing. The kernel never ignores
+    /// those, but first waits for the writes and attribute changes in progress.
+    pub(crate) async fn force_attributes(self: &Arc<Self>, updates: Vec<Update>) -> Result<()> {
+        self.run_updates(updates, |lookups, _| match chown(&lookups.path, None, None) {
+            // The lookup suffices on a read-only mount.
+            Err(rustix::io::Errno::ROFS) => Ok(()),
+            result => result,
+        })
+        .await
+    }
+
+    async fn run_updates(
+        self: &Arc<Self>,
+        updates: Vec<Update>,
+        apply_update: fn(&Self, VersionStatus) -> rustix::io::Result<()>,
+    ) -> Result<()> {
         let lookups = self.clone();
-        start_helper_thread(move || lookups.look_up_nodes(updates), drop).await.map_err(|error| {
+        let apply_updates = move || {
+            let thread_id = rustix::thread::gettid().as_raw_pid() as u32;
+            let result = updates.into_iter().try_for_each(|update| {
+                lookups.pending_updates.lock().insert(thread_id, update);
+                match apply_update(&lookups, update.1) {
+                    // The node has been closed meanwhile.
+                    Err(rustix::io::Errno::BADF) => Ok(()),
+                    result => result,
+                }
+            });
+            lookups.pending_updates.lock().remove(&thread_id);
+            Ok(result?)
+        };
+        start_helper_thread(apply_updates, drop).await.map_err(|error| {
             tracing::warn!(%error, "cannot update an open file; the mount point may have moved");
             Errno::EIO
         })
     }
 
-    fn look_up_nodes(&self, updates: Vec<Update>) -> io::Result<()> {
-        let thread_id = rustix::thread::gettid().as_raw_pid() as u32;
-        let result = updates.into_iter().try_for_each(|update| {
-            self.pending_updates.lock().insert(thread_id, update);
-            self.look_up_until_applied(update.1)
-        });
-        self.pending_updates.lock().remove(&thread_id);
-        result
-    }
-
     /// The kernel ignores the response if a write through the node has completed since the request.
-    fn look_up_until_applied(&self, status: VersionStatus) -> io::Result<()> {
+    fn look_up_until_applied(&self, status: VersionStatus) -> rustix::io::Result<()> {
         let (flags, mask) = (AtFlags::STATX_DONT_SYNC, StatxFlags::SIZE | StatxFlags::MTIME);
         for _ in 0..MAX_ATTEMPT_COUNT {
-            let cached = match statx(CWD, &self.path, flags, mask) {
-                // The node has been closed meanwhile.
-                Err(rustix::io::Errno::BADF) => return Ok(()),
-                result => result?,
-            };
+            let cached = statx(CWD, &self.path, flags, mask)?;
             let time = Duration::new(cached.stx_mtime.tv_sec as u64, cached.stx_mtime.tv_nsec);
             if time == status.compute_unique_time() && cached.stx_size >= status.size {
                 return Ok(());
@@ -87,13 +105,33 @@ impl AttributeLookups {
 }
 
 impl Mount {
-    pub(crate) fn build_update_entry(&self, (number, status): Update) -> Result<EntryResponse> {
-        let node = self.nodes.lock().repeat_lookup(number)?.clone();
-        // A write through the node may have extended it since the update began.
-        let size = self.kernel_cache.find_size(node.get_file_key()?, number).unwrap_or(status.size);
+    pub(crate) fn build_update_entry(&self, update: Update) -> Result<EntryResponse> {
+        self.nodes.lock().repeat_lookup(update.0)?;
+        let attributes = self.build_update_attributes(update)?;
+        Ok(EntryResponse::new(Duration::ZERO, Duration::ZERO, attributes, Generation(0)))
+    }
+
+    /// Returns the response if `thread_id` is updating the node `number`.
+    pub(crate) fn answer_update(
+        &self,
+        thread_id: u32,
+        number: INodeNo,
+    ) -> Option<Result<AttrResponse>> {
+        let update =
+            self.kernel_cache.lookups.find_update(thread_id).filter(|update| update.0 == number)?;
+        let result = self.build_update_attributes(update);
+        Some(result.map(|attributes| AttrResponse::new(Duration::ZERO, attributes)))
+    }
+
+    fn build_update_attributes(&self, (number, status): Update) -> Result<FileAttr> {
+        let node = self.get_node(number)?;
+        let size = match self.kernel_cache.find_size(node.get_file_key()?, number) {
+            Some(_) if self.require_running().is_err() => MAX_FILE_BYTES,
+            // A write through the node may have extended it since the update began.
+            size => size.unwrap_or(status.size),
+        };
         // The kernel drops the pages if the time differs.
         let mtime = SystemTime::UNIX_EPOCH + status.compute_unique_time();
-        let attributes = FileAttr { ino: number, size, mtime, ..build_attributes(&node, status) };
-        Ok(EntryResponse::new(Duration::ZERO, Duration::ZERO, attributes, Generation(0)))
+        Ok(FileAttr { ino: number, size, mtime, ..build_attributes(&node, status) })
     }
 }

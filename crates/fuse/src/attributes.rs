@@ -102,6 +102,7 @@ impl Mount {
             node.entry = self.confirm_path(&node).await?;
             self.nodes.lock().get_node(number)?.entry = node.entry;
         }
+        self.require_running()?;
         self.nodes.lock().get_node(number)?.reported_status = Some(status);
         let ttl = if is_snapshot { SNAPSHOT_ATTRIBUTE_TTL } else { Duration::ZERO };
         Ok(AttrResponse::new(ttl, build_attributes(&node, status)))

@@ -15,6 +15,7 @@ use fuser::{
     SetAttr, Whence, WriteFlags,
 };
 use piecelog_client::ByteRange;
+use piecelog_proto::limits::MAX_FILE_BYTES;
 use piecelog_proto::log::locks::LockKind;
 use piecelog_proto::namespace::ExpectedEntry;
 
@@ -73,6 +74,9 @@ impl AsyncFilesystem for Dispatcher {
         number: INodeNo,
         handle: Option<FileHandle>,
     ) -> Result<AttrResponse> {
+        if let Some(response) = self.0.answer_update(context.pid(), number) {
+            return response;
+        }
         // With direct I/O, the kernel names a handle only for `lseek`.
         self.0.get_attributes(context.pid(), number, handle.is_some()).await
     }
@@ -85,6 +89,9 @@ impl AsyncFilesystem for Dispatcher {
         handle: Option<FileHandle>,
         _kill_suid_gid: bool,
     ) -> Result<AttrResponse> {
+        if let Some(response) = self.0.answer_update(context.pid(), number) {
+            return response;
+        }
         self.0.set_attributes(context.pid(), number, changes, handle).await
     }
 
@@ -213,6 +220,7 @@ impl AsyncFilesystem for Dispatcher {
         // The kernel names an owner only in direct I/O.
         let (key, is_direct) = (open_file.file.key(), owner.is_some());
         if !is_direct {
+            self.0.require_running()?;
             self.0.kernel_cache.record_page_read(key, number);
         }
         let data = open_file.read_range(context.pid(), is_direct, offset, size.into()).await?;
@@ -235,6 +243,10 @@ impl AsyncFilesystem for Dispatcher {
         flags: OpenFlags,
         owner: Option<LockOwner>,
     ) -> Result<u32> {
+        // During the shutdown, the kernel gives each append this offset.
+        if offset == MAX_FILE_BYTES {
+            self.0.require_running()?;
+        }
         let open_file = self.0.files.get_item(handle)?;
         let file = self.0.locks.select_write_handle(&open_file, owner);
         let (length, is_append) = (data.len() as u32, flags.0 & libc::O_APPEND != 0);
@@ -303,6 +315,7 @@ impl AsyncFilesystem for Dispatcher {
         handle: FileHandle,
         _is_data_only: bool,
     ) -> Result<()> {
+        self.0.require_running()?;
         let open_file = self.0.files.get_item(handle)?;
         let Some(writer) = open_file.get_writer() else { return Ok(()) };
         writer.flush_writes(context.pid()).await?;

@@ -17,7 +17,7 @@ use piecelog_client::{File, FileKey, Version, VersionSelector};
 use rustc_hash::FxHashMap;
 use tokio::task::AbortHandle;
 
-use crate::attribute_lookups::AttributeLookups;
+use crate::attribute_lookups::{AttributeLookups, Update};
 use crate::attributes::VersionStatus;
 use crate::error::Result;
 use crate::handles::OpenFile;
@@ -95,6 +95,14 @@ impl KernelCache {
 
     pub(crate) fn find_size(&self, key: FileKey, number: INodeNo) -> Option<u64> {
         self.find_file(key)?.nodes.lock().get(&number).map(|node| node.status.size)
+    }
+
+    pub(crate) fn list_nodes(&self) -> Vec<Update> {
+        let mut nodes = Vec::new();
+        for (cached, _) in self.files.lock().values() {
+            nodes.extend(cached.nodes.lock().iter().map(|(&number, node)| (number, node.status)));
+        }
+        nodes
     }
 
     /// Records that the kernel extends the node `number` to `end` by itself.

@@ -31,6 +31,7 @@ mod pinned_version;
 mod prefetch;
 mod read_guard;
 mod session;
+mod shutdown;
 mod snapshot_flock;
 mod system_call;
 mod thread_status;

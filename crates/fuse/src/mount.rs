@@ -3,6 +3,7 @@
 use std::io;
 use std::os::fd::AsFd;
 use std::path::Path;
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
@@ -63,6 +64,7 @@ pub(crate) struct Mount {
     pub(crate) notifier: OnceLock<Notifier>,
     /// The `st_dev` of all files.
     pub(crate) device: SetOnce<u64>,
+    pub(crate) is_stopping: AtomicBool,
     pub(crate) nodes: Mutex<NodeTable>,
     pub(crate) files: HandleTable<OpenFile>,
     pub(crate) listings: HandleTable<Listing>,
@@ -82,6 +84,7 @@ impl Mount {
             options,
             notifier: OnceLock::new(),
             device: SetOnce::new(),
+            is_stopping: AtomicBool::new(false),
             nodes: Mutex::new(NodeTable::new()),
             files: HandleTable::new(),
             listings: HandleTable::new(),

@@ -128,10 +128,10 @@ impl NodeTable {
         number
     }
 
-    pub(crate) fn repeat_lookup(&mut self, number: INodeNo) -> Result<&Node> {
-        let (node, lookup_count) = self.nodes.get_mut(&number).ok_or(Errno::EBADF)?;
+    pub(crate) fn repeat_lookup(&mut self, number: INodeNo) -> Result<()> {
+        let (_, lookup_count) = self.nodes.get_mut(&number).ok_or(Errno::EBADF)?;
         *lookup_count += 1;
-        Ok(node)
+        Ok(())
     }
 
     pub(crate) fn forget_lookups(&mut self, number: INodeNo, count: u64) {

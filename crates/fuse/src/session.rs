@@ -47,7 +47,10 @@ pub async fn serve_mount(
     }
     tokio::select! {
         result = requests => result??,
-        () = termination => spawn_blocking(move || unmounter.unmount()).await??,
+        () = termination => {
+            mount.begin_shutdown().await;
+            spawn_blocking(move || unmounter.unmount()).await??;
+        }
         () = mount.held_files.renew_holds() => {}
     }
     mount.commit_batches(None).await.map_err(|number| io::Error::from_raw_os_error(number.code()))
