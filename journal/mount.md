@@ -134,6 +134,11 @@ Writes, pinned reads and large reads did not change beyond the noise. Latest rea
 client, before and after. One `File::read` instead of a scan in chunks gave 715 and 515 MB/s against 638 and 608 in two
 noisy runs, and was slower at 256 MiB, so it was dropped.
 
+In a CPU profile of those reads, the mount spent 22% in the kernel's copy to the caller, 15% receiving, 14% in `memmove`, 11%
+decrypting and 6% on checksums. Fetching 1 MiB chunks that match the kernel's requests, 32 at a time, moves the concatenation into
+the parallel fetch. It gave 768, 760 and 784 MB/s against 735, 675 and 748 (medians of nine alternating rounds, with overlapping
+ranges), which is 62-67% of the native client. Chunks of 2 and 4 MiB gained nothing. None was kept.
+
 A restarted copy was first recognized by its thread ID alone. If the kernel refused the restart before its event, the entry
 remained, and the thread's next copy returned 0 whenever a concurrent `fstat` raised the size between the clamp and the event.
 This was dismissed as theoretical, and a test then hit it within 200 attempts. Each entry now holds the least size since the restart.
