@@ -397,3 +397,7 @@ test now prevents by pausing a node. The old and the new test detect the same pl
 | No test detected a corrupt count that is lost between pages of a listing, or a corrupt copy that verifies as valid | Added a case with ten pieces, and an assertion |
 | `a_dead_member_is_replaced_without_its_help` passed in 15 of 200 runs under load after repair had already made its copies | Unchanged |
 | `start_with_live_pieces` also counts the queries of repair, so a 2 s pause of one node can fail its test | Unchanged: 0 failures in 2,000 runs under load |
+
+A second check found the revised test stricter on three planted bugs, but failing in 3 of 1,500 runs. All fixtures had one cluster ID, so
+another test's node could take a stopped node's port and supply the piece. With 1,000 ports, 27 of 500 runs failed in a shared network
+namespace and none in separate ones. Each fixture now has a random cluster ID.

@@ -19,6 +19,7 @@ use piecelog_runtime::Environment;
 use piecelog_server::NodeContext;
 use piecelog_server::storage::{StorageOptions, StorageService, apply_storage_commands};
 use piecelog_storage::StoreOptions;
+use rand::Rng;
 use tempfile::TempDir;
 use tokio::runtime::Runtime;
 use tokio::sync::oneshot;
@@ -35,6 +36,7 @@ const INTERVAL: Duration = Duration::from_millis(50);
 /// The state of the mock groups. Pieces are named by their sequence.
 #[derive(Default)]
 pub struct MockState {
+    cluster_id: ClusterId,
     map: ClusterMap,
     /// The nodes that receive each new map.
     pub subscribers: BTreeMap<u64, ClusterRouter>,
@@ -101,12 +103,15 @@ impl Fixture {
     pub async fn start(node_count: u64) -> Self {
         let environment = Environment::from_current_runtime();
         let mock = Arc::new(Mutex::new(MockState::default()));
+        // A node of another test can take the port of a stopped node.
+        let cluster_id = ClusterId(environment.create_rng().random());
+        mock.lock().cluster_id = cluster_id;
         let router = create_mock_router(&environment, &mock);
         let mut fixture = Self {
             _mock_server: start_server(&environment, &mock, MOCK_NODE, router).await,
             mock,
             processes: BTreeMap::new(),
-            pool: create_pool(&environment),
+            pool: create_pool(&environment, cluster_id),
             directory: tempfile::tempdir().unwrap(),
         };
         let raft_groups = [GroupId::ROOT, LOG_GROUP].map(|group| (group, vec![MOCK_NODE]));
@@ -126,11 +131,12 @@ impl Fixture {
         let runtime = builder.worker_threads(1).enable_all().build().unwrap();
         let environment =
             runtime.spawn(async { Environment::from_current_runtime() }).await.unwrap();
+        let cluster_id = self.mock.lock().cluster_id;
         let context = NodeContext {
             environment: environment.clone(),
             node_id: NodeId(number),
             data_directories: [self.get_directory(number)].into(),
-            cluster_router: ClusterRouter::new(create_pool(&environment), &[]),
+            cluster_router: ClusterRouter::new(create_pool(&environment, cluster_id), &[]),
         };
         self.mock.lock().subscribers.insert(number, context.cluster_router.clone());
         let service = StorageService::start(&context, create_options()).await.unwrap();
@@ -287,8 +293,8 @@ fn create_mock_router(environment: &Environment, mock: &Arc<Mutex<MockState>>) -
     router
 }
 
-fn create_pool(environment: &Environment) -> ConnectionPool {
-    let (cluster_id, token) = (ClusterId(1), "token".into());
+fn create_pool(environment: &Environment, cluster_id: ClusterId) -> ConnectionPool {
+    let token = "token".into();
     let access = ClusterAccess { cluster_id, seeds: Vec::new(), token, ca_certificate: None };
     ConnectionPool::new(environment.clone(), &access, PoolOptions::default()).unwrap()
 }
@@ -310,7 +316,8 @@ async fn start_server(
         state: NodeState::Active,
     };
     mock.lock().change_map(|map| map.nodes.insert(node_id, info));
-    let identity = ServerIdentity { cluster_id: ClusterId(1), node_id, certificate: None };
+    let identity =
+        ServerIdentity { cluster_id: mock.lock().cluster_id, node_id, certificate: None };
     let authenticator = Arc::new(NodeAuthenticator);
     Server::start(listener, identity, authenticator, router, ServerOptions::default()).unwrap()
 }
