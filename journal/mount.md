@@ -145,15 +145,32 @@ This was dismissed as theoretical, and a test then hit it within 200 attempts. E
 
 ### After the mount's exit
 
-A huge size is harmless once nothing else works, so a terminated mount leaves it on every node that reads the latest version.
+A terminated mount leaves a huge size on every node that reads the latest version. That seemed harmless once nothing else works, but
+the mount still runs for a moment, and an independent audit of the first version (00fd2e6) corrupted files within it.
 
 | Attempt | Result |
 |---|---|
 | Send it with the reserved lookup | The kernel ignored it in 15 of 15 runs with concurrent truncations, and in 1 of 15 with writes |
-| **Send it in the response to a `chown` of the reserved name** | Chosen: 25 of 25 runs pass. That call holds the inode lock, and its attributes always apply. It first sends a `getattr`, which must succeed |
+| Also send it in the response to a `chown`, which holds the inode lock | The size applied. But the lookup raced with `SEEK_END` (3 of 40 starved callers got 2^50 and wrote there), and a refused `io_submit` append extended the file to 2^50 bytes (30 of 30) |
+| Refuse `fsync` too | `close` left the batch to `release`, which the exit did not await: lost in 9 of 20 runs |
+| **Refuse all changes, await those in progress, then send it only in the response to the mount's own `SEEK_END`** | Chosen. The seek holds the inode lock, also on a read-only mount. None of those reproductions fails |
+
+Awaiting the writes also ended two older faults: SIGTERM lost batched writes that had returned (9 of 20 runs), and shortened calls of 3 MiB
+(4 of 20). The exit now takes the operation timeout if a write cannot reach the cluster, and took 8.8 s with 4,000 descriptors on a busy machine.
 
 SIGKILL and crashes remain. Only a second process could act then, with the limits found for the child process above.
 On Linux 7.3, `MAP_POPULATE` of an uncached page spins until its process is killed once the mount has exited, also before this change.
+
+## The truncation after a failed write
+
+When an asynchronous write beyond the cached size fails, `fuse_direct_IO` truncates the file to that size. The mount obeyed, so a refused
+`io_submit` append removed another machine's acknowledged append (10 of 10). The request equals that of `ftruncate`.
+
+| Option | Result |
+|---|---|
+| Refuse a truncation that follows a failed write | Misses a write that fails inside the kernel. Kept for callers that `--allow-split-calls` admits |
+| Refuse it if the caller is in `io_submit` | Misses the callers that cannot be traced, all of whose writes fail |
+| **Accept it only from a caller in `ftruncate` with that length** | Chosen |
 
 ## The position after an append
 

@@ -9,12 +9,11 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use fuser::asynchronous::{AttrResponse, EntryResponse};
+use fuser::asynchronous::EntryResponse;
 use fuser::{Errno, FileAttr, Generation, INodeNo};
 use parking_lot::Mutex;
-use piecelog_proto::limits::MAX_FILE_BYTES;
 use rustc_hash::FxHashMap;
-use rustix::fs::{AtFlags, CWD, StatxFlags, chown, statx};
+use rustix::fs::{AtFlags, CWD, Mode, OFlags, SeekFrom, StatxFlags, open, seek, statx};
 
 use crate::attributes::{VersionStatus, build_attributes};
 use crate::error::Result;
@@ -23,7 +22,9 @@ use crate::mount::Mount;
 
 /// It is not UTF-8, so no file has it.
 const RESERVED_NAME: &[u8] = b"\xff";
-const MAX_ATTEMPT_COUNT: usize = 16;
+const MAX_LOOKUP_COUNT: usize = 16;
+/// The kernel ignores the response to each seek that overlaps with the event of a read.
+const MAX_SEEK_COUNT: usize = 10_000;
 
 pub(crate) type Update = (INodeNo, VersionStatus);
 
@@ -43,15 +44,9 @@ impl AttributeLookups {
         self.run_updates(updates, Self::look_up_until_applied).await
     }
 
-    /// Sends the attributes in response to a `chown` that changes nothing. The kernel never ignores
-    /// those, but first waits for the writes and attribute changes in progress.
-    pub(crate) async fn force_attributes(self: &Arc<Self>, updates: Vec<Update>) -> Result<()> {
-        self.run_updates(updates, |lookups, _| match chown(&lookups.path, None, None) {
-            // The lookup suffices on a read-only mount.
-            Err(rustix::io::Errno::ROFS) => Ok(()),
-            result => result,
-        })
-        .await
+    pub(crate) async fn send_maximum_size(self: &Arc<Self>, numbers: Vec<INodeNo>) -> Result<()> {
+        let updates = numbers.into_iter().map(|number| (number, VersionStatus::FINAL));
+        self.run_updates(updates.collect(), Self::seek_until_applied).await
     }
 
     async fn run_updates(
@@ -65,7 +60,7 @@ impl AttributeLookups {
             let result = updates.into_iter().try_for_each(|update| {
                 lookups.pending_updates.lock().insert(thread_id, update);
                 match apply_update(&lookups, update.1) {
-                    // The node has been closed meanwhile.
+                    // The node has been closed meanwhile, or the mount is stopping.
                     Err(rustix::io::Errno::BADF) => Ok(()),
                     result => result,
                 }
@@ -82,7 +77,7 @@ impl AttributeLookups {
     /// The kernel ignores the response if a write through the node has completed since the request.
     fn look_up_until_applied(&self, status: VersionStatus) -> rustix::io::Result<()> {
         let (flags, mask) = (AtFlags::STATX_DONT_SYNC, StatxFlags::SIZE | StatxFlags::MTIME);
-        for _ in 0..MAX_ATTEMPT_COUNT {
+        for _ in 0..MAX_LOOKUP_COUNT {
             let cached = statx(CWD, &self.path, flags, mask)?;
             let time = Duration::new(cached.stx_mtime.tv_sec as u64, cached.stx_mtime.tv_nsec);
             if time == status.compute_unique_time() && cached.stx_size >= status.size {
@@ -95,6 +90,17 @@ impl AttributeLookups {
         Ok(())
     }
 
+    /// A seek holds the inode lock, so no other seek or truncation is in progress when the size changes.
+    fn seek_until_applied(&self, status: VersionStatus) -> rustix::io::Result<()> {
+        let descriptor = open(&self.path, OFlags::RDONLY, Mode::empty())?;
+        for _ in 0..MAX_SEEK_COUNT {
+            if seek(&descriptor, SeekFrom::End(0))? == status.size {
+                return Ok(());
+            }
+        }
+        Err(rustix::io::Errno::AGAIN)
+    }
+
     pub(crate) fn is_updating(&self, number: INodeNo) -> bool {
         self.pending_updates.lock().values().any(|update| update.0 == number)
     }
@@ -105,33 +111,18 @@ impl AttributeLookups {
 }
 
 impl Mount {
-    pub(crate) fn build_update_entry(&self, update: Update) -> Result<EntryResponse> {
-        self.nodes.lock().repeat_lookup(update.0)?;
-        let attributes = self.build_update_attributes(update)?;
-        Ok(EntryResponse::new(Duration::ZERO, Duration::ZERO, attributes, Generation(0)))
-    }
-
-    /// Returns the response if `thread_id` is updating the node `number`.
-    pub(crate) fn answer_update(
-        &self,
-        thread_id: u32,
-        number: INodeNo,
-    ) -> Option<Result<AttrResponse>> {
-        let update =
-            self.kernel_cache.lookups.find_update(thread_id).filter(|update| update.0 == number)?;
-        let result = self.build_update_attributes(update);
-        Some(result.map(|attributes| AttrResponse::new(Duration::ZERO, attributes)))
-    }
-
-    fn build_update_attributes(&self, (number, status): Update) -> Result<FileAttr> {
-        let node = self.get_node(number)?;
-        let size = match self.kernel_cache.find_size(node.get_file_key()?, number) {
-            Some(_) if self.require_running().is_err() => MAX_FILE_BYTES,
-            // A write through the node may have extended it since the update began.
-            size => size.unwrap_or(status.size),
-        };
+    pub(crate) fn build_update_entry(&self, (number, status): Update) -> Result<EntryResponse> {
+        let node = self.get_node(number).map_err(|_| Errno::EBADF)?;
+        // A write through the node may have extended it since the update began.
+        let size = self.kernel_cache.find_size(node.get_file_key()?, number);
+        if size.is_some() && status != VersionStatus::FINAL {
+            self.shutdown.require_running().map_err(|_| Errno::EBADF)?;
+        }
+        self.nodes.lock().repeat_lookup(number)?;
         // The kernel drops the pages if the time differs.
         let mtime = SystemTime::UNIX_EPOCH + status.compute_unique_time();
-        Ok(FileAttr { ino: number, size, mtime, ..build_attributes(&node, status) })
+        let size = size.unwrap_or(status.size);
+        let attributes = FileAttr { ino: number, size, mtime, ..build_attributes(&node, status) };
+        Ok(EntryResponse::new(Duration::ZERO, Duration::ZERO, attributes, Generation(0)))
     }
 }

@@ -28,7 +28,7 @@ const SPACE_TTL: Duration = Duration::from_secs(30);
 const SNAPSHOT_ATTRIBUTE_TTL: Duration = Duration::from_secs(3600);
 
 /// The attributes of one version of a file.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) struct VersionStatus {
     pub(crate) version: Version,
     pub(crate) size: u64,
@@ -36,6 +36,10 @@ pub(crate) struct VersionStatus {
 }
 
 impl VersionStatus {
+    /// What a terminated mount leaves in the kernel.
+    pub(crate) const FINAL: Self =
+        Self { version: Version(u64::MAX), size: MAX_FILE_BYTES, commit_unix_ms: 0 };
+
     /// Returns the commit time since the epoch, with a fraction of a millisecond that names the version.
     pub(crate) fn compute_unique_time(self) -> Duration {
         Duration::from_millis(self.commit_unix_ms)
@@ -65,13 +69,18 @@ impl Mount {
         is_seek: bool,
     ) -> Result<AttrResponse> {
         let mut node = self.get_node(number)?;
+        let update = self.kernel_cache.lookups.find_update(thread_id);
+        let update_status = update.and_then(|(other, status)| (other == number).then_some(status));
+        if let Some(status) = update_status.filter(|_| is_seek) {
+            return Ok(AttrResponse::new(Duration::ZERO, build_attributes(&node, status)));
+        }
         // The permission checks of helper threads need only the mode, and must not wait for a group.
-        let is_listener = self.read_guard.is_listener(thread_id);
-        if is_listener {
+        let is_opening = update_status.is_some() || self.read_guard.is_listener(thread_id);
+        if is_opening {
             // This makes the kernel discard the attributes after the check.
             self.notifier.wait().inval_inode(number, -1, 0)?;
         }
-        if is_listener || number == INodeNo::ROOT && is_own_thread(thread_id) {
+        if is_opening || number == INodeNo::ROOT && is_own_thread(thread_id) {
             return Ok(AttrResponse::new(
                 Duration::ZERO,
                 build_attributes(&node, Default::default()),
@@ -102,7 +111,7 @@ impl Mount {
             node.entry = self.confirm_path(&node).await?;
             self.nodes.lock().get_node(number)?.entry = node.entry;
         }
-        self.require_running()?;
+        self.shutdown.require_running()?;
         self.nodes.lock().get_node(number)?.reported_status = Some(status);
         let ttl = if is_snapshot { SNAPSHOT_ATTRIBUTE_TTL } else { Duration::ZERO };
         Ok(AttrResponse::new(ttl, build_attributes(&node, status)))
@@ -138,7 +147,7 @@ impl Mount {
             self.commit_batches(Some(key)).await?;
         }
         if let Some(size) = changes.size {
-            self.truncate_file(&node, handle, size).await?;
+            self.truncate_file(thread_id, &node, handle, size).await?;
             self.kernel_cache.record_write(node.get_file_key()?, number, size).await;
         }
         let mode = changes.mode.map(|mode| mode.bits());
@@ -201,6 +210,7 @@ impl Mount {
 
     async fn truncate_file(
         &self,
+        thread_id: u32,
         node: &Node,
         handle: Option<FileHandle>,
         size: u64,
@@ -208,8 +218,14 @@ impl Mount {
         if size > MAX_FILE_BYTES {
             return Err(Errno::EFBIG);
         }
+        let _guard = self.shutdown.admit_change()?;
         let file = match handle {
-            Some(handle) => self.locks.select_write_handle(&*self.files.get_item(handle)?, None),
+            Some(handle) => {
+                let open_file = self.files.get_item(handle)?;
+                let writer = open_file.get_writer().ok_or(Errno::EBADF)?;
+                writer.require_explicit_truncation(thread_id, size).await?;
+                self.locks.select_write_handle(&open_file, None)
+            }
             None => self.client.open_key(node.get_file_key()?).await.map_err(convert_error)?,
         };
         file.truncate(size).await.map(drop).map_err(convert_error)

@@ -15,7 +15,6 @@ use fuser::{
     SetAttr, Whence, WriteFlags,
 };
 use piecelog_client::ByteRange;
-use piecelog_proto::limits::MAX_FILE_BYTES;
 use piecelog_proto::log::locks::LockKind;
 use piecelog_proto::namespace::ExpectedEntry;
 
@@ -24,7 +23,6 @@ use crate::error::Result;
 use crate::helper_threads::is_own_thread;
 use crate::locks::{LockRequest, WHOLE_FILE};
 use crate::mount::Mount;
-use crate::read_guard::EVENT_HANDLE;
 use crate::system_call::MAX_REQUEST_BYTES;
 use crate::writer::WritePart;
 
@@ -36,6 +34,11 @@ const REQUIRED_CAPABILITIES: InitFlags = InitFlags::FUSE_POSIX_LOCKS
     .union(InitFlags::FUSE_MAX_PAGES);
 /// The most readahead and release requests that the kernel has outstanding.
 const MAX_BACKGROUND_REQUEST_COUNT: u16 = 256;
+/// The handle of the descriptors that helper threads open. No open file has it.
+const HELPER_HANDLE: FileHandle = FileHandle(0);
+const HELPER_OPEN_FLAGS: FopenFlags = FopenFlags::FOPEN_DIRECT_IO
+    .union(FopenFlags::FOPEN_KEEP_CACHE)
+    .union(FopenFlags::FOPEN_NOFLUSH);
 
 pub(crate) struct Dispatcher(pub(crate) Arc<Mount>);
 
@@ -74,9 +77,6 @@ impl AsyncFilesystem for Dispatcher {
         number: INodeNo,
         handle: Option<FileHandle>,
     ) -> Result<AttrResponse> {
-        if let Some(response) = self.0.answer_update(context.pid(), number) {
-            return response;
-        }
         // With direct I/O, the kernel names a handle only for `lseek`.
         self.0.get_attributes(context.pid(), number, handle.is_some()).await
     }
@@ -89,9 +89,6 @@ impl AsyncFilesystem for Dispatcher {
         handle: Option<FileHandle>,
         _kill_suid_gid: bool,
     ) -> Result<AttrResponse> {
-        if let Some(response) = self.0.answer_update(context.pid(), number) {
-            return response;
-        }
         self.0.set_attributes(context.pid(), number, changes, handle).await
     }
 
@@ -200,8 +197,10 @@ impl AsyncFilesystem for Dispatcher {
         flags: OpenFlags,
         _kill_suid_gid: bool,
     ) -> Result<OpenResponse> {
-        if let Some(response) = self.0.read_guard.open_for_event(context.pid(), number) {
-            return Ok(response);
+        if self.0.read_guard.record_event_open(context.pid(), number)
+            || self.0.kernel_cache.lookups.find_update(context.pid()).is_some()
+        {
+            return Ok(OpenResponse::new(HELPER_HANDLE, HELPER_OPEN_FLAGS));
         }
         self.0.open_number(context.pid(), number, flags).await
     }
@@ -220,7 +219,7 @@ impl AsyncFilesystem for Dispatcher {
         // The kernel names an owner only in direct I/O.
         let (key, is_direct) = (open_file.file.key(), owner.is_some());
         if !is_direct {
-            self.0.require_running()?;
+            self.0.shutdown.require_running()?;
             self.0.kernel_cache.record_page_read(key, number);
         }
         let data = open_file.read_range(context.pid(), is_direct, offset, size.into()).await?;
@@ -243,10 +242,6 @@ impl AsyncFilesystem for Dispatcher {
         flags: OpenFlags,
         owner: Option<LockOwner>,
     ) -> Result<u32> {
-        // During the shutdown, the kernel gives each append this offset.
-        if offset == MAX_FILE_BYTES {
-            self.0.require_running()?;
-        }
         let open_file = self.0.files.get_item(handle)?;
         let file = self.0.locks.select_write_handle(&open_file, owner);
         let (length, is_append) = (data.len() as u32, flags.0 & libc::O_APPEND != 0);
@@ -256,7 +251,11 @@ impl AsyncFilesystem for Dispatcher {
             data: Bytes::from_owner(data),
             is_append,
         };
-        open_file.get_writer().ok_or(Errno::EBADF)?.write_part(&file, part).await?;
+        open_file
+            .get_writer()
+            .ok_or(Errno::EBADF)?
+            .write_part(&file, part, &self.0.shutdown)
+            .await?;
         let (cache, end) = (&self.0.kernel_cache, offset + u64::from(length));
         cache.record_write(file.key(), number, end).await;
         if !self.0.options.batch_writes {
@@ -315,7 +314,6 @@ impl AsyncFilesystem for Dispatcher {
         handle: FileHandle,
         _is_data_only: bool,
     ) -> Result<()> {
-        self.0.require_running()?;
         let open_file = self.0.files.get_item(handle)?;
         let Some(writer) = open_file.get_writer() else { return Ok(()) };
         writer.flush_writes(context.pid()).await?;
@@ -347,7 +345,7 @@ impl AsyncFilesystem for Dispatcher {
         _: Option<LockOwner>,
         _needs_flush: bool,
     ) -> Result<()> {
-        if handle == EVENT_HANDLE {
+        if handle == HELPER_HANDLE {
             return Ok(());
         }
         let open_file = self.0.files.remove_item(handle)?;

@@ -47,6 +47,10 @@ impl<T> HandleTable<T> {
         self.items.lock().get(&handle).cloned().ok_or(Errno::EBADF)
     }
 
+    pub(crate) fn list_items(&self) -> Vec<Arc<T>> {
+        self.items.lock().values().cloned().collect()
+    }
+
     pub(crate) fn remove_item(&self, handle: FileHandle) -> Result<Arc<T>> {
         self.items.lock().remove(&handle).ok_or(Errno::EBADF)
     }
@@ -159,6 +163,7 @@ impl Mount {
         target: &OpenFile,
         offset: u64,
     ) -> Result<u64> {
+        let _guard = self.shutdown.admit_change()?;
         source.commit_batch().await?;
         target.commit_batch().await?;
         let snapshot = source.file.pin(source.use_selector()).await.map_err(convert_error)?;
@@ -190,7 +195,7 @@ impl Mount {
         if !self.options.batch_writes {
             return Ok(());
         }
-        let mut files: Vec<_> = self.files.items.lock().values().cloned().collect();
+        let mut files = self.files.list_items();
         files.retain(|open_file| key.is_none_or(|key| key == open_file.file.key()));
         join_all(files.iter().map(|file| file.commit_batch())).await.into_iter().collect()
     }

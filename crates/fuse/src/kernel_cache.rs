@@ -17,7 +17,7 @@ use piecelog_client::{File, FileKey, Version, VersionSelector};
 use rustc_hash::FxHashMap;
 use tokio::task::AbortHandle;
 
-use crate::attribute_lookups::{AttributeLookups, Update};
+use crate::attribute_lookups::AttributeLookups;
 use crate::attributes::VersionStatus;
 use crate::error::Result;
 use crate::handles::OpenFile;
@@ -97,12 +97,12 @@ impl KernelCache {
         self.find_file(key)?.nodes.lock().get(&number).map(|node| node.status.size)
     }
 
-    pub(crate) fn list_nodes(&self) -> Vec<Update> {
-        let mut nodes = Vec::new();
+    pub(crate) fn list_nodes(&self) -> Vec<INodeNo> {
+        let mut numbers = Vec::new();
         for (cached, _) in self.files.lock().values() {
-            nodes.extend(cached.nodes.lock().iter().map(|(&number, node)| (number, node.status)));
+            numbers.extend(cached.nodes.lock().keys());
         }
-        nodes
+        numbers
     }
 
     /// Records that the kernel extends the node `number` to `end` by itself.

@@ -3,7 +3,6 @@
 use std::io;
 use std::os::fd::AsFd;
 use std::path::Path;
-use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
@@ -24,6 +23,7 @@ use crate::lookup_retries::RetriedPaths;
 use crate::namespace::Listing;
 use crate::nodes::NodeTable;
 use crate::read_guard::ReadGuard;
+use crate::shutdown::Shutdown;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct MountOptions {
@@ -64,7 +64,7 @@ pub(crate) struct Mount {
     pub(crate) notifier: OnceLock<Notifier>,
     /// The `st_dev` of all files.
     pub(crate) device: SetOnce<u64>,
-    pub(crate) is_stopping: AtomicBool,
+    pub(crate) shutdown: Shutdown,
     pub(crate) nodes: Mutex<NodeTable>,
     pub(crate) files: HandleTable<OpenFile>,
     pub(crate) listings: HandleTable<Listing>,
@@ -84,7 +84,7 @@ impl Mount {
             options,
             notifier: OnceLock::new(),
             device: SetOnce::new(),
-            is_stopping: AtomicBool::new(false),
+            shutdown: Shutdown::default(),
             nodes: Mutex::new(NodeTable::new()),
             files: HandleTable::new(),
             listings: HandleTable::new(),

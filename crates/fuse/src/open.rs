@@ -79,7 +79,7 @@ impl Mount {
         if !open_file.is_snapshot() && flags.acc_mode() != OpenAccMode::O_WRONLY {
             self.kernel_cache.add_open(&open_file, number, handle, status);
         }
-        self.require_running()
+        self.shutdown.require_running()
     }
 
     async fn open_file(

@@ -10,8 +10,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{io, mem, thread};
 
-use fuser::asynchronous::OpenResponse;
-use fuser::{Errno, FileHandle, FopenFlags, INodeNo};
+use fuser::{Errno, INodeNo};
 use futures::future::join_all;
 use nix::sys::fanotify::{
     EventFFlags, Fanotify, FanotifyEvent, FanotifyResponse, InitFlags, MarkFlags, MaskFlags,
@@ -33,8 +32,6 @@ use crate::system_call::{ReadKind, classify_read};
 /// A response wakes all callers that wait on its group, so the nodes are spread over several. By
 /// default, Linux allows 128 groups per user.
 const GROUP_COUNT: usize = 4;
-/// The handle of the descriptors in events. No open file has it.
-pub(crate) const EVENT_HANDLE: FileHandle = FileHandle(0);
 
 #[derive(Default)]
 pub(crate) struct ReadGuard {
@@ -48,12 +45,9 @@ impl ReadGuard {
         self.event_nodes.lock().contains_key(&thread_id)
     }
 
-    /// Returns the response if `thread_id` opens the node `number` by receiving an event.
-    pub(crate) fn open_for_event(&self, thread_id: u32, number: INodeNo) -> Option<OpenResponse> {
-        self.event_nodes.lock().get_mut(&thread_id)?.push(number);
-        let flags =
-            FopenFlags::FOPEN_DIRECT_IO | FopenFlags::FOPEN_KEEP_CACHE | FopenFlags::FOPEN_NOFLUSH;
-        Some(OpenResponse::new(EVENT_HANDLE, flags))
+    /// Returns whether `thread_id` opens the node `number` by receiving an event.
+    pub(crate) fn record_event_open(&self, thread_id: u32, number: INodeNo) -> bool {
+        self.event_nodes.lock().get_mut(&thread_id).map(|nodes| nodes.push(number)).is_some()
     }
 }
 

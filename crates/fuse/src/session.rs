@@ -48,7 +48,7 @@ pub async fn serve_mount(
     tokio::select! {
         result = requests => result??,
         () = termination => {
-            mount.begin_shutdown().await;
+            mount.prepare_unmount().await;
             spawn_blocking(move || unmounter.unmount()).await??;
         }
         () = mount.held_files.renew_holds() => {}

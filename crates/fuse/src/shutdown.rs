@@ -1,25 +1,57 @@
-//! Makes descriptors that read the latest version fail once the mount has exited.
+//! Ends the writes of a terminated mount, and makes its open descriptors fail.
 //!
 //! Without `read_guard`, the kernel answers copies from its cached size and pages. The mount therefore
-//! leaves each such node with no pages and the maximum size, so that every read needs a request.
+//! leaves each node that reads the latest version with no pages and the maximum size, so that every
+//! read needs a request. It first refuses all changes, because the kernel derives some from that size.
 
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
 
 use fuser::Errno;
+use tokio::sync::{RwLock, RwLockReadGuard};
 
 use crate::error::Result;
 use crate::mount::Mount;
 
-impl Mount {
-    /// Must precede the unmount, because it uses the mount's path.
-    pub(crate) async fn begin_shutdown(&self) {
-        self.is_stopping.store(true, Ordering::SeqCst);
-        // A failure is logged, and must not prevent the unmount.
-        let _ = self.kernel_cache.lookups.force_attributes(self.kernel_cache.list_nodes()).await;
-    }
+/// Bounds the wait for the later parts of a stored write, which never come if its caller was killed.
+const REMAINING_PARTS_TIMEOUT: Duration = Duration::from_secs(10);
+const POLL_INTERVAL: Duration = Duration::from_millis(5);
 
+#[derive(Default)]
+pub(crate) struct Shutdown {
+    has_begun: AtomicBool,
+    /// Each request that changes the content of a file holds a read guard.
+    change_lock: RwLock<()>,
+}
+
+impl Shutdown {
     /// Must precede each response that gives the kernel a size or pages of the latest version.
     pub(crate) fn require_running(&self) -> Result<()> {
-        if self.is_stopping.load(Ordering::SeqCst) { Err(Errno::ENOTCONN) } else { Ok(()) }
+        if self.has_begun.load(Ordering::SeqCst) { Err(Errno::ENOTCONN) } else { Ok(()) }
+    }
+
+    /// Fails during the shutdown, and otherwise delays it until the result is dropped.
+    pub(crate) fn admit_change(&self) -> Result<RwLockReadGuard<'_, ()>> {
+        let guard = self.change_lock.try_read().map_err(|_| Errno::ENOTCONN)?;
+        self.require_running().map(|()| guard)
+    }
+}
+
+impl Mount {
+    /// Must precede the unmount, because it uses the mount's path.
+    pub(crate) async fn prepare_unmount(&self) {
+        self.shutdown.has_begun.store(true, Ordering::SeqCst);
+        drop(self.shutdown.change_lock.write().await);
+        let deadline = Instant::now() + REMAINING_PARTS_TIMEOUT;
+        while self.has_remaining_parts() && Instant::now() < deadline {
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+        // A failure is logged, and must not prevent the unmount.
+        let _ = self.kernel_cache.lookups.send_maximum_size(self.kernel_cache.list_nodes()).await;
+    }
+
+    fn has_remaining_parts(&self) -> bool {
+        let files = self.files.list_items();
+        files.iter().filter_map(|file| file.get_writer()).any(|writer| writer.has_remaining_parts())
     }
 }

@@ -127,6 +127,15 @@ pub(crate) async fn find_lock_distance_from_end(thread_id: u32) -> io::Result<Op
     Ok(is_from_end.then(|| start.saturating_add(length.min(0))))
 }
 
+/// Returns true if `thread_id` is in an `ftruncate` to `size`, and false if it submits asynchronous I/O.
+pub(crate) async fn is_truncating(thread_id: u32, size: u64) -> io::Result<bool> {
+    match read_arguments(thread_id).await? {
+        (libc::SYS_ftruncate, [_, length, ..]) => Ok(length == size),
+        (libc::SYS_io_submit | libc::SYS_io_uring_enter, _) => Ok(false),
+        (number, _) => Err(describe_unexpected_call(number)),
+    }
+}
+
 /// Returns whether `thread_id` is known to be in `sendfile`, `splice` or `copy_file_range`.
 pub(crate) async fn is_splicing(thread_id: u32) -> bool {
     read_arguments(thread_id).await.is_ok_and(|(number, _)| SPLICE_CALLS.contains(&number))

@@ -7,6 +7,8 @@
 use std::collections::VecDeque;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use fuser::Errno;
@@ -24,7 +26,8 @@ use crate::caller_stop::CallerStop;
 use crate::error::{Result, convert_error};
 use crate::mount::MountOptions;
 use crate::prefetch::concatenate_chunks;
-use crate::system_call::{MAX_REQUEST_BYTES, SystemCall, inspect_call};
+use crate::shutdown::Shutdown;
+use crate::system_call::{MAX_REQUEST_BYTES, SystemCall, inspect_call, is_truncating};
 use crate::thread_status::find_file_size_limit;
 
 /// The number of chunks of one call that are copied from the caller's memory at a time.
@@ -44,6 +47,7 @@ pub(crate) struct Writer {
     options: MountOptions,
     /// For each thread, the offsets of a stored call whose parts are still to come.
     stored_writes: Mutex<FxHashMap<u32, ByteRange>>,
+    has_failed_write: AtomicBool,
     reads: Mutex<FxHashMap<u32, ReadCall>>,
     batch: Option<tokio::sync::Mutex<Batch>>,
     pub(crate) append_position: Arc<AppendPosition>,
@@ -87,24 +91,59 @@ impl Writer {
         Self {
             options,
             stored_writes: Mutex::default(),
+            has_failed_write: AtomicBool::new(false),
             reads: Mutex::default(),
             batch: options.batch_writes.then(Default::default),
             append_position: Arc::new(AppendPosition::new(device)),
         }
     }
 
-    pub(crate) async fn write_part(&self, file: &File, part: WritePart) -> Result<()> {
+    pub(crate) async fn write_part(
+        &self,
+        file: &File,
+        part: WritePart,
+        shutdown: &Shutdown,
+    ) -> Result<()> {
         let (thread_id, start) = (part.thread_id, part.offset);
         let end = start + part.data.len() as u64;
-        let stored = self.stored_writes.lock().remove(&thread_id);
-        let stored = match stored.filter(|stored| stored.start == start && end <= stored.end) {
-            Some(stored) => stored,
-            None => self.store_call(file, part).await?,
+        let stored = self.stored_writes.lock().get(&thread_id).copied();
+        let (_guard, stored) = match stored
+            .filter(|stored| stored.start == start && end <= stored.end)
+        {
+            Some(stored) => (None, stored),
+            None => {
+                self.stored_writes.lock().remove(&thread_id);
+                let guard = shutdown.admit_change()?;
+                let result = self.store_call(file, part).await;
+                (Some(guard), result.inspect_err(|_| self.has_failed_write.store(true, Relaxed))?)
+            }
         };
         if end < stored.end {
             self.stored_writes.lock().insert(thread_id, ByteRange::new(end, stored.end));
+        } else {
+            self.stored_writes.lock().remove(&thread_id);
         }
         Ok(())
+    }
+
+    pub(crate) fn has_remaining_parts(&self) -> bool {
+        !self.stored_writes.lock().is_empty()
+    }
+
+    /// Fails unless `thread_id` has asked for `size`. After a failed asynchronous write, the kernel
+    /// truncates the file to its cached size, which would remove the bytes of other writers.
+    pub(crate) async fn require_explicit_truncation(
+        &self,
+        thread_id: u32,
+        size: u64,
+    ) -> Result<()> {
+        match is_truncating(thread_id, size).await {
+            Ok(true) => Ok(()),
+            Err(error) if !self.has_failed_write.load(Relaxed) => {
+                self.options.accept_unknown_call(thread_id, &error)
+            }
+            Ok(false) | Err(_) => Err(Errno::EPERM),
+        }
     }
 
     pub(crate) async fn read_part(

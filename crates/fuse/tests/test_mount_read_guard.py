@@ -6,7 +6,6 @@ import mmap
 import os
 import platform
 import signal
-import struct
 import subprocess
 import sys
 import threading
@@ -16,13 +15,19 @@ from contextlib import ExitStack
 
 import pytest
 from cluster_fixtures import wait_until
-from mount_calls import MIB, allow_refusal, copy_range, read_with_sendfile
+from mount_calls import (
+    IOCB_CMD_PREAD,
+    MIB,
+    allow_refusal,
+    copy_range,
+    read_with_sendfile,
+    submit_call,
+)
 
 pytestmark = pytest.mark.skipif(
     os.geteuid() != 0 or platform.machine() != "x86_64",
     reason="fanotify needs root, and the mount restarts calls only on x86-64",
 )
-SYS_IO_SETUP, SYS_IO_DESTROY, SYS_IO_GETEVENTS, SYS_IO_SUBMIT = range(206, 210)
 
 
 @pytest.fixture(params=[("", "r+b"), ("", "a+b"), ("@", "rb")], ids=["update", "append", "latest"])
@@ -75,17 +80,11 @@ def test_sendfile_returns_no_mapped_page_that_another_machine_has_overwritten(so
 
 
 def test_asynchronous_direct_read_does_not_end_at_the_old_size(source, file):
-    call_kernel, context = ctypes.CDLL(None).syscall, ctypes.c_ulong()
-    buffer, event = ctypes.create_string_buffer(3), (ctypes.c_long * 4)()
+    buffer = ctypes.create_string_buffer(3)
     fcntl.fcntl(source, fcntl.F_SETFL, os.O_DIRECT)
-    assert call_kernel(SYS_IO_SETUP, 1, ctypes.byref(context)) == 0
     for data in (b"one", b"two", b"new"):
-        offset = file.append(data).offset
-        block = struct.pack("20xIQQq16x", source, ctypes.addressof(buffer), 3, offset)
-        assert call_kernel(SYS_IO_SUBMIT, context, 1, (ctypes.c_char_p * 1)(block)) == 1
-        assert call_kernel(SYS_IO_GETEVENTS, context, 1, 1, event, None) == 1
-        assert (event[2], buffer.raw) == (3, data)
-    assert call_kernel(SYS_IO_DESTROY, context) == 0
+        assert submit_call(IOCB_CMD_PREAD, source, buffer, file.append(data).offset) == 3
+        assert buffer.raw == data
 
 
 def test_copy_waits_for_a_paused_mount(start_mount, file):

@@ -1,4 +1,4 @@
-"""Descriptors that outlive a terminated mount return no earlier version from the cache of Linux."""
+"""A terminated mount completes its writes, and leaves no earlier version in the cache of Linux."""
 
 import mmap
 import os
@@ -58,6 +58,7 @@ CALLS = {
     "stat": os.fstat,
     "seek": lambda descriptor: os.lseek(descriptor, 0, os.SEEK_END),
     "write": lambda descriptor: os.pwrite(descriptor, b"old", 0),
+    "read": lambda descriptor: os.pread(descriptor, 3, 0),
     "readahead": reload_pages,
     "truncate": lambda descriptor: os.ftruncate(descriptor, 3),
     "chmod": lambda descriptor: os.fchmod(descriptor, 0o644),
@@ -87,3 +88,38 @@ def test_calls_during_the_termination_do_not_restore_the_cache(start_mount, file
                     os.sendfile(target.fileno(), descriptor, offset, MIB)
             with pytest.raises(OSError):
                 os.close(descriptor)
+
+
+@pytest.mark.parametrize("options", [[], ["--batch-writes"]])
+def test_termination_shortens_and_loses_no_append(start_mount, file, options):
+    def append_until_failure(path):
+        with pytest.raises(OSError), open(path, "ab", buffering=0) as stream:
+            while True:
+                byte_counts.append(stream.write(data))
+
+    data, byte_counts = bytes(8 * MIB), []
+    for _ in range(5):
+        mount, min_count = start_mount(*options), len(byte_counts) + 4
+        with ThreadPoolExecutor(4) as executor, ExitStack() as stack:
+            stack.callback(mount.stop)
+            results = executor.map(append_until_failure, [f"{mount.path}{file.path}"] * 4)
+            wait_until(lambda min_count=min_count: len(byte_counts) >= min_count)
+        list(results)
+        assert set(byte_counts) == {len(data)}
+        assert file.stat().size >= sum(byte_counts)
+    file.truncate(0)
+
+
+def test_close_during_the_termination_commits_the_batch(start_mount, file):
+    for round_index in range(5):
+        mount = start_mount("--batch-writes")
+        path = f"{mount.path}{file.path}"
+        descriptors = [os.open(path, os.O_RDWR | os.O_APPEND) for _ in range(50)]
+        for descriptor in descriptors:
+            os.write(descriptor, b"x")
+        mount.process.terminate()
+        for descriptor in descriptors:
+            with suppress(OSError):
+                os.close(descriptor)
+        mount.stop()
+        assert file.stat().size == 50 * (round_index + 1)

@@ -15,10 +15,10 @@ from pathlib import Path
 import numpy as np
 import pytest
 from cluster_fixtures import wait_until
+from mount_calls import WITHOUT_PTRACE
 
 MIB = 1 << 20
 RWF_NOAPPEND = 0x20
-WITHOUT_PTRACE = ["setpriv", "--bounding-set=-sys_ptrace"]
 
 
 @pytest.mark.parametrize("size", [1, 720, MIB - 4096, MIB - 1, MIB, MIB + 1, 40 * MIB + 3])
@@ -170,7 +170,7 @@ def test_call_of_unknown_length_is_refused_by_default(start_mount, file):
     file.write(0, b"data")
     path = start_mount(launcher=WITHOUT_PTRACE).path / file.path[1:]
     with path.open("r+b", buffering=0) as stream:
-        for operation in (lambda: stream.write(b"x"), stream.read):
+        for operation in (lambda: stream.write(b"x"), stream.read, stream.truncate):
             with pytest.raises(PermissionError):
                 operation()
     assert path.read_bytes() == b"data"
@@ -178,6 +178,9 @@ def test_call_of_unknown_length_is_refused_by_default(start_mount, file):
     path = start_mount("--allow-split-calls", launcher=WITHOUT_PTRACE).path / file.path[1:]
     path.write_bytes(bytes(3 * MIB))
     assert file.read().data == bytes(3 * MIB)
+    with path.open("r+b") as stream:
+        stream.truncate(1)
+    assert file.stat().size == 1
 
 
 def test_batched_writes_commit_at_fsync_unlock_and_close(start_mount, file):
