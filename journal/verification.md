@@ -393,7 +393,7 @@ test now prevents by pausing a node. The old and the new test detect the same pl
 
 | Finding | Action |
 |---|---|
-| A repair response that is delayed by 400 ms restores the copy | The test restarts both nodes first |
+| A repair response that is delayed by 400 ms restores the copy | See below |
 | No test detected a corrupt count that is lost between pages of a listing, or a corrupt copy that verifies as valid | Added a case with ten pieces, and an assertion |
 | `a_dead_member_is_replaced_without_its_help` passed in 15 of 200 runs under load after repair had already made its copies | Unchanged |
 | `start_with_live_pieces` also counts the queries of repair, so a 2 s pause of one node can fail its test | Unchanged: 0 failures in 2,000 runs under load |
@@ -401,3 +401,7 @@ test now prevents by pausing a node. The old and the new test detect the same pl
 A second check found the revised test stricter on three planted bugs, but failing in 3 of 1,500 runs. All fixtures had one cluster ID, so
 another test's node could take a stopped node's port and supply the piece. With 1,000 ports, 27 of 500 runs failed in a shared network
 namespace and none in separate ones. Each fixture now has a random cluster ID.
+
+That was not the whole cause: 14 of 3,000 runs still failed. The revised test had restarted two nodes to end any delayed repair. The
+duplicate record then made the cleaner move a copy that it had read before the corruption (a node had written 12 KiB without a put). The
+test now lets repair finish before the other two uploads, so that no duplicate arises. Both cases passed 6,000 runs, 40 at a time.

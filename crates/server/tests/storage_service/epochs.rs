@@ -87,13 +87,10 @@ async fn a_corrupt_copy_on_an_earlier_page_does_not_count_as_absent() {
 
 async fn assert_waits_for_the_valid_copy(piece_count: u64) {
     let mut fixture = Fixture::start(4).await;
-    fixture.upload_pieces(0..piece_count, &[1, 2, 3]).await;
-    // A restart ends any repair that began before an upload, and could replace the corrupt copy.
-    for number in [2, 3] {
-        fixture.stop_node(number);
-        fixture.start_node(number).await;
-    }
-    fixture.wait_for_completion().await;
+    // A repair that overlapped with an upload could still be in progress, and replace the corrupt copy.
+    fixture.upload_pieces(0..piece_count, &[1]).await;
+    fixture.wait_for_pieces(&[2, 3], 0..piece_count).await;
+    fixture.upload_pieces(0..piece_count, &[2, 3]).await;
     fixture.stop_node(1);
     // Node 2 could otherwise repair its copy from node 3 between the two calls.
     let pause_guard = fixture.pause_node(2).await;
