@@ -170,7 +170,17 @@ When an asynchronous write beyond the cached size fails, `fuse_direct_IO` trunca
 |---|---|
 | Refuse a truncation that follows a failed write | Misses a write that fails inside the kernel. Kept for callers that `--allow-split-calls` admits |
 | Refuse it if the caller is in `io_submit` | Misses the callers that cannot be traced, all of whose writes fail |
-| **Accept it only from a caller in `ftruncate` with that length** | Chosen |
+| Accept it only from a caller in `ftruncate` with that length | An io_uring write that failed during `ftruncate` of another file emptied this one (5 of 5) |
+| **Also require that the call's descriptor names the file** | Chosen |
+
+## Requests from another call
+
+A linked io_uring request runs in its thread at the end of any system call, so `/proc/TID/syscall` shows that call. During a `read` of
+64 KiB from a pipe, a write of 4 KiB of zeros stored 64 KiB (8 of 15). The mount now compares the direction and, if the call is longer
+than the request, the file and the offset. A call of one request skips the latter, because its descriptor may have been closed meanwhile.
+A coincidence in these values is still accepted. `/proc/TID/stack` would be exact, but needs root and an optional kernel feature.
+
+The same audit found that `io_submit` ignored `RWF_APPEND`, and that the kernel cleared a setuid bit by storing its cached mode.
 
 ## The position after an append
 

@@ -13,12 +13,12 @@ use fuser::asynchronous::EntryResponse;
 use fuser::{Errno, FileAttr, Generation, INodeNo};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use rustix::fs::{AtFlags, CWD, Mode, OFlags, SeekFrom, StatxFlags, open, seek, statx};
+use rustix::fs::{CWD, Mode, OFlags, SeekFrom, open, seek};
 
 use crate::attributes::{VersionStatus, build_attributes};
 use crate::error::Result;
 use crate::helper_threads::start_helper_thread;
-use crate::mount::Mount;
+use crate::mount::{Mount, read_cached_status};
 
 /// It is not UTF-8, so no file has it.
 const RESERVED_NAME: &[u8] = b"\xff";
@@ -76,9 +76,8 @@ impl AttributeLookups {
 
     /// The kernel ignores the response if a write through the node has completed since the request.
     fn look_up_until_applied(&self, status: VersionStatus) -> rustix::io::Result<()> {
-        let (flags, mask) = (AtFlags::STATX_DONT_SYNC, StatxFlags::SIZE | StatxFlags::MTIME);
         for _ in 0..MAX_LOOKUP_COUNT {
-            let cached = statx(CWD, &self.path, flags, mask)?;
+            let cached = read_cached_status(CWD, &self.path)?;
             let time = Duration::new(cached.stx_mtime.tv_sec as u64, cached.stx_mtime.tv_nsec);
             if time == status.compute_unique_time() && cached.stx_size >= status.size {
                 return Ok(());
@@ -112,10 +111,13 @@ impl AttributeLookups {
 
 impl Mount {
     pub(crate) fn build_update_entry(&self, (number, status): Update) -> Result<EntryResponse> {
-        let node = self.get_node(number).map_err(|_| Errno::EBADF)?;
+        let mut node = self.get_node(number).map_err(|_| Errno::EBADF)?;
         // A write through the node may have extended it since the update began.
         let size = self.kernel_cache.find_size(node.get_file_key()?, number);
-        if size.is_some() && status != VersionStatus::FINAL {
+        if status == VersionStatus::FINAL {
+            // The helper thread opens the node.
+            node.entry.mode |= libc::S_IRUSR as u16;
+        } else if size.is_some() {
             self.shutdown.require_running().map_err(|_| Errno::EBADF)?;
         }
         self.nodes.lock().repeat_lookup(number)?;

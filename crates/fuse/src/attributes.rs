@@ -14,6 +14,7 @@ use piecelog_proto::path::StorePath;
 use rustc_hash::FxBuildHasher;
 use rustix::process::{getgid, getuid};
 
+use crate::caller::Caller;
 use crate::error::{Result, convert_error};
 use crate::helper_threads::is_own_thread;
 use crate::mount::Mount;
@@ -86,6 +87,8 @@ impl Mount {
                 build_attributes(&node, Default::default()),
             ));
         }
+        // Seeks that queue on the inode lock would otherwise delay the shutdown one after another.
+        self.shutdown.require_running()?;
         let open_file = node.open_file.upgrade();
         let is_snapshot = open_file.as_ref().is_some_and(|file| file.is_snapshot());
         let status = match open_file {
@@ -147,7 +150,8 @@ impl Mount {
             self.commit_batches(Some(key)).await?;
         }
         if let Some(size) = changes.size {
-            self.truncate_file(thread_id, &node, handle, size).await?;
+            self.truncate_file(self.identify_caller(thread_id, number), &node, handle, size)
+                .await?;
             self.kernel_cache.record_write(node.get_file_key()?, number, size).await;
         }
         let mode = changes.mode.map(|mode| mode.bits());
@@ -210,7 +214,7 @@ impl Mount {
 
     async fn truncate_file(
         &self,
-        thread_id: u32,
+        caller: Caller,
         node: &Node,
         handle: Option<FileHandle>,
         size: u64,
@@ -218,12 +222,12 @@ impl Mount {
         if size > MAX_FILE_BYTES {
             return Err(Errno::EFBIG);
         }
-        let _guard = self.shutdown.admit_change()?;
+        let _guard = self.shutdown.admit_request()?;
         let file = match handle {
             Some(handle) => {
                 let open_file = self.files.get_item(handle)?;
                 let writer = open_file.get_writer().ok_or(Errno::EBADF)?;
-                writer.require_explicit_truncation(thread_id, size).await?;
+                writer.require_explicit_truncation(caller, size).await?;
                 self.locks.select_write_handle(&open_file, None)
             }
             None => self.client.open_key(node.get_file_key()?).await.map_err(convert_error)?,

@@ -31,6 +31,8 @@ const REQUIRED_CAPABILITIES: InitFlags = InitFlags::FUSE_POSIX_LOCKS
     .union(InitFlags::FUSE_ATOMIC_O_TRUNC)
     .union(InitFlags::FUSE_AUTO_INVAL_DATA)
     .union(InitFlags::FUSE_PARALLEL_DIROPS)
+    // The kernel would otherwise clear a setuid bit by storing its cached mode.
+    .union(InitFlags::FUSE_HANDLE_KILLPRIV)
     .union(InitFlags::FUSE_MAX_PAGES);
 /// The most readahead and release requests that the kernel has outstanding.
 const MAX_BACKGROUND_REQUEST_COUNT: u16 = 256;
@@ -216,13 +218,15 @@ impl AsyncFilesystem for Dispatcher {
         owner: Option<LockOwner>,
     ) -> Result<ReadResponse> {
         let open_file = self.0.files.get_item(handle)?;
+        let _token = open_file.get_writer().map(|_| self.0.shutdown.register_call());
         // The kernel names an owner only in direct I/O.
         let (key, is_direct) = (open_file.file.key(), owner.is_some());
         if !is_direct {
-            self.0.shutdown.require_running()?;
             self.0.kernel_cache.record_page_read(key, number);
         }
-        let data = open_file.read_range(context.pid(), is_direct, offset, size.into()).await?;
+        let caller = self.0.identify_caller(context.pid(), number);
+        let data =
+            open_file.read_range(caller, is_direct, offset, size.into(), &self.0.shutdown).await?;
         // In any other read, an update would wait for the pages that the read has locked.
         if is_direct && !open_file.is_snapshot() {
             let end = if data.is_empty() { 0 } else { offset + data.len() as u64 };
@@ -242,11 +246,12 @@ impl AsyncFilesystem for Dispatcher {
         flags: OpenFlags,
         owner: Option<LockOwner>,
     ) -> Result<u32> {
+        let _token = self.0.shutdown.register_call();
         let open_file = self.0.files.get_item(handle)?;
         let file = self.0.locks.select_write_handle(&open_file, owner);
         let (length, is_append) = (data.len() as u32, flags.0 & libc::O_APPEND != 0);
         let part = WritePart {
-            thread_id: context.pid(),
+            caller: self.0.identify_caller(context.pid(), number),
             offset,
             data: Bytes::from_owner(data),
             is_append,
@@ -334,7 +339,7 @@ impl AsyncFilesystem for Dispatcher {
         let result = self.fsync(context, number, handle, false).await;
         let key = self.0.files.get_item(handle)?.file.key();
         self.0.release_locks(key, |request| request.owner == owner).await;
-        result
+        result.and(self.0.shutdown.require_running())
     }
 
     async fn release(

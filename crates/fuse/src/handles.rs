@@ -15,11 +15,13 @@ use rustc_hash::FxHashMap;
 
 use crate::attributes::VersionStatus;
 use crate::batch::PendingVersion;
+use crate::caller::Caller;
 use crate::error::{Result, convert_error};
 use crate::holds::Hold;
 use crate::mount::Mount;
 use crate::parallel_readahead::ParallelReadahead;
 use crate::pinned_version::PinnedVersion;
+use crate::shutdown::Shutdown;
 use crate::system_call::{is_copy_shortened, is_splicing};
 use crate::writer::Writer;
 
@@ -45,10 +47,6 @@ impl<T> HandleTable<T> {
 
     pub(crate) fn get_item(&self, handle: FileHandle) -> Result<Arc<T>> {
         self.items.lock().get(&handle).cloned().ok_or(Errno::EBADF)
-    }
-
-    pub(crate) fn list_items(&self) -> Vec<Arc<T>> {
-        self.items.lock().values().cloned().collect()
     }
 
     pub(crate) fn remove_item(&self, handle: FileHandle) -> Result<Arc<T>> {
@@ -105,10 +103,11 @@ impl OpenFile {
     /// Unless the read `is_direct`, it fills the page cache.
     pub(crate) async fn read_range(
         &self,
-        thread_id: u32,
+        caller: Caller,
         is_direct: bool,
         offset: u64,
         length: u64,
+        shutdown: &Shutdown,
     ) -> Result<Bytes> {
         match &self.access {
             Access::Snapshot(version) if is_direct => {
@@ -118,19 +117,20 @@ impl OpenFile {
                 let range = ByteRange::new(offset, offset + length);
                 self.readahead
                     .serve_request(
-                        thread_id,
+                        caller.thread_id,
                         range,
                         version.use_version().read_range(offset, length),
                     )
                     .await
             }
             Access::Latest(writer) if is_direct => {
-                writer.read_part(&self.file, thread_id, offset, length).await
+                writer.read_part(&self.file, caller, offset, length, shutdown).await
             }
             // In some kernels, splicing ignores `FOPEN_DIRECT_IO`, and would return these pages
             // again after they are overwritten. `EINVAL` makes callers fall back to `read`.
-            Access::Latest(_) if is_splicing(thread_id).await => Err(Errno::EINVAL),
+            Access::Latest(_) if is_splicing(caller.thread_id).await => Err(Errno::EINVAL),
             Access::Latest(_) => {
+                shutdown.require_running()?;
                 Ok(self.file.read(offset, length).await.map_err(convert_error)?.data)
             }
         }
@@ -163,7 +163,7 @@ impl Mount {
         target: &OpenFile,
         offset: u64,
     ) -> Result<u64> {
-        let _guard = self.shutdown.admit_change()?;
+        let _guard = self.shutdown.admit_request()?;
         source.commit_batch().await?;
         target.commit_batch().await?;
         let snapshot = source.file.pin(source.use_selector()).await.map_err(convert_error)?;
@@ -195,7 +195,7 @@ impl Mount {
         if !self.options.batch_writes {
             return Ok(());
         }
-        let mut files = self.files.list_items();
+        let mut files: Vec<_> = self.files.items.lock().values().cloned().collect();
         files.retain(|open_file| key.is_none_or(|key| key == open_file.file.key()));
         join_all(files.iter().map(|file| file.commit_batch())).await.into_iter().collect()
     }

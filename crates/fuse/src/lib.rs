@@ -12,6 +12,7 @@ mod append_position;
 mod attribute_lookups;
 mod attributes;
 mod batch;
+mod caller;
 mod caller_memory;
 mod caller_stop;
 mod dispatch;

@@ -10,7 +10,7 @@ use fuser::{Errno, Notifier};
 use parking_lot::Mutex;
 use piecelog_admin::SpaceStatus;
 use piecelog_client::Client;
-use rustix::fs::{AtFlags, StatxFlags, makedev, statx};
+use rustix::fs::{AtFlags, Statx, StatxFlags, makedev, statx};
 use tokio::sync::SetOnce;
 
 use crate::attribute_lookups::AttributeLookups;
@@ -97,9 +97,12 @@ impl Mount {
     }
 }
 
-/// Returns the `st_dev` of `path`, or of `base` if that is empty, without a request.
+/// Returns the kernel's attributes of `path`, or of `base` if that is empty, without a `getattr`.
+pub(crate) fn read_cached_status(base: impl AsFd, path: &Path) -> rustix::io::Result<Statx> {
+    statx(base, path, AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::BASIC_STATS)
+}
+
 pub(crate) fn find_device(base: impl AsFd, path: &Path) -> io::Result<u64> {
-    let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
-    let status = statx(base, path, flags, StatxFlags::empty())?;
+    let status = read_cached_status(base, path)?;
     Ok(makedev(status.stx_dev_major, status.stx_dev_minor))
 }

@@ -18,14 +18,14 @@ use nix::sys::fanotify::{
 };
 use parking_lot::Mutex;
 use rustc_hash::{FxBuildHasher, FxHashMap};
-use rustix::fs::{AtFlags, CWD, SeekFrom, StatxFlags, seek, statx};
+use rustix::fs::{CWD, SeekFrom, seek};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::SetOnce;
 
 use crate::caller_stop::restart_call;
 use crate::error::Result;
 use crate::helper_threads::start_helper_thread;
-use crate::mount::Mount;
+use crate::mount::{Mount, read_cached_status};
 use crate::nodes::Node;
 use crate::system_call::{ReadKind, classify_read};
 
@@ -117,10 +117,12 @@ impl Listener {
                 tracing::warn!(%error, "refusing a read whose event cannot be received");
                 Vec::new()
             });
+            let events: Vec<_> = events.into_iter().zip(take_nodes()).collect();
             // A response would wake the other callers, whose arguments are then unreadable.
-            let kinds = join_all(events.iter().map(|event| classify_read(event.pid() as u32)));
-            let events = events.into_iter().zip(take_nodes());
-            for ((event, number), kind) in events.zip(runtime.block_on(kinds)) {
+            let kinds = runtime.block_on(join_all(events.iter().map(|(event, number)| {
+                classify_read(self.mount.identify_caller(event.pid() as u32, *number))
+            })));
+            for ((event, number), kind) in events.into_iter().zip(kinds) {
                 PendingRead { listener: self.clone(), event, number }.check_call(kind);
             }
         }
@@ -155,8 +157,7 @@ impl PendingRead {
     }
 
     fn allow_after_update(&self, thread_id: u32, kind: ReadKind) -> io::Result<()> {
-        let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
-        let cached_size = statx(self.get_file(), "", flags, StatxFlags::SIZE)?.stx_size;
+        let cached_size = read_cached_status(self.get_file(), Path::new(""))?.stx_size;
         let min_size = self.update_node(|node| node.min_sizes.insert(thread_id, u64::MAX));
         // The mount updates the size and the pages before it answers a seek.
         let size = seek(self.get_file(), SeekFrom::End(0));

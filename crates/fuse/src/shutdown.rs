@@ -1,9 +1,10 @@
-//! Ends the writes of a terminated mount, and makes its open descriptors fail.
+//! Completes the calls of a terminated mount, and makes its open descriptors fail.
 //!
 //! Without `read_guard`, the kernel answers copies from its cached size and pages. The mount therefore
 //! leaves each node that reads the latest version with no pages and the maximum size, so that every
 //! read needs a request. It first refuses all changes, because the kernel derives some from that size.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
@@ -13,15 +14,19 @@ use tokio::sync::{RwLock, RwLockReadGuard};
 use crate::error::Result;
 use crate::mount::Mount;
 
-/// Bounds the wait for the later parts of a stored write, which never come if its caller was killed.
+/// Bounds the wait for the later parts of a call, which never come if its caller was killed.
 const REMAINING_PARTS_TIMEOUT: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
+
+/// Held from the first request of a call until its last response.
+pub(crate) type CallToken = Arc<()>;
 
 #[derive(Default)]
 pub(crate) struct Shutdown {
     has_begun: AtomicBool,
-    /// Each request that changes the content of a file holds a read guard.
-    change_lock: RwLock<()>,
+    /// Each request that changes a file or fetches its latest version holds a read guard.
+    request_lock: RwLock<()>,
+    call_token: CallToken,
 }
 
 impl Shutdown {
@@ -31,9 +36,13 @@ impl Shutdown {
     }
 
     /// Fails during the shutdown, and otherwise delays it until the result is dropped.
-    pub(crate) fn admit_change(&self) -> Result<RwLockReadGuard<'_, ()>> {
-        let guard = self.change_lock.try_read().map_err(|_| Errno::ENOTCONN)?;
+    pub(crate) fn admit_request(&self) -> Result<RwLockReadGuard<'_, ()>> {
+        let guard = self.request_lock.try_read().map_err(|_| Errno::ENOTCONN)?;
         self.require_running().map(|()| guard)
+    }
+
+    pub(crate) fn register_call(&self) -> CallToken {
+        self.call_token.clone()
     }
 }
 
@@ -41,17 +50,12 @@ impl Mount {
     /// Must precede the unmount, because it uses the mount's path.
     pub(crate) async fn prepare_unmount(&self) {
         self.shutdown.has_begun.store(true, Ordering::SeqCst);
-        drop(self.shutdown.change_lock.write().await);
+        drop(self.shutdown.request_lock.write().await);
         let deadline = Instant::now() + REMAINING_PARTS_TIMEOUT;
-        while self.has_remaining_parts() && Instant::now() < deadline {
+        while Arc::strong_count(&self.shutdown.call_token) > 1 && Instant::now() < deadline {
             tokio::time::sleep(POLL_INTERVAL).await;
         }
         // A failure is logged, and must not prevent the unmount.
         let _ = self.kernel_cache.lookups.send_maximum_size(self.kernel_cache.list_nodes()).await;
-    }
-
-    fn has_remaining_parts(&self) -> bool {
-        let files = self.files.list_items();
-        files.iter().filter_map(|file| file.get_writer()).any(|writer| writer.has_remaining_parts())
     }
 }

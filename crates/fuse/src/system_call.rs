@@ -11,6 +11,7 @@ use std::{fs, io};
 use piecelog_client::ByteRange;
 use tokio::task::yield_now;
 
+use crate::caller::Caller;
 use crate::caller_memory::{CallerBuffers, read_words};
 
 pub(crate) const MAX_REQUEST_BYTES: u32 = 1 << 20;
@@ -18,9 +19,11 @@ pub(crate) const MAX_REQUEST_BYTES: u32 = 1 << 20;
 const IMMEDIATE_POLL_COUNT: u32 = 64;
 const MAX_POLL_COUNT: u32 = 30_000;
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
-/// `IOCB_CMD_PREAD`, `IOCB_CMD_PWRITE` and their vectored forms, from `linux/aio_abi.h`.
-const AIO_COMMANDS: [u16; 2] = [0, 1];
-const VECTORED_AIO_COMMANDS: [u16; 2] = [7, 8];
+// From `linux/aio_abi.h`.
+const IOCB_CMD_PREAD: u16 = 0;
+const IOCB_CMD_PWRITE: u16 = 1;
+const IOCB_CMD_PREADV: u16 = 7;
+const IOCB_CMD_PWRITEV: u16 = 8;
 /// These calls transfer a stream in steps, on any file system.
 const SPLICE_CALLS: [libc::c_long; 3] =
     [libc::SYS_sendfile, libc::SYS_splice, libc::SYS_copy_file_range];
@@ -41,44 +44,81 @@ impl SystemCall {
     pub(crate) fn from_request(byte_count: u64) -> Self {
         Self { byte_count, ..Self::default() }
     }
+
+    /// Describes a call with `RWF_` `flags`, whose first request has `length` bytes.
+    fn from_buffers(buffers: CallerBuffers, flags: u64, length: u64) -> io::Result<Self> {
+        let byte_count = clamp_call_length(buffers.count_bytes());
+        if byte_count < length {
+            return Err(io::Error::other(format!("the caller transfers only {byte_count} bytes")));
+        }
+        let flags = flags as i32 & (libc::RWF_APPEND | libc::RWF_NOAPPEND);
+        let is_append = (flags != 0).then_some(flags == libc::RWF_APPEND);
+        Ok(Self { byte_count, is_append, moved_descriptor: None, buffers })
+    }
 }
 
-/// Describes the call of `thread_id` whose first request has `length` bytes at `offset`.
-pub(crate) async fn inspect_call(
-    thread_id: u32,
-    offset: u64,
-    length: u64,
-) -> io::Result<SystemCall> {
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Direction {
+    Read,
+    Write,
+}
+
+/// The first request of a call.
+#[derive(Clone, Copy)]
+pub(crate) struct FirstRequest {
+    pub(crate) caller: Caller,
+    pub(crate) direction: Direction,
+    pub(crate) offset: u64,
+    pub(crate) length: u64,
+}
+
+pub(crate) async fn inspect_call(request: FirstRequest) -> io::Result<SystemCall> {
+    let FirstRequest { caller: caller @ Caller { thread_id, .. }, direction, offset, length } =
+        request;
     let (number, arguments) = read_arguments(thread_id).await?;
-    let buffers = match number {
-        libc::SYS_read | libc::SYS_pread64 | libc::SYS_write | libc::SYS_pwrite64 => {
+    let buffers = match (direction, number) {
+        (Direction::Read, libc::SYS_read | libc::SYS_pread64)
+        | (Direction::Write, libc::SYS_write | libc::SYS_pwrite64) => {
             CallerBuffers::new(thread_id, &[[arguments[1], arguments[2]]])
         }
-        libc::SYS_readv
-        | libc::SYS_preadv
-        | libc::SYS_preadv2
-        | libc::SYS_writev
-        | libc::SYS_pwritev
-        | libc::SYS_pwritev2 => {
+        (Direction::Read, libc::SYS_readv | libc::SYS_preadv | libc::SYS_preadv2)
+        | (Direction::Write, libc::SYS_writev | libc::SYS_pwritev | libc::SYS_pwritev2) => {
             CallerBuffers::read_vector(thread_id, arguments[1], arguments[2]).await?
         }
-        libc::SYS_io_submit => {
-            find_aio_buffers(thread_id, arguments[2], arguments[1], offset, length).await?
+        (_, libc::SYS_io_submit) => {
+            return find_aio_call(request, arguments[2], arguments[1]).await;
         }
-        _ if SPLICE_CALLS.contains(&number) => return Ok(SystemCall::from_request(length)),
+        (Direction::Read, libc::SYS_splice | libc::SYS_copy_file_range)
+        | (Direction::Write, libc::SYS_sendfile) => return describe_splice(request, arguments[0]),
+        (Direction::Read, libc::SYS_sendfile) => return describe_splice(request, arguments[1]),
+        (Direction::Write, libc::SYS_splice | libc::SYS_copy_file_range) => {
+            return describe_splice(request, arguments[2]);
+        }
         _ => return Err(describe_unexpected_call(number)),
     };
-    let byte_count = clamp_call_length(buffers.count_bytes());
-    if byte_count < length {
-        return Err(io::Error::other(format!("the caller transfers only {byte_count} bytes")));
+    let has_flags = matches!(number, libc::SYS_preadv2 | libc::SYS_pwritev2);
+    let mut call =
+        SystemCall::from_buffers(buffers, if has_flags { arguments[5] } else { 0 }, length)?;
+    let moves_position =
+        matches!(number, libc::SYS_read | libc::SYS_readv | libc::SYS_write | libc::SYS_writev)
+            || has_flags && arguments[3] == u64::MAX;
+    call.moved_descriptor = moves_position.then_some(arguments[0] as RawFd);
+    // A call with one request stays valid if another thread closes its descriptor.
+    if call.byte_count > length {
+        caller.require_descriptor(arguments[0])?;
+        let (position, flags) = read_descriptor_state(thread_id, arguments[0])?;
+        let call_offset = if moves_position { position } else { arguments[3] };
+        let is_append = direction == Direction::Write
+            && call.is_append.unwrap_or(flags as i32 & libc::O_APPEND != 0);
+        if call_offset != offset && !is_append {
+            return Err(io::Error::other(format!("the caller transfers at offset {call_offset}")));
+        }
     }
-    let flags = arguments[5] as i32 & (libc::RWF_APPEND | libc::RWF_NOAPPEND);
-    let is_append =
-        (number == libc::SYS_pwritev2 && flags != 0).then_some(flags == libc::RWF_APPEND);
-    let moves_position = matches!(number, libc::SYS_write | libc::SYS_writev)
-        || number == libc::SYS_pwritev2 && arguments[3] == u64::MAX;
-    let moved_descriptor = moves_position.then_some(arguments[0] as RawFd);
-    Ok(SystemCall { byte_count, is_append, moved_descriptor, buffers })
+    Ok(call)
+}
+
+fn describe_splice(request: FirstRequest, descriptor: u64) -> io::Result<SystemCall> {
+    request.caller.require_descriptor(descriptor).map(|()| SystemCall::from_request(request.length))
 }
 
 /// How a read of the latest version depends on the kernel's cache.
@@ -92,16 +132,20 @@ pub(crate) enum ReadKind {
     Copy { offset: u64 },
 }
 
-pub(crate) async fn classify_read(thread_id: u32) -> io::Result<ReadKind> {
+pub(crate) async fn classify_read(caller: Caller) -> io::Result<ReadKind> {
+    let thread_id = caller.thread_id;
     let (number, [descriptor, offset_address, ..]) = read_arguments(thread_id).await?;
     match number {
         libc::SYS_read
         | libc::SYS_pread64
         | libc::SYS_readv
         | libc::SYS_preadv
-        | libc::SYS_preadv2 => Ok(ReadKind::Direct),
+        | libc::SYS_preadv2 => Ok(caller
+            .require_descriptor(descriptor)
+            .map_or(ReadKind::Cached, |()| ReadKind::Direct)),
         libc::SYS_sendfile | libc::SYS_splice | libc::SYS_io_submit => Ok(ReadKind::Cached),
         libc::SYS_copy_file_range => {
+            caller.require_descriptor(descriptor)?;
             let offset = match offset_address {
                 0 => read_descriptor_state(thread_id, descriptor)?.0,
                 address => read_words(thread_id, address, 1).await?[0],
@@ -127,10 +171,12 @@ pub(crate) async fn find_lock_distance_from_end(thread_id: u32) -> io::Result<Op
     Ok(is_from_end.then(|| start.saturating_add(length.min(0))))
 }
 
-/// Returns true if `thread_id` is in an `ftruncate` to `size`, and false if it submits asynchronous I/O.
-pub(crate) async fn is_truncating(thread_id: u32, size: u64) -> io::Result<bool> {
-    match read_arguments(thread_id).await? {
-        (libc::SYS_ftruncate, [_, length, ..]) => Ok(length == size),
+/// Returns true if `caller` is in an `ftruncate` to `size`, and false if it submits asynchronous I/O.
+pub(crate) async fn is_truncating(caller: Caller, size: u64) -> io::Result<bool> {
+    match read_arguments(caller.thread_id).await? {
+        (libc::SYS_ftruncate, [descriptor, length, ..]) => {
+            Ok(length == size && caller.require_descriptor(descriptor).is_ok())
+        }
         (libc::SYS_io_submit | libc::SYS_io_uring_enter, _) => Ok(false),
         (number, _) => Err(describe_unexpected_call(number)),
     }
@@ -211,28 +257,35 @@ fn parse_arguments(line: &str) -> Option<(libc::c_long, [u64; 6])> {
     Some((number, arguments))
 }
 
-/// Returns the buffers of the `struct iocb` whose first request has `length` bytes at `offset`,
-/// from an array of `count` pointers at `address`.
-async fn find_aio_buffers(
-    thread_id: u32,
-    address: u64,
-    count: u64,
-    offset: u64,
-    length: u64,
-) -> io::Result<CallerBuffers> {
+/// Describes the `struct iocb` of `request`, from an array of `count` pointers at `address`.
+async fn find_aio_call(request: FirstRequest, address: u64, count: u64) -> io::Result<SystemCall> {
+    let FirstRequest { caller: caller @ Caller { thread_id, .. }, direction, offset, length } =
+        request;
     let mut candidates = Vec::new();
     for pointer in read_words(thread_id, address, count.min(u16::MAX.into())).await? {
         let block = read_words(thread_id, pointer, 6).await?;
-        let (command, buffer, size, block_offset) = (block[2] as u16, block[3], block[4], block[5]);
-        if block_offset == offset && AIO_COMMANDS.contains(&command) {
-            candidates.push(CallerBuffers::new(thread_id, &[[buffer, size]]));
-        } else if block_offset == offset && VECTORED_AIO_COMMANDS.contains(&command) {
-            candidates.push(CallerBuffers::read_vector(thread_id, buffer, size).await?);
+        let (flags, command, descriptor) = (block[1] >> 32, block[2] as u16, block[2] >> 32);
+        let (buffer, size, block_offset) = (block[3], block[4], block[5]);
+        let buffers = match (direction, command) {
+            (Direction::Read, IOCB_CMD_PREAD) | (Direction::Write, IOCB_CMD_PWRITE) => {
+                CallerBuffers::new(thread_id, &[[buffer, size]])
+            }
+            (Direction::Read, IOCB_CMD_PREADV) | (Direction::Write, IOCB_CMD_PWRITEV) => {
+                CallerBuffers::read_vector(thread_id, buffer, size).await?
+            }
+            _ => continue,
+        };
+        if let Ok(call) = SystemCall::from_buffers(buffers, flags, length)
+            && (block_offset == offset || call.is_append == Some(true))
+            && caller.require_descriptor(descriptor).is_ok()
+        {
+            candidates.push(call);
         }
     }
     // The buffers of a call with only one request are never read, so they need not be told apart.
     candidates.dedup_by(|left, right| {
-        left == right || [left.count_bytes(), right.count_bytes()] == [length; 2]
+        left.is_append == right.is_append
+            && (left.buffers == right.buffers || [left.byte_count, right.byte_count] == [length; 2])
     });
     match candidates.len() {
         1 => Ok(candidates.remove(0)),

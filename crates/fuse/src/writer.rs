@@ -21,13 +21,16 @@ use rustc_hash::FxHashMap;
 use crate::append_position::AppendPosition;
 use crate::attributes::VersionStatus;
 use crate::batch::{Batch, PendingVersion};
+use crate::caller::Caller;
 use crate::caller_memory::CallerBuffers;
 use crate::caller_stop::CallerStop;
 use crate::error::{Result, convert_error};
 use crate::mount::MountOptions;
 use crate::prefetch::concatenate_chunks;
-use crate::shutdown::Shutdown;
-use crate::system_call::{MAX_REQUEST_BYTES, SystemCall, inspect_call, is_truncating};
+use crate::shutdown::{CallToken, Shutdown};
+use crate::system_call::{
+    Direction, FirstRequest, MAX_REQUEST_BYTES, SystemCall, inspect_call, is_truncating,
+};
 use crate::thread_status::find_file_size_limit;
 
 /// The number of chunks of one call that are copied from the caller's memory at a time.
@@ -37,7 +40,7 @@ const OVERLAP_BYTES: usize = 4096;
 
 /// One write request from the kernel.
 pub(crate) struct WritePart {
-    pub(crate) thread_id: u32,
+    pub(crate) caller: Caller,
     pub(crate) offset: u64,
     pub(crate) data: Bytes,
     pub(crate) is_append: bool,
@@ -46,7 +49,7 @@ pub(crate) struct WritePart {
 pub(crate) struct Writer {
     options: MountOptions,
     /// For each thread, the offsets of a stored call whose parts are still to come.
-    stored_writes: Mutex<FxHashMap<u32, ByteRange>>,
+    stored_writes: Mutex<FxHashMap<u32, (ByteRange, CallToken)>>,
     has_failed_write: AtomicBool,
     reads: Mutex<FxHashMap<u32, ReadCall>>,
     batch: Option<tokio::sync::Mutex<Batch>>,
@@ -57,20 +60,19 @@ struct ReadCall {
     remainder: ByteRange,
     /// The content of `remainder`, up to the end of the file.
     chunks: VecDeque<Bytes>,
+    _token: CallToken,
+}
+
+/// Reads `range` from the latest version.
+async fn fetch_chunks(file: &File, range: ByteRange) -> piecelog_client::Result<VecDeque<Bytes>> {
+    if range.len() <= MAX_REQUEST_BYTES.into() {
+        return Ok([file.read(range.start, range.len()).await?.data].into());
+    }
+    let snapshot = file.pin(VersionSelector::Latest).await?;
+    snapshot.scan(range.start, range.len()).try_collect().await
 }
 
 impl ReadCall {
-    /// Reads `range` from the latest version.
-    async fn fetch(file: &File, range: ByteRange) -> piecelog_client::Result<Self> {
-        let chunks = if range.len() <= MAX_REQUEST_BYTES.into() {
-            [file.read(range.start, range.len()).await?.data].into()
-        } else {
-            let snapshot = file.pin(VersionSelector::Latest).await?;
-            snapshot.scan(range.start, range.len()).try_collect().await?
-        };
-        Ok(Self { remainder: range, chunks })
-    }
-
     fn take_part(&mut self, length: u64) -> Bytes {
         self.remainder.start += length;
         let (mut parts, mut missing_bytes) = (Vec::new(), length as usize);
@@ -104,43 +106,36 @@ impl Writer {
         part: WritePart,
         shutdown: &Shutdown,
     ) -> Result<()> {
-        let (thread_id, start) = (part.thread_id, part.offset);
+        let (thread_id, start) = (part.caller.thread_id, part.offset);
         let end = start + part.data.len() as u64;
-        let stored = self.stored_writes.lock().get(&thread_id).copied();
-        let (_guard, stored) = match stored
-            .filter(|stored| stored.start == start && end <= stored.end)
-        {
+        let stored = self.stored_writes.lock().remove(&thread_id);
+        let stored = stored.filter(|(range, _)| range.start == start && end <= range.end);
+        let (_guard, (range, token)) = match stored {
             Some(stored) => (None, stored),
             None => {
-                self.stored_writes.lock().remove(&thread_id);
-                let guard = shutdown.admit_change()?;
+                let guard = shutdown.admit_request()?;
                 let result = self.store_call(file, part).await;
-                (Some(guard), result.inspect_err(|_| self.has_failed_write.store(true, Relaxed))?)
+                self.has_failed_write.fetch_or(result.is_err(), Relaxed);
+                (Some(guard), (result?, shutdown.register_call()))
             }
         };
-        if end < stored.end {
-            self.stored_writes.lock().insert(thread_id, ByteRange::new(end, stored.end));
-        } else {
-            self.stored_writes.lock().remove(&thread_id);
+        if end < range.end {
+            self.stored_writes.lock().insert(thread_id, (ByteRange::new(end, range.end), token));
         }
         Ok(())
     }
 
-    pub(crate) fn has_remaining_parts(&self) -> bool {
-        !self.stored_writes.lock().is_empty()
-    }
-
-    /// Fails unless `thread_id` has asked for `size`. After a failed asynchronous write, the kernel
+    /// Fails unless `caller` has asked for `size`. After a failed asynchronous write, the kernel
     /// truncates the file to its cached size, which would remove the bytes of other writers.
     pub(crate) async fn require_explicit_truncation(
         &self,
-        thread_id: u32,
+        caller: Caller,
         size: u64,
     ) -> Result<()> {
-        match is_truncating(thread_id, size).await {
+        match is_truncating(caller, size).await {
             Ok(true) => Ok(()),
             Err(error) if !self.has_failed_write.load(Relaxed) => {
-                self.options.accept_unknown_call(thread_id, &error)
+                self.options.accept_unknown_call(caller.thread_id, &error)
             }
             Ok(false) | Err(_) => Err(Errno::EPERM),
         }
@@ -149,23 +144,28 @@ impl Writer {
     pub(crate) async fn read_part(
         &self,
         file: &File,
-        thread_id: u32,
+        caller: Caller,
         offset: u64,
         length: u64,
+        shutdown: &Shutdown,
     ) -> Result<Bytes> {
-        let unfinished_call = self.reads.lock().remove(&thread_id);
-        let mut call = match unfinished_call.filter(|call| call.remainder.start == offset) {
-            Some(call) => call,
+        let unfinished_call = self.reads.lock().remove(&caller.thread_id);
+        let (_guard, mut call) = match unfinished_call.filter(|call| call.remainder.start == offset)
+        {
+            Some(call) => (None, call),
             None => {
+                let guard = shutdown.admit_request()?;
                 self.commit_batch().await?;
-                let byte_count = self.describe_call(thread_id, offset, length).await?.byte_count;
-                let range = ByteRange::new(offset, offset + byte_count);
-                ReadCall::fetch(file, range).await.map_err(convert_error)?
+                let byte_count =
+                    self.describe_call(caller, Direction::Read, offset, length).await?.byte_count;
+                let remainder = ByteRange::new(offset, offset + byte_count);
+                let chunks = fetch_chunks(file, remainder).await.map_err(convert_error)?;
+                (Some(guard), ReadCall { remainder, chunks, _token: shutdown.register_call() })
             }
         };
         let data = call.take_part(length);
         if data.len() as u64 == length && !call.remainder.is_empty() {
-            self.reads.lock().insert(thread_id, call);
+            self.reads.lock().insert(caller.thread_id, call);
         }
         Ok(data)
     }
@@ -192,9 +192,15 @@ impl Writer {
         Ok(status)
     }
 
-    async fn describe_call(&self, thread_id: u32, offset: u64, length: u64) -> Result<SystemCall> {
-        inspect_call(thread_id, offset, length).await.or_else(|error| {
-            self.options.accept_unknown_call(thread_id, &error)?;
+    async fn describe_call(
+        &self,
+        caller: Caller,
+        direction: Direction,
+        offset: u64,
+        length: u64,
+    ) -> Result<SystemCall> {
+        inspect_call(FirstRequest { caller, direction, offset, length }).await.or_else(|error| {
+            self.options.accept_unknown_call(caller.thread_id, &error)?;
             Ok(SystemCall::from_request(length))
         })
     }
@@ -223,9 +229,10 @@ impl Writer {
     /// Stores the whole call that begins with `part`, and returns its offsets.
     async fn store_call(&self, file: &File, part: WritePart) -> Result<ByteRange> {
         let length = part.data.len() as u64;
-        let mut call = self.describe_call(part.thread_id, part.offset, length).await?;
+        let mut call =
+            self.describe_call(part.caller, Direction::Write, part.offset, length).await?;
         if call.byte_count > length
-            && let Some(limit) = find_file_size_limit(part.thread_id)?
+            && let Some(limit) = find_file_size_limit(part.caller.thread_id)?
         {
             call.byte_count = limit.saturating_sub(part.offset).clamp(length, call.byte_count);
         }
@@ -235,7 +242,7 @@ impl Writer {
         let mode = if is_append { TransactionMode::Append } else { TransactionMode::Write };
         let append_descriptor = call.moved_descriptor.filter(|_| is_append && self.batch.is_none());
         if append_descriptor.is_some() {
-            self.require_append_position(file, part.thread_id, part.offset).await?;
+            self.require_append_position(file, part.caller.thread_id, part.offset).await?;
         }
         let mut chunks = pin!(read_call_data(call.buffers, range, part.data).await?);
         if let Some(batch) = &self.batch {
@@ -258,13 +265,14 @@ impl Writer {
         };
         if let Some(descriptor) = append_descriptor {
             let (position, end) = (&self.append_position, commit.previous_size + range.len());
-            let result =
-                position.correct_after_call(part.thread_id, descriptor, range.end, end).await;
+            let result = position
+                .correct_after_call(part.caller.thread_id, descriptor, range.end, end)
+                .await;
             if let Err(error) = result
                 && !self.options.allow_cached_size
             {
                 tracing::error!(
-                    part.thread_id,
+                    thread_id = part.caller.thread_id,
                     "an append is stored but fails, because the mount cannot set the position \
                      ({error}); pass --allow-cached-size if no program uses it"
                 );

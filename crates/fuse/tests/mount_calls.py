@@ -34,11 +34,11 @@ def copy_range(source, path, offset, length):
         return target.read()
 
 
-def submit_call(command, descriptor, buffer, offset):
+def submit_call(command, descriptor, buffer, offset, flags=0):
     """Return the byte count or the negated error number of one call through `io_submit`."""
     call_kernel, context, event = ctypes.CDLL(None).syscall, ctypes.c_ulong(), (ctypes.c_long * 4)()
     address = ctypes.addressof(buffer)
-    block = struct.pack("16xH2xIQQq16x", command, descriptor, address, len(buffer), offset)
+    block = struct.pack("12xIH2xIQQq16x", flags, command, descriptor, address, len(buffer), offset)
     assert call_kernel(SYS_IO_SETUP, 1, ctypes.byref(context)) == 0
     assert call_kernel(SYS_IO_SUBMIT, context, 1, (ctypes.c_char_p * 1)(block)) == 1
     assert call_kernel(SYS_IO_GETEVENTS, context, 1, 1, event, None) == 1

@@ -363,3 +363,11 @@ def test_mode_of_a_replaced_file_changes_only_for_its_descriptor(paths):
         os.chmod(stream.fileno(), 0o600)
         assert stat.S_IMODE(os.stat(stream.fileno()).st_mode) == 0o600
     assert stat.S_IMODE(paths[0].stat().st_mode) == 0o640
+
+
+def test_change_of_a_setuid_file_keeps_the_mode_that_another_machine_set(paths):
+    paths[0].chmod(0o4777)
+    with paths[0].open("r+b") as stream:
+        paths[1].chmod(0o600)
+        os.fchown(stream.fileno(), -1, -1)
+    assert paths[1].stat().st_mode & 0o7777 == 0o600

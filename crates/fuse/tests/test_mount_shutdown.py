@@ -123,3 +123,19 @@ def test_close_during_the_termination_commits_the_batch(start_mount, file):
                 os.close(descriptor)
         mount.stop()
         assert file.stat().size == 50 * (round_index + 1)
+
+
+def test_termination_shortens_no_read(start_mount, file):
+    def read_until_failure(path):
+        with pytest.raises(OSError), open(path, "r+b") as stream:
+            while True:
+                byte_counts.append(len(os.pread(stream.fileno(), 64 * MIB, 0)))
+
+    file.truncate(64 * MIB)
+    mount, byte_counts = start_mount(), []
+    with ThreadPoolExecutor(4) as executor, ExitStack() as stack:
+        stack.callback(mount.stop)
+        results = executor.map(read_until_failure, [f"{mount.path}{file.path}"] * 4)
+        wait_until(lambda: len(byte_counts) >= 4)
+    list(results)
+    assert set(byte_counts) == {64 * MIB}

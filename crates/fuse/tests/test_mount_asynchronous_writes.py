@@ -1,8 +1,11 @@
-"""After a failed asynchronous write, Linux asks to truncate the file to its cached size."""
+"""Writes through `io_submit` and io_uring change only their own range."""
 
 import ctypes
+import errno
 import os
 import platform
+import subprocess
+from pathlib import Path
 
 import pytest
 from mount_calls import IOCB_CMD_PWRITE, WITHOUT_PTRACE, submit_call
@@ -12,6 +15,7 @@ MAX_FILE_BYTES = 1 << 50
 
 
 def assert_failure_keeps_an_append(mount, file, flags, offset):
+    """After the failure, Linux asks to truncate the file to its cached size."""
     file.write(0, b"old")
     with open(os.open(f"{mount.path}{file.path}", flags | os.O_DIRECT), "wb") as stream:
         file.append(b"new")
@@ -34,3 +38,28 @@ def test_failed_write_removes_no_data(start_mount, file, options):
 def test_failed_write_of_an_unknown_caller_removes_no_data(start_mount, file, options):
     mount = start_mount(*options, launcher=WITHOUT_PTRACE)
     assert_failure_keeps_an_append(mount, file, os.O_WRONLY, MAX_FILE_BYTES)
+
+
+@pytest.mark.parametrize("offset", [0, 100])
+def test_append_flag_overwrites_no_data(path, file, offset):
+    with path.open("wb") as stream:
+        file.append(b"old")
+        buffer = ctypes.create_string_buffer(b"new", 3)
+        assert submit_call(IOCB_CMD_PWRITE, stream.fileno(), buffer, offset, os.RWF_APPEND) == 3
+    assert file.read().data == b"oldnew"
+
+
+@pytest.mark.parametrize("options", [[], ["--allow-split-calls"]])
+def test_write_does_not_take_the_length_of_an_unrelated_call(start_mount, file, tmp_path, options):
+    program = tmp_path / "delayed_write"
+    source = Path(__file__).with_name("programs") / "delayed_write.c"
+    subprocess.run(["cc", "-o", program, source], check=True)
+    path = start_mount(*options).path / file.path[1:]
+    expected = (0, 4096) if options else (errno.EPERM, 0)
+    for _ in range(10):
+        file.write(0, b"x" * 100_000)
+        with path.open("r+b") as stream:
+            status = subprocess.run([program], stdout=stream, timeout=60, check=False).returncode
+        if status == 255:
+            pytest.skip("io_uring is unavailable")
+        assert (status, file.read().data.count(0)) == expected
