@@ -405,3 +405,34 @@ namespace and none in separate ones. Each fixture now has a random cluster ID.
 That was not the whole cause: 14 of 3,000 runs still failed. The revised test had restarted two nodes to end any delayed repair. The
 duplicate record then made the cleaner move a copy that it had read before the corruption (a node had written 12 KiB without a put). The
 test now lets repair finish before the other two uploads, so that no duplicate arises. Both cases passed 6,000 runs, 40 at a time.
+
+## An independent check at 1e9ec25
+
+The separate machines were as above, with `scripts/check-machines`. Their faults were 8 power losses (3 of all servers), 6 partitions
+(2 one-way, 2 of a client with a minority), 2 pauses and a kill. The other runs used `piecelog-faults run --interfaces python,mount,http`
+on tmpfs. Each ran once.
+
+| Run | Faults; mount kills | Operations: Rust, Python, mount, HTTP | Unknown writes | Reads verified | Violations |
+|---|---|---|---|---|---|
+| Separate machines, 5 min | 17; 11 | 172,148; 92,085; 38,460; 66,167 | 480 | 131,353 | 0 |
+| `--seed 631` | 16; 3 | 179,672; 74,109; 48,332; 52,438 | 199 | 129,224 | 0 |
+| `--nodes 5 --seed 632` | 17; 4 | 155,851; 63,719; 33,796; 41,046 | 240 | 104,577 | 0 |
+| `--seed 633 --service-fault-interval 5s` | 16; 32 | 125,284; 51,748; 20,074; 21,917 | 558 | 76,862 | 0 |
+
+Every read and write was verified, no version was undecided, and `fsck` was clean. The benchmarks, on one machine only, had no error.
+
+**The histories do not cover most of the mount's new promises.** The recorder ends mounts only with SIGKILL, so they say nothing about
+completing calls or emptying the cache on SIGTERM. It also never uses `io_submit`, io_uring, `RWF_APPEND`, setuid files, `--batch-writes` or
+`--allow-split-calls`. The earlier list of promises without a history still applies.
+
+`scripts/run_planted_bugs.py --bug NAME` still detects `mount-read-spans-versions`, `mount-sendfile-uses-the-cache` and
+`mount-splice-uses-the-cache`. A second run of each, with seeds 641 to 643, had 114, 34 and 7 violations. All listed ones named a mount's call.
+
+The test of corrupt copies is stricter than at 4794568 on three planted bugs. The table counts failed runs, with up to 16 at a time.
+
+| Planted bug | At 4794568 | Now, 2 pieces | Now, 10 pieces |
+|---|---|---|---|
+| None | 0 of 20 | 0 of 1,000 | 0 of 1,000 |
+| `copy_pieces` counts a corrupt copy as missing | 20 of 20 | 20 of 20 | 20 of 20 |
+| `replace_from_source` replaces nothing | 20 of 20 | 20 of 20 | 20 of 20 |
+| `compare_page` drops `corrupt_count` between pages | 0 of 20 | 0 of 20 | 20 of 20 |
