@@ -6,10 +6,10 @@
 use std::{fs, io};
 
 use fuser::INodeNo;
-use rustix::fs::{CWD, makedev};
+use rustix::fs::CWD;
 
 use crate::attributes::identify_entry;
-use crate::mount::{Mount, read_cached_status};
+use crate::mount::{Mount, get_device, read_cached_status};
 
 /// The index of `flags` among the fields of `/proc/TID/stat` that follow the name.
 const FLAGS_FIELD_INDEX: usize = 6;
@@ -28,7 +28,7 @@ impl Caller {
     pub(crate) fn require_descriptor(self, descriptor: u64) -> io::Result<()> {
         let path = format!("/proc/{}/fd/{}", self.thread_id, descriptor as u32);
         let status = read_cached_status(CWD, path.as_ref())?;
-        if self.device != Some(makedev(status.stx_dev_major, status.stx_dev_minor))
+        if self.device != Some(get_device(&status))
             || !self.inode_numbers.contains(&INodeNo(status.stx_ino))
         {
             return Err(io::Error::other("the caller is in a system call on another file"));

@@ -103,6 +103,9 @@ pub(crate) fn read_cached_status(base: impl AsFd, path: &Path) -> rustix::io::Re
 }
 
 pub(crate) fn find_device(base: impl AsFd, path: &Path) -> io::Result<u64> {
-    let status = read_cached_status(base, path)?;
-    Ok(makedev(status.stx_dev_major, status.stx_dev_minor))
+    Ok(get_device(&read_cached_status(base, path)?))
+}
+
+pub(crate) fn get_device(status: &Statx) -> u64 {
+    makedev(status.stx_dev_major, status.stx_dev_minor)
 }

@@ -51,10 +51,19 @@ impl SystemCall {
         if byte_count < length {
             return Err(io::Error::other(format!("the caller transfers only {byte_count} bytes")));
         }
-        let flags = flags as i32 & (libc::RWF_APPEND | libc::RWF_NOAPPEND);
-        let is_append = (flags != 0).then_some(flags == libc::RWF_APPEND);
-        Ok(Self { byte_count, is_append, moved_descriptor: None, buffers })
+        Ok(Self {
+            byte_count,
+            is_append: parse_append_flags(flags),
+            moved_descriptor: None,
+            buffers,
+        })
     }
+}
+
+/// Returns [`SystemCall::is_append`] for `RWF_` `flags`.
+fn parse_append_flags(flags: u64) -> Option<bool> {
+    let flags = flags as i32 & (libc::RWF_APPEND | libc::RWF_NOAPPEND);
+    (flags != 0).then_some(flags == libc::RWF_APPEND)
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -266,6 +275,9 @@ async fn find_aio_call(request: FirstRequest, address: u64, count: u64) -> io::R
         let block = read_words(thread_id, pointer, 6).await?;
         let (flags, command, descriptor) = (block[1] >> 32, block[2] as u16, block[2] >> 32);
         let (buffer, size, block_offset) = (block[3], block[4], block[5]);
+        if block_offset != offset && parse_append_flags(flags) != Some(true) {
+            continue;
+        }
         let buffers = match (direction, command) {
             (Direction::Read, IOCB_CMD_PREAD) | (Direction::Write, IOCB_CMD_PWRITE) => {
                 CallerBuffers::new(thread_id, &[[buffer, size]])
@@ -276,7 +288,6 @@ async fn find_aio_call(request: FirstRequest, address: u64, count: u64) -> io::R
             _ => continue,
         };
         if let Ok(call) = SystemCall::from_buffers(buffers, flags, length)
-            && (block_offset == offset || call.is_append == Some(true))
             && caller.require_descriptor(descriptor).is_ok()
         {
             candidates.push(call);
