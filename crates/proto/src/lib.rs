@@ -24,6 +24,7 @@ mod range;
 pub mod reclamation;
 pub mod record;
 pub mod repair;
+pub mod shard;
 pub mod statistics;
 pub mod storage;
 

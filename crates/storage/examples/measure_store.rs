@@ -9,7 +9,7 @@ use bytes::Bytes;
 use piecelog_proto::checksum::compute_chunk_checksums;
 use piecelog_proto::{GroupId, LeaseId, PieceId, Sequence, StorageGroupId};
 use piecelog_runtime::Environment;
-use piecelog_storage::{Piece, PieceStore, StoreOptions};
+use piecelog_storage::{Piece, PieceStore, PutCause, StoreOptions};
 use rand::{Rng, RngCore};
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
@@ -32,9 +32,11 @@ async fn put_pieces(store: &PieceStore, piece_count: u64, data: Bytes) -> anyhow
     for id in (0..piece_count).map(build_id) {
         // Each lease uses three of ten storage groups.
         let storage_group = StorageGroupId(((id.lease.0 + id.sequence.0 % 3) % 10) as u32);
-        let piece = Piece { id, storage_group, checksums: checksums.clone(), data: data.clone() };
+        let piece = Piece::from_copy(id, storage_group, checksums.clone(), data.clone());
         let permit = window.clone().acquire_owned().await?;
-        store.submit_put(piece, |result| result.map(|()| drop(permit)).expect("the put succeeds"));
+        store.submit_put(piece, PutCause::Upload, |result| {
+            result.map(|()| drop(permit)).expect("the put succeeds")
+        });
     }
     store.flush().await;
     Ok(())

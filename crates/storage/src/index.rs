@@ -8,6 +8,7 @@ mod sequence_map;
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
+use piecelog_proto::shard::Shard;
 use piecelog_proto::{GroupId, LeaseId, PieceId, Sequence, StorageGroupId};
 
 use self::sequence_map::SequenceMap;
@@ -29,17 +30,39 @@ pub(crate) struct StoredPiece {
     pub location: Location,
 }
 
+/// Set in [`Value::length`] for a shard.
+const SHARD_FLAG: u32 = 1 << 31;
+
 #[derive(Clone, Copy)]
 struct Value {
     location: Location,
+    /// For a shard, the length of its piece.
     length: u32,
+    /// For a shard, the upper 12 bits hold the slot, the data count and the parity count.
     digest: u32,
 }
 
 impl Value {
+    fn from_piece(StoredPiece { info, location }: StoredPiece) -> Self {
+        let PieceInfo { length, digest, .. } = info;
+        let Some(shard) = info.shard else { return Self { location, length, digest } };
+        let fields = [shard.slot, shard.data_count, shard.parity_count];
+        let fields = fields.into_iter().fold(0, |bits, field| bits << 4 | u32::from(field));
+        Self { location, length: shard.piece_length | SHARD_FLAG, digest: fields << 20 | digest }
+    }
+
     fn to_piece(self, id: PieceId, storage_group: StorageGroupId) -> StoredPiece {
         let Self { location, length, digest } = self;
-        StoredPiece { info: PieceInfo { id, storage_group, length, digest }, location }
+        let mut info = PieceInfo { id, storage_group, length, digest, shard: None };
+        if length & SHARD_FLAG != 0 {
+            let [slot, data_count, parity_count] =
+                [28, 24, 20].map(|shift| (digest >> shift) as u8 & 0xF);
+            let shard =
+                Shard { slot, data_count, parity_count, piece_length: length & !SHARD_FLAG };
+            (info.length, info.digest, info.shard) =
+                (shard.get_length(), digest & 0xF_FFFF, Some(shard));
+        }
+        StoredPiece { info, location }
     }
 }
 
@@ -67,8 +90,8 @@ impl PieceIndex {
     }
 
     /// The piece must be absent.
-    pub fn insert(&mut self, StoredPiece { info, location }: StoredPiece) {
-        let PieceInfo { id, storage_group, length, digest } = info;
+    pub fn insert(&mut self, piece: StoredPiece) {
+        let PieceInfo { id, storage_group, .. } = piece.info;
         let LeasePieces { max_sequence, partitions } =
             self.leases.entry((id.group, id.lease)).or_default();
         *max_sequence = id.sequence.max(*max_sequence);
@@ -78,7 +101,7 @@ impl PieceIndex {
             partitions.insert(index, (storage_group, SequenceMap::new()));
             index
         });
-        partitions[index].1.insert(id.sequence, Value { location, length, digest });
+        partitions[index].1.insert(id.sequence, Value::from_piece(piece));
     }
 
     pub fn remove(&mut self, id: PieceId) -> Option<StoredPiece> {

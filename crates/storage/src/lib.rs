@@ -27,5 +27,5 @@ mod unverified_reader;
 mod writer;
 
 pub use options::StoreOptions;
-pub use piece::{Piece, PieceError, PieceInfo};
-pub use store::{PieceStore, StoreStatistics};
+pub use piece::{Piece, PieceError, PieceInfo, PutCause, VerifiedChunks};
+pub use store::{PieceStore, SlotFragment, StoreStatistics};

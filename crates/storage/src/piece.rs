@@ -1,27 +1,57 @@
 //! A piece and its metadata.
 
 use bytes::Bytes;
-use piecelog_proto::checksum::{ChunkChecksums, verify_chunks};
+use piecelog_proto::checksum::{CHUNK_BYTES, ChunkChecksums, compute_checksum};
 use piecelog_proto::limits::MAX_PIECE_BYTES;
+use piecelog_proto::shard::{ChunkRanges, Shard};
 use piecelog_proto::{PieceId, Result, StorageGroupId, format_error};
 use serde::{Deserialize, Serialize};
 
+/// A copy of a piece, or one of its shards.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Piece {
     pub id: PieceId,
     pub storage_group: StorageGroupId,
-    /// The checksums that the writing client computed.
+    /// The checksums that the writing client computed, one per chunk of `data`.
     pub checksums: ChunkChecksums,
     pub data: Bytes,
+    /// `None` for a copy.
+    pub shard: Option<Shard>,
+    /// One per chunk of a shard, and none for a copy. The store does not interpret them.
+    pub stripe_checksums: ChunkChecksums,
+    /// The chunks that are dead and not stored. A put ignores their data and checksums, and a read
+    /// returns zeros for both.
+    pub released: ChunkRanges,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PieceInfo {
     pub id: PieceId,
     pub storage_group: StorageGroupId,
+    /// The length of the copy or shard, including its released chunks.
     pub length: u32,
-    /// A hash of the chunk checksums.
+    /// A hash of the chunk checksums, or 0 if the piece was stored with released chunks.
     pub digest: u32,
+    /// Segments hold no shards, so their records omit it.
+    #[serde(skip)]
+    pub shard: Option<Shard>,
+}
+
+/// Consecutive chunks of one copy or shard that match their checksums.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct VerifiedChunks {
+    pub checksums: ChunkChecksums,
+    pub data: Bytes,
+    pub shard: Option<Shard>,
+    pub stripe_checksums: ChunkChecksums,
+}
+
+/// Why a piece is stored. Only an upload has a user waiting for it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PutCause {
+    Upload,
+    Image,
+    Repair,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -30,9 +60,22 @@ pub enum PieceError {
     NotFound,
     #[error("the stored piece is unreadable or does not match its checksums")]
     Corrupt,
+    #[error("the node lacks the file descriptors or the memory to read the piece")]
+    Overloaded,
 }
 
 impl Piece {
+    /// Returns a complete copy of a piece.
+    pub fn from_copy(
+        id: PieceId,
+        storage_group: StorageGroupId,
+        checksums: ChunkChecksums,
+        data: Bytes,
+    ) -> Self {
+        let (shard, stripe_checksums, released) = Default::default();
+        Self { id, storage_group, checksums, data, shard, stripe_checksums, released }
+    }
+
     pub(crate) fn validate(&self) -> Result<()> {
         let (id, length) = (self.id, self.data.len());
         if length > MAX_PIECE_BYTES {
@@ -41,22 +84,56 @@ impl Piece {
                 "length {length} of piece {id} exceeds the limit {MAX_PIECE_BYTES}"
             ));
         }
-        if !verify_chunks(&self.data, &self.checksums) {
+        let (chunk_count, stripe_count) =
+            (length.div_ceil(CHUNK_BYTES), self.stripe_checksums.len());
+        let is_valid = |shard: Shard| shard.is_valid() && shard.get_length() as usize == length;
+        if !self.shard.is_none_or(is_valid) || stripe_count != self.shard.map_or(0, |_| chunk_count)
+        {
+            return Err(format_error!(
+                InvalidArgument,
+                "shard {:?} of piece {id} cannot have length {length} and {stripe_count} stripe \
+                 checksums",
+                self.shard
+            ));
+        }
+        let mut chunks = (0..).zip(self.data.chunks(CHUNK_BYTES).zip(&self.checksums));
+        let is_intact = chunks.all(|(index, (chunk, &checksum))| {
+            self.released.contains(index) || compute_checksum(chunk) == checksum
+        });
+        if !is_intact || self.checksums.len() != chunk_count {
             return Err(format_error!(Corruption, "piece {id} does not match its checksums"));
         }
         Ok(())
     }
 
     pub(crate) fn compute_info(&self) -> PieceInfo {
-        // Each step is a bijection, so a change to one checksum always changes the digest.
+        // Each step is a bijection, so a change to one checksum always changes the hash.
         let mix = |digest: u32, checksum: &u32| {
             (digest.rotate_left(13) ^ checksum).wrapping_mul(0x9E37_79B1)
         };
+        let hash = if self.released.is_empty() { self.checksums.iter().fold(0, mix) } else { 0 };
         PieceInfo {
             id: self.id,
             storage_group: self.storage_group,
             length: self.data.len() as u32,
-            digest: self.checksums.iter().fold(0, mix),
+            // The index keeps the description of a shard in the upper 12 bits of its digest.
+            digest: if self.shard.is_some() { hash >> 12 } else { hash },
+            shard: self.shard,
         }
+    }
+}
+
+impl PieceInfo {
+    /// Returns whether both can describe the same piece, perhaps as shards of different slots.
+    pub(crate) fn is_compatible(&self, other: &Self) -> bool {
+        let get_shape = |info: &Self| {
+            (
+                info.storage_group,
+                info.shard.map(|shard| Shard { slot: 0, ..shard }).ok_or(info.length),
+            )
+        };
+        let has_comparable_digests = self.shard == other.shard && self.digest.min(other.digest) > 0;
+        get_shape(self) == get_shape(other)
+            && (!has_comparable_digests || self.digest == other.digest)
     }
 }

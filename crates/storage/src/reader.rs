@@ -11,8 +11,8 @@ use futures::{StreamExt, stream};
 
 use crate::catalog::{Segment, SharedCatalog};
 use crate::index::StoredPiece;
-use crate::piece::Piece;
-use crate::record::{VerifiedChunks, decode_chunks, locate_chunks};
+use crate::piece::{Piece, VerifiedChunks};
+use crate::record::{decode_chunks, locate_chunks};
 
 /// Checksums and data at most this far apart are read with one system call.
 const MAX_GAP_BYTES: usize = 8192;
@@ -63,8 +63,8 @@ pub(crate) async fn read_pieces(
     let reads: Vec<_> =
         pieces.iter().map(|&piece| SpanRead { piece, span: 0..piece.info.length }).collect();
     let build_piece = |(result, piece): (ReadResult<VerifiedChunks>, &StoredPiece)| {
-        let VerifiedChunks { checksums, data } = result?;
-        Ok(Piece { id: piece.info.id, storage_group: piece.info.storage_group, checksums, data })
+        let VerifiedChunks { checksums, data, .. } = result?;
+        Ok(Piece::from_copy(piece.info.id, piece.info.storage_group, checksums, data))
     };
     read_spans(catalog, &reads).await.into_iter().zip(pieces).map(build_piece).collect()
 }

@@ -11,7 +11,7 @@ use piecelog_proto::checksum::{CHUNK_BYTES, ChunkChecksums, compute_checksum, ve
 use serde::{Deserialize, Serialize};
 
 use crate::index::{Location, SegmentId, StoredPiece};
-use crate::piece::{Piece, PieceInfo};
+use crate::piece::{Piece, PieceInfo, VerifiedChunks};
 
 const CHECKSUM_BYTES: usize = size_of::<u32>();
 /// An upper bound on the encoded size of a [`PieceInfo`] or [`FooterEntry`] within a list.
@@ -33,13 +33,6 @@ impl FooterEntry {
     pub fn locate_in(&self, segment: SegmentId) -> StoredPiece {
         StoredPiece { info: self.info, location: Location { segment, offset: self.offset } }
     }
-}
-
-/// Consecutive chunks of one piece that match their checksums.
-#[derive(Clone)]
-pub(crate) struct VerifiedChunks {
-    pub checksums: ChunkChecksums,
-    pub data: Bytes,
 }
 
 pub(crate) fn compute_record_length(piece_length: u32) -> u32 {
@@ -92,7 +85,11 @@ pub(crate) fn encode_records(pieces: &[Piece]) -> Vec<Bytes> {
 /// Verifies the content of the two ranges that [`locate_chunks`] returns.
 pub(crate) fn decode_chunks(id: PieceId, checksums: &[u8], data: Bytes) -> Option<VerifiedChunks> {
     let checksums = decode_checksums(id, checksums);
-    verify_chunks(&data, &checksums).then_some(VerifiedChunks { checksums, data })
+    verify_chunks(&data, &checksums).then_some(VerifiedChunks {
+        checksums,
+        data,
+        ..Default::default()
+    })
 }
 
 pub(crate) fn decode_checksums(id: PieceId, stored: &[u8]) -> ChunkChecksums {

@@ -1,6 +1,7 @@
 //! The public interface of the piece store.
 
 use std::io;
+use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -9,6 +10,7 @@ use bytes::Bytes;
 use futures::future::{try_join, try_join_all};
 use parking_lot::MutexGuard;
 use piecelog_proto::checksum::{CHUNK_BYTES, compute_checksum};
+use piecelog_proto::shard::ChunkRanges;
 use piecelog_proto::storage::{Fragment, FragmentStatus};
 use piecelog_proto::{PieceId, Result, RpcError, StorageGroupId, format_error};
 use piecelog_runtime::{DataSource, Environment, Task};
@@ -16,11 +18,15 @@ use piecelog_runtime::{DataSource, Environment, Task};
 use crate::catalog::{ITEMS_PER_LOCK, SegmentState, SharedCatalog, count_used_bytes};
 use crate::cleaner::Cleaner;
 use crate::disk::Disk;
+use crate::index::StoredPiece;
 use crate::reader::{ReadError, SpanRead, read_pieces, read_spans};
 use crate::recovery::recover_disk;
 use crate::unverified_reader::open_span;
 use crate::writer::Writers;
-use crate::{Piece, PieceError, PieceInfo, StoreOptions};
+use crate::{Piece, PieceError, PieceInfo, PutCause, StoreOptions, VerifiedChunks};
+
+/// A span of a copy (`None`), or of the shard of a slot. If the store has another slot, it is not found.
+pub type SlotFragment = (Fragment, Option<u8>);
 
 /// Totals over all disks. The cumulative counts start when the store is opened.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -75,6 +81,7 @@ impl PieceStore {
     pub fn submit_put(
         &self,
         piece: Piece,
+        _cause: PutCause,
         completion: impl FnOnce(Result<(), RpcError>) + Send + 'static,
     ) {
         self.writers.submit_put(piece, Box::new(completion));
@@ -83,7 +90,7 @@ impl PieceStore {
     /// Performs [`Self::submit_put`] and waits for its result.
     pub async fn put_piece(&self, piece: Piece) -> Result<(), RpcError> {
         let (sender, receiver) = tokio::sync::oneshot::channel();
-        self.submit_put(piece, |result| drop(sender.send(result)));
+        self.submit_put(piece, PutCause::Upload, |result| drop(sender.send(result)));
         receiver.await.map_err(|_| RpcError::Interrupted("the piece store has stopped".into()))?
     }
 
@@ -95,8 +102,8 @@ impl PieceStore {
     /// Returns the status of each fragment, and the data of those that were found.
     pub async fn read_fragments(
         &self,
-        fragments: &[Fragment],
-    ) -> Result<(Vec<FragmentStatus>, Vec<Bytes>)> {
+        fragments: &[SlotFragment],
+    ) -> Result<(Vec<FragmentStatus>, Vec<Bytes>), RpcError> {
         let mut statuses = vec![FragmentStatus::NotFound; fragments.len()];
         let mut buffers = vec![None; fragments.len()];
         let mut remaining_indexes: Vec<usize> = (0..fragments.len()).collect();
@@ -113,7 +120,7 @@ impl PieceStore {
             {
                 match result {
                     Ok(chunks) => {
-                        let Fragment { offset, length, .. } = fragments[index];
+                        let Fragment { offset, length, .. } = fragments[index].0;
                         let start = offset as usize % CHUNK_BYTES;
                         let data = chunks.data.slice(start..start + length as usize);
                         let checksum = compute_checksum(&data);
@@ -132,10 +139,10 @@ impl PieceStore {
     /// files, and are `Unverified`.
     pub async fn open_fragments(
         &self,
-        fragments: &[Fragment],
+        fragments: &[SlotFragment],
         min_length: u32,
-    ) -> Result<(Vec<FragmentStatus>, Vec<DataSource>)> {
-        let is_large = |fragment: &Fragment| fragment.length >= min_length;
+    ) -> Result<(Vec<FragmentStatus>, Vec<DataSource>), RpcError> {
+        let is_large = |(fragment, _): &SlotFragment| fragment.length >= min_length;
         let (large, small): (Vec<_>, Vec<_>) = fragments.iter().copied().partition(is_large);
         let large = try_join_all(large.into_iter().map(|fragment| self.open_fragment(fragment)));
         let (large, small) = try_join(large, self.read_fragments(&small)).await?;
@@ -146,7 +153,7 @@ impl PieceStore {
         Ok((statuses, sources.into_iter().flatten().collect()))
     }
 
-    async fn open_fragment(&self, fragment: Fragment) -> Result<OpenedFragment> {
+    async fn open_fragment(&self, fragment: SlotFragment) -> Result<OpenedFragment, RpcError> {
         if let Some(read) = self.locate_fragment(fragment)?
             && let Some((checksums, range)) = open_span(&self.catalog, read).await
         {
@@ -157,9 +164,12 @@ impl PieceStore {
         Ok(results.next().expect("each fragment has a status"))
     }
 
-    fn locate_fragment(&self, fragment: Fragment) -> Result<Option<SpanRead>> {
+    fn locate_fragment(&self, (fragment, slot): SlotFragment) -> Result<Option<SpanRead>> {
         let Fragment { piece: id, offset, length } = fragment;
-        let Some(piece) = self.catalog.lock().index().get(id) else { return Ok(None) };
+        let has_slot = |piece: &StoredPiece| piece.info.shard.map(|shard| shard.slot) == slot;
+        let Some(piece) = self.catalog.lock().index().get(id).filter(has_slot) else {
+            return Ok(None);
+        };
         match offset.checked_add(length) {
             Some(end) if end <= piece.info.length => {
                 Ok(Some(SpanRead { piece, span: offset..end }))
@@ -186,6 +196,32 @@ impl PieceStore {
             }
         }
     }
+
+    /// Reads and verifies those of `chunks` that lie within the copy or shard. It fails with
+    /// `NotFound` if one of them is released.
+    pub async fn read_chunks(
+        &self,
+        id: PieceId,
+        chunks: Range<u32>,
+    ) -> Result<VerifiedChunks, PieceError> {
+        loop {
+            let piece = self.catalog.lock().index().get(id).ok_or(PieceError::NotFound)?;
+            let [start, end] = [chunks.start, chunks.end]
+                .map(|index| index.saturating_mul(CHUNK_BYTES as u32).min(piece.info.length));
+            match read_spans(&self.catalog, &[SpanRead { piece, span: start..end.max(start) }])
+                .await
+                .remove(0)
+            {
+                Ok(chunks) => return Ok(chunks),
+                Err(ReadError::Corrupt) => return Err(PieceError::Corrupt),
+                Err(ReadError::Moved) => {}
+            }
+        }
+    }
+
+    /// Frees dead chunks of a piece without any I/O. They may reappear after a restart. A piece in
+    /// a segment stays whole.
+    pub fn release_chunks(&self, _id: PieceId, _chunks: &ChunkRanges) {}
 
     pub fn get_piece_info(&self, id: PieceId) -> Option<PieceInfo> {
         self.catalog.lock().index().get(id).map(|piece| piece.info)

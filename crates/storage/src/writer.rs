@@ -128,7 +128,7 @@ impl Admission {
             (catalog.index().get(id).map(|piece| piece.info), catalog.is_corrupt(id))
         };
         let known_info = stored_info.or_else(|| Some(self.pending_pieces.get(&id)?.0));
-        if known_info.is_some_and(|known_info| known_info != info) {
+        if known_info.is_some_and(|known_info| !known_info.is_compatible(&info)) {
             return Err(format_error!(
                 InvalidArgument,
                 "piece {id} already exists with different checksums or in another storage group"

@@ -17,7 +17,7 @@ use piecelog_proto::storage::{
 };
 use piecelog_proto::{PieceId, Request, RpcError, format_error};
 use piecelog_rpc::{Payload, Responder, Router};
-use piecelog_storage::{Piece, PieceError};
+use piecelog_storage::{Piece, PieceError, PutCause};
 use tokio::sync::SemaphorePermit;
 
 use super::node::StorageNode;
@@ -74,7 +74,8 @@ fn upload_piece(
         return responder.respond(Err(error));
     }
     epoch_gate.enter_epoch(storage_group, epoch);
-    node.store_piece(Piece { id, storage_group, checksums, data }, move |result| {
+    let piece = Piece::from_copy(id, storage_group, checksums, data);
+    node.store_piece(piece, PutCause::Upload, move |result| {
         responder.respond(result.and_then(|()| epoch_gate.check_epoch(storage_group, epoch)));
     });
 }
@@ -84,7 +85,8 @@ async fn fetch_fragments(
     FetchFragments { fragments }: FetchFragments,
 ) -> Result<(Vec<FragmentStatus>, Vec<Bytes>), RpcError> {
     let _permit = admit_fragments(&node, &fragments).await?;
-    Ok(node.store.read_fragments(&fragments).await?)
+    let fragments = Vec::from_iter(fragments.into_iter().map(|fragment| (fragment, None)));
+    node.store.read_fragments(&fragments).await
 }
 
 async fn fetch_unverified(
@@ -92,6 +94,7 @@ async fn fetch_unverified(
     FetchUnverified { fragments, min_length }: FetchUnverified,
 ) -> Result<(Vec<FragmentStatus>, Payload), RpcError> {
     let _permit = admit_fragments(&node, &fragments).await?;
+    let fragments = Vec::from_iter(fragments.into_iter().map(|fragment| (fragment, None)));
     let (statuses, sources) = node.store.open_fragments(&fragments, min_length).await?;
     Ok((statuses, sources.into_iter().collect()))
 }
@@ -120,6 +123,7 @@ async fn fetch_pieces(
             }
             Err(PieceError::NotFound) => PieceCopy::Missing,
             Err(PieceError::Corrupt) => PieceCopy::Corrupt,
+            Err(PieceError::Overloaded) => return Err(RpcError::Overloaded),
         });
     }
     Ok((copies, payload))
@@ -130,11 +134,12 @@ async fn verify_pieces(
     request: VerifyPieces,
 ) -> Result<Vec<CopyStatus>, RpcError> {
     let convert_result = |result: Result<Piece, _>| match result {
-        Ok(piece) => CopyStatus::Valid { length: piece.data.len() as u32 },
-        Err(PieceError::NotFound) => CopyStatus::Missing,
-        Err(PieceError::Corrupt) => CopyStatus::Corrupt,
+        Ok(piece) => Ok(CopyStatus::Valid { length: piece.data.len() as u32 }),
+        Err(PieceError::NotFound) => Ok(CopyStatus::Missing),
+        Err(PieceError::Corrupt) => Ok(CopyStatus::Corrupt),
+        Err(PieceError::Overloaded) => Err(RpcError::Overloaded),
     };
-    Ok(read_batch(&node, &request.pieces).await?.into_iter().map(convert_result).collect())
+    read_batch(&node, &request.pieces).await?.into_iter().map(convert_result).collect()
 }
 
 /// Reads the prefix of `pieces` that fills one transfer batch.

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use piecelog_proto::{GroupId, NodeId, PieceId, Request, RpcError, StorageGroupId};
 use piecelog_rpc::{ClusterRouter, Payload};
 use piecelog_runtime::Environment;
-use piecelog_storage::{Piece, PieceStore};
+use piecelog_storage::{Piece, PieceStore, PutCause};
 use rand::seq::IteratorRandom;
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
@@ -71,11 +71,12 @@ impl StorageNode {
     pub fn store_piece(
         &self,
         piece: Piece,
+        cause: PutCause,
         completion: impl FnOnce(Result<(), RpcError>) + Send + 'static,
     ) {
         let (arrivals, storage_group, id) = (self.arrivals.clone(), piece.storage_group, piece.id);
         let put_outcomes = self.put_outcomes.clone();
-        self.store.submit_put(piece, move |result| {
+        self.store.submit_put(piece, cause, move |result| {
             put_outcomes.record_result(&result);
             completion(result.map(|()| arrivals.lock().record_piece(storage_group, id)));
         });

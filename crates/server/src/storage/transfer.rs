@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use piecelog_proto::repair::{FetchPieces, PieceCopy};
 use piecelog_proto::{NodeId, PieceId, RpcError, StorageGroupId};
-use piecelog_storage::Piece;
+use piecelog_storage::{Piece, PutCause};
 use tokio::sync::oneshot;
 
 use super::node::{StorageNode, TRANSFER_TIMEOUT};
@@ -32,8 +32,8 @@ pub async fn copy_pieces(
                 PieceCopy::Valid { length, checksums } => {
                     let data = payload.split_to(length as usize);
                     let (sender, receiver) = oneshot::channel();
-                    let piece = Piece { id, storage_group, checksums, data };
-                    node.store_piece(piece, |result| drop(sender.send(result)));
+                    let piece = Piece::from_copy(id, storage_group, checksums, data);
+                    node.store_piece(piece, PutCause::Repair, |result| drop(sender.send(result)));
                     results.push(receiver);
                 }
                 PieceCopy::Missing => {}

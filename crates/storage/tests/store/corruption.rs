@@ -70,7 +70,8 @@ fn an_unreadable_device_fails_the_startup_and_loses_nothing() {
 fn a_corrupt_piece_stays_listed_until_it_is_replaced() {
     Setup::default().run(1, async |mut fixture| {
         corrupt_first_batch(&mut fixture, 1000).await;
-        let fragments = [0, 5000].map(|offset| Fragment { piece: build_id(0), offset, length: 10 });
+        let fragments =
+            [0, 5000].map(|offset| (Fragment { piece: build_id(0), offset, length: 10 }, None));
         let (statuses, buffers) = fixture.store.read_fragments(&fragments).await.unwrap();
         assert!(matches!(statuses[..], [FragmentStatus::Corrupt, FragmentStatus::Found { .. }]));
         assert_eq!(buffers, [fixture.expected[&0].data.slice(5000..5010)]);
@@ -143,8 +144,9 @@ fn a_transient_read_error_destroys_nothing() {
 fn unverified_fragments_carry_checksums_that_expose_corruption() {
     Setup::default().run(1, async |mut fixture| {
         corrupt_first_batch(&mut fixture, 1000).await;
-        let fragments = [(0, 5, 5000), (1, 0, 10), (9, 0, 5000), (2, 4100, 5900)]
-            .map(|(number, offset, length)| Fragment { piece: build_id(number), offset, length });
+        let fragments = [(0, 5, 5000), (1, 0, 10), (9, 0, 5000), (2, 4100, 5900)].map(
+            |(number, offset, length)| (Fragment { piece: build_id(number), offset, length }, None),
+        );
         let (statuses, sources) = fixture.store.open_fragments(&fragments, 100).await.unwrap();
         assert!(matches!(statuses[1..3], [FragmentStatus::Found { .. }, FragmentStatus::NotFound]));
         for (status_index, source_index, is_intact) in [(0, 0, false), (3, 2, true)] {

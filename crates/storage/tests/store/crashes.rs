@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use piecelog_sim_platform::DiskFaults;
-use piecelog_storage::PieceError;
+use piecelog_storage::{PieceError, PutCause};
 use tokio::time::{sleep, timeout};
 
 use crate::fixture::{Setup, build_id, build_piece, wait_for_cleaner};
@@ -48,7 +48,7 @@ fn acknowledged_pieces_survive_write_errors_and_crashes() {
                 }
                 let unacknowledged = first_number + 80..first_number + 100;
                 for number in unacknowledged.clone() {
-                    fixture.store.submit_put(build_piece(number), drop);
+                    fixture.store.submit_put(build_piece(number), PutCause::Upload, drop);
                 }
                 sleep(random.sample_latency(Duration::from_millis(5))).await;
                 if random.sample_bool(0.5) {

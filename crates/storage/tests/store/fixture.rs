@@ -22,12 +22,9 @@ pub fn build_id(number: u64) -> PieceId {
 pub fn build_piece_with_length(number: u64, length: usize) -> Piece {
     let mut data = vec![0; length];
     SmallRng::seed_from_u64(number).fill_bytes(&mut data);
-    Piece {
-        id: build_id(number),
-        storage_group: StorageGroupId(number as u32 % 5),
-        checksums: compute_chunk_checksums(&data),
-        data: data.into(),
-    }
+    let (storage_group, checksums) =
+        (StorageGroupId(number as u32 % 5), compute_chunk_checksums(&data));
+    Piece::from_copy(build_id(number), storage_group, checksums, data.into())
 }
 
 pub fn build_piece(number: u64) -> Piece {

@@ -4,7 +4,7 @@ use piecelog_proto::checksum::compute_checksum;
 use piecelog_proto::limits::MAX_PIECE_BYTES;
 use piecelog_proto::storage::{Fragment, FragmentStatus};
 use piecelog_proto::{ErrorKind, RpcError, StorageGroupId};
-use piecelog_storage::PieceError;
+use piecelog_storage::{PieceError, PutCause};
 
 use crate::fixture::{Setup, build_id, build_piece, build_piece_with_length, get_error_kind};
 
@@ -15,14 +15,14 @@ fn fragments_match_the_written_bytes() {
         for (number, length) in [(100, 0), (101, 4096), (102, MAX_PIECE_BYTES)] {
             fixture.put_piece(build_piece_with_length(number, length)).await.unwrap();
         }
-        let mut fragments = vec![Fragment { piece: build_id(999), offset: 0, length: 1 }];
+        let mut fragments = vec![(Fragment { piece: build_id(999), offset: 0, length: 1 }, None)];
         let (mut statuses, mut buffers) = (vec![FragmentStatus::NotFound], Vec::new());
         for piece in fixture.expected.values().rev().cycle().take(500) {
             let start = fixture.simulation.random.sample_range(0..=piece.data.len());
             let end = fixture.simulation.random.sample_range(start..=piece.data.len());
             let data = piece.data.slice(start..end);
             let (offset, length) = (start as u32, data.len() as u32);
-            fragments.push(Fragment { piece: piece.id, offset, length });
+            fragments.push((Fragment { piece: piece.id, offset, length }, None));
             statuses.push(FragmentStatus::Found { checksum: compute_checksum(&data) });
             buffers.push(data);
         }
@@ -42,9 +42,9 @@ fn invalid_requests_are_rejected() {
 
         fixture.put_piece(build_piece_with_length(0, 100)).await.unwrap();
         for (offset, length) in [(0, 101), (101, 0), (u32::MAX, 2)] {
-            let fragments = [Fragment { piece: build_id(0), offset, length }];
+            let fragments = [(Fragment { piece: build_id(0), offset, length }, None)];
             let error = fixture.store.read_fragments(&fragments).await.unwrap_err();
-            assert_eq!(error.kind, ErrorKind::InvalidArgument);
+            assert_eq!(get_error_kind(Err(error)), ErrorKind::InvalidArgument);
         }
     });
 }
@@ -78,7 +78,7 @@ fn flush_waits_for_earlier_puts_and_a_full_queue_refuses_more() {
     setup.run(1, async |fixture| {
         for number in 0..10 {
             let piece = build_piece_with_length(number, 1000);
-            fixture.store.submit_put(piece, |result| result.unwrap());
+            fixture.store.submit_put(piece, PutCause::Upload, |result| result.unwrap());
         }
         let piece = build_piece_with_length(10, 1000);
         assert_eq!(fixture.store.put_piece(piece.clone()).await, Err(RpcError::Overloaded));

@@ -1,0 +1,102 @@
+//! The parts of a piece that a node stores: one shard of a coded piece, and ranges of chunks.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use crate::checksum::CHUNK_BYTES;
+
+/// The most shards of one piece.
+pub const MAX_SHARD_COUNT: u8 = 16;
+
+/// Identifies one shard of a piece. Chunk `r` of every shard belongs to stripe `r`, and chunk `c`
+/// of the piece is chunk `c / data_count` of slot `c % data_count`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Shard {
+    /// Slots below `data_count` hold data, and the others parity.
+    pub slot: u8,
+    pub data_count: u8,
+    pub parity_count: u8,
+    /// The length of the piece before it was encoded.
+    pub piece_length: u32,
+}
+
+impl Shard {
+    pub fn is_valid(&self) -> bool {
+        let shard_count = self.data_count.saturating_add(self.parity_count);
+        self.data_count > 0
+            && self.parity_count > 0
+            && shard_count <= MAX_SHARD_COUNT
+            && self.slot < shard_count
+    }
+
+    /// Returns the length of this shard, which must be valid. Parity has the length of slot 0.
+    pub fn get_length(&self) -> u32 {
+        let chunk_bytes = CHUNK_BYTES as u32;
+        let stripe_bytes = chunk_bytes * u32::from(self.data_count);
+        let data_slot = if self.slot < self.data_count { u32::from(self.slot) } else { 0 };
+        let tail_bytes = (self.piece_length % stripe_bytes).saturating_sub(data_slot * chunk_bytes);
+        self.piece_length / stripe_bytes * chunk_bytes + tail_bytes.min(chunk_bytes)
+    }
+}
+
+/// A set of chunk indexes, as ascending ranges that are not empty, overlapping or adjacent.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "Vec<Range<u32>>")]
+pub struct ChunkRanges(Vec<Range<u32>>);
+
+impl ChunkRanges {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = Range<u32>> + '_ {
+        self.0.iter().cloned()
+    }
+
+    pub fn contains(&self, chunk_index: u32) -> bool {
+        let index = self.0.partition_point(|range| range.end <= chunk_index);
+        self.0.get(index).is_some_and(|range| range.start <= chunk_index)
+    }
+
+    pub fn union(&self, other: &Self) -> Self {
+        self.iter().chain(other.iter()).collect()
+    }
+}
+
+impl From<Vec<Range<u32>>> for ChunkRanges {
+    fn from(mut ranges: Vec<Range<u32>>) -> Self {
+        ranges.retain(|range| !range.is_empty());
+        ranges.sort_unstable_by_key(|range| range.start);
+        ranges.dedup_by(|next, previous| {
+            let is_connected = next.start <= previous.end;
+            if is_connected {
+                previous.end = previous.end.max(next.end);
+            }
+            is_connected
+        });
+        Self(ranges)
+    }
+}
+
+impl FromIterator<Range<u32>> for ChunkRanges {
+    fn from_iter<I: IntoIterator<Item = Range<u32>>>(ranges: I) -> Self {
+        Vec::from_iter(ranges).into()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::codec;
+
+    #[test]
+    fn decoding_merges_and_sorts_ranges() {
+        let encoded = codec::encode(&vec![7..9_u32, 0..2, 5..5, 2..3, 8..12]);
+        let ranges: ChunkRanges = codec::decode(&encoded).unwrap();
+        assert_eq!(Vec::from_iter(ranges.iter()), [0..3, 7..12]);
+        let members = Vec::from_iter((0..14).filter(|&index| ranges.contains(index)));
+        assert_eq!(members, [0, 1, 2, 7, 8, 9, 10, 11]);
+        assert_eq!(codec::decode::<ChunkRanges>(&codec::encode(&ranges)).unwrap(), ranges);
+    }
+}
