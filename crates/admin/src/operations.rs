@@ -4,12 +4,12 @@ use std::fmt::Display;
 use std::time::Duration;
 
 use piecelog_client::{Client, Error, Result, classify_failed_change};
-use piecelog_proto::cluster::{ClusterMap, ClusterSettings, Endpoint, NodeState};
+use piecelog_proto::cluster::{ClusterMap, ClusterSettings, Endpoint, NodeState, Redundancy};
 use piecelog_proto::membership::{
     ChangeNode, CreateToken, ListTokens, NodeChange, RecoverGroups, RevokeToken,
-    SetClusterSettings, TokenInfo,
+    SetClusterSettings, TokenInfo, UpgradeFormat,
 };
-use piecelog_proto::{GroupId, NodeId, Request, Role, RpcError, format_error};
+use piecelog_proto::{FORMAT_VERSION, GroupId, NodeId, Request, Role, RpcError, format_error};
 use piecelog_rpc::Secret;
 use tokio::time::Instant;
 
@@ -96,6 +96,11 @@ pub async fn fetch_settings(client: &Client) -> Result<ClusterSettings> {
 
 pub async fn set_settings(client: &Client, settings: ClusterSettings) -> Result<()> {
     send_change(client, &SetClusterSettings { settings }).await
+}
+
+/// Enables [`FORMAT_VERSION`], unless the cluster has it. This cannot be undone.
+pub async fn upgrade_format(client: &Client, redundancy: Redundancy) -> Result<()> {
+    send_change(client, &UpgradeFormat { format_version: FORMAT_VERSION, redundancy }).await
 }
 
 /// Returns the text of a new token. Without a `lifetime`, it never expires.

@@ -67,6 +67,8 @@ pub enum ClientCommand {
     Fsck(fsck::FsckCommand),
     /// Show or change the settings of the cluster
     Settings(settings::SettingsArguments),
+    /// Enable this release's formats once all nodes run it; older clients are then refused
+    Upgrade(settings::UpgradeCommand),
     /// Create, list or revoke access tokens
     #[command(subcommand)]
     Token(token::TokenCommand),
@@ -143,6 +145,7 @@ impl ClientCommand {
             Self::Status(command) => command.run(client, options).await,
             Self::Fsck(command) => command.run(client, options).await,
             Self::Settings(command) => command.run(client, options).await,
+            Self::Upgrade(command) => command.run(client, options).await,
             Self::Token(command) => command.run(client, options).await,
             Self::Create(command) => command.run(client, options).await,
             Self::Mkdir(command) => command.run(client, options).await,

@@ -168,7 +168,7 @@ pub(crate) fn compute_rank(seed: u64, key: u64) -> u64 {
 }
 
 fn count_members(group: &StorageGroup, predicate: impl Fn(NodeId) -> bool) -> usize {
-    group.current.members.into_iter().filter(|&node| predicate(node)).count()
+    group.current.members.iter().filter(|&&node| predicate(node)).count()
 }
 
 #[cfg(test)]
@@ -176,7 +176,7 @@ mod tests {
     use std::collections::BTreeSet;
 
     use piecelog_proto::Epoch;
-    use piecelog_proto::cluster::StorageMembership;
+    use piecelog_proto::cluster::RedundancyScheme;
 
     use super::*;
 
@@ -184,9 +184,8 @@ mod tests {
         let mut map = ClusterMap { version: 1, ..ClusterMap::default() };
         for index in 0..100 {
             let members = [0, 1, 2].map(|offset| NodeId(3 * u64::from(index) + offset));
-            let current = StorageMembership { epoch: Epoch(1), members };
-            map.storage_groups
-                .insert(StorageGroupId(index), StorageGroup { current, previous: Vec::new() });
+            let group = StorageGroup::new(RedundancyScheme::REPLICATED, Epoch(1), members.into());
+            map.storage_groups.insert(StorageGroupId(index), group);
         }
         map
     }
@@ -213,7 +212,7 @@ mod tests {
             let mut groups = BTreeSet::new();
             for _ in 0..50 {
                 let group = placement.choose_group(&map, &[], allow_any_group).unwrap();
-                for node in map.storage_groups[&group].current.members {
+                for &node in &map.storage_groups[&group].current.members {
                     placement.suspect_node(node);
                 }
                 groups.insert(group);

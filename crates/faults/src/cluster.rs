@@ -12,7 +12,7 @@ use futures::future::try_join_all;
 use piecelog_admin::{ClusterStatus, Health, collect_cluster_status};
 use piecelog_client::{Bytes, Client, ClientOptions, Environment};
 use piecelog_launcher::{ClusterOptions, TemporaryCluster};
-use piecelog_proto::cluster::{ClusterSettings, RetentionPolicy};
+use piecelog_proto::cluster::{ClusterSettings, Redundancy, RetentionPolicy};
 use tokio::runtime::Runtime;
 
 use crate::child_process::run_command;
@@ -32,6 +32,8 @@ const SETTINGS: ClusterSettings = ClusterSettings {
     retention: RetentionPolicy { window: Duration::from_secs(2), history_bytes: 256 << 10 },
     lease_timeout: Duration::from_secs(5),
     replacement_timeout: Duration::from_secs(8),
+    redundancy: Redundancy::Auto,
+    max_index_bytes: 16 << 30,
 };
 
 #[derive(Args)]

@@ -1,5 +1,7 @@
 //! The versioned cluster map: nodes, groups and cluster-wide settings.
 
+mod encoding;
+mod storage_group;
 mod update;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -9,12 +11,13 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::storage_group::{RedundancyScheme, StorageGroup, StorageMembership};
 pub use self::update::{MapJournal, MapUpdate};
-use crate::{Epoch, GroupId, NodeId, StorageGroupId};
+use crate::{FIRST_FORMAT_VERSION, FORMAT_VERSION, GroupId, NodeId, StorageGroupId};
 
-/// The number of members of a storage group or a Raft group.
+/// The number of members of a replicated storage group or a Raft group.
 pub const REPLICA_COUNT: usize = 3;
-/// The number of durable copies at which an upload succeeds.
+/// The majority of a Raft group. Storage groups have [`RedundancyScheme::quorum_count`].
 pub const QUORUM_COUNT: usize = 2;
 
 /// Where to connect, and which identity must answer there.
@@ -47,12 +50,44 @@ impl Default for RetentionPolicy {
     }
 }
 
+/// Which storage groups receive new pieces. Stored pieces keep their scheme.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Redundancy {
+    /// Large pieces are erasure-coded if each slot can have a failure domain of its own.
+    #[default]
+    Auto,
+    Replicated,
+}
+
+impl fmt::Display for Redundancy {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(formatter)
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self", default)]
 pub struct ClusterSettings {
     pub retention: RetentionPolicy,
     pub lease_timeout: Duration,
     /// A node that is down for this long is replaced in its groups, if another node is eligible.
     pub replacement_timeout: Duration,
+    pub redundancy: Redundancy,
+    /// The limit for the index memory of each log group.
+    pub max_index_bytes: u64,
+}
+
+impl ClusterSettings {
+    /// Returns the lowest format version that can express these values.
+    pub fn get_format_version(&self) -> u32 {
+        let Self { redundancy, max_index_bytes, .. } = Self::default();
+        if *self == (Self { redundancy, max_index_bytes, ..*self }) {
+            FIRST_FORMAT_VERSION
+        } else {
+            2
+        }
+    }
 }
 
 impl Default for ClusterSettings {
@@ -61,6 +96,8 @@ impl Default for ClusterSettings {
             retention: RetentionPolicy::default(),
             lease_timeout: Duration::from_secs(60),
             replacement_timeout: Duration::from_secs(120),
+            redundancy: Redundancy::Auto,
+            max_index_bytes: 16 << 30,
         }
     }
 }
@@ -93,40 +130,16 @@ pub enum NodeState {
     Lost,
 }
 
-/// The members of a storage group during one epoch.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct StorageMembership {
-    pub epoch: Epoch,
-    pub members: [NodeId; REPLICA_COUNT],
-}
-
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct StorageGroup {
-    pub current: StorageMembership,
-    /// While a change is incomplete, the epochs since the last complete one, oldest first.
-    /// Their members may hold pieces that the current members lack.
-    pub previous: Vec<StorageMembership>,
-}
-
-impl StorageGroup {
-    /// Returns every node that may hold a piece of the group, current members first.
-    pub fn list_holders(&self) -> Vec<NodeId> {
-        let mut holders = self.current.members.to_vec();
-        for node in self.previous.iter().rev().flat_map(|membership| membership.members) {
-            if !holders.contains(&node) {
-                holders.push(node);
-            }
-        }
-        holders
-    }
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct ClusterMap {
     /// Increases with every change. Version 0 is the empty map of a node that has not joined yet.
     pub version: u64,
     /// Random. It tells apart clusters that were formed from the same configuration files.
     pub formation_id: u64,
+    /// The highest format version that may be used. Every node supports it, and clients that do not
+    /// are refused. It never decreases.
+    pub format_version: u32,
     pub settings: ClusterSettings,
     pub nodes: BTreeMap<NodeId, NodeInfo>,
     /// The nodes that host a replica of each Raft group, including [`GroupId::ROOT`]. The first
@@ -138,7 +151,38 @@ pub struct ClusterMap {
     pub journal: MapJournal,
 }
 
+impl Default for ClusterMap {
+    fn default() -> Self {
+        Self {
+            version: 0,
+            formation_id: 0,
+            format_version: FORMAT_VERSION,
+            settings: ClusterSettings::default(),
+            nodes: BTreeMap::new(),
+            raft_groups: BTreeMap::new(),
+            storage_groups: BTreeMap::new(),
+            revoked_tokens: BTreeSet::new(),
+            journal: MapJournal::default(),
+        }
+    }
+}
+
 impl ClusterMap {
+    /// Returns whether the cluster has enabled `format_version`. The empty map enables none.
+    pub fn has_format_version(&self, format_version: u32) -> bool {
+        self.version > 0 && self.format_version >= format_version
+    }
+
+    /// Returns whether clients may upload to `group`. A coded group needs the setting
+    /// [`Redundancy::Auto`], and no two of its members may share a failure domain.
+    pub fn accepts_new_pieces(&self, group: &StorageGroup) -> bool {
+        let mut domains = BTreeSet::new();
+        let mut members = group.current.members.iter().filter_map(|member| self.nodes.get(member));
+        !group.scheme.is_coded()
+            || (self.settings.redundancy == Redundancy::Auto
+                && members.all(|member| domains.insert(&member.failure_domain)))
+    }
+
     pub fn get_endpoint(&self, node: NodeId) -> Option<Endpoint> {
         let address = self.nodes.get(&node)?.address.clone();
         Some(Endpoint { node: Some(node), address })

@@ -33,5 +33,8 @@ pub use id::*;
 pub use method::{Request, Role};
 pub use range::{ByteRange, StridedRange};
 
-/// The version of the wire protocol and of every stored format.
-pub const FORMAT_VERSION: u32 = 1;
+/// The highest version of the wire protocol and the stored formats that this build supports.
+/// [`cluster::ClusterMap::format_version`] is the one that a cluster has enabled.
+pub const FORMAT_VERSION: u32 = 2;
+/// The version in the headers of the layouts that have never changed, which every release reads.
+pub const FIRST_FORMAT_VERSION: u32 = 1;

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::cluster::{ClusterSettings, MapUpdate};
+use crate::cluster::{ClusterSettings, MapUpdate, Redundancy};
 use crate::{GroupId, NodeId, Role, define_methods};
 
 define_methods! {
@@ -15,6 +15,7 @@ define_methods! {
     110, Admin: ChangeNode => ();
     111, Admin: SetClusterSettings => ();
     112, Admin: RecoverGroups => Vec<GroupId>;
+    113, Admin: UpgradeFormat => ();
     120, Admin: CreateToken => String;
     121, Admin: ListTokens => Vec<TokenInfo>;
     122, Admin: RevokeToken => ();
@@ -57,6 +58,15 @@ pub struct RecoverGroups {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SetClusterSettings {
     pub settings: ClusterSettings,
+}
+
+/// Enables `format_version`, unless the cluster has it. It fails if a node that is not lost is down
+/// or does not support that version.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct UpgradeFormat {
+    pub format_version: u32,
+    /// The first value of the setting.
+    pub redundancy: Redundancy,
 }
 
 /// Registers a token and returns its secret text, which every node accepts at once.

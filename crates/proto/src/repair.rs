@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::checksum::ChunkChecksums;
-use crate::cluster::REPLICA_COUNT;
+use crate::cluster::{REPLICA_COUNT, RedundancyScheme};
 use crate::{Epoch, NodeId, PieceId, StorageGroupId, define_methods};
 
 define_methods! {
@@ -26,7 +26,7 @@ pub struct ChangeStorageGroups {
 
 /// A change to the storage groups of the cluster map. A command has no effect unless its `epoch`
 /// is current, and every command is safe to delay or repeat.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum StorageCommand {
     CreateGroup {
         storage_group: StorageGroupId,
@@ -47,6 +47,12 @@ pub enum StorageCommand {
     CompleteChange {
         storage_group: StorageGroupId,
         epoch: Epoch,
+    },
+    /// Needs format version 2.
+    CreateCodedGroup {
+        storage_group: StorageGroupId,
+        scheme: RedundancyScheme,
+        members: Vec<NodeId>,
     },
 }
 

@@ -11,7 +11,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use piecelog_proto::{FORMAT_VERSION, GroupId, codec};
+use piecelog_proto::{FIRST_FORMAT_VERSION, GroupId, codec};
 use piecelog_runtime::{Environment, File, OpenMode};
 use raft::eraftpb::Snapshot;
 use serde::{Deserialize, Serialize};
@@ -46,16 +46,18 @@ impl SnapshotMetadata {
     }
 
     fn encode_header(&self) -> Vec<u8> {
-        codec::encode(&(MAGIC, FORMAT_VERSION, self))
+        codec::encode(&(MAGIC, FIRST_FORMAT_VERSION, self))
     }
 
     fn decode_header(chunk: &[u8]) -> io::Result<Self> {
         match postcard::take_from_bytes(chunk).map_err(describe_invalid_data)? {
-            ((MAGIC, FORMAT_VERSION), rest) => codec::decode(rest).map_err(describe_invalid_data),
+            ((MAGIC, FIRST_FORMAT_VERSION), rest) => {
+                codec::decode(rest).map_err(describe_invalid_data)
+            }
             ((_, version), _) => Err(io::Error::new(
                 io::ErrorKind::Unsupported,
                 format!(
-                    "snapshot format version {version} differs from supported {FORMAT_VERSION}"
+                    "snapshot format version {version} differs from supported {FIRST_FORMAT_VERSION}"
                 ),
             )),
         }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::TryFutureExt;
 use parking_lot::Mutex;
 use piecelog_proto::cluster::Endpoint;
-use piecelog_proto::{FORMAT_VERSION, Request, Result, RpcError};
+use piecelog_proto::{FIRST_FORMAT_VERSION, Request, Result, RpcError};
 use piecelog_runtime::{Environment, Stream, Task};
 use tokio::time::Instant;
 
@@ -88,7 +88,7 @@ impl ConnectionPool {
         options: PoolOptions,
     ) -> Result<Self> {
         let hello = Hello {
-            format_version: FORMAT_VERSION,
+            format_version: FIRST_FORMAT_VERSION,
             cluster_id: access.cluster_id,
             token: access.token.clone(),
             sender: options.sender.clone(),

@@ -7,7 +7,7 @@ use std::io;
 use std::path::Path;
 
 use piecelog_proto::checksum::compute_checksum;
-use piecelog_proto::{FORMAT_VERSION, codec};
+use piecelog_proto::{FIRST_FORMAT_VERSION, FORMAT_VERSION, codec};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -16,6 +16,11 @@ use crate::{FileSystem, OpenMode};
 /// A value that is stored in a control file.
 pub trait ControlValue: Serialize + DeserializeOwned {
     const MAGIC: [u8; 8];
+
+    /// Returns the lowest format version that a reader of the value must support.
+    fn get_format_version(&self) -> u32 {
+        FIRST_FORMAT_VERSION
+    }
 }
 
 /// Durably replaces the file at `path`. Calls for one path must not overlap.
@@ -32,7 +37,7 @@ pub async fn write_control_file<T: ControlValue>(
     file_system.sync_directory(path.parent().expect("a control file is in a directory")).await
 }
 
-/// Returns `None` if the file does not exist. Damage gives `InvalidData`, and another format
+/// Returns `None` if the file does not exist. Damage gives `InvalidData`, and a later format
 /// version gives `Unsupported`.
 pub async fn read_control_file<T: ControlValue>(
     file_system: &dyn FileSystem,
@@ -50,7 +55,7 @@ pub async fn read_control_file<T: ControlValue>(
 
 fn encode_content<T: ControlValue>(value: &T) -> Vec<u8> {
     let mut content = T::MAGIC.to_vec();
-    content.extend(FORMAT_VERSION.to_le_bytes());
+    content.extend(value.get_format_version().to_le_bytes());
     codec::encode_into(value, &mut content);
     content.extend(compute_checksum(&content).to_le_bytes());
     content
@@ -65,8 +70,8 @@ fn decode_content<T: ControlValue>(content: &[u8]) -> io::Result<T> {
             io::Error::new(io::ErrorKind::InvalidData, "checksum or magic number mismatch")
         })?;
     let version = u32::from_le_bytes(*version);
-    if version != FORMAT_VERSION {
-        let message = format!("format version {version} differs from supported {FORMAT_VERSION}");
+    if version > FORMAT_VERSION {
+        let message = format!("format version {version} exceeds the supported {FORMAT_VERSION}");
         return Err(io::Error::new(io::ErrorKind::Unsupported, message));
     }
     codec::decode(body).map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))

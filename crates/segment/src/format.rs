@@ -4,7 +4,7 @@ use std::io;
 
 use bytes::{Buf, BufMut, Bytes};
 use crc_fast::{CrcAlgorithm, Digest};
-use piecelog_proto::FORMAT_VERSION;
+use piecelog_proto::FIRST_FORMAT_VERSION;
 use piecelog_proto::checksum::compute_checksum;
 
 /// Every write starts and ends at a multiple of this, so it never touches a durable block.
@@ -44,7 +44,7 @@ impl SegmentHeader {
     /// Returns one block.
     pub fn encode(&self) -> Bytes {
         let mut block = MAGIC.to_vec();
-        block.put_u32_le(FORMAT_VERSION);
+        block.put_u32_le(FIRST_FORMAT_VERSION);
         block.put_u64_le(self.sequence);
         block.put_u64_le(self.nonce);
         block.put_u64_le(self.footer_offset.unwrap_or(0));
@@ -60,9 +60,10 @@ impl SegmentHeader {
             return Ok(None);
         };
         let version = fields.get_u32_le();
-        if version != FORMAT_VERSION {
-            let message =
-                format!("segment format version {version} differs from supported {FORMAT_VERSION}");
+        if version != FIRST_FORMAT_VERSION {
+            let message = format!(
+                "segment format version {version} differs from supported {FIRST_FORMAT_VERSION}"
+            );
             return Err(io::Error::new(io::ErrorKind::Unsupported, message));
         }
         Ok(Some(Self {

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use piecelog_proto::cluster::{
-    ClusterSettings, NodeInfo, NodeRoles, NodeState, REPLICA_COUNT, RetentionPolicy,
+    ClusterSettings, NodeInfo, NodeRoles, NodeState, REPLICA_COUNT, Redundancy, RetentionPolicy,
 };
 use piecelog_proto::limits::MAX_NAME_BYTES;
 use piecelog_proto::{Result, format_error};
@@ -88,6 +88,9 @@ pub struct InitialSettings {
     pub lease_timeout: Duration,
     #[serde(with = "humantime_serde")]
     pub replacement_timeout: Duration,
+    pub redundancy: Redundancy,
+    #[serde(serialize_with = "serialize_exact_size")]
+    pub max_index_size: ByteSize,
 }
 
 /// The text form of a [`ByteSize`] is rounded.
@@ -104,6 +107,8 @@ impl InitialSettings {
             },
             lease_timeout: self.lease_timeout,
             replacement_timeout: self.replacement_timeout,
+            redundancy: self.redundancy,
+            max_index_bytes: self.max_index_size.0,
         }
     }
 }
@@ -116,6 +121,8 @@ impl From<ClusterSettings> for InitialSettings {
             history_size: ByteSize(settings.retention.history_bytes),
             lease_timeout: settings.lease_timeout,
             replacement_timeout: settings.replacement_timeout,
+            redundancy: settings.redundancy,
+            max_index_size: ByteSize(settings.max_index_bytes),
         }
     }
 }
@@ -300,5 +307,7 @@ pub(crate) fn validate_settings(settings: &ClusterSettings) -> Result<()> {
             "{key} {value:?} must be between {minimum:?} and 10 years"
         );
     }
+    let max_index_bytes = settings.max_index_bytes;
+    require!(max_index_bytes >= 1 << 20, "max_index_size {max_index_bytes} must be at least 1 MiB");
     Ok(())
 }

@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use piecelog_proto::cluster::{ClusterMap, NodeRoles};
-use piecelog_proto::{ClusterId, NodeId};
+use piecelog_proto::{ClusterId, FIRST_FORMAT_VERSION, NodeId};
 use piecelog_runtime::control_file::{ControlValue, read_control_file, write_control_file};
 use piecelog_runtime::{Environment, File, FileSystem, OpenMode};
 use serde::{Deserialize, Serialize};
@@ -56,6 +56,10 @@ pub(crate) struct Identity {
 
 impl ControlValue for Identity {
     const MAGIC: [u8; 8] = *b"PLGIDENT";
+
+    fn get_format_version(&self) -> u32 {
+        self.founding.as_ref().map_or(FIRST_FORMAT_VERSION, |record| record.map.format_version)
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -63,6 +67,10 @@ struct CachedMap(Arc<ClusterMap>);
 
 impl ControlValue for CachedMap {
     const MAGIC: [u8; 8] = *b"PLGCLMAP";
+
+    fn get_format_version(&self) -> u32 {
+        self.0.format_version
+    }
 }
 
 /// Holds the lock of every data directory until it is dropped.

@@ -1,9 +1,11 @@
 //! Enables the newest behavior of a Raft group once a rolling upgrade has reached all of its hosts.
+//!
+//! Level N also needs format version N, so it implies that all nodes and clients support that.
 
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use piecelog_proto::{GroupId, Request, RpcError};
+use piecelog_proto::{FIRST_FORMAT_VERSION, GroupId, Request, RpcError};
 use piecelog_raft::{Replica, StateMachine};
 
 use crate::NodeContext;
@@ -48,7 +50,8 @@ pub(crate) async fn raise_feature_level<S: FeatureLevels>(
 ) {
     let get_current_level = || replica.read_state().get_level();
     while get_current_level() < S::MAX_LEVEL {
-        if let Ok(level) = fetch_supported_level::<S>(context, replica.get_group()).await
+        if context.cluster_router.get_map().has_format_version(get_current_level() + 1)
+            && let Ok(level) = fetch_supported_level::<S>(context, replica.get_group()).await
             && level > get_current_level()
         {
             let _ = replica.execute_in_term(term, S::build_raise_command(level)).await;
@@ -63,8 +66,12 @@ async fn fetch_supported_level<S: FeatureLevels>(
     group: GroupId,
 ) -> Result<u32, RpcError> {
     let map = context.cluster_router.get_map();
+    if map.has_format_version(FIRST_FORMAT_VERSION + 1) {
+        // The upgrade that enabled the format version has checked every node.
+        return Ok(S::MAX_LEVEL.min(map.format_version));
+    }
     let hosts = map.raft_groups.get(&group).ok_or(RpcError::StaleMap)?;
     let endpoints = hosts.iter().filter_map(|&host| map.get_endpoint(host));
     let calls = Vec::from_iter(endpoints.map(|host| context.call_node(&host, &S::QUERY)));
-    Ok(try_join_all(calls).await?.into_iter().fold(S::MAX_LEVEL, u32::min))
+    Ok(try_join_all(calls).await?.into_iter().fold(FIRST_FORMAT_VERSION, u32::min))
 }

@@ -11,14 +11,14 @@ use std::time::Duration;
 
 use piecelog_proto::cluster::{MapUpdate, NodeInfo};
 use piecelog_proto::membership::GetMapUpdate;
-use piecelog_proto::{GroupId, RpcError};
+use piecelog_proto::{FORMAT_VERSION, GroupId, RpcError};
 use piecelog_rpc::Router;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::NodeContext;
 use crate::context::CALL_TIMEOUT;
 use crate::data_directories::DataDirectories;
-use crate::protocol::{AnnounceMember, Heartbeat, Standing, WaitForMapUpdate};
+use crate::protocol::{AnnounceMember, GetFormatVersion, Heartbeat, Standing, WaitForMapUpdate};
 
 /// After an update, a node waits this long for each node of the cluster before it asks again. That
 /// bounds the root leader's load at 5,000 updates a second, however fast the map changes.
@@ -45,6 +45,9 @@ impl MapService {
     pub(crate) fn register(self: &Arc<Self>, router: &mut Router) {
         router.add_handler(self, |service, request: GetMapUpdate, _, responder| {
             responder.respond(Ok(service.create_update(request.known_version)));
+        });
+        router.add_handler(self, |_, GetFormatVersion, _, responder| {
+            responder.respond(Ok(FORMAT_VERSION));
         });
         router.add_async_handler(self, Self::wait_for_update);
         router.add_async_handler(self, |service, AnnounceMember { member }| async move {

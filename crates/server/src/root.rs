@@ -15,6 +15,7 @@ mod placement;
 mod served_urls;
 mod temporary_files;
 mod tokens;
+mod upgrade;
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -14,6 +14,7 @@ mod node;
 mod options;
 mod placement;
 mod reclamation;
+mod repair_handlers;
 mod scrub;
 mod synchronizer;
 mod throttle;
@@ -55,9 +56,10 @@ impl StorageService {
 
     pub fn register(&self, router: &mut Router) {
         handlers::register_handlers(&self.node, router);
+        repair_handlers::register_handlers(&self.node, router);
     }
 
     pub fn get_status(&self) -> StorageStatus {
-        handlers::get_status(&self.node)
+        repair_handlers::get_status(&self.node)
     }
 }

@@ -1,13 +1,15 @@
-//! `settings`, and the flags that it shares with `cluster up` and `init`.
+//! `settings` and `upgrade`, and the flags that they share with `cluster up` and `init`.
 
 use std::time::Duration;
 
 use anyhow::Result;
 use clap::Args;
+use clap::builder::{PossibleValuesParser, TypedValueParser};
 use humantime::format_duration;
-use piecelog_admin::{fetch_settings, set_settings};
+use piecelog_admin::{fetch_settings, set_settings, upgrade_format};
 use piecelog_client::Client;
-use piecelog_proto::cluster::{ClusterSettings, RetentionPolicy};
+use piecelog_proto::FORMAT_VERSION;
+use piecelog_proto::cluster::{ClusterSettings, Redundancy, RetentionPolicy};
 use serde_json::json;
 
 use crate::arguments::{GlobalOptions, parse_duration, parse_size};
@@ -43,6 +45,18 @@ pub struct SettingsArguments {
     /// Time after which a node that is down is replaced in its groups (2m in a new cluster)
     #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     replacement_timeout: Option<Duration>,
+    /// With auto, new large pieces are erasure-coded given six failure domains (auto in a new cluster)
+    #[arg(long, ignore_case = true, value_parser = create_redundancy_parser())]
+    redundancy: Option<Redundancy>,
+    /// Limit for the index memory of each log group (16GiB in a new cluster)
+    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    max_index_size: Option<u64>,
+}
+
+fn create_redundancy_parser() -> impl TypedValueParser<Value = Redundancy> {
+    PossibleValuesParser::new(["auto", "replicated"]).map(|name| {
+        if name.eq_ignore_ascii_case("auto") { Redundancy::Auto } else { Redundancy::Replicated }
+    })
 }
 
 impl SettingsArguments {
@@ -52,6 +66,8 @@ impl SettingsArguments {
         settings.lease_timeout = self.lease_timeout.unwrap_or(settings.lease_timeout);
         settings.replacement_timeout =
             self.replacement_timeout.unwrap_or(settings.replacement_timeout);
+        settings.redundancy = self.redundancy.unwrap_or(settings.redundancy);
+        settings.max_index_bytes = self.max_index_size.unwrap_or(settings.max_index_bytes);
         settings
     }
 
@@ -65,16 +81,44 @@ impl SettingsArguments {
             "history_bytes": settings.retention.history_bytes,
             "lease_timeout_seconds": settings.lease_timeout.as_secs_f64(),
             "replacement_timeout_seconds": settings.replacement_timeout.as_secs_f64(),
+            "redundancy": settings.redundancy,
+            "max_index_bytes": settings.max_index_bytes,
         });
         let text = format!(
             "retention:           {}\n\
              history size:        {}\n\
              lease timeout:       {}\n\
-             replacement timeout: {}",
+             replacement timeout: {}\n\
+             redundancy:          {}\n\
+             max index size:      {}",
             format_duration(settings.retention.window),
             format_size(settings.retention.history_bytes),
             format_duration(settings.lease_timeout),
             format_duration(settings.replacement_timeout),
+            settings.redundancy,
+            format_size(settings.max_index_bytes),
+        );
+        options.print_change(&report, text);
+        Ok(())
+    }
+}
+
+#[derive(Args)]
+pub struct UpgradeCommand {
+    /// First value of the setting `redundancy`
+    #[arg(long, default_value_t, ignore_case = true, value_parser = create_redundancy_parser())]
+    redundancy: Redundancy,
+}
+
+impl UpgradeCommand {
+    pub async fn run(self, client: &Client, options: &GlobalOptions) -> Result<()> {
+        let was_enabled = client.router().get_map().has_format_version(FORMAT_VERSION);
+        upgrade_format(client, self.redundancy).await?;
+        let redundancy = fetch_settings(client).await?.redundancy;
+        let report = json!({ "format_version": FORMAT_VERSION, "redundancy": redundancy });
+        let adverb = if was_enabled { "already" } else { "now" };
+        let text = format!(
+            "the cluster {adverb} has format version {FORMAT_VERSION} (redundancy: {redundancy})"
         );
         options.print_change(&report, text);
         Ok(())

@@ -192,7 +192,7 @@ impl<'a> Fetch<'a> {
             && self.fragments[fragment_index].span.length <= MAX_SCATTERED_BYTES;
         let memberships = iter::once(&group.current).chain(&group.previous);
         let candidates = memberships
-            .flat_map(|membership| membership.members)
+            .flat_map(|membership| membership.members.iter().copied())
             .filter(|node| !self.states[fragment_index].asked_nodes.contains(node))
             .filter_map(|node| {
                 let is_healthy = self.map.nodes.get(&node)?.is_up && !placement.is_suspected(node);

@@ -169,7 +169,7 @@ impl Upload<'_> {
         };
         let get_member = |node| Some((node, map.get_endpoint(node)?));
         let mut members: SmallVec<[_; REPLICA_COUNT]> =
-            membership.members.into_iter().filter_map(get_member).collect();
+            membership.members.iter().copied().filter_map(get_member).collect();
         let deferred_copy =
             self.find_silent_member(&members, hedge_delay).map(|index| members.remove(index));
         let mut queued_copies = Vec::new();

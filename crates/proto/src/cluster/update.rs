@@ -106,6 +106,7 @@ impl ClusterMap {
         let Self {
             version,
             formation_id,
+            format_version,
             settings,
             nodes,
             raft_groups,
@@ -124,6 +125,7 @@ impl ClusterMap {
         }
         self.version = *version;
         self.formation_id = *formation_id;
+        self.format_version = *format_version;
         self.settings = *settings;
         self.raft_groups.clone_from(raft_groups);
         self.revoked_tokens.clone_from(revoked_tokens);
@@ -149,7 +151,7 @@ fn copy_value<K: Ord, V: Clone>(source: &BTreeMap<K, V>, target: &mut BTreeMap<K
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::cluster::{StorageGroup, StorageMembership};
+    use crate::cluster::{RedundancyScheme, StorageGroup};
     use crate::{Epoch, codec};
 
     /// Returns successive maps, each of which writes one storage group and removes another.
@@ -158,9 +160,9 @@ mod tests {
         for step in 0..version_count {
             let previous = maps.last().unwrap();
             let mut map = ClusterMap::clone(previous);
-            let current =
-                StorageMembership { epoch: Epoch(step.into()), members: [1, 2, 3].map(NodeId) };
-            let group = StorageGroup { current, previous: Vec::new() };
+            let members = [1, 2, 3].map(NodeId).into();
+            let group =
+                StorageGroup::new(RedundancyScheme::REPLICATED, Epoch(step.into()), members);
             map.storage_groups.insert(StorageGroupId(step * 7 % 500), group);
             map.storage_groups.remove(&StorageGroupId(step * 13 % 499));
             map.record_changes(previous);

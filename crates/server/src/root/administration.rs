@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use piecelog_proto::cluster::Endpoint;
 use piecelog_proto::membership::{
-    ChangeNode, CreateToken, ListTokens, NodeChange, RevokeToken, SetClusterSettings, TokenInfo,
+    ChangeNode, CreateToken, ListTokens, NodeChange, RevokeToken, TokenInfo,
 };
 use piecelog_proto::repair::ChangeStorageGroups;
 use piecelog_proto::{Epoch, Request, RpcError};
@@ -24,13 +24,12 @@ impl RootService {
         router.add_async_handler(self, Self::change_node);
         router.add_async_handler(self, Self::get_group_assignment);
         router.add_async_handler(self, Self::change_storage_groups);
+        router.add_async_handler(self, Self::set_settings);
+        router.add_async_handler(self, Self::upgrade_format);
         router.add_async_handler(self, Self::create_token);
         router.add_async_handler(self, Self::list_tokens);
         self.register_command(router, |request: FinishVoterChange| {
             RootCommand::Membership(MembershipCommand::FinishVoterChange(request))
-        });
-        self.register_command(router, |SetClusterSettings { settings }| {
-            RootCommand::Membership(MembershipCommand::SetSettings(settings))
         });
         self.register_command(router, |RevokeToken { name }| RootCommand::RevokeTokens { name });
     }

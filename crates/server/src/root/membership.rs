@@ -11,10 +11,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use piecelog_proto::cluster::{ClusterMap, ClusterSettings, NodeInfo, NodeState};
-use piecelog_proto::membership::{ChangeNode, NodeChange};
+use piecelog_proto::membership::{ChangeNode, NodeChange, UpgradeFormat};
 use piecelog_proto::{GroupId, NodeId, Result, RpcError, format_error};
 use serde::{Deserialize, Serialize};
 
+use super::upgrade::list_required_nodes;
 use crate::config::{require, validate_settings};
 use crate::protocol::{FinishVoterChange, GroupAssignment, Standing, VoterChange};
 use crate::provisioning::validate_role_counts;
@@ -41,6 +42,11 @@ pub(crate) enum MembershipCommand {
     SetPreferredLeader {
         group: GroupId,
         node: NodeId,
+    },
+    /// Is refused if a node has joined since `verified_nodes` answered.
+    UpgradeFormat {
+        request: UpgradeFormat,
+        verified_nodes: BTreeSet<NodeId>,
     },
 }
 
@@ -136,6 +142,25 @@ impl Membership {
             MembershipCommand::SetPreferredLeader { group, node } => self.update_map(|map| {
                 get_hosts(map, group).sort_by_key(|&host| host != node);
             }),
+            MembershipCommand::UpgradeFormat { request, verified_nodes } => {
+                self.upgrade_format(request, &verified_nodes)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn upgrade_format(
+        &mut self,
+        UpgradeFormat { format_version, redundancy }: UpgradeFormat,
+        verified_nodes: &BTreeSet<NodeId>,
+    ) -> Result<(), RpcError> {
+        if !list_required_nodes(&self.map).all(|node| verified_nodes.contains(&node)) {
+            return Err(RpcError::Refused("a node joined during the upgrade".into()));
+        }
+        if !self.map.has_format_version(format_version) {
+            self.update_map(|map| {
+                (map.format_version, map.settings.redundancy) = (format_version, redundancy);
+            });
         }
         Ok(())
     }

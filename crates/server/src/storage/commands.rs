@@ -5,7 +5,7 @@
 
 use std::collections::btree_map::Entry;
 
-use piecelog_proto::cluster::{ClusterMap, REPLICA_COUNT, StorageGroup, StorageMembership};
+use piecelog_proto::cluster::{ClusterMap, RedundancyScheme, StorageGroup, StorageMembership};
 use piecelog_proto::repair::StorageCommand;
 use piecelog_proto::{Epoch, NodeId, StorageGroupId};
 
@@ -15,7 +15,7 @@ use super::placement::is_active_storage_node;
 /// of any epoch that they began.
 pub fn apply_storage_commands(map: &mut ClusterMap, commands: &[StorageCommand]) -> Epoch {
     let new_epoch = Epoch(map.version + 1);
-    for &command in commands {
+    for command in commands {
         if apply_command(map, command, new_epoch).is_some() {
             map.version = new_epoch.0;
         }
@@ -24,20 +24,27 @@ pub fn apply_storage_commands(map: &mut ClusterMap, commands: &[StorageCommand])
 }
 
 /// Returns `None` if the command has no effect.
-fn apply_command(map: &mut ClusterMap, command: StorageCommand, new_epoch: Epoch) -> Option<()> {
-    match command {
+fn apply_command(map: &mut ClusterMap, command: &StorageCommand, new_epoch: Epoch) -> Option<()> {
+    match *command {
         StorageCommand::CreateGroup { storage_group, members } => {
-            members.iter().try_for_each(|&member| require_active(map, member))?;
-            let Entry::Vacant(entry) = map.storage_groups.entry(storage_group) else { return None };
-            let current = StorageMembership { epoch: new_epoch, members };
-            entry.insert(StorageGroup { current, previous: Vec::new() });
+            let group = StorageGroup::new(RedundancyScheme::REPLICATED, new_epoch, members.into());
+            create_group(map, storage_group, group)?;
+        }
+        StorageCommand::CreateCodedGroup { storage_group, scheme, ref members } => {
+            require(map.format_version >= 2 && members.len() == scheme.member_count())?;
+            create_group(
+                map,
+                storage_group,
+                StorageGroup::new(scheme, new_epoch, members.clone()),
+            )?;
         }
         StorageCommand::ReplaceMember { storage_group, epoch, old_member, new_member } => {
             require_active(map, new_member)?;
-            let group = find_group(map, storage_group, epoch)
-                .filter(|group| !group.current.members.contains(&new_member))?;
-            let mut members = group.current.members;
-            *members.iter_mut().find(|member| **member == old_member)? = new_member;
+            let group = find_group(map, storage_group, epoch)?;
+            let mut members = group.current.members.clone();
+            let slot = members.iter().position(|&member| member == old_member)?;
+            require(may_take_slot(group, new_member, slot))?;
+            members[slot] = new_member;
             begin_epoch(group, new_epoch, members);
         }
         StorageCommand::Rejoin { node } => {
@@ -45,7 +52,7 @@ fn apply_command(map: &mut ClusterMap, command: StorageCommand, new_epoch: Epoch
             let mut groups =
                 groups.filter(|group| group.current.members.contains(&node)).peekable();
             groups.peek()?;
-            groups.for_each(|group| begin_epoch(group, new_epoch, group.current.members));
+            groups.for_each(|group| begin_epoch(group, new_epoch, group.current.members.clone()));
         }
         StorageCommand::CompleteChange { storage_group, epoch } => {
             let group = find_group(map, storage_group, epoch);
@@ -55,8 +62,26 @@ fn apply_command(map: &mut ClusterMap, command: StorageCommand, new_epoch: Epoch
     Some(())
 }
 
+fn create_group(map: &mut ClusterMap, id: StorageGroupId, group: StorageGroup) -> Option<()> {
+    group.current.members.iter().try_for_each(|&member| require_active(map, member))?;
+    let Entry::Vacant(entry) = map.storage_groups.entry(id) else { return None };
+    entry.insert(group);
+    Some(())
+}
+
+/// A holder of a coded group keeps its slot until a complete change has removed it. In another
+/// slot, it would replace shards that the incomplete change still needs.
+pub(super) fn may_take_slot(group: &StorageGroup, node: NodeId, slot: usize) -> bool {
+    !group.current.members.contains(&node)
+        && (!group.scheme.is_coded() || group.find_slot(node).is_none_or(|held| held == slot))
+}
+
+fn require(condition: bool) -> Option<()> {
+    condition.then_some(())
+}
+
 fn require_active(map: &ClusterMap, node: NodeId) -> Option<()> {
-    is_active_storage_node(map.nodes.get(&node)?).then_some(())
+    require(is_active_storage_node(map.nodes.get(&node)?))
 }
 
 fn find_group(map: &mut ClusterMap, id: StorageGroupId, epoch: Epoch) -> Option<&mut StorageGroup> {
@@ -65,11 +90,7 @@ fn find_group(map: &mut ClusterMap, id: StorageGroupId, epoch: Epoch) -> Option<
 
 /// Of several epochs with the same members, `previous` keeps only the oldest, because the listings
 /// that cover it also cover the later ones. Repeated restarts thus do not grow the map.
-pub(super) fn begin_epoch(
-    group: &mut StorageGroup,
-    epoch: Epoch,
-    members: [NodeId; REPLICA_COUNT],
-) {
+pub(super) fn begin_epoch(group: &mut StorageGroup, epoch: Epoch, members: Vec<NodeId>) {
     let ended = std::mem::replace(&mut group.current, StorageMembership { epoch, members });
     if group.previous.iter().all(|membership| membership.members != ended.members) {
         group.previous.push(ended);
@@ -98,13 +119,13 @@ mod tests {
     #[test]
     fn commands_for_a_superseded_epoch_have_no_effect() {
         let mut map = create_cluster(4, 4);
-        let StorageMembership { epoch, members } = map.storage_groups[&GROUP].current;
+        let StorageMembership { epoch, members } = map.storage_groups[&GROUP].current.clone();
         let new_member = *map.nodes.keys().find(|node| !members.contains(node)).unwrap();
         apply_storage_commands(&mut map, &[StorageCommand::Rejoin { node: members[0] }]);
         let expected = map.clone();
         let (storage_group, old_member) = (GROUP, members[1]);
         let commands = [
-            StorageCommand::CreateGroup { storage_group, members },
+            StorageCommand::CreateGroup { storage_group, members: members.try_into().unwrap() },
             StorageCommand::ReplaceMember { storage_group, epoch, old_member, new_member },
             StorageCommand::CompleteChange { storage_group, epoch },
             StorageCommand::Rejoin { node: NodeId(99) },

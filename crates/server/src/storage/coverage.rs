@@ -4,7 +4,7 @@
 //! lost nothing hold it between them. A node that restarted may have an old disk. Its listing helps
 //! only together with those of all other members, because then no copy can be overlooked.
 
-use piecelog_proto::cluster::{QUORUM_COUNT, StorageMembership};
+use piecelog_proto::cluster::StorageMembership;
 use piecelog_proto::{Epoch, NodeId};
 
 /// What a member has obtained from one node since that node sealed the earlier epochs.
@@ -20,13 +20,13 @@ pub enum Listing {
 
 /// Returns whether the listings include every surviving piece of the `previous` epochs.
 pub fn is_covered(previous: &[StorageMembership], get_listing: impl Fn(NodeId) -> Listing) -> bool {
-    previous.iter().all(|&StorageMembership { epoch, members }| {
-        let listings = members.map(&get_listing);
-        let is_intact = |listing: &Listing| match *listing {
-            Listing::Intact { first_epoch } => first_epoch <= epoch,
+    previous.iter().all(|StorageMembership { epoch, members }| {
+        let listings = Vec::from_iter(members.iter().copied().map(&get_listing));
+        let is_intact = |listing: &&Listing| match **listing {
+            Listing::Intact { first_epoch } => first_epoch <= *epoch,
             Listing::Pending | Listing::Damaged => false,
         };
-        listings.into_iter().filter(is_intact).count() >= QUORUM_COUNT
+        listings.iter().filter(is_intact).count() + 1 >= members.len()
             || !listings.contains(&Listing::Pending)
     })
 }

@@ -23,7 +23,7 @@ pub async fn follow_membership(node: Arc<StorageNode>) {
 
 /// Repeats `command` until the root group has applied it.
 pub async fn submit_command(node: &StorageNode, command: StorageCommand) -> Epoch {
-    let request = ChangeStorageGroups { commands: vec![command] };
+    let request = ChangeStorageGroups { commands: vec![command.clone()] };
     loop {
         let deadline = Instant::now() + QUERY_TIMEOUT;
         match node.cluster_router.call_group(GroupId::ROOT, &request, deadline).await {

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use piecelog_proto::{GroupId, NodeId, PieceId, Request, RpcError, StorageGroupId};
+use piecelog_proto::{Epoch, GroupId, NodeId, PieceId, Request, RpcError, StorageGroupId};
 use piecelog_rpc::{ClusterRouter, Payload};
 use piecelog_runtime::Environment;
 use piecelog_storage::{Piece, PieceStore, PutCause};
@@ -67,18 +67,27 @@ impl StorageNode {
         })
     }
 
-    /// Performs [`PieceStore::submit_put`], and records the arrival of the piece.
+    /// Stores `piece` under `epoch`, and records its arrival. The epoch is checked again once the
+    /// piece is listed, so success proves that every listing after the seal includes the piece (I8).
     pub fn store_piece(
         &self,
         piece: Piece,
+        epoch: Epoch,
         cause: PutCause,
         completion: impl FnOnce(Result<(), RpcError>) + Send + 'static,
     ) {
         let (arrivals, storage_group, id) = (self.arrivals.clone(), piece.storage_group, piece.id);
-        let put_outcomes = self.put_outcomes.clone();
+        let (put_outcomes, epoch_gate) = (self.put_outcomes.clone(), self.epoch_gate.clone());
+        if let Err(error) = epoch_gate.check_epoch(storage_group, epoch) {
+            return completion(Err(error));
+        }
+        epoch_gate.enter_epoch(storage_group, epoch);
         self.store.submit_put(piece, cause, move |result| {
             put_outcomes.record_result(&result);
-            completion(result.map(|()| arrivals.lock().record_piece(storage_group, id)));
+            completion(result.and_then(|()| {
+                arrivals.lock().record_piece(storage_group, id);
+                epoch_gate.check_epoch(storage_group, epoch)
+            }));
         });
     }
 

@@ -80,7 +80,7 @@ impl<'a> Planner<'a> {
             .filter(|(node, info)| info.is_up && !expired_nodes.contains(node))
             .map(|(&node, _)| (node, Candidate { group_count: 0, tie_breaker: rng.random(), node }))
             .collect();
-        for member in map.storage_groups.values().flat_map(|group| group.current.members) {
+        for &member in map.storage_groups.values().flat_map(|group| &group.current.members) {
             candidates.entry(member).and_modify(|candidate| candidate.group_count += 1);
         }
         Self {
@@ -96,7 +96,7 @@ impl<'a> Planner<'a> {
 
     /// This may supersede an incomplete change. The old member keeps its pieces until one completes.
     fn replace_leaving_member(&mut self, id: StorageGroupId, group: &StorageGroup) {
-        let mut members = group.current.members;
+        let mut members = group.current.members.clone();
         // A member that is down has priority for the last eligible node.
         members.sort_by_key(|&member| !is_lost(self.map, member) && self.map.is_node_up(member));
         for member in members {
@@ -127,7 +127,7 @@ impl<'a> Planner<'a> {
     /// Replaces a member of a healthy group that has at least `min_count` groups, if that separates
     /// failure domains or evens the counts.
     fn rebalance_group(&mut self, id: StorageGroupId, group: &StorageGroup, min_count: usize) {
-        let members = group.current.members;
+        let members = &group.current.members;
         let ranked: BTreeSet<Candidate> =
             members.iter().filter_map(|member| self.candidates.get(member).copied()).collect();
         if !group.previous.is_empty() || ranked.len() < REPLICA_COUNT {
@@ -136,7 +136,7 @@ impl<'a> Planner<'a> {
         for Candidate { node, group_count, .. } in
             ranked.into_iter().filter(|node| node.group_count >= min_count)
         {
-            let is_misplaced = self.count_in_domain(&members, node) > self.max_members_per_domain;
+            let is_misplaced = self.count_in_domain(members, node) > self.max_members_per_domain;
             let group_limit = if is_misplaced { usize::MAX } else { group_count.saturating_sub(1) };
             self.replace_member(id, group, node, group_limit);
         }

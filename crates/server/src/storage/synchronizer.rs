@@ -69,7 +69,7 @@ impl Synchronizer {
         let synchronizer = Arc::new(Self {
             node: node.clone(),
             storage_group,
-            membership: group.current,
+            membership: group.current.clone(),
             peers: peers.clone().map(|peer| (peer, Mutex::default())).collect(),
             claimed_pieces: Mutex::default(),
             claim_released: Notify::new(),
@@ -190,11 +190,11 @@ impl Synchronizer {
 
     /// Completes the change if this node is the first member and all members are synchronized.
     async fn complete_change(&self) {
-        let StorageMembership { epoch, members: [first_member, others @ ..] } = self.membership;
-        if first_member == self.node.id
+        let StorageMembership { epoch, ref members } = self.membership;
+        if members[0] == self.node.id
             && self.is_changing()
             && self.is_synchronized(epoch)
-            && others.iter().all(|member| self.peers[member].lock().is_synchronized)
+            && members[1..].iter().all(|member| self.peers[member].lock().is_synchronized)
         {
             let storage_group = self.storage_group;
             submit_command(&self.node, StorageCommand::CompleteChange { storage_group, epoch })

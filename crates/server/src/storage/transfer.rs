@@ -20,6 +20,7 @@ pub async fn copy_pieces(
     storage_group: StorageGroupId,
     mut pieces: &[PieceId],
 ) -> Result<usize, RpcError> {
+    let epoch = node.cluster_router.get_map().storage_groups[&storage_group].current.epoch;
     let mut corrupt_count = 0;
     while !pieces.is_empty() {
         let request = FetchPieces { pieces: pieces.to_vec() };
@@ -33,7 +34,9 @@ pub async fn copy_pieces(
                     let data = payload.split_to(length as usize);
                     let (sender, receiver) = oneshot::channel();
                     let piece = Piece::from_copy(id, storage_group, checksums, data);
-                    node.store_piece(piece, PutCause::Repair, |result| drop(sender.send(result)));
+                    node.store_piece(piece, epoch, PutCause::Repair, |result| {
+                        drop(sender.send(result))
+                    });
                     results.push(receiver);
                 }
                 PieceCopy::Missing => {}

@@ -4,7 +4,7 @@
 //! It learns a version only when it must, which permits the most uploads. One node may lose the
 //! piece in a restart or a wipe. Each planted bug removes one rule.
 
-use piecelog_proto::cluster::{REPLICA_COUNT, StorageGroup};
+use piecelog_proto::cluster::{QUORUM_COUNT, REPLICA_COUNT, RedundancyScheme, StorageGroup};
 use stateright::{Checker, Model, Property};
 
 use super::*;
@@ -56,9 +56,14 @@ struct State {
 impl State {
     fn get_group(&self, map_version: usize) -> StorageGroup {
         let memberships = self.map_versions[map_version].iter();
-        let mut previous: Vec<_> =
-            memberships.map(|&(epoch, members)| StorageMembership { epoch, members }).collect();
-        StorageGroup { current: previous.pop().unwrap(), previous }
+        let mut previous: Vec<_> = memberships
+            .map(|&(epoch, members)| StorageMembership { epoch, members: members.into() })
+            .collect();
+        StorageGroup {
+            scheme: RedundancyScheme::REPLICATED,
+            current: previous.pop().unwrap(),
+            previous,
+        }
     }
 
     fn get_latest_group(&self) -> StorageGroup {
@@ -71,10 +76,12 @@ impl State {
 
     fn publish_group(&mut self, group: &StorageGroup) {
         let memberships = group.previous.iter().chain([&group.current]);
-        self.map_versions.push(memberships.map(|entry| (entry.epoch, entry.members)).collect());
+        self.map_versions.push(
+            memberships.map(|entry| (entry.epoch, entry.members[..].try_into().unwrap())).collect(),
+        );
     }
 
-    fn begin_change(&mut self, members: [NodeId; REPLICA_COUNT]) {
+    fn begin_change(&mut self, members: Vec<NodeId>) {
         let mut group = self.get_latest_group();
         begin_epoch(&mut group, self.get_next_epoch(), members);
         self.publish_group(&group);
@@ -127,7 +134,7 @@ impl EpochModel {
     }
 
     fn list_and_copy(&self, state: &mut State, member: NodeId, holder: NodeId) -> Option<()> {
-        let StorageGroup { current: StorageMembership { epoch, .. }, previous } =
+        let StorageGroup { current: StorageMembership { epoch, .. }, previous, .. } =
             state.get_latest_group();
         for id in [member, holder] {
             if !self.has_bug(Bug::ListsWithoutSealing) {
@@ -155,10 +162,10 @@ impl EpochModel {
     }
 
     fn complete_change(state: &mut State) -> Option<()> {
-        let StorageGroup { current, previous } = state.get_latest_group();
+        let StorageGroup { scheme, current, previous } = state.get_latest_group();
         let is_synchronized = |id| state.node(id).synchronized_epoch == current.epoch;
-        require(!previous.is_empty() && current.members.into_iter().all(is_synchronized))?;
-        state.publish_group(&StorageGroup { current, previous: Vec::new() });
+        require(!previous.is_empty() && current.members.iter().copied().all(is_synchronized))?;
+        state.publish_group(&StorageGroup { scheme, current, previous: Vec::new() });
         Some(())
     }
 
@@ -205,7 +212,9 @@ impl EpochModel {
         state.count_change(old)?;
         let members = state.get_latest_group().current.members;
         require(members.contains(&old) && !members.contains(&new))?;
-        state.begin_change(members.map(|member| if member == old { new } else { member }));
+        state.begin_change(
+            members.iter().map(|&member| if member == old { new } else { member }).collect(),
+        );
         Some(())
     }
 
@@ -273,8 +282,13 @@ impl Model for EpochModel {
                 && !node.is_lost
                 && node.synchronized_epoch < group.current.epoch
         };
-        for member in
-            group.current.members.into_iter().filter(is_listing).take(self.concurrent_member_count)
+        for member in group
+            .current
+            .members
+            .iter()
+            .copied()
+            .filter(is_listing)
+            .take(self.concurrent_member_count)
         {
             let holders = group.list_holders().into_iter();
             actions.extend(holders.map(|holder| Action::ListAndCopy { member, holder }));
@@ -288,7 +302,7 @@ impl Model for EpochModel {
             if state.change_count < self.max_change_count {
                 actions
                     .extend([false, true].map(|loses_piece| Action::Restart { node, loses_piece }));
-                let members = group.current.members;
+                let members = group.current.members.iter().copied();
                 actions.extend(
                     members.map(|old_member| Action::Replace { old_member, new_member: node }),
                 );

@@ -58,9 +58,10 @@ fn assert_even_spread(map: &ClusterMap) {
 
 fn assert_domain_count(map: &ClusterMap, expected: usize) {
     for group in map.storage_groups.values() {
-        let members = group.current.members;
-        let domains = BTreeSet::from(members.map(|member| &map.nodes[&member].failure_domain));
-        assert_eq!((BTreeSet::from(members).len(), domains.len()), (REPLICA_COUNT, expected));
+        let members = &group.current.members;
+        let domains =
+            BTreeSet::from_iter(members.iter().map(|member| &map.nodes[member].failure_domain));
+        assert_eq!((BTreeSet::from_iter(members).len(), domains.len()), (REPLICA_COUNT, expected));
     }
 }
 
@@ -86,7 +87,7 @@ fn a_thousand_nodes_have_even_counts_and_many_peers() {
     assert_domain_count(&map, 3);
     assert_even_spread(&map);
     for node in map.nodes.keys() {
-        let memberships = map.storage_groups.values().map(|group| group.current.members);
+        let memberships = map.storage_groups.values().map(|group| &group.current.members);
         let peers: BTreeSet<_> =
             memberships.filter(|members| members.contains(node)).flatten().collect();
         assert!(peers.len() > 15, "node {node} has only {} peers", peers.len() - 1);

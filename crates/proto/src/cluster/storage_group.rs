@@ -1,0 +1,101 @@
+//! Storage groups: their redundancy schemes, slots and epochs.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Epoch, NodeId};
+
+/// How a group spreads a piece over its slots. Any `data_count` slots determine the piece.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct RedundancyScheme {
+    pub data_count: u8,
+    pub parity_count: u8,
+}
+
+impl RedundancyScheme {
+    /// Each of three slots holds a whole copy.
+    pub const REPLICATED: Self = Self { data_count: 1, parity_count: 2 };
+    /// The erasure code of new coded groups.
+    pub const CODED: Self = Self { data_count: 4, parity_count: 2 };
+
+    pub const fn is_coded(self) -> bool {
+        self.data_count > 1
+    }
+
+    pub const fn member_count(self) -> usize {
+        self.data_count as usize + self.parity_count as usize
+    }
+
+    /// The number of durable slots at which a piece survives the loss of any one member (I1).
+    pub const fn quorum_count(self) -> usize {
+        self.data_count as usize + 1
+    }
+}
+
+impl fmt::Display for RedundancyScheme {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.is_coded() {
+            true => write!(formatter, "{}+{}", self.data_count, self.parity_count),
+            false => write!(formatter, "{} copies", self.member_count()),
+        }
+    }
+}
+
+/// The members of a storage group during one epoch.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct StorageMembership {
+    pub epoch: Epoch,
+    /// Distinct nodes, indexed by slot.
+    pub members: Vec<NodeId>,
+}
+
+/// In a coded group, a node has the same slot in all listed epochs. Its shards are therefore never
+/// replaced by those of another slot while an incomplete change depends on them.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct StorageGroup {
+    /// Never changes.
+    pub scheme: RedundancyScheme,
+    pub current: StorageMembership,
+    /// While a change is incomplete, the epochs since the last complete one, oldest first.
+    /// Their members may hold pieces that the current members lack.
+    pub previous: Vec<StorageMembership>,
+}
+
+impl StorageGroup {
+    pub fn new(scheme: RedundancyScheme, epoch: Epoch, members: Vec<NodeId>) -> Self {
+        assert_eq!(members.len(), scheme.member_count(), "each slot has one member");
+        Self { scheme, current: StorageMembership { epoch, members }, previous: Vec::new() }
+    }
+
+    /// Returns the current and the previous epochs, newest first.
+    pub fn list_memberships(&self) -> impl Iterator<Item = &StorageMembership> + Clone {
+        std::iter::once(&self.current).chain(self.previous.iter().rev())
+    }
+
+    /// Returns every node that may hold a piece of the group, current members first.
+    pub fn list_holders(&self) -> Vec<NodeId> {
+        collect_distinct(self.list_memberships().flat_map(|membership| &membership.members))
+    }
+
+    /// Returns every node that has had `slot` since the last complete change, newest first.
+    pub fn list_slot_holders(&self, slot: usize) -> Vec<NodeId> {
+        collect_distinct(self.list_memberships().map(|membership| &membership.members[slot]))
+    }
+
+    /// Returns the latest slot of `node`, if it is a holder.
+    pub fn find_slot(&self, node: NodeId) -> Option<usize> {
+        self.list_memberships()
+            .find_map(|membership| membership.members.iter().position(|&member| member == node))
+    }
+}
+
+fn collect_distinct<'a>(nodes: impl Iterator<Item = &'a NodeId>) -> Vec<NodeId> {
+    let mut distinct = Vec::new();
+    for node in nodes {
+        if !distinct.contains(node) {
+            distinct.push(*node);
+        }
+    }
+    distinct
+}
