@@ -13,7 +13,7 @@ use crate::clock::Timestamp;
 use crate::frame::read_frame;
 use crate::operation::{Batch, Outcome};
 use crate::report::{Report, Sample, Verdict};
-use crate::statistics::Statistics;
+use crate::statistics::{IntervalPlan, Statistics};
 use crate::verifier::Verifier;
 
 /// The first frame of a record file. Events follow, up to a batch with the maximum watermark.
@@ -22,6 +22,7 @@ pub struct RecordHeader {
     pub directory: String,
     pub machine_index: u32,
     pub machine_count: u32,
+    pub interval_plan: Option<IntervalPlan>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -38,8 +39,8 @@ pub struct Analysis {
 }
 
 impl Analysis {
-    pub fn new(verifier: Option<Verifier>) -> Self {
-        Self { statistics: Statistics::default(), verifier, unverified_bytes: 0 }
+    pub fn new(verifier: Option<Verifier>, interval_plan: Option<IntervalPlan>) -> Self {
+        Self { statistics: Statistics::new(interval_plan), verifier, unverified_bytes: 0 }
     }
 
     /// Returns the newly completed samples. A watermark must hold for all sources of events.
@@ -100,10 +101,10 @@ impl<'a> RecordReader<'a> {
 pub fn merge_records(paths: &[PathBuf], clock_skew: Duration) -> anyhow::Result<Report> {
     let mut readers: Vec<_> =
         paths.iter().map(|path| RecordReader::open(path)).collect::<Result<_, _>>()?;
-    validate_headers(
-        readers.iter_mut().map(RecordReader::read_message).collect::<Result<_, _>>()?,
-    )?;
-    let mut analysis = Analysis::new(Some(Verifier::new(clock_skew)?));
+    let headers: Vec<RecordHeader> =
+        readers.iter_mut().map(RecordReader::read_message).collect::<Result<_, _>>()?;
+    validate_headers(&headers)?;
+    let mut analysis = Analysis::new(Some(Verifier::new(clock_skew)?), headers[0].interval_plan);
     let mut watermarks: BTreeSet<_> =
         (0..readers.len()).map(|index| (Timestamp(0), index)).collect();
     while let Some(&(watermark, index)) = watermarks.first()
@@ -120,9 +121,9 @@ pub fn merge_records(paths: &[PathBuf], clock_skew: Duration) -> anyhow::Result<
     Ok(analysis.finish())
 }
 
-fn validate_headers(headers: Vec<RecordHeader>) -> anyhow::Result<()> {
+fn validate_headers(headers: &[RecordHeader]) -> anyhow::Result<()> {
     let RecordHeader { directory, machine_count, .. } = &headers[0];
-    for header in &headers {
+    for header in headers {
         ensure!(
             header.directory == *directory,
             "the records are from different runs: --directory {directory:?} and {:?}",

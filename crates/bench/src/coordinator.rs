@@ -45,8 +45,8 @@ pub fn run_workload(workload: WorkloadArguments, config: Option<&Path>) -> anyho
     let has_all_writes = assignment.common().machine_count == 1;
     let verifier = has_all_writes.then(|| Verifier::new(Duration::ZERO)).transpose()?;
     let (events, receiver) = mpsc::channel(QUEUE_CAPACITY);
-    let analysis =
-        std::thread::spawn(|| analyze_events(receiver, Analysis::new(verifier), record_file));
+    let analysis = Analysis::new(verifier, assignment.workload.as_workload().plan_intervals());
+    let analysis = std::thread::spawn(|| analyze_events(receiver, analysis, record_file));
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let result = runtime.block_on(async {
         let access = piecelog_client::load_config(Some(&assignment.config_path))?;
@@ -66,6 +66,7 @@ fn create_record_file(assignment: &Assignment) -> anyhow::Result<Option<File>> {
         directory: assignment.directory.clone(),
         machine_index: common.machine_index,
         machine_count: common.machine_count,
+        interval_plan: assignment.workload.as_workload().plan_intervals(),
     };
     write_frame(&mut file, &header)?;
     Ok(Some(file))

@@ -27,7 +27,7 @@ pub struct SizeDistribution {
 }
 
 impl SizeDistribution {
-    fn generate_size(self, rng: &mut impl Rng) -> u64 {
+    pub fn generate_size(self, rng: &mut impl Rng) -> u64 {
         let ratio = self.max as f64 / self.min as f64;
         ((self.min as f64 * ratio.powf(rng.random())) as u64).clamp(self.min, self.max)
     }
@@ -160,7 +160,7 @@ impl Arrivals {
         // The largest of n uniform variables is distributed as the n-th root of one.
         self.remaining_us *= rng.random::<f64>().powf(1.0 / self.remaining_count as f64);
         self.remaining_count -= 1;
-        Some(Timestamp(self.end.0.saturating_sub(self.remaining_us as u64)))
+        Some(Timestamp(self.end.0.saturating_sub(self.remaining_us.ceil() as u64)))
     }
 }
 

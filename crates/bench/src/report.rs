@@ -40,6 +40,21 @@ pub struct Report {
     #[serde(flatten)]
     pub verdict: Verdict,
     pub time_series: Vec<Sample>,
+    /// One entry for each rate of a run with several.
+    #[serde(default)]
+    pub intervals: Vec<Interval>,
+}
+
+/// The operations that were due in one part of the measurement. The fields are those of [`Report`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Interval {
+    pub start_unix_ms: u64,
+    pub duration_seconds: f64,
+    pub writes_per_second: f64,
+    pub write_bytes_per_second: f64,
+    pub write_latency_ms: LatencySummary,
+    pub read_latency_ms: LatencySummary,
+    pub scan_bytes_per_second: f64,
 }
 
 /// The verifier's result for the whole run, start-up and read-back included.
@@ -92,6 +107,9 @@ impl Report {
             );
             rows.extend([("writes", rates), ("write latency", self.write_latency_ms.to_string())]);
         }
+        rows.extend(self.intervals.iter().map(|interval| {
+            ("", format!("at {:.0}/s: {}", interval.writes_per_second, interval.write_latency_ms))
+        }));
         if self.read_latency_ms.count > 0 {
             let bandwidth =
                 format_bandwidth(self.read_bytes_per_second - self.scan_bytes_per_second);

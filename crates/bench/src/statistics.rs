@@ -1,15 +1,24 @@
 //! Rates, latency distributions and the per-second time series.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use hdrhistogram::Histogram;
+use serde::{Deserialize, Serialize};
 
 use crate::clock::Timestamp;
 use crate::operation::{Operation, Outcome, ReadKind};
-use crate::report::{LatencySummary, MAX_MESSAGE_COUNT, Report, Sample};
+use crate::report::{Interval, LatencySummary, MAX_MESSAGE_COUNT, Report, Sample};
 
 /// Workloads give this file the largest share of their writes.
 pub const HOT_FILE_INDEX: u32 = 0;
+
+/// Divides a measurement into `count` consecutive intervals of `duration`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct IntervalPlan {
+    pub duration: Duration,
+    pub count: u32,
+}
 
 /// Latencies in microseconds, to three significant digits.
 struct LatencyHistogram(Histogram<u64>);
@@ -56,6 +65,19 @@ impl Totals {
             .collect()
     }
 
+    fn summarize_interval(&self, start: Timestamp, duration: Duration) -> Interval {
+        let duration_seconds = duration.as_secs_f64();
+        Interval {
+            start_unix_ms: start.0 / 1000,
+            duration_seconds,
+            writes_per_second: self.write_latency.0.len() as f64 / duration_seconds,
+            write_bytes_per_second: self.write_bytes as f64 / duration_seconds,
+            write_latency_ms: self.write_latency.summarize(),
+            read_latency_ms: self.read_latency.summarize(),
+            scan_bytes_per_second: self.scan_bytes as f64 / duration_seconds,
+        }
+    }
+
     fn add_operation(&mut self, operation: &Operation) {
         match operation.outcome {
             Outcome::Committed { change, .. } => {
@@ -85,6 +107,9 @@ pub struct Statistics {
     start: Option<Timestamp>,
     end: Timestamp,
     totals: Totals,
+    interval_plan: Option<IntervalPlan>,
+    /// The totals of each interval, by its index.
+    intervals: BTreeMap<u32, Totals>,
     /// The seconds that follow `report.time_series`, for which operations may still arrive.
     open_seconds: VecDeque<Totals>,
     disk_usage: BTreeMap<Timestamp, u64>,
@@ -94,6 +119,10 @@ pub struct Statistics {
 }
 
 impl Statistics {
+    pub fn new(interval_plan: Option<IntervalPlan>) -> Self {
+        Self { interval_plan, ..Self::default() }
+    }
+
     /// Only the first call has an effect.
     pub fn set_start(&mut self, start: Timestamp) {
         self.start.get_or_insert(start);
@@ -121,6 +150,11 @@ impl Statistics {
                 self.end = self.end.max(operation.end);
             }
             self.totals.add_operation(operation);
+            if let Some(IntervalPlan { duration, count }) = self.interval_plan {
+                let index = (operation.due - start).div_duration_f64(duration) as u32;
+                // The schedules of several machines start a few milliseconds apart.
+                self.intervals.entry(index.min(count - 1)).or_default().add_operation(operation);
+            }
             let second = (operation.end - start).as_secs() as usize;
             let index = second.saturating_sub(self.report.time_series.len());
             if index >= self.open_seconds.len() {
@@ -144,7 +178,7 @@ impl Statistics {
         let first_index = time_series.len();
         for second in first_index as u64..(watermark - start).as_secs() {
             let Some(totals) = self.open_seconds.pop_front() else { break };
-            let end = start + std::time::Duration::from_secs(second + 1);
+            let end = start + Duration::from_secs(second + 1);
             time_series.push(Sample {
                 second,
                 write_count: totals.write_latency.0.len(),
@@ -164,6 +198,11 @@ impl Statistics {
         self.close_seconds(Timestamp::MAX);
         let duration_seconds = self.start.map_or(0.0, |start| (self.end - start).as_secs_f64());
         let compute_rate = |count: u64| count as f64 / duration_seconds.max(f64::EPSILON);
+        let summarize_interval = |(&index, totals): (&u32, &Totals)| {
+            let duration = self.interval_plan?.duration;
+            Some(totals.summarize_interval(self.start? + duration * index, duration))
+        };
+        let intervals = self.intervals.iter().filter_map(summarize_interval).collect();
         let Self { totals, phases, .. } = self;
         Report {
             start_unix_ms: self.start.unwrap_or_default().0 / 1000,
@@ -183,6 +222,7 @@ impl Statistics {
                 .map(|(name, phase)| (name, phase.summarize()))
                 .collect(),
             metrics: totals.compute_metric_means(),
+            intervals,
             ..self.report
         }
     }
@@ -200,6 +240,22 @@ mod tests {
         let outcome =
             Outcome::Committed { version: Version(1), change: Change::Truncate { size: 0 } };
         Operation { file_index: 0, due, start: end, end, is_measured, outcome }
+    }
+
+    #[test]
+    fn an_operation_counts_in_the_interval_in_which_it_was_due() {
+        let mut statistics =
+            Statistics::new(Some(IntervalPlan { duration: Duration::from_secs(2), count: 2 }));
+        statistics.set_start(Timestamp(1_000_000));
+        for (due_ms, end_ms) in [(1000, 1001), (2900, 3400), (3100, 3102), (5001, 5002)] {
+            statistics.add_operation(&create_commit(due_ms, end_ms, true));
+        }
+        let describe_interval = |interval: &Interval| {
+            let max_latency_ms = interval.write_latency_ms.max as u64;
+            (interval.start_unix_ms, interval.writes_per_second, max_latency_ms)
+        };
+        let actual: Vec<_> = statistics.finish().intervals.iter().map(describe_interval).collect();
+        assert_eq!(actual, [(1000, 1.0, 500), (3000, 1.0, 2)]);
     }
 
     #[test]

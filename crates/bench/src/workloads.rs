@@ -4,6 +4,7 @@ mod checkpoint;
 mod commit;
 mod forecast;
 mod fragment;
+mod pulsed;
 mod read;
 mod replay;
 mod step;
@@ -13,6 +14,7 @@ use clap::Subcommand;
 use serde::{Deserialize, Serialize};
 
 use crate::arguments::CommonArguments;
+use crate::statistics::IntervalPlan;
 use crate::worker::Worker;
 
 #[derive(Clone, Debug, Subcommand, Serialize, Deserialize)]
@@ -21,6 +23,8 @@ pub enum WorkloadArguments {
     Forecast(forecast::Forecast),
     /// Reads of a file under small overlapping writes, beside reads of an unfragmented file
     Fragment(fragment::Fragment),
+    /// Steps, checkpoints and appends with silence between them, and a file that is written once
+    Pulsed(pulsed::Pulsed),
     /// Bursts of strided writes with halos, and the time until readers have each step
     Step(step::Step),
     /// Large writes, a failed job, and a restart from the last checkpoint
@@ -40,6 +44,7 @@ impl WorkloadArguments {
         match self {
             Self::Forecast(workload) => workload,
             Self::Fragment(workload) => workload,
+            Self::Pulsed(workload) => workload,
             Self::Step(workload) => workload,
             Self::Checkpoint(workload) => workload,
             Self::Replay(workload) => workload,
@@ -76,6 +81,11 @@ pub trait Workload: Sync {
 
     /// Also validates the arguments.
     fn plan_layout(&self) -> anyhow::Result<Layout>;
+
+    /// Returns the report's `intervals`, if the measurement has several.
+    fn plan_intervals(&self) -> Option<IntervalPlan> {
+        None
+    }
 
     /// Runs one process's part. All processes must pass the same number of barriers.
     async fn run(&self, worker: &Worker) -> anyhow::Result<()>;

@@ -34,6 +34,13 @@ pub struct WriteLoad {
     pub ranges: RangeDistribution,
 }
 
+impl WriteLoad {
+    /// Returns a load on the hot file alone, without orphans.
+    pub fn for_hot_file(client_count: u32, ranges: RangeDistribution) -> Self {
+        Self { client_count, file_count: 1, hot_share: 1.0, orphan_rate: 0.0, ranges }
+    }
+}
+
 /// One client. It opens the hot file and its share of the others.
 #[derive(Clone)]
 struct Writer {
@@ -107,37 +114,44 @@ impl<'a> Writers<'a> {
         Ok(Self { worker, load, writers, rng: worker.create_rng() })
     }
 
-    /// Starts writes at random times, whether or not earlier ones have completed. `total_rate` is
-    /// the rate of all processes together.
+    /// Starts writes at random times, whether or not earlier ones have completed. `schedule` has
+    /// consecutive intervals, and the rate of all processes together in each.
     pub async fn run_open_loop(
         &mut self,
-        interval: Range<Timestamp>,
-        total_rate: u32,
+        schedule: impl IntoIterator<Item = (Range<Timestamp>, u32)>,
     ) -> anyhow::Result<()> {
         let Self { worker, load, writers, rng } = self;
-        let rate = f64::from(total_rate) * writers.len() as f64 / f64::from(load.client_count);
-        let mut arrivals = Arrivals::new(&interval, rate);
         let mut timer = PreciseTimer::new(worker.recorder.clock())?;
         let budget = Arc::new(Semaphore::new(MAX_IN_FLIGHT_BYTES as usize));
-        while let Some(due) = arrivals.generate_time(rng) {
-            let writer =
-                writers.choose_mut(rng).expect("a process without writers has no arrivals");
-            let write = writer.plan_write(load, rng);
-            let charge = (write.range.len() as u32).clamp(MIN_CHARGE_BYTES, MAX_IN_FLIGHT_BYTES);
-            timer.sleep_until(due).await?;
-            let permit = budget.clone().acquire_many_owned(charge).await?;
-            if worker.now() > interval.end + MAX_OVERRUN {
-                let count = arrivals.remaining_count + 1;
-                worker.recorder.record_event(due, Outcome::Unsent { count });
-                break;
+        for (interval, total_rate) in schedule {
+            let rate = f64::from(total_rate) * writers.len() as f64 / f64::from(load.client_count);
+            let mut arrivals = Arrivals::new(&interval, rate);
+            while let Some(due) = arrivals.generate_time(rng) {
+                let writer =
+                    writers.choose_mut(rng).expect("a process without writers has no arrivals");
+                let write = writer.plan_write(load, rng);
+                let charge =
+                    (write.range.len() as u32).clamp(MIN_CHARGE_BYTES, MAX_IN_FLIGHT_BYTES);
+                timer.sleep_until(due).await?;
+                let permit = budget.clone().acquire_many_owned(charge).await?;
+                if worker.now() > interval.end + MAX_OVERRUN {
+                    let count = arrivals.remaining_count + 1;
+                    worker.recorder.record_event(due, Outcome::Unsent { count });
+                    break;
+                }
+                tokio::spawn(async move {
+                    write.execute(Some(due)).await;
+                    drop(permit);
+                });
             }
-            tokio::spawn(async move {
-                write.execute(Some(due)).await;
-                drop(permit);
-            });
         }
         drop(budget.acquire_many(MAX_IN_FLIGHT_BYTES).await?);
         Ok(())
+    }
+
+    /// Like [`Self::run_closed_loop`], without a deadline.
+    pub async fn write_burst(&mut self, total_count: u64, depth: u32) {
+        self.run_closed_loop(Timestamp::MAX, total_count, depth).await;
     }
 
     /// Keeps `depth` writes of each client in flight until `deadline`, or until all processes
@@ -170,16 +184,17 @@ impl<'a> Writers<'a> {
 pub async fn prefill_files(worker: &Worker, file_count: u32, file_size: u64) -> anyhow::Result<()> {
     let client = worker.connect_client().await?;
     for file_index in 0..file_count {
-        let file = worker.open_file(&client, file_index).await?;
-        let write_chunk = |index| {
-            let start = index * PREFILL_WRITE_BYTES;
-            file.write(
-                ByteRange::new(start, file_size.min(start + PREFILL_WRITE_BYTES)).into(),
-                None,
-            )
-        };
-        let indexes = worker.split_by_process(file_size.div_ceil(PREFILL_WRITE_BYTES));
-        stream::iter(indexes).for_each_concurrent(PREFILL_CONCURRENCY, write_chunk).await;
+        fill_file(worker, &worker.open_file(&client, file_index).await?, file_size).await;
     }
     Ok(())
+}
+
+/// Writes this process's part of the first `size` bytes of `file`.
+pub async fn fill_file(worker: &Worker, file: &RecordedFile, size: u64) {
+    let write_chunk = |index| {
+        let start = index * PREFILL_WRITE_BYTES;
+        file.write(ByteRange::new(start, size.min(start + PREFILL_WRITE_BYTES)).into(), None)
+    };
+    let indexes = worker.split_by_process(size.div_ceil(PREFILL_WRITE_BYTES));
+    stream::iter(indexes).for_each_concurrent(PREFILL_CONCURRENCY, write_chunk).await;
 }

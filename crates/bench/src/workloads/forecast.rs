@@ -13,17 +13,21 @@ use super::{Layout, Workload};
 use crate::arguments::{
     CommonArguments, DurationArguments, parse_count, parse_fraction, parse_size,
 };
+use crate::clock::Timestamp;
 use crate::distribution::{OffsetArguments, RangeDistribution, SizeDistribution};
 use crate::readers::{DashboardLoad, run_scans};
 use crate::recorded_file::RecordedFile;
+use crate::statistics::IntervalPlan;
 use crate::worker::{Share, Worker, set_up_clients};
 use crate::writers::{WriteLoad, Writers, prefill_files};
 
 #[derive(Clone, Debug, Args, Serialize, Deserialize)]
 pub struct Forecast {
-    /// Writes per second of all clients together; 0 is a closed loop
-    #[arg(long, default_value_t = 2000)]
-    rate: u32,
+    /// Writes per second of all clients together; 0 is a closed loop. Several rates, separated by
+    /// commas, run one after another for --duration each
+    #[arg(long = "rate", value_name = "RATE", default_value = "2000", value_delimiter = ',')]
+    #[arg(action = clap::ArgAction::Set)]
+    rates: Vec<u32>,
     #[command(flatten)]
     durations: DurationArguments,
     /// The total number of writers, each with its own leases and connections
@@ -79,6 +83,22 @@ impl Forecast {
         RangeDistribution::new(self.offsets, self.write_size, self.file_size)
     }
 
+    /// Starts a load whose measurement covers all rates.
+    async fn start_load(&self, worker: &Worker) -> anyhow::Result<Range<Timestamp>> {
+        let duration = self.durations.duration.saturating_mul(self.rates.len() as u32);
+        worker.start_load(DurationArguments { duration, ..self.durations }).await
+    }
+
+    /// Returns the interval of each rate. The first includes the warm-up.
+    fn plan_schedule(&self, mut start: Timestamp) -> Vec<(Range<Timestamp>, u32)> {
+        let mut end = start + self.durations.warmup;
+        let plan_interval = |&rate| {
+            end = end + self.durations.duration;
+            (std::mem::replace(&mut start, end)..end, rate)
+        };
+        self.rates.iter().map(plan_interval).collect()
+    }
+
     /// Returns this machine's share of the writers, if it has one.
     fn get_writer_share(&self) -> Option<Share> {
         let (index, count) =
@@ -116,10 +136,10 @@ impl Forecast {
         let start_time = worker.wait_at_barrier().await?;
         let mut writers = Writers::connect(worker, load).await?;
         worker.recorder.record_phase("writer_start", start_time);
-        let interval = worker.start_load(self.durations).await?;
-        match self.rate {
-            0 => writers.run_closed_loop(interval.end, u64::MAX, self.depth).await,
-            rate => writers.run_open_loop(interval, rate).await?,
+        let interval = self.start_load(worker).await?;
+        match self.rates[..] {
+            [0] => writers.run_closed_loop(interval.end, u64::MAX, self.depth).await,
+            _ => writers.run_open_loop(self.plan_schedule(interval.start)).await?,
         }
         Ok(())
     }
@@ -142,7 +162,7 @@ impl Forecast {
             read_size: self.read_size,
             reads_per_second: self.dashboard_rate,
         };
-        let interval = worker.start_load(self.durations).await?;
+        let interval = self.start_load(worker).await?;
         let mut rng = worker.create_rng();
         let sampler = files
             .first()
@@ -154,7 +174,7 @@ impl Forecast {
 
     async fn run_readers(&self, worker: &Worker, indexes: Range<u64>) -> anyhow::Result<()> {
         let files = self.connect_readers(worker, indexes).await?;
-        let deadline = worker.start_load(self.durations).await?.end;
+        let deadline = self.start_load(worker).await?.end;
         join_all(files.iter().map(|file| run_scans(file, deadline, self.scan_rate))).await;
         Ok(())
     }
@@ -173,6 +193,12 @@ impl Workload for Forecast {
             reader_machines < machine_count,
             "--reader-machines {reader_machines} must be below --machine-count {machine_count}"
         );
+        ensure!(
+            self.rates.len() == 1
+                || !(self.rates.contains(&0) || self.durations.duration.is_zero()),
+            "with --rate {:?}, each rate and --duration must be positive",
+            self.rates
+        );
         let count_writer_processes =
             |machine: Share| self.common.count_processes(self.clients / machine.count);
         let count_reader_processes = |machine| 1 + self.count_scan_processes(machine);
@@ -182,6 +208,11 @@ impl Workload for Forecast {
             main_process_count: self.get_writer_share().map_or(0, count_writer_processes),
             reader_process_count: self.get_reader_share().map_or(0, count_reader_processes),
         })
+    }
+
+    fn plan_intervals(&self) -> Option<IntervalPlan> {
+        let (duration, count) = (self.durations.duration, self.rates.len() as u32);
+        (count > 1).then_some(IntervalPlan { duration, count })
     }
 
     async fn run(&self, worker: &Worker) -> anyhow::Result<()> {

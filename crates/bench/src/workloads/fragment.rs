@@ -60,17 +60,10 @@ impl Fragment {
     async fn run_writers(&self, worker: &Worker) -> anyhow::Result<()> {
         prefill_files(worker, FILE_LABELS.len() as u32, self.file_size).await?;
         worker.wait_at_barrier().await?;
-        let ranges = self.create_write_ranges()?;
-        let load = WriteLoad {
-            client_count: self.clients,
-            file_count: 1,
-            hot_share: 1.0,
-            orphan_rate: 0.0,
-            ranges,
-        };
+        let load = WriteLoad::for_hot_file(self.clients, self.create_write_ranges()?);
         let mut writers = Writers::connect(worker, load).await?;
-        writers.run_closed_loop(Timestamp::MAX, self.initial_writes, INITIAL_DEPTH).await;
-        writers.run_open_loop(worker.start_load(self.durations).await?, self.rate).await
+        writers.write_burst(self.initial_writes, INITIAL_DEPTH).await;
+        writers.run_open_loop([(worker.start_load(self.durations).await?, self.rate)]).await
     }
 
     async fn run_reader(&self, worker: &Worker) -> anyhow::Result<()> {
