@@ -22,7 +22,7 @@ from pathlib import Path
 from statistics import mean, median
 from typing import Any
 
-from measure_steady_state import Cluster
+from measurement.cluster import Cluster
 from run_benchmarks import expand_workload
 
 Report = dict[str, Any]
@@ -74,7 +74,7 @@ def describe_probe(probe: Report, load: Report, seconds: int) -> list[str]:
 
 def assign_cores(cluster: Cluster, cores: list[int], node_core_count: int) -> None:
     """Gives each node its own cores, and the remaining ones to this process and its children."""
-    for node in json.loads((cluster.directory / "cluster.json").read_text())["nodes"]:
+    for node in cluster.list_nodes():
         node_cores, cores = ",".join(map(str, cores[:node_core_count])), cores[node_core_count:]
         command = ["taskset", "--all-tasks", "--cpu-list", "--pid", node_cores, str(node["pid"])]
         subprocess.run(command, check=True, capture_output=True)

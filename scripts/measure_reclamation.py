@@ -10,14 +10,11 @@ import argparse
 import hashlib
 import json
 import os
-import shlex
 import subprocess
 import sys
-import tempfile
 import time
-from pathlib import Path
 
-from measure_steady_state import BENCHMARK_DIRECTORY, Cluster
+from measurement.cluster import BENCHMARK_DIRECTORY, Cluster, run_cluster
 
 HOT_FILE = f"{BENCHMARK_DIRECTORY}/file-0"
 TRANSACTION_BYTES = 300_000_000
@@ -56,7 +53,7 @@ def measure_orphans(cluster: Cluster, options: list[str]) -> None:
     finish_load(start_load(cluster, options))
     previous_count = None
     while (second := time.monotonic() - start_time) < TIMEOUT_SECONDS:
-        sample = cluster.collect_sample(second)
+        sample = cluster.collect_counters()
         count = sample["piece_count"] - sample["live_piece_count"]
         if count != previous_count:
             size = (sample["piece_bytes"] - sample["live_piece_bytes"]) / 1e6
@@ -70,7 +67,7 @@ def measure_orphans(cluster: Cluster, options: list[str]) -> None:
 
 def measure_pin(cluster: Cluster, options: list[str]) -> None:
     def print_space(label: str) -> None:
-        sample, usage = cluster.collect_sample(0), cluster.query_json("status")["data_usage"]
+        sample, usage = cluster.collect_counters(), cluster.query_json("status")["data_usage"]
         sizes = {key: sample[key] for key in ["piece_bytes", "used_bytes"]}
         sizes |= {key: usage[key] for key in ["visible_bytes", "pinned_bytes"]}
         print(label, ", ".join(f"{key} {size / 1e6:.0f} MB" for key, size in sizes.items()))
@@ -101,13 +98,8 @@ def main() -> None:
     parser.add_argument("--cluster", default="", help="arguments of `piecelog cluster up`")
     parser.add_argument("measurement", choices=measurements)
     arguments, options = parser.parse_known_args()
-    with tempfile.TemporaryDirectory(prefix="piecelog-reclamation-") as directory:
-        cluster = Cluster(arguments.binary, Path(directory))
-        cluster.run_command("up", *shlex.split(arguments.cluster))
-        try:
-            measurements[arguments.measurement](cluster, options)
-        finally:
-            cluster.run_command("down")
+    with run_cluster(arguments.binary, arguments.cluster) as cluster:
+        measurements[arguments.measurement](cluster, options)
 
 
 if __name__ == "__main__":

@@ -17,7 +17,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
-from measure_steady_state import Cluster
+from measurement.cluster import Cluster
 
 PATH = "/large"
 LOG_NODE_COUNT = 3
@@ -27,9 +27,7 @@ ROUND_WRITE_COUNT = 900_000
 
 
 def list_log_nodes(cluster: Cluster) -> list[dict[str, Any]]:
-    return list(json.loads((cluster.directory / "cluster.json").read_text())["nodes"])[
-        :LOG_NODE_COUNT
-    ]
+    return cluster.list_nodes()[:LOG_NODE_COUNT]
 
 
 def query_cluster(cluster: Cluster, *arguments: str) -> Any:

@@ -22,7 +22,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from measure_steady_state import Cluster
+from measurement.cluster import Cluster
 
 Node = dict[str, Any]
 LOG_NODE_COUNT = 3
@@ -145,7 +145,7 @@ def main() -> int:
             start_time = time.monotonic()
             cluster.run_command("up", *options, "--retention=2s", "--history-size=0")
             print(f"{node_count} nodes started in {time.monotonic() - start_time:.1f} s")
-            nodes = json.loads((cluster.directory / "cluster.json").read_text())["nodes"]
+            nodes = cluster.list_nodes()
             del nodes[LOG_NODE_COUNT:-SAMPLED_STORAGE_NODE_COUNT]
             measure_phase("idle", nodes, arguments.phase_seconds)
             run_probes(cluster, arguments.file_count)

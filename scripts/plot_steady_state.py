@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Plots disk usage, memory, fragments and latency from the output of `measure_steady_state.py`."""
+"""Plots disk usage, memory, fragments and latency from a file of `scoreboard.py compare --output`."""
 
 import argparse
 import json
@@ -11,6 +11,7 @@ from typing import Any
 
 from matplotlib import pyplot
 from matplotlib.axes import Axes
+from measurement.figures import compute_retained_bytes
 
 BUCKET_SECONDS = 30
 
@@ -31,15 +32,20 @@ def plot_series(
 
 def plot_result(result: dict[str, Any], output_path: Path) -> None:
     samples, seconds = result["samples"], result["report"]["time_series"][:-1]
+    samples = [
+        sample | {"retained_bytes": compute_retained_bytes(sample, result["report"])}
+        for sample in samples
+        if "file_bytes" in sample
+    ]
     figure, grid = pyplot.subplots(2, 2, figsize=(11, 6.5), layout="constrained")
     disk, memory, fragments, latency = grid.flat
     for axes, label, key in [
-        (disk, "segment files", "used_bytes"),
-        (disk, "live pieces", "live_piece_bytes"),
+        (disk, "allocated", "allocated_bytes"),
         (disk, "retained versions", "retained_bytes"),
-        (memory, "largest node", "resident_bytes"),
+        (memory, "all nodes", "resident_bytes"),
     ]:
-        plot_series(axes, label, ((item["second"], item[key] / 1e9) for item in samples), max)
+        points = ((item["time"] - samples[0]["time"], item[key] / 1e9) for item in samples)
+        plot_series(axes, label, points, max)
     counts = ((item["second"], item["metrics"].get("fragments_per_mib")) for item in seconds)
     plot_series(fragments, "ranges that dashboards read", counts, statistics.mean)
     for label, key in [("write", "write_latency_ms"), ("1 MiB read", "read_latency_ms")]:
@@ -47,7 +53,7 @@ def plot_result(result: dict[str, Any], output_path: Path) -> None:
             values = ((item["second"], item[key][percentile]) for item in seconds)
             plot_series(latency, f"{label} {percentile}", values, statistics.median)
     titles = [
-        "Peak disk usage per node (GB)",
+        "Peak disk usage of all nodes (GB)",
         "Peak resident memory (GB)",
         "Mean fragments per MiB",
         "Latency in the median second (ms)",

@@ -9,7 +9,6 @@ import argparse
 import json
 import os
 import re
-import shlex
 import subprocess
 import sys
 import tempfile
@@ -19,7 +18,8 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from measure_steady_state import Cluster
+from measurement.cluster import Cluster, run_cluster, split_options
+from measurement.sampling import measure_cpu_seconds
 
 ONE_FILE = "forecast --files 1 --file-size 2GiB --hot-share 1 --readers 0 --orphan-rate 0 --rate 0"
 WORKLOADS = {
@@ -54,11 +54,10 @@ class Usage:
 
 
 def measure_usage(cluster: Cluster, process_ids: list[int]) -> Usage:
-    written_bytes = cluster.collect_sample(0)["written_bytes"] * len(process_ids)
+    written_bytes = cluster.collect_counters()["written_bytes"] * len(process_ids)
     usage = Usage(time.time(), 0, written_bytes)
     for process_id in process_ids:
-        status = Path(f"/proc/{process_id}/stat").read_text().rpartition(")")[2].split()
-        usage.cpu_seconds += (int(status[11]) + int(status[12])) / os.sysconf("SC_CLK_TCK")
+        usage.cpu_seconds += measure_cpu_seconds(process_id)
         counters = Path(f"/proc/{process_id}/io").read_text().split()
         usage.read_bytes += int(counters[counters.index("read_bytes:") + 1])
     return usage
@@ -67,13 +66,11 @@ def measure_usage(cluster: Cluster, process_ids: list[int]) -> Usage:
 def expand_workload(text: str) -> list[str]:
     """Returns the arguments of a named workload, in which later options replace earlier ones."""
     name, _, overrides = text.partition(" ")
-    command, *options = f"{WORKLOADS[name]} {overrides}".split(" --")
-    by_name = {option.split()[0]: option for option in options}
-    return shlex.split(" --".join([command, *by_name.values()]))
+    return split_options(f"{WORKLOADS[name]} {overrides}")
 
 
 def run_workload(cluster: Cluster, text: str) -> str:
-    nodes = json.loads((cluster.directory / "cluster.json").read_text())["nodes"]
+    nodes = cluster.list_nodes()
     samples = []
     command = cluster.build_client_command("bench", *expand_workload(text))
     with tempfile.TemporaryFile("w+") as output, tempfile.TemporaryFile("w+") as messages:
@@ -82,7 +79,7 @@ def run_workload(cluster: Cluster, text: str) -> str:
                 samples.append(measure_usage(cluster, [node["pid"] for node in nodes]))
                 # A single scan is cold. The last eviction falls into the delay after the writes.
                 if "--once" in command and len({item.written_bytes for item in samples[-2:]}) > 1:
-                    cluster.evict_segments()
+                    cluster.evict_data()
                 time.sleep(SAMPLE_INTERVAL_SECONDS)
         output.seek(0)
         messages.seek(0)
@@ -153,16 +150,11 @@ def main() -> None:
     parser.add_argument("workloads", nargs="+", help=", ".join([*WORKLOADS, "put"]))
     arguments = parser.parse_args()
     for text in arguments.workloads:
-        with tempfile.TemporaryDirectory(prefix="piecelog-benchmark-") as directory:
-            cluster = Cluster(arguments.binary, Path(directory))
-            options = ["--retention", arguments.retention, *shlex.split(arguments.cluster)]
-            cluster.run_command("up", *options)
-            try:
-                time.sleep(SETTLING_SECONDS)
-                result = run_put(cluster) if text == "put" else run_workload(cluster, text)
-                print(f"{text}: {result}", flush=True)
-            finally:
-                cluster.run_command("down")
+        options = f"--retention {arguments.retention} {arguments.cluster}"
+        with run_cluster(arguments.binary, options) as cluster:
+            time.sleep(SETTLING_SECONDS)
+            result = run_put(cluster) if text == "put" else run_workload(cluster, text)
+            print(f"{text}: {result}", flush=True)
 
 
 if __name__ == "__main__":
