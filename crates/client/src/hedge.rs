@@ -6,6 +6,8 @@
 
 use std::time::Duration;
 
+use tokio::time::Instant;
+
 /// The budget grows by one with each request, and a hedge costs this much.
 const HEDGE_COST: u32 = 20;
 const MAX_BUDGET: u32 = 32 * HEDGE_COST;
@@ -39,6 +41,23 @@ impl Transfer {
     }
 }
 
+/// Expires after the hedge delay, and again whenever the age of its request has doubled.
+#[derive(Clone, Copy)]
+pub(crate) struct HedgeTimer {
+    pub(crate) start_time: Instant,
+    pub(crate) due_time: Instant,
+}
+
+impl HedgeTimer {
+    pub(crate) fn new(start_time: Instant, delay: Duration) -> Self {
+        Self { start_time, due_time: start_time + delay }
+    }
+
+    pub(crate) fn postpone_expiry(&mut self) {
+        self.due_time = self.start_time + 2 * self.start_time.elapsed();
+    }
+}
+
 #[derive(Debug)]
 pub(crate) struct HedgePolicy {
     min_delay: Duration,
@@ -57,9 +76,16 @@ impl HedgePolicy {
         self.min_delay.max(self.latencies[transfer.get_class_index()].0 * LATENCY_FACTOR)
     }
 
-    pub(crate) fn record_success(&mut self, transfer: Transfer, latency: Duration, is_hedge: bool) {
+    /// Returns whether `latency` was below the hedge delay.
+    pub(crate) fn record_success(&mut self, transfer: Transfer, latency: Duration) -> bool {
+        let is_timely = latency < self.get_delay(transfer);
         self.latencies[transfer.get_class_index()].add_sample(latency);
-        self.budget = MAX_BUDGET.min(self.budget + if is_hedge { HEDGE_COST } else { 1 });
+        self.budget = MAX_BUDGET.min(self.budget + 1);
+        is_timely
+    }
+
+    pub(crate) fn refund_hedge(&mut self) {
+        self.budget = MAX_BUDGET.min(self.budget + HEDGE_COST);
     }
 
     /// Charges one hedge to the budget, and returns whether the budget allowed it.
@@ -83,7 +109,10 @@ mod tests {
         let mut policy = HedgePolicy::new(LATENCY);
         let hedges = (0..request_count).filter(|_| {
             let is_hedged = policy.try_charge_hedge();
-            policy.record_success(TRANSFER, LATENCY, is_hedged && do_hedges_win);
+            policy.record_success(TRANSFER, LATENCY);
+            if is_hedged && do_hedges_win {
+                policy.refund_hedge();
+            }
             is_hedged
         });
         hedges.count() as u32

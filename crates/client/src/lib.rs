@@ -16,6 +16,7 @@ mod locks;
 mod observed_versions;
 mod options;
 mod path_resolution;
+mod peers;
 mod placement;
 mod publication;
 mod read;

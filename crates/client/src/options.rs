@@ -18,13 +18,16 @@ pub struct ClientOptions {
     pub timeout: Duration,
     /// Larger writes are divided into pieces of this size.
     pub piece_bytes: usize,
+    /// Smaller pieces are replicated even if the cluster has coded groups.
+    pub min_coded_bytes: usize,
     /// How many pieces one transaction uploads at a time.
     pub max_concurrent_uploads: usize,
     /// Larger reads are divided into windows of this size, each resolved and fetched separately.
     pub read_window_bytes: usize,
     /// How many windows one read or scan fetches at a time.
     pub max_concurrent_windows: usize,
-    /// Two spans of a piece are fetched as one fragment if at most this many bytes separate them.
+    /// Two spans of a piece are fetched as one fragment if at most this many bytes separate them,
+    /// and those contain no whole chunk of 4 KiB.
     pub max_gap_bytes: u32,
     /// From this size on, the client alone verifies a fragment, so that a node need not copy it.
     pub min_zero_copy_bytes: u32,
@@ -42,6 +45,7 @@ impl Default for ClientOptions {
             name: String::new(),
             timeout: Duration::from_secs(60),
             piece_bytes: 1 << 20,
+            min_coded_bytes: 16 << 10,
             max_concurrent_uploads: 16,
             read_window_bytes: 4 << 20,
             max_concurrent_windows: 8,

@@ -1,33 +1,31 @@
-//! Chooses the storage group of each upload, and tracks the load and health of nodes.
+//! Chooses the storage group of each upload.
 //!
-//! A client keeps to a few *preferred* groups, which bounds its connections. Rendezvous hashing
-//! with a random seed selects them, so clients spread evenly and new groups get their share. Each
-//! upload goes to the less loaded of two preferred groups.
+//! A client keeps to a few *preferred* groups of each scheme, which bounds its connections.
+//! Rendezvous hashing with a random seed selects them, so clients spread evenly and new groups get
+//! their share. The replicated ones are subsets of the coded ones where possible, and then need no
+//! connections of their own. Each upload goes to the less loaded of two preferred groups.
 
-use std::time::Duration;
-
-use piecelog_proto::cluster::{ClusterMap, NodeState, QUORUM_COUNT, StorageGroup};
+use piecelog_proto::cluster::{ClusterMap, NodeState, StorageGroup};
 use piecelog_proto::{NodeId, StorageGroupId};
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{RngCore, SeedableRng};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
-use tokio::time::Instant;
 
 use crate::hedge::AverageLatency;
+use crate::peers::PeerTable;
 
-const PREFERRED_GROUP_COUNT: usize = 4;
-/// The groups that stand in for preferred ones. Without this bound, an overload would make every
-/// client connect to ever more nodes, and the handshakes would sustain the overload.
-const RESERVE_GROUP_COUNT: usize = 3;
+/// The preferred groups of a scheme have this many slots: four replicated or two coded groups.
+const PREFERRED_SLOT_COUNT: usize = 12;
+/// The slots of the groups that stand in for preferred ones. Without this bound, an overload would
+/// make every client connect to ever more nodes, and the handshakes would sustain the overload.
+const RESERVE_SLOT_COUNT: usize = 9;
 /// A new client uses one more preferred group whenever it has uploaded this much. That spreads the
 /// handshakes of a starting job over several seconds.
 const RAMP_BYTES_PER_GROUP: u64 = 1 << 20;
 /// The least that one upload counts toward [`RAMP_BYTES_PER_GROUP`].
 const MIN_RAMP_CHARGE_BYTES: u64 = 64 << 10;
-/// How long a node is avoided after a request to it failed or was slow.
-const SUSPICION_DURATION: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(crate) struct GroupLoad {
@@ -35,18 +33,35 @@ pub(crate) struct GroupLoad {
     pub(crate) latency: AverageLatency,
 }
 
+/// Describes the groups that an attempt may use.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct GroupFilter<'a> {
+    /// Whether the piece is large enough for a coded group.
+    pub(crate) allow_coding: bool,
+    /// Whether groups other than the preferred and reserve groups may be used.
+    pub(crate) allow_any_group: bool,
+    /// The group must have a quorum without these nodes.
+    pub(crate) excluded_nodes: &'a [NodeId],
+}
+
+/// The groups of one scheme that accept pieces, in this client's order of preference.
+#[derive(Default)]
+struct Ranking {
+    groups: Vec<StorageGroupId>,
+    preferred_count: usize,
+    /// The number of preferred and reserve groups.
+    bounded_count: usize,
+}
+
 pub(crate) struct Placement {
     rng: SmallRng,
     seed: u64,
-    /// The version of the map from which `preferred_groups` was selected.
+    /// The version of the map from which the rankings were computed.
     map_version: u64,
-    preferred_groups: Vec<StorageGroupId>,
-    reserve_groups: Vec<StorageGroupId>,
+    coded: Ranking,
+    replicated: Ranking,
     uploaded_bytes: u64,
     loads: FxHashMap<StorageGroupId, GroupLoad>,
-    suspicion_times: FxHashMap<NodeId, Instant>,
-    /// The bytes that each node has been asked for and has not delivered.
-    pending_fetch_bytes: FxHashMap<NodeId, usize>,
 }
 
 impl Placement {
@@ -55,49 +70,70 @@ impl Placement {
             seed: rng.next_u64(),
             rng,
             map_version: 0,
-            preferred_groups: Vec::new(),
-            reserve_groups: Vec::new(),
+            coded: Ranking::default(),
+            replicated: Ranking::default(),
             uploaded_bytes: 0,
             loads: FxHashMap::default(),
-            suspicion_times: FxHashMap::default(),
-            pending_fetch_bytes: FxHashMap::default(),
         }
     }
 
-    /// Returns a group of `map` that has a quorum without `excluded_nodes`. It is a preferred or
-    /// reserve group unless `allow_any_group` is set.
+    /// Returns a coded group if `filter` allows one, unless a replicated group has fewer unavailable
+    /// members. Slow members do not count, because copies would double the load of busy disks.
     pub(crate) fn choose_group(
         &mut self,
         map: &ClusterMap,
-        excluded_nodes: &[NodeId],
-        allow_any_group: bool,
+        peers: &PeerTable,
+        filter: GroupFilter<'_>,
     ) -> Option<StorageGroupId> {
         if map.version != self.map_version {
-            self.select_preferred_groups(map);
+            self.coded = self.rank_groups(map, true, &[]);
+            let coded_groups = &self.coded.groups[..self.coded.bounded_count];
+            self.replicated = self.rank_groups(map, false, coded_groups);
+            self.map_version = map.version;
         }
-        let count_usable_members = |id: &StorageGroupId| {
-            let is_usable = |node| !excluded_nodes.contains(&node) && !self.is_suspected(node);
-            count_members(&map.storage_groups[id], is_usable)
+        let count_unavailable_members = |id: &StorageGroupId| {
+            count_members(&map.storage_groups[id], |node| {
+                peers.get_health(map, node).is_unavailable()
+            })
         };
-        let best_count = self.preferred_groups.iter().map(count_usable_members).max()?;
-        if best_count < QUORUM_COUNT {
-            let eligible_groups = map.storage_groups.iter().filter(|(_, group)| {
-                count_members(group, |node| !excluded_nodes.contains(&node)) >= QUORUM_COUNT
-            });
-            return eligible_groups
-                .map(|(&id, _)| id)
-                .filter(|id| {
-                    allow_any_group
-                        || self.preferred_groups.contains(id)
-                        || self.reserve_groups.contains(id)
-                })
-                .max_by_key(|id| (count_usable_members(id), compute_rank(self.seed, id.0.into())));
+        let coded = filter.allow_coding.then(|| self.choose_in_scheme(map, peers, filter, true));
+        match coded.flatten() {
+            Some(id) if count_unavailable_members(&id) == 0 => Some(id),
+            coded => (coded.into_iter().chain(self.choose_in_scheme(map, peers, filter, false)))
+                .min_by_key(count_unavailable_members),
         }
-        let mut candidates: SmallVec<[_; PREFERRED_GROUP_COUNT]> = self.preferred_groups[..].into();
-        candidates.retain(|id| count_usable_members(id) == best_count);
+    }
+
+    fn choose_in_scheme(
+        &mut self,
+        map: &ClusterMap,
+        peers: &PeerTable,
+        filter: GroupFilter<'_>,
+        is_coded: bool,
+    ) -> Option<StorageGroupId> {
+        let Ranking { groups, preferred_count, bounded_count } =
+            if is_coded { &self.coded } else { &self.replicated };
+        let is_excluded = |node| filter.excluded_nodes.contains(&node);
+        let is_avoided = |node| is_excluded(node) || peers.get_health(map, node).is_suspected();
+        let count_avoided_members = |id| count_members(&map.storage_groups[id], is_avoided);
+        let count_spare_members = |id| {
+            let scheme = map.storage_groups[id].scheme;
+            scheme.member_count() - scheme.quorum_count()
+        };
+        let mut candidates: SmallVec<[_; 4]> =
+            groups[..*preferred_count].iter().map(|id| (count_avoided_members(id), id)).collect();
+        let &(min_avoided_count, best_group) = candidates.iter().min()?;
+        if min_avoided_count > count_spare_members(best_group) {
+            let group_count = if filter.allow_any_group { groups.len() } else { *bounded_count };
+            let eligible_groups = groups[..group_count].iter().filter(|id| {
+                count_members(&map.storage_groups[id], is_excluded) <= count_spare_members(id)
+            });
+            return eligible_groups.min_by_key(|id| count_avoided_members(id)).copied();
+        }
+        candidates.retain(|(avoided_count, _)| *avoided_count == min_avoided_count);
         candidates.truncate(1 + (self.uploaded_bytes / RAMP_BYTES_PER_GROUP) as usize);
         // Drawing with replacement lets a slow group be sampled again, so that it can recover.
-        let choices = [*candidates.choose(&mut self.rng)?, *candidates.choose(&mut self.rng)?];
+        let choices = [*candidates.choose(&mut self.rng)?.1, *candidates.choose(&mut self.rng)?.1];
         choices.into_iter().min_by_key(|id| {
             self.loads
                 .get(id)
@@ -113,52 +149,47 @@ impl Placement {
         self.loads.entry(group).or_default()
     }
 
-    pub(crate) fn get_pending_fetch_bytes(&mut self, node: NodeId) -> &mut usize {
-        self.pending_fetch_bytes.entry(node).or_default()
+    /// Returns the fixed seed of this client, and a new one.
+    pub(crate) fn generate_seeds(&mut self) -> (u64, u64) {
+        (self.seed, self.rng.next_u64())
     }
 
-    /// Returns the position of `node` in a fixed order that differs between clients.
-    pub(crate) fn rank_node(&self, node: NodeId) -> u64 {
-        compute_rank(self.seed, node.0)
-    }
-
-    pub(crate) fn generate_seed(&mut self) -> u64 {
-        self.rng.next_u64()
-    }
-
-    pub(crate) fn suspect_node(&mut self, node: NodeId) {
-        self.suspicion_times.insert(node, Instant::now());
-    }
-
-    pub(crate) fn clear_suspicion(&mut self, node: NodeId) {
-        self.suspicion_times.remove(&node);
-    }
-
-    pub(crate) fn is_suspected(&self, node: NodeId) -> bool {
-        self.suspicion_times.get(&node).is_some_and(|time| time.elapsed() < SUSPICION_DURATION)
-    }
-
-    /// Selects among the groups with the most members that are up and not being replaced.
-    fn select_preferred_groups(&mut self, map: &ClusterMap) {
-        let is_healthy = |node| {
+    /// Orders the groups of one scheme by their members that are down or being replaced, then by
+    /// the first of `supersets` that contains them. Only the healthiest groups are preferred.
+    fn rank_groups(
+        &self,
+        map: &ClusterMap,
+        is_coded: bool,
+        supersets: &[StorageGroupId],
+    ) -> Ranking {
+        let is_active = |node| {
             map.nodes.get(&node).is_some_and(|info| info.is_up && info.state == NodeState::Active)
         };
-        let mut groups: Vec<_> = (map.storage_groups.iter())
+        let find_superset = |members: &[NodeId]| {
+            let contains = |id, node| map.storage_groups[id].current.members.contains(node);
+            supersets.iter().position(|id| members.iter().all(|node| contains(id, node)))
+        };
+        let mut keys: Vec<_> = (map.storage_groups.iter())
+            .filter(|(_, group)| {
+                group.scheme.is_coded() == is_coded && map.accepts_new_pieces(group)
+            })
             .map(|(&id, group)| {
-                (count_members(group, is_healthy), compute_rank(self.seed, id.0.into()), id)
+                let inactive_count = count_members(group, |node| !is_active(node));
+                let superset_index = find_superset(&group.current.members).unwrap_or(usize::MAX);
+                (inactive_count, superset_index, compute_rank(self.seed, id.0.into()), id)
             })
             .collect();
-        groups.sort_unstable();
-        let healthiest = groups.chunk_by(|left, right| left.0 == right.0).next_back();
-        let preferred = healthiest.unwrap_or_default().iter().take(PREFERRED_GROUP_COUNT);
-        self.preferred_groups = preferred.map(|&(_, _, id)| id).collect();
-        let other_groups = groups
-            .iter()
-            .rev()
-            .map(|&(_, _, id)| id)
-            .filter(|id| !self.preferred_groups.contains(id));
-        self.reserve_groups = other_groups.take(RESERVE_GROUP_COUNT).collect();
-        self.map_version = map.version;
+        keys.sort_unstable();
+        let Some(healthiest) = keys.chunk_by(|left, right| left.0 == right.0).next() else {
+            return Ranking::default();
+        };
+        let slot_count = map.storage_groups[&healthiest[0].3].scheme.member_count();
+        let preferred_count = healthiest.len().min(PREFERRED_SLOT_COUNT.div_ceil(slot_count));
+        Ranking {
+            preferred_count,
+            bounded_count: keys.len().min(preferred_count + RESERVE_SLOT_COUNT / slot_count),
+            groups: keys.into_iter().map(|(.., id)| id).collect(),
+        }
     }
 }
 
@@ -172,52 +203,4 @@ fn count_members(group: &StorageGroup, predicate: impl Fn(NodeId) -> bool) -> us
 }
 
 #[cfg(test)]
-mod tests {
-    use std::collections::BTreeSet;
-
-    use piecelog_proto::Epoch;
-    use piecelog_proto::cluster::RedundancyScheme;
-
-    use super::*;
-
-    fn create_map() -> ClusterMap {
-        let mut map = ClusterMap { version: 1, ..ClusterMap::default() };
-        for index in 0..100 {
-            let members = [0, 1, 2].map(|offset| NodeId(3 * u64::from(index) + offset));
-            let group = StorageGroup::new(RedundancyScheme::REPLICATED, Epoch(1), members.into());
-            map.storage_groups.insert(StorageGroupId(index), group);
-        }
-        map
-    }
-
-    #[test]
-    fn a_new_client_adds_groups_as_it_uploads_more() {
-        let (map, mut placement) = (create_map(), Placement::new(SmallRng::seed_from_u64(1)));
-        let mut groups = BTreeSet::new();
-        for (upload_count, expected) in [(15, 1), (16, 2), (200, PREFERRED_GROUP_COUNT)] {
-            for _ in 0..upload_count {
-                placement.record_upload(1);
-                groups.extend(placement.choose_group(&map, &[], false));
-            }
-            assert_eq!(groups.len(), expected);
-        }
-    }
-
-    #[test]
-    fn a_client_that_suspects_every_node_keeps_to_a_bounded_set_of_groups() {
-        let map = create_map();
-        let bounded_count = PREFERRED_GROUP_COUNT + RESERVE_GROUP_COUNT;
-        for (allow_any_group, expected) in [(false, bounded_count), (true, 50)] {
-            let mut placement = Placement::new(SmallRng::seed_from_u64(1));
-            let mut groups = BTreeSet::new();
-            for _ in 0..50 {
-                let group = placement.choose_group(&map, &[], allow_any_group).unwrap();
-                for &node in &map.storage_groups[&group].current.members {
-                    placement.suspect_node(node);
-                }
-                groups.insert(group);
-            }
-            assert_eq!(groups.len(), expected);
-        }
-    }
-}
+pub(crate) mod tests;

@@ -5,8 +5,8 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use piecelog_proto::log::{Consistency, FileStatus, GetFileStatus};
 use piecelog_proto::publication::MAX_POLL_TIMEOUT;
-use piecelog_proto::{FileKey, GroupId, Request, Result, Version};
-use piecelog_rpc::ClusterRouter;
+use piecelog_proto::{FileKey, GroupId, NodeId, Request, Result, Version};
+use piecelog_rpc::{ClusterRouter, compute_backoff};
 use piecelog_runtime::Environment;
 use tokio::time::Instant;
 
@@ -14,19 +14,19 @@ use crate::ClientOptions;
 use crate::hedge::HedgePolicy;
 use crate::lease::LeaseTable;
 use crate::observed_versions::ObservedVersions;
+use crate::peers::{Health, PeerTable};
 use crate::placement::Placement;
 use crate::upload_window::UploadWindow;
-
-const MIN_RETRY_DELAY: Duration = Duration::from_millis(2);
-const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 pub(crate) struct Session {
     pub(crate) environment: Environment,
     pub(crate) router: ClusterRouter,
     pub(crate) options: ClientOptions,
     pub(crate) leases: LeaseTable,
-    pub(crate) hedge_policy: Mutex<HedgePolicy>,
+    /// Code that holds several of the next three locks acquires them in this order.
     pub(crate) placement: Mutex<Placement>,
+    pub(crate) peers: Mutex<PeerTable>,
+    pub(crate) hedge_policy: Mutex<HedgePolicy>,
     pub(crate) upload_window: UploadWindow,
     observed_versions: Mutex<ObservedVersions>,
 }
@@ -38,6 +38,7 @@ impl Session {
             leases: LeaseTable::new(router.clone(), options.clone()),
             hedge_policy: Mutex::new(HedgePolicy::new(options.min_hedge_delay)),
             placement: Mutex::new(Placement::new(environment.create_rng())),
+            peers: Mutex::default(),
             upload_window: UploadWindow::new(),
             observed_versions: Mutex::default(),
             environment,
@@ -87,11 +88,17 @@ impl Session {
         Consistency::Stale { min_version }
     }
 
+    /// Records that a hedge has completed before `slow_nodes` answered the original request.
+    pub(crate) fn record_won_hedge(&self, slow_nodes: impl IntoIterator<Item = NodeId>) {
+        self.hedge_policy.lock().refund_hedge();
+        slow_nodes.into_iter().for_each(|node| self.peers.lock().record_health(node, Health::Slow));
+    }
+
     /// Backs off in proportion to the time since `start_time`. A map newer than `map_version` ends
     /// the wait early.
     pub(crate) async fn wait_before_retry(&self, start_time: Instant, map_version: u64) {
         self.router.request_map_refresh(None);
-        let delay = (start_time.elapsed() / 8).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
+        let delay = compute_backoff(start_time.elapsed());
         let mut maps = self.router.subscribe_map();
         let newer_map = maps.wait_for(|map| map.version > map_version);
         let _ = tokio::time::timeout(self.environment.add_jitter(delay), newer_map).await;

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use crate::checksum::ChunkChecksums;
+use crate::shard::Shard;
 use crate::{Epoch, NodeId, PieceId, StorageGroupId, define_methods};
 
 define_methods! {
@@ -12,6 +13,8 @@ define_methods! {
     401, Reader: FetchFragments => Vec<FragmentStatus>;
     402, Reader: GetStorageStatus => StorageStatus;
     410, Reader: FetchUnverified => Vec<FragmentStatus>;
+    411, Writer: UploadPart => ();
+    412, Reader: FetchParts => Vec<FragmentStatus>;
 }
 
 /// Stores the frame's payload as a piece. Success means that it is durable on the recipient under
@@ -24,7 +27,23 @@ pub struct UploadPiece {
     pub checksums: ChunkChecksums,
 }
 
-/// One span of one piece.
+/// Like [`UploadPiece`], for a payload that is a shard or belongs to an image.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct UploadPart {
+    pub upload: UploadPiece,
+    pub cause: UploadCause,
+    /// The description and the stripe checksums of a shard. `None` for a copy.
+    pub shard: Option<(Shard, ChunkChecksums)>,
+}
+
+/// Selects the priority of an upload on the disk, and the counter of its bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum UploadCause {
+    Write,
+    Image,
+}
+
+/// One span of a copy or a shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Fragment {
     pub piece: PieceId,
@@ -45,6 +64,33 @@ pub struct FetchUnverified {
     pub min_length: u32,
 }
 
+/// Like [`FetchUnverified`], for spans of both copies and shards. The response answers the parts of
+/// kind [`PartKind::Stripes`] after all others.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FetchParts {
+    pub parts: Vec<(Fragment, PartKind)>,
+    pub min_length: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PartKind {
+    Copy,
+    /// A span of the shard of this slot. A node with the shard of another slot answers `NotFound`.
+    Slot(u8),
+    /// Whole chunks of whichever shard the node has, for decoding. The offset and the length are
+    /// multiples of the chunk size, and may extend beyond the end of the shard.
+    Stripes,
+}
+
+/// Describes the `length` bytes of a payload that answer [`PartKind::Stripes`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StripeHeader {
+    pub shard: Shard,
+    pub length: u32,
+    pub checksums: ChunkChecksums,
+    pub stripe_checksums: ChunkChecksums,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FragmentStatus {
     /// `checksum` covers the returned bytes. The node computes it from the buffer that it verifies
@@ -57,11 +103,12 @@ pub enum FragmentStatus {
     Corrupt,
     /// The payload has the `length` bytes of the whole chunks that the fragment touches, and these
     /// are the writer's checksums. A mismatch does not prove corruption, because the node may have
-    /// reused the space while it was sending. [`FetchFragments`] decides that.
+    /// reused the space while it was sending. A verified fetch decides that.
     Unverified {
         length: u32,
         checksums: ChunkChecksums,
     },
+    Stripes(Box<StripeHeader>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -37,6 +37,20 @@ const TIMEOUT_TICK_COUNT: u32 = 5;
 /// On a single thread, the caller of a response this large runs next, while it is in the CPU cache.
 const LARGE_PAYLOAD_BYTES: usize = 256 << 10;
 
+/// A first handshake may take this long before the connection counts as silent. Thousands of clients
+/// may start together, and avoiding the node would only add handshakes with others.
+const HANDSHAKE_GRACE_PERIOD: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ConnectionState {
+    /// The first handshake with the address began recently and is in progress.
+    Connecting,
+    /// Neither requests nor a keepalive have been answered.
+    Silent,
+    /// The connection works, has failed or does not exist.
+    Other,
+}
+
 type Response = Result<InboundFrame, RpcError>;
 
 pub(crate) struct Connection {
@@ -50,11 +64,11 @@ pub(crate) struct Connection {
 struct State {
     pending_calls: FxHashMap<u64, oneshot::Sender<Response>>,
     failure: Option<Failure>,
-    /// Whether this is the first connection to the address, and its handshake is in progress.
-    is_connecting: bool,
+    /// When the handshake began, if it is in progress and is the first with the address.
+    handshake_time: Option<Instant>,
     /// When the first frame was queued after the last one arrived.
     unanswered_time: Option<Instant>,
-    /// When [`Connection::check_silence`] sent a keepalive, unless a frame has arrived since.
+    /// When [`Connection::probe_state`] sent a keepalive, unless a frame has arrived since.
     keepalive_time: Option<Instant>,
     /// The ticks since `unanswered_time` last changed or a frame arrived.
     silent_tick_count: u32,
@@ -76,16 +90,13 @@ pub(crate) struct Failure {
 
 impl Connection {
     pub(crate) fn new(address: Arc<str>, max_queued_bytes: usize, is_first: bool) -> Self {
-        let state = Mutex::new(State { is_connecting: is_first, ..State::default() });
+        let state =
+            Mutex::new(State { handshake_time: is_first.then(Instant::now), ..State::default() });
         Self { address, max_queued_bytes, queue: SendQueue::default(), state }
     }
 
-    pub(crate) fn is_connecting(&self) -> bool {
-        self.state.lock().is_connecting
-    }
-
     pub(crate) fn finish_connecting(&self) {
-        self.state.lock().is_connecting = false;
+        self.state.lock().handshake_time = None;
     }
 
     /// Queues a request. `call_id` must be positive and unique on this connection.
@@ -125,19 +136,26 @@ impl Connection {
         Ok(())
     }
 
-    pub(crate) fn check_silence(&self, timeout: Duration) -> bool {
+    pub(crate) fn probe_state(&self, timeout: Duration) -> ConnectionState {
         let has_expired =
             |time: Option<Instant>| time.is_some_and(|time| time.elapsed() >= timeout);
         let mut state = self.state.lock();
+        if state.handshake_time.is_some_and(|time| time.elapsed() < HANDSHAKE_GRACE_PERIOD) {
+            return ConnectionState::Connecting;
+        }
         if state.failure.is_some() || !has_expired(state.unanswered_time) {
-            return false;
+            return ConnectionState::Other;
         }
         // The unanswered request may be a long poll, or wait for a disk.
         if state.keepalive_time.is_none() {
             state.keepalive_time = Some(Instant::now());
             self.queue.push_frame(OutboundFrame::encode_keepalive());
         }
-        has_expired(state.keepalive_time)
+        if has_expired(state.keepalive_time) {
+            ConnectionState::Silent
+        } else {
+            ConnectionState::Other
+        }
     }
 
     pub(crate) fn get_failure(&self) -> Option<Failure> {

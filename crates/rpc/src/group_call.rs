@@ -11,16 +11,14 @@ use piecelog_proto::{Error, GroupId, NodeId, Request, RpcError, format_error};
 use smallvec::SmallVec;
 use tokio::time::Instant;
 
+use crate::backoff::{MAX_BACKOFF, compute_backoff};
 use crate::relay::route::RelayRoute;
 use crate::{Call, ClusterRouter, Payload, poll_first_ready};
 
 /// The least delay before another member is asked while an attempt is unanswered.
 const MIN_PROBE_DELAY: Duration = Duration::from_millis(120);
-/// The least delay before the next attempt when none is open.
-const MIN_RETRY_DELAY: Duration = Duration::from_millis(2);
-const MAX_DELAY: Duration = Duration::from_secs(1);
 /// A leader that answers the first attempt this late is overloaded. Frequent probes would add to the
-/// load, so for as long again a call sends none before [`MAX_DELAY`].
+/// load, so for as long again a call sends none before [`MAX_BACKOFF`].
 const OVERLOAD_LATENCY: Duration = Duration::from_millis(500);
 /// A call that has taken this long suspects that the members of the group have changed.
 const MAP_REFRESH_DELAY: Duration = Duration::from_secs(1);
@@ -66,7 +64,7 @@ impl ClusterRouter {
         request: &R,
         deadline: Instant,
     ) -> Result<R::Response, CallError> {
-        self.run_group_call(group, request, deadline, MAX_DELAY).await
+        self.run_group_call(group, request, deadline, MAX_BACKOFF).await
     }
 
     async fn run_group_call<R: Request>(
@@ -145,7 +143,7 @@ impl<R: Request> GroupCall<'_, R> {
                 Ok(response) => {
                     self.router.set_presumed_leader(self.group, node);
                     let latency = self.start_time.elapsed();
-                    let is_long_poll = self.min_probe_delay == MAX_DELAY;
+                    let is_long_poll = self.min_probe_delay == MAX_BACKOFF;
                     let is_first_attempt = first_recipient == Some(node) && !self.was_interrupted;
                     if latency >= OVERLOAD_LATENCY && is_first_attempt && !is_long_poll {
                         self.router.record_overload(self.group, latency);
@@ -175,7 +173,7 @@ impl<R: Request> GroupCall<'_, R> {
 
     fn is_probe_premature(&self) -> bool {
         !self.attempts.is_empty()
-            && self.start_time.elapsed() < MAX_DELAY
+            && self.start_time.elapsed() < MAX_BACKOFF
             && self.router.is_overloaded(self.group)
     }
 
@@ -205,8 +203,8 @@ impl<R: Request> GroupCall<'_, R> {
     fn compute_delay(&self) -> Duration {
         let probe_delay =
             self.relay.as_ref().map_or(self.min_probe_delay, |relay| relay.probe_delay);
-        let min_delay = if self.attempts.is_empty() { MIN_RETRY_DELAY } else { probe_delay };
-        (self.start_time.elapsed() / 8).clamp(min_delay, MAX_DELAY)
+        let min_delay = if self.attempts.is_empty() { Duration::ZERO } else { probe_delay };
+        compute_backoff(self.start_time.elapsed()).max(min_delay)
     }
 
     /// Starts an attempt at the next member, in rotation, that has none open.

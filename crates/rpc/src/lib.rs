@@ -5,6 +5,7 @@
 //! and passes it to a [`Server`].
 
 mod authentication;
+mod backoff;
 mod cluster_router;
 mod connection;
 mod credentials;
@@ -24,8 +25,9 @@ mod statistics;
 mod tls;
 
 pub use authentication::{Authenticator, Grant, Peer};
+pub use backoff::compute_backoff;
 pub use cluster_router::ClusterRouter;
-pub use connection::Call;
+pub use connection::{Call, ConnectionState};
 pub use credentials::{CertificateAuthority, ClusterAccess, NodeCertificate, Secret};
 pub use first_ready::poll_first_ready;
 pub use frame::{Payload, inspect_frame};

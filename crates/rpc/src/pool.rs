@@ -11,7 +11,7 @@ use piecelog_proto::{FIRST_FORMAT_VERSION, Request, Result, RpcError};
 use piecelog_runtime::{Environment, Stream, Task};
 use tokio::time::Instant;
 
-use crate::connection::{Connection, Failure};
+use crate::connection::{Connection, ConnectionState, Failure};
 use crate::frame::FrameHeader;
 use crate::handshake::{HandshakeError, Hello, send_hello};
 use crate::tls::ClientTransport;
@@ -161,25 +161,12 @@ impl ConnectionPool {
         entries.map(|(address, _)| address.clone()).collect()
     }
 
-    /// Returns whether the first handshake with `address` is in progress. One that follows a
-    /// failed connection does not count.
-    pub fn is_connecting(&self, address: &str) -> bool {
+    /// Sends a keepalive to `address` if it has answered no request for `timeout`. It is silent once
+    /// it has then sent nothing for another `timeout`.
+    pub fn probe_connection(&self, address: &str, timeout: Duration) -> ConnectionState {
         let state = self.0.state.lock();
-        state.entries.get(address).is_some_and(|entry| entry.connection.is_connecting())
-    }
-
-    /// Sends a keepalive to each of `addresses` that has answered no request for `timeout`. Returns
-    /// the indexes of those that have then sent nothing for another `timeout`.
-    pub fn find_silent_indexes<'a>(
-        &self,
-        addresses: impl IntoIterator<Item = &'a str>,
-        timeout: Duration,
-    ) -> Vec<usize> {
-        let state = self.0.state.lock();
-        let check_address = |(index, address): (usize, &str)| {
-            state.entries.get(address)?.connection.check_silence(timeout).then_some(index)
-        };
-        addresses.into_iter().enumerate().filter_map(check_address).collect()
+        let entry = state.entries.get(address);
+        entry.map_or(ConnectionState::Other, |entry| entry.connection.probe_state(timeout))
     }
 
     pub(crate) fn options(&self) -> &PoolOptions {

@@ -1,33 +1,32 @@
-//! Fetches fragments from storage nodes, in batches per node, and verifies their checksums.
+//! Fetches fragments from storage nodes: sends the batches of a [`FetchPlanner`], and times them.
 //!
-//! A fragment that one holder fails to deliver is requested from the next (I4). So are the
-//! fragments of a slow batch, whose own request stays open.
+//! The fragments of a slow batch are also requested from other nodes, while its request stays open.
 
-use std::cmp::Reverse;
+mod data;
+mod fragment;
+mod planner;
+#[cfg(test)]
+mod tests;
+
 use std::future::poll_fn;
-use std::iter;
 
 use bytes::Bytes;
-use futures::future::Either;
+use futures::FutureExt;
+use futures::future::BoxFuture;
 use piecelog_proto::cluster::ClusterMap;
-use piecelog_proto::limits::MAX_FETCH_FRAGMENTS;
-use piecelog_proto::storage::{FetchFragments, FetchUnverified, FragmentStatus};
-use piecelog_proto::{Error, ErrorKind, NodeId, Result, RpcError, format_error};
-use piecelog_rpc::{Call, Payload, poll_first_ready};
-use smallvec::SmallVec;
+use piecelog_proto::storage::{FetchParts, FetchUnverified, FragmentStatus, PartKind};
+use piecelog_proto::{ErrorKind, Result, RpcError, format_error};
+use piecelog_rpc::{Payload, poll_first_ready};
 use tokio::time::Instant;
 
 use super::layout::LocatedFragment;
-use super::verification::{FragmentError, take_fragment};
-use crate::hedge::Transfer;
-use crate::placement::compute_rank;
+use crate::hedge::{HedgeTimer, Transfer};
+use crate::peers::Health;
 use crate::session::Session;
+use planner::{Batch, FetchPlanner};
 
-/// A batch of this size takes no more fragments, so that a large read uses several nodes.
-const FULL_BATCH_BYTES: usize = 1 << 20;
-/// The small fragments of a fetch count as scattered from this many fragments on.
-const MIN_SCATTERED_COUNT: usize = 32;
-const MAX_SCATTERED_BYTES: u32 = 16 << 10;
+pub(crate) use data::FragmentData;
+
 /// Beyond this size of open hedges, only requests to suspected nodes are hedged. The requests of a
 /// scan all become slow at once when it reaches uncached data.
 const MAX_HEDGED_BYTES: usize = 2 << 20;
@@ -44,317 +43,149 @@ pub(crate) async fn fetch_fragments(
     fragments: &[LocatedFragment],
     retry_time: Instant,
     deadline: Instant,
-) -> Result<Vec<Bytes>> {
-    let mut fetch = Fetch {
-        session,
-        map,
-        fragments,
-        retry_time,
-        deadline,
-        states: vec![FragmentState::default(); fragments.len()],
-        missing_count: fragments.len(),
-        requests: Vec::new(),
-        last_error: None,
-    };
-    fetch.request_fragments(0..fragments.len(), false)?;
-    while fetch.missing_count > 0 {
-        let hedge_times = fetch.requests.iter().map(|request| request.hedge_time);
-        let (hedge_time, slowest_index) =
-            hedge_times.zip(0..).min().expect("every missing fragment has an open request");
-        match tokio::time::timeout_at(hedge_time, fetch.wait_for_response()).await {
-            Ok((request, response)) => fetch.handle_response(request, response)?,
-            Err(_) => fetch.hedge_request(slowest_index)?,
-        }
+) -> Result<Vec<FragmentData>> {
+    let seeds = session.placement.lock().generate_seeds();
+    let planner = FetchPlanner::new(map, &session.peers.lock(), fragments, seeds)?;
+    let mut fetch = Fetch { session, map, planner, requests: Vec::new(), last_error: None };
+    if let Err(error) = fetch.run_requests(retry_time, deadline).await {
+        return Err(match fetch.last_error {
+            Some(cause) if error.kind == ErrorKind::Unavailable => {
+                format_error!(Unavailable, "{error}; last failure: {cause}")
+            }
+            _ => error,
+        });
     }
-    // An original request that is still open has lost against its hedge.
-    for request in fetch.requests.iter().filter(|request| !request.is_hedge) {
-        session.placement.lock().suspect_node(request.batch.node);
+    for request in fetch.requests.iter().filter(|request| request.was_hedged) {
+        session.record_won_hedge([request.batch.node]);
     }
-    Ok(fetch.states.into_iter().filter_map(|state| state.data).collect())
+    Ok(fetch.planner.into_data())
 }
 
 struct Fetch<'a> {
     session: &'a Session,
     map: &'a ClusterMap,
-    fragments: &'a [LocatedFragment],
-    retry_time: Instant,
-    deadline: Instant,
-    states: Vec<FragmentState>,
-    missing_count: usize,
+    planner: FetchPlanner<'a>,
     requests: Vec<OpenRequest<'a>>,
     last_error: Option<RpcError>,
 }
 
-#[derive(Clone, Default)]
-struct FragmentState {
-    data: Option<Bytes>,
-    asked_nodes: SmallVec<[NodeId; 2]>,
-    open_request_count: usize,
-    not_found_count: usize,
-    corrupt_count: usize,
-    /// Whether an unverified fetch has failed.
-    needs_verification: bool,
-}
-
-impl FragmentState {
-    /// Lets `node` be asked again, and makes every later request a verified one.
-    fn require_verification(&mut self, node: NodeId) {
-        self.needs_verification = true;
-        self.asked_nodes.retain(|asked_node| *asked_node != node);
-    }
-}
-
-struct Batch {
-    node: NodeId,
-    fragment_indexes: Vec<usize>,
-    byte_count: usize,
-}
-
-impl Batch {
-    fn new(node: NodeId) -> Self {
-        Self { node, fragment_indexes: Vec::new(), byte_count: 0 }
-    }
-
-    fn is_open_for(&self, node: NodeId) -> bool {
-        self.node == node
-            && self.byte_count < FULL_BATCH_BYTES
-            && self.fragment_indexes.len() < MAX_FETCH_FRAGMENTS
-    }
-
-    fn get_transfer(&self) -> Transfer {
-        Transfer::Fetch { byte_count: self.byte_count }
-    }
-}
-
+/// It counts toward the load of its node until it is dropped.
 struct OpenRequest<'a> {
     session: &'a Session,
     batch: Batch,
-    call: Either<Call<FetchFragments>, Call<FetchUnverified>>,
-    start_time: Instant,
-    hedge_time: Instant,
+    call: BoxFuture<'static, Response>,
+    timer: HedgeTimer,
+    /// Whether the request replaces a slow one.
     is_hedge: bool,
+    /// Whether other requests have been sent to replace this one.
+    was_hedged: bool,
 }
 
 impl Drop for OpenRequest<'_> {
     fn drop(&mut self) {
-        *self.session.placement.lock().get_pending_fetch_bytes(self.batch.node) -=
-            self.batch.byte_count;
+        self.session.peers.lock().record_fetch_end(self.batch.node, self.batch.byte_count);
         if self.is_hedge {
             self.session.hedge_policy.lock().hedged_fetch_bytes -= self.batch.byte_count;
         }
     }
 }
 
-impl<'a> Fetch<'a> {
-    /// Asks one more holder for each of the fragments that is still missing.
-    fn request_fragments(
-        &mut self,
-        fragment_indexes: impl IntoIterator<Item = usize>,
-        is_hedge: bool,
-    ) -> Result<()> {
-        let mut batches: Vec<Batch> = Vec::new();
-        for index in fragment_indexes {
-            if self.states[index].data.is_some() {
-                continue;
-            }
-            let Some(node) = self.choose_holder(index, &batches) else {
-                if self.states[index].open_request_count == 0 {
-                    return Err(self.describe_failure(index));
-                }
-                continue;
-            };
-            let batch_index = batches.iter().position(|batch| batch.is_open_for(node));
-            let batch_index = batch_index.unwrap_or_else(|| {
-                batches.push(Batch::new(node));
-                batches.len() - 1
+impl Fetch<'_> {
+    async fn run_requests(&mut self, retry_time: Instant, deadline: Instant) -> Result<()> {
+        self.send_due_batches(false, deadline);
+        while !self.planner.is_complete() {
+            let due_times = self.requests.iter().map(|request| request.timer.due_time);
+            let (due_time, slowest_index) =
+                due_times.zip(0..).min().expect("every missing fragment has an open request");
+            let response = poll_fn(|context| {
+                let calls = self.requests.iter_mut().map(|request| &mut request.call);
+                poll_first_ready(calls.enumerate(), context)
             });
-            self.add_to_batch(index, &mut batches[batch_index]);
+            let result = tokio::time::timeout_at(due_time, response).await;
+            let is_timeout = result.is_err();
+            match result {
+                Ok((index, response)) => self.handle_response(index, response)?,
+                Err(_) => self.handle_timeout(slowest_index, retry_time)?,
+            }
+            self.send_due_batches(is_timeout, deadline);
         }
-        batches.into_iter().for_each(|batch| self.send_batch(batch, is_hedge));
         Ok(())
     }
 
-    fn add_to_batch(&mut self, fragment_index: usize, batch: &mut Batch) {
-        batch.fragment_indexes.push(fragment_index);
-        batch.byte_count += self.fragments[fragment_index].span.length as usize;
-        self.states[fragment_index].asked_nodes.push(batch.node);
-        self.states[fragment_index].open_request_count += 1;
-    }
-
-    /// Prefers healthy nodes, then current members, then nodes that get a batch anyway, then the
-    /// node with the fewest pending bytes. A client takes all scattered small fragments from the
-    /// same holders, so that those which share a disk request or a cached page are read only once.
-    fn choose_holder(&self, fragment_index: usize, batches: &[Batch]) -> Option<NodeId> {
-        let group = self.map.storage_groups.get(&self.fragments[fragment_index].storage_group)?;
-        let mut placement = self.session.placement.lock();
-        let seed = placement.generate_seed();
-        let is_scattered = self.fragments.len() >= MIN_SCATTERED_COUNT
-            && self.fragments[fragment_index].span.length <= MAX_SCATTERED_BYTES;
-        let memberships = iter::once(&group.current).chain(&group.previous);
-        let candidates = memberships
-            .flat_map(|membership| membership.members.iter().copied())
-            .filter(|node| !self.states[fragment_index].asked_nodes.contains(node))
-            .filter_map(|node| {
-                let is_healthy = self.map.nodes.get(&node)?.is_up && !placement.is_suspected(node);
-                let is_current = group.current.members.contains(&node);
-                let has_batch = batches.iter().any(|batch| batch.is_open_for(node));
-                let load = Reverse(*placement.get_pending_fetch_bytes(node));
-                let affinity = is_scattered.then(|| placement.rank_node(node));
-                Some((
-                    is_healthy,
-                    is_current,
-                    affinity,
-                    has_batch,
-                    load,
-                    compute_rank(seed, node.0),
-                    node,
-                ))
-            });
-        candidates.max().map(|(.., node)| node)
-    }
-
-    fn send_batch(&mut self, batch: Batch, is_hedge: bool) {
-        let endpoint = self.map.get_endpoint(batch.node).expect("the holder is in the map");
-        let indexes = batch.fragment_indexes.iter();
-        let fragments: Vec<_> = indexes.clone().map(|&index| self.fragments[index].span).collect();
-        let (pool, deadline) = (self.session.router.pool(), self.deadline);
-        let min_length = self.session.options.min_zero_copy_bytes;
-        let is_verified = fragments.iter().all(|fragment| fragment.length < min_length)
-            || indexes.clone().any(|&index| self.states[index].needs_verification);
-        let call = if is_verified {
-            let request = FetchFragments { fragments };
-            Either::Left(pool.call_with_payload(&endpoint, &request, Payload::default(), deadline))
-        } else {
-            let request = FetchUnverified { fragments, min_length };
-            Either::Right(pool.call_with_payload(&endpoint, &request, Payload::default(), deadline))
-        };
-        let start_time = Instant::now();
-        let hedge_time =
-            start_time + self.session.hedge_policy.lock().get_delay(batch.get_transfer());
+    fn send_due_batches(&mut self, is_hedge: bool, deadline: Instant) {
         let session = self.session;
-        *session.placement.lock().get_pending_fetch_bytes(batch.node) += batch.byte_count;
-        if is_hedge {
-            session.hedge_policy.lock().hedged_fetch_bytes += batch.byte_count;
+        for batch in std::mem::take(&mut self.planner.due_batches) {
+            let call = self.start_call(&batch, deadline);
+            session.peers.lock().record_fetch_start(batch.node, batch.byte_count);
+            let mut policy = session.hedge_policy.lock();
+            policy.hedged_fetch_bytes += if is_hedge { batch.byte_count } else { 0 };
+            let delay = policy.get_delay(Transfer::Fetch { byte_count: batch.byte_count });
+            let (timer, was_hedged) = (HedgeTimer::new(Instant::now(), delay), false);
+            self.requests.push(OpenRequest { session, batch, call, timer, is_hedge, was_hedged });
         }
-        self.requests.push(OpenRequest { session, batch, call, start_time, hedge_time, is_hedge });
     }
 
-    async fn wait_for_response(&mut self) -> (OpenRequest<'a>, Response) {
-        let (index, response) = poll_fn(|context| {
-            let calls = self.requests.iter_mut().map(|request| &mut request.call);
-            poll_first_ready(calls.enumerate(), context)
-        })
-        .await;
-        (self.requests.swap_remove(index), response)
+    /// Asks for copies with the method that nodes know even before the upgrade step.
+    fn start_call(&self, batch: &Batch, deadline: Instant) -> BoxFuture<'static, Response> {
+        let endpoint = self.map.get_endpoint(batch.node).expect("the holder is in the map");
+        let (pool, parts) = (self.session.router.pool(), self.planner.list_requests(batch));
+        let min_length = if batch.needs_verification {
+            u32::MAX
+        } else {
+            self.session.options.min_zero_copy_bytes
+        };
+        if parts.iter().all(|&(_, kind)| kind == PartKind::Copy) {
+            let fragments = parts.into_iter().map(|(fragment, _)| fragment).collect();
+            let request = FetchUnverified { fragments, min_length };
+            pool.call_with_payload(&endpoint, &request, Payload::default(), deadline).boxed()
+        } else {
+            let request = FetchParts { parts, min_length };
+            pool.call_with_payload(&endpoint, &request, Payload::default(), deadline).boxed()
+        }
     }
 
-    fn handle_response(&mut self, request: OpenRequest<'_>, response: Response) -> Result<()> {
-        let OpenRequest { ref batch, start_time, is_hedge, .. } = request;
-        // A node of release 0.1 refuses unverified fetches.
-        let is_refused =
-            matches!((&request.call, &response), (Either::Right(_), Err(RpcError::Refused(_))));
-        for &index in &batch.fragment_indexes {
-            self.states[index].open_request_count -= 1;
-            if is_refused {
-                self.states[index].require_verification(batch.node);
-            }
-        }
-        let mut repeated_indexes = Vec::new();
-        match response {
-            Ok((statuses, payload)) => {
-                repeated_indexes = self.accept_fragments(batch, &statuses, payload);
-                let (transfer, latency) = (batch.get_transfer(), start_time.elapsed());
-                let mut policy = self.session.hedge_policy.lock();
-                // One late response must not take a node's share of a scan away for seconds.
-                if latency < policy.get_delay(transfer) {
-                    self.session.placement.lock().clear_suspicion(batch.node);
+    fn handle_response(&mut self, request_index: usize, response: Response) -> Result<()> {
+        let OpenRequest { ref batch, timer, was_hedged, .. } =
+            self.requests.swap_remove(request_index);
+        match &response {
+            Ok(_) => {
+                let transfer = Transfer::Fetch { byte_count: batch.byte_count };
+                let latency = timer.start_time.elapsed();
+                let is_timely = self.session.hedge_policy.lock().record_success(transfer, latency);
+                if was_hedged && self.planner.is_superseded(batch) {
+                    self.session.record_won_hedge([]);
+                } else if is_timely {
+                    // One late response must not take a node's share of a scan away for seconds.
+                    self.session.peers.lock().record_health(batch.node, Health::Healthy);
                 }
-                policy.record_success(transfer, latency, is_hedge);
             }
             Err(RpcError::Failed(error)) if error.kind == ErrorKind::PermissionDenied => {
-                return Err(error);
+                return Err(error.clone());
             }
             Err(error) => {
-                self.session.placement.lock().suspect_node(batch.node);
-                self.last_error = Some(error);
+                let health =
+                    if *error == RpcError::Overloaded { Health::Slow } else { Health::Failed };
+                self.session.peers.lock().record_health(batch.node, health);
+                self.last_error = Some(error.clone());
             }
         }
-        let indexes = batch.fragment_indexes.iter().copied();
-        self.request_fragments(indexes.filter(|index| !repeated_indexes.contains(index)), false)
+        self.planner.record_response(batch, response.unwrap_or_default());
+        self.planner.replace_queries(batch, &self.session.peers.lock())
     }
 
-    /// Returns the indexes of the fragments that the same node is asked for again. It verifies them
-    /// this time, so it learns whether it must repair them.
-    fn accept_fragments(
-        &mut self,
-        batch: &Batch,
-        statuses: &[FragmentStatus],
-        mut payload: Bytes,
-    ) -> Vec<usize> {
-        let mut repetition = Batch::new(batch.node);
-        for (&index, status) in batch.fragment_indexes.iter().zip(statuses) {
-            let state = &mut self.states[index];
-            match take_fragment(self.fragments[index].span, status, &mut payload) {
-                Ok(data) => self.missing_count -= usize::from(state.data.replace(data).is_none()),
-                Err(FragmentError::NotFound) => state.not_found_count += 1,
-                Err(FragmentError::Corrupt) => state.corrupt_count += 1,
-                Err(FragmentError::Mismatch) => {
-                    state.require_verification(batch.node);
-                    self.add_to_batch(index, &mut repetition);
-                }
-            }
-        }
-        let repeated_indexes = repetition.fragment_indexes.clone();
-        if !repeated_indexes.is_empty() {
-            self.send_batch(repetition, false);
-        }
-        repeated_indexes
-    }
-
-    fn hedge_request(&mut self, request_index: usize) -> Result<()> {
-        let now = Instant::now();
-        let request = &mut self.requests[request_index];
-        request.hedge_time = now + request.start_time.elapsed();
-
-        let is_suspected = self.session.placement.lock().is_suspected(request.batch.node);
-        let mut indexes = request.batch.fragment_indexes.clone();
-        indexes.retain(|&index| {
-            self.states[index].data.is_none() && self.states[index].open_request_count == 1
+    fn handle_timeout(&mut self, request_index: usize, retry_time: Instant) -> Result<()> {
+        let OpenRequest { batch, timer, was_hedged, .. } = &mut self.requests[request_index];
+        timer.postpone_expiry();
+        let peers = self.session.peers.lock();
+        *was_hedged |= self.planner.hedge_batch(batch, &peers, || {
+            let mut policy = self.session.hedge_policy.lock();
+            let is_suspected = peers.get_health(self.map, batch.node).is_suspected();
+            (is_suspected || policy.hedged_fetch_bytes < MAX_HEDGED_BYTES)
+                && policy.try_charge_hedge()
         });
-        let is_outdated = |&index: &usize| {
-            self.states[index].not_found_count > 0 && self.choose_holder(index, &[]).is_none()
-        };
-        if now >= self.retry_time
-            && let Some(index) = indexes.iter().copied().find(is_outdated)
-        {
-            return Err(self.describe_failure(index));
-        }
-        indexes.retain(|&index| self.choose_holder(index, &[]).is_some());
-        let policy = &self.session.hedge_policy;
-        let has_capacity = is_suspected || policy.lock().hedged_fetch_bytes < MAX_HEDGED_BYTES;
-        if !indexes.is_empty() && has_capacity && policy.lock().try_charge_hedge() {
-            self.request_fragments(indexes, true)?;
+        if Instant::now() >= retry_time {
+            self.planner.check_missing_pieces(batch)?;
         }
         Ok(())
-    }
-
-    /// The kind is `Corruption` only if every holder has answered, and no copy is intact.
-    fn describe_failure(&self, fragment_index: usize) -> Error {
-        let LocatedFragment { span, storage_group } = self.fragments[fragment_index];
-        let FragmentState { not_found_count, corrupt_count, ref asked_nodes, .. } =
-            self.states[fragment_index];
-        let message = format!(
-            "cannot read piece {} of storage group {storage_group}: of {} holders, \
-             {not_found_count} lack it and {corrupt_count} have a corrupt copy",
-            span.piece,
-            asked_nodes.len()
-        );
-        if corrupt_count > 0 && corrupt_count + not_found_count == asked_nodes.len() {
-            return Error::new(ErrorKind::Corruption, message);
-        }
-        match &self.last_error {
-            Some(cause) => format_error!(Unavailable, "{message}; last failure: {cause}"),
-            None => Error::new(ErrorKind::Unavailable, message),
-        }
     }
 }

@@ -7,9 +7,9 @@ use std::iter;
 use std::sync::Arc;
 
 use futures::TryStreamExt;
-use piecelog_proto::cluster::REPLICA_COUNT;
 use piecelog_proto::log::CommitImage;
 use piecelog_proto::record::{Record, Run};
+use piecelog_proto::storage::UploadCause;
 use piecelog_proto::{ByteRange, Result, format_error};
 
 use super::merge_overlaps;
@@ -38,7 +38,7 @@ impl Snapshot {
     pub async fn commit_image(&self, ranges: &[ByteRange], base: Option<&Self>) -> Result<u64> {
         let mut builder = self.create_builder();
         let mut windows = self.prefetch_windows(Vec::from(ranges).into_iter(), |window| {
-            WriteRange::from_pairs(window.list_extents())
+            WriteRange::from_pairs(window.list_slices())
         });
         while let Some(extents) = windows.try_next().await? {
             for extent in extents? {
@@ -86,7 +86,7 @@ impl Snapshot {
 
     fn create_builder(&self) -> RecordBuilder {
         let mut builder = RecordBuilder::new(self.file().clone());
-        builder.copy_count = REPLICA_COUNT;
+        builder.cause = UploadCause::Image;
         builder
     }
 

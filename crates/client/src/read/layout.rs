@@ -1,6 +1,9 @@
 //! Groups extents into the fragments that are fetched for them.
 
+use std::ops::Range;
+
 use piecelog_proto::StorageGroupId;
+use piecelog_proto::checksum::CHUNK_BYTES;
 use piecelog_proto::storage::Fragment;
 
 use super::overlay::Extent;
@@ -35,7 +38,7 @@ impl FragmentLayout {
             match fragments.last_mut().map(|fragment| &mut fragment.span) {
                 Some(span)
                     if span.piece == piece
-                        && offset.saturating_sub(span.offset + span.length) <= max_gap_bytes =>
+                        && can_fetch_gap(span.offset + span.length..offset, max_gap_bytes) =>
                 {
                     span.length = span.length.max(extent.get_piece_end() - span.offset);
                 }
@@ -48,6 +51,12 @@ impl FragmentLayout {
         }
         Self { extents, fragments, fragment_indexes }
     }
+}
+
+/// A gap must not contain a whole chunk, because nodes release the chunks that no version shows.
+fn can_fetch_gap(gap: Range<u32>, max_gap_bytes: u32) -> bool {
+    let first_chunk_end = (gap.start as usize).next_multiple_of(CHUNK_BYTES) + CHUNK_BYTES;
+    gap.len() <= max_gap_bytes as usize && (gap.end as usize) < first_chunk_end
 }
 
 #[cfg(test)]
@@ -72,5 +81,22 @@ mod tests {
             spans.map(|span| (span.piece.sequence.0, span.offset, span.length)).collect();
         assert_eq!(spans, [(1, 0, 24), (2, 0, 10), (2, 15, 10)]);
         assert_eq!(layout.fragment_indexes, [0, 1, 0, 2]);
+    }
+
+    #[test]
+    fn no_fragment_includes_a_chunk_without_a_visible_byte() {
+        for (piece_offsets, expected_count) in
+            [([4086, 8192], 2), ([4087, 8192], 1), ([4086, 8191], 1)]
+        {
+            let extents = piece_offsets.map(|piece_offset| Extent {
+                range: ByteRange::new(piece_offset.into(), u64::from(piece_offset) + 10),
+                piece: build_location(1),
+                piece_offset,
+            });
+            assert_eq!(
+                FragmentLayout::new(extents.into(), u32::MAX).fragments.len(),
+                expected_count
+            );
+        }
     }
 }

@@ -1,8 +1,10 @@
 //! Verifies the fragments in the response of a storage node.
 
 use bytes::Bytes;
+use piecelog_erasure::ShardData;
 use piecelog_proto::checksum::{CHUNK_BYTES, compute_checksum, verify_chunks};
-use piecelog_proto::storage::{Fragment, FragmentStatus};
+use piecelog_proto::shard::ChunkRanges;
+use piecelog_proto::storage::{Fragment, FragmentStatus, PartKind, StripeHeader};
 
 #[derive(Debug, PartialEq, Eq)]
 pub(super) enum FragmentError {
@@ -12,8 +14,36 @@ pub(super) enum FragmentError {
     Mismatch,
 }
 
-/// Removes the data of `fragment` from the start of `payload`, and returns it if it is intact.
-pub(super) fn take_fragment(
+/// The verified data of one query.
+pub(super) enum Part {
+    Span(Bytes),
+    Stripes(Box<ShardData>),
+}
+
+/// Removes the data of one query from the start of `payload`, and returns it if it is intact.
+pub(super) fn take_part(
+    request: Fragment,
+    kind: PartKind,
+    status: FragmentStatus,
+    payload: &mut Bytes,
+) -> Result<Part, FragmentError> {
+    let data = take_fragment(request, &status, payload)?;
+    match (status, kind == PartKind::Stripes) {
+        (FragmentStatus::Stripes(header), true) => {
+            let StripeHeader { shard, checksums, stripe_checksums, .. } = *header;
+            let released = ChunkRanges::default();
+            Ok(Part::Stripes(
+                ShardData { shard, data, checksums, stripe_checksums, released }.into(),
+            ))
+        }
+        (FragmentStatus::Found { .. } | FragmentStatus::Unverified { .. }, false) => {
+            Ok(Part::Span(data))
+        }
+        _ => Err(FragmentError::Corrupt),
+    }
+}
+
+fn take_fragment(
     fragment: Fragment,
     status: &FragmentStatus,
     payload: &mut Bytes,
@@ -34,6 +64,10 @@ pub(super) fn take_fragment(
             let end = start + fragment.length as usize;
             let is_intact = end <= chunks.len() && verify_chunks(&chunks, checksums);
             is_intact.then(|| chunks.slice(start..end)).ok_or(FragmentError::Mismatch)
+        }
+        FragmentStatus::Stripes(header) => {
+            let data = take_bytes(header.length);
+            verify_chunks(&data, &header.checksums).then_some(data).ok_or(FragmentError::Corrupt)
         }
     }
 }

@@ -7,9 +7,10 @@ use piecelog_proto::ByteRange;
 use piecelog_proto::limits::MAX_RESOLVE_RANGES;
 use smallvec::SmallVec;
 
+use super::fetch::FragmentData;
 use super::layout::FragmentLayout;
 
-/// Extents of this average size are returned as they arrived, without a copy.
+/// Slices of this average size are returned as they arrived, without a copy.
 const MIN_CHUNK_BYTES: usize = 128 << 10;
 
 /// Ascending and disjoint ranges, none of which is empty.
@@ -52,7 +53,7 @@ pub(crate) struct Window {
     pub(crate) ranges: WindowRanges,
     pub(crate) layout: FragmentLayout,
     /// The data of each fragment of `layout`.
-    pub(crate) fragment_data: Vec<Bytes>,
+    pub(crate) fragment_data: Vec<FragmentData>,
     /// Whether the fragments of the first resolution could not be fetched.
     pub(crate) was_resolved_again: bool,
 }
@@ -62,26 +63,28 @@ impl Window {
         self.ranges.iter().map(|range| range.len() as usize).sum()
     }
 
-    /// Returns the file offset and the data of each extent, in file order.
-    pub(crate) fn list_extents(&self) -> impl Iterator<Item = (u64, Bytes)> {
+    /// Returns the data of the extents in file order, as slices with their file offsets.
+    pub(crate) fn list_slices(&self) -> impl Iterator<Item = (u64, Bytes)> {
         let FragmentLayout { extents, fragments, fragment_indexes } = &self.layout;
-        extents.iter().zip(fragment_indexes).map(|(extent, &index)| {
-            let start = (extent.piece_offset - fragments[index].span.offset) as usize;
-            let data = self.fragment_data[index].slice(start..start + extent.range.len() as usize);
-            (extent.range.start, data)
+        extents.iter().zip(fragment_indexes).flat_map(|(extent, &index)| {
+            let span = extent.piece_offset..extent.get_piece_end();
+            let slices = self.fragment_data[index].list_slices(fragments[index].span.offset, span);
+            slices.scan(extent.range.start, |offset, data| {
+                Some((std::mem::replace(offset, *offset + data.len() as u64), data))
+            })
         })
     }
 
     /// Returns the content as consecutive parts, each a number of zeros followed by data.
     fn list_parts(&self) -> impl Iterator<Item = (usize, Bytes)> {
-        let (mut extents, mut ranges) = (self.list_extents().peekable(), self.ranges.iter());
+        let (mut slices, mut ranges) = (self.list_slices().peekable(), self.ranges.iter());
         let mut remaining = ByteRange::new(0, 0);
         iter::from_fn(move || {
             if remaining.is_empty() {
                 remaining = *ranges.next()?;
             }
-            let extent = extents.next_if(|(offset, _)| *offset < remaining.end);
-            let (offset, data) = extent.unwrap_or((remaining.end, Bytes::new()));
+            let slice = slices.next_if(|(offset, _)| *offset < remaining.end);
+            let (offset, data) = slice.unwrap_or((remaining.end, Bytes::new()));
             let zero_count = (offset - remaining.start) as usize;
             remaining.start = offset + data.len() as u64;
             Some((zero_count, data))
@@ -96,7 +99,7 @@ impl Window {
     /// Returns the content as one buffer.
     pub(crate) fn into_bytes(self) -> Bytes {
         let byte_count = self.count_bytes();
-        match self.list_extents().next() {
+        match self.list_slices().next() {
             None => vec![0; byte_count].into(),
             Some((_, data)) if data.len() == byte_count => data,
             Some(_) => {
@@ -107,16 +110,16 @@ impl Window {
         }
     }
 
-    /// Returns the content as consecutive buffers. Small extents are copied only when their buffer
+    /// Returns the content as consecutive buffers. Small slices are copied only when their buffer
     /// is requested, so that it is still in the CPU's cache when the consumer reads it.
     pub(crate) fn into_chunks(self) -> impl Iterator<Item = Bytes> + Send {
         let extents = &self.layout.extents;
         let data_bytes: usize = extents.iter().map(|extent| extent.range.len() as usize).sum();
-        let has_large_extents =
-            data_bytes == self.count_bytes() && data_bytes >= extents.len() * MIN_CHUNK_BYTES;
         let mut parts = Vec::from_iter(self.list_parts()).into_iter();
+        let has_large_slices =
+            data_bytes == self.count_bytes() && data_bytes >= parts.len() * MIN_CHUNK_BYTES;
         iter::from_fn(move || {
-            if has_large_extents {
+            if has_large_slices {
                 return parts.next().map(|(_, data)| data);
             }
             let (mut part_count, mut byte_count) = (0, 0);
@@ -167,7 +170,7 @@ mod tests {
         let window = Window {
             ranges: [ByteRange::new(10, 14), ByteRange::new(20, 22)].into_iter().collect(),
             layout: FragmentLayout::new(extents.into(), 1),
-            fragment_data: vec![Bytes::from_static(b"ab-c")],
+            fragment_data: vec![Bytes::from_static(b"ab-c").into()],
             was_resolved_again: false,
         };
         assert_eq!(window.into_bytes(), &b"\0ab\0c\0"[..]);
@@ -186,7 +189,7 @@ mod tests {
         let window = Window {
             ranges: [ByteRange::new(0, data.len() as u64)].into(),
             layout: FragmentLayout::new(extents.collect(), 4096),
-            fragment_data: vec![data.slice(1..)],
+            fragment_data: vec![data.slice(1..).into()],
             was_resolved_again: false,
         };
         let chunks = Vec::from_iter(window.into_chunks());

@@ -1,40 +1,39 @@
 //! Builds a commit record from a stream of ranges, uploading their pieces in parallel.
 //!
 //! At most `max_concurrent_uploads` pieces are in memory. All of them belong to one lease, and the
-//! record exists only once every piece is durable on two nodes (I1).
+//! record exists only once every piece is durable on a quorum (I1).
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use piecelog_proto::Result;
-use piecelog_proto::cluster::QUORUM_COUNT;
 use piecelog_proto::record::Record;
+use piecelog_proto::storage::UploadCause;
 use piecelog_runtime::Task;
 use smallvec::SmallVec;
 use tokio::time::Instant;
 
 use super::WriteRange;
 use super::packer::PiecePacker;
-use super::upload::{StoredPiece, upload_piece};
+use super::upload::{DurablePiece, upload_piece};
 use crate::File;
 use crate::lease::Lease;
 
 pub(crate) struct RecordBuilder {
     pub(crate) file: File,
-    /// The number of durable copies to wait for while the members are healthy.
-    pub(crate) copy_count: usize,
+    pub(crate) cause: UploadCause,
     packer: PiecePacker,
     lease: Option<Arc<Lease>>,
-    pieces: SmallVec<[StoredPiece; 1]>,
+    pieces: SmallVec<[DurablePiece; 1]>,
     /// The uploads of the pieces that follow `pieces`, in order.
-    uploads: VecDeque<Task<Result<StoredPiece>>>,
+    uploads: VecDeque<Task<Result<DurablePiece>>>,
 }
 
 /// The lease of a record, and its pieces, which are reclaimed if this is dropped before the commit.
 pub(crate) struct RecordPieces {
     pub(crate) lease: Arc<Lease>,
-    _pieces: SmallVec<[StoredPiece; 1]>,
+    _pieces: SmallVec<[DurablePiece; 1]>,
 }
 
 impl RecordBuilder {
@@ -42,7 +41,7 @@ impl RecordBuilder {
         Self {
             packer: PiecePacker::new(file.session.options.piece_bytes),
             file,
-            copy_count: QUORUM_COUNT,
+            cause: UploadCause::Write,
             lease: None,
             pieces: SmallVec::new(),
             uploads: VecDeque::new(),
@@ -67,8 +66,7 @@ impl RecordBuilder {
         let mut last_piece = None;
         if let Some(data) = self.packer.take_piece() {
             let session = &self.file.session;
-            last_piece =
-                Some(upload_piece(session, &lease, data, self.copy_count, deadline).await?);
+            last_piece = Some(upload_piece(session, &lease, data, self.cause, deadline).await?);
         }
         for upload in self.uploads {
             self.pieces.push(upload.await?);
@@ -80,7 +78,7 @@ impl RecordBuilder {
     }
 
     async fn start_upload(&mut self, data: Bytes) -> Result<()> {
-        let (session, copy_count) = (self.file.session.clone(), self.copy_count);
+        let (session, cause) = (self.file.session.clone(), self.cause);
         if self.uploads.len() == session.options.max_concurrent_uploads
             && let Some(oldest_upload) = self.uploads.pop_front()
         {
@@ -88,8 +86,7 @@ impl RecordBuilder {
         }
         let deadline = session.compute_deadline();
         let lease = self.acquire_lease(deadline).await?;
-        let upload =
-            async move { upload_piece(&session, &lease, data, copy_count, deadline).await };
+        let upload = async move { upload_piece(&session, &lease, data, cause, deadline).await };
         self.uploads.push_back(self.file.session.environment.spawn(upload));
         Ok(())
     }

@@ -143,7 +143,8 @@ fn a_node_is_silent_only_while_it_answers_no_keepalive() {
         let (pool, endpoint) =
             (cluster.client.pool(), cluster.client.get_endpoint(get_node_id(0)).unwrap());
         cluster.group.lock().response_delay = Duration::from_secs(60);
-        let check_silence = || pool.find_silent_indexes([&*endpoint.address], timeout) == [0];
+        let check_silence =
+            || pool.probe_connection(&endpoint.address, timeout) == ConnectionState::Silent;
         let check_silence_after_request = async || {
             let request = OpenLease { group: GROUP, client: Default::default() };
             let _call = pool.call(&endpoint, &request, get_deadline());

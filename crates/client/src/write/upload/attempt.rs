@@ -1,0 +1,181 @@
+//! The state machine of one attempt to store a piece. It performs no I/O.
+//!
+//! An attempt covers the members of one group under one epoch, and acknowledgements count only
+//! within it (I8). It succeeds at a quorum: 2 of 3 copies, or 5 of 6 shards (I1).
+//!
+//! The request for a silent member is *deferred* if the others form a quorum: it is sent only if
+//! another member fails or is slow, and otherwise left to repair. All clients' requests would else
+//! arrive at once when the member returns, whereas repair has a rate limit.
+
+use piecelog_proto::cluster::{RedundancyScheme, StorageGroup};
+use piecelog_proto::{Epoch, NodeId, RpcError};
+use smallvec::SmallVec;
+
+use crate::peers::Health;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum SlotState {
+    Deferred,
+    /// The driver has yet to send the request.
+    Due,
+    Sent,
+    Durable,
+    Failed,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Progress {
+    /// Too many members have failed for a quorum.
+    Failed,
+    Pending,
+    /// The piece is durable on a quorum, and a request is still unanswered.
+    Quorum,
+    /// The piece is durable on a quorum, and no request is unanswered.
+    Complete,
+}
+
+pub(super) struct Attempt {
+    pub(super) scheme: RedundancyScheme,
+    pub(super) epoch: Epoch,
+    slots: SmallVec<[(NodeId, SlotState); 6]>,
+}
+
+impl Attempt {
+    pub(super) fn new(group: &StorageGroup, get_health: impl Fn(NodeId) -> Health) -> Self {
+        let slots = group.current.members.iter().map(|&node| match get_health(node) {
+            Health::Silent => (node, SlotState::Deferred),
+            _ => (node, SlotState::Due),
+        });
+        let mut attempt =
+            Self { scheme: group.scheme, epoch: group.current.epoch, slots: slots.collect() };
+        if attempt.count_slots(SlotState::Due) < attempt.scheme.quorum_count() {
+            attempt.resume_deferred_requests();
+        }
+        attempt
+    }
+
+    /// Returns the slot of a request that must be sent now.
+    pub(super) fn take_due_request(&mut self) -> Option<usize> {
+        let slot = self.slots.iter().position(|&(_, state)| state == SlotState::Due)?;
+        self.slots[slot].1 = SlotState::Sent;
+        Some(slot)
+    }
+
+    pub(super) fn get_node(&self, slot: usize) -> NodeId {
+        self.slots[slot].0
+    }
+
+    /// Records the response to the request that was sent to `slot` under `epoch`.
+    pub(super) fn record_response(&mut self, slot: usize, epoch: Epoch, error: Option<&RpcError>) {
+        assert_eq!(epoch, self.epoch, "all acknowledgements of an upload have one epoch (I8)");
+        assert_eq!(self.slots[slot].1, SlotState::Sent, "slot {slot} has an open request");
+        match error {
+            None => self.slots[slot].1 = SlotState::Durable,
+            // The other members are about to seal the epoch too.
+            Some(RpcError::StaleMap) => self.change_states(SlotState::Sent, SlotState::Failed),
+            Some(_) => {
+                self.slots[slot].1 = SlotState::Failed;
+                self.resume_deferred_requests();
+            }
+        }
+    }
+
+    pub(super) fn resume_deferred_requests(&mut self) {
+        self.change_states(SlotState::Deferred, SlotState::Due);
+    }
+
+    pub(super) fn get_progress(&self) -> Progress {
+        let missing_count = self.scheme.quorum_count().saturating_sub(self.count_durable_slots());
+        match (missing_count, self.list_unanswered_nodes().count()) {
+            (0, 0) => Progress::Complete,
+            (0, _) => Progress::Quorum,
+            (_, unanswered_count) if unanswered_count < missing_count => Progress::Failed,
+            _ => Progress::Pending,
+        }
+    }
+
+    /// Returns whether a quorum needs an unanswered node that satisfies `predicate`.
+    pub(super) fn depends_on(&self, predicate: impl Fn(NodeId) -> bool) -> bool {
+        let other_count = self.list_unanswered_nodes().filter(|&node| !predicate(node)).count();
+        self.count_durable_slots() + other_count < self.scheme.quorum_count()
+    }
+
+    pub(super) fn list_unanswered_nodes(&self) -> impl Iterator<Item = NodeId> {
+        let slots = self.slots.iter();
+        slots.filter(|slot| matches!(slot.1, SlotState::Due | SlotState::Sent)).map(|slot| slot.0)
+    }
+
+    pub(super) fn count_durable_slots(&self) -> usize {
+        self.count_slots(SlotState::Durable)
+    }
+
+    fn count_slots(&self, state: SlotState) -> usize {
+        self.slots.iter().filter(|slot| slot.1 == state).count()
+    }
+
+    fn change_states(&mut self, old_state: SlotState, new_state: SlotState) {
+        self.slots
+            .iter_mut()
+            .filter(|slot| slot.1 == old_state)
+            .for_each(|slot| slot.1 = new_state);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::iter;
+
+    use piecelog_proto::StorageGroupId;
+
+    use super::Progress::{Complete, Failed, Pending, Quorum};
+    use super::*;
+    use crate::placement::tests::{CODED_GROUP, REPLICATED_GROUP, create_map};
+
+    const ERROR: Option<&RpcError> = Some(&RpcError::Overloaded);
+
+    fn create_attempt(group: StorageGroupId, silent_count: u64) -> Attempt {
+        let get_health =
+            |node: NodeId| if node.0 < silent_count { Health::Silent } else { Health::Healthy };
+        Attempt::new(&create_map(6).storage_groups[&group], get_health)
+    }
+
+    fn take_due_slots(attempt: &mut Attempt) -> Vec<usize> {
+        iter::from_fn(|| attempt.take_due_request()).collect()
+    }
+
+    fn record_responses(group: StorageGroupId, errors: &[Option<&RpcError>]) -> Progress {
+        let mut attempt = create_attempt(group, 0);
+        for (slot, &error) in take_due_slots(&mut attempt).into_iter().zip(errors) {
+            attempt.record_response(slot, attempt.epoch, error);
+        }
+        attempt.get_progress()
+    }
+
+    #[test]
+    fn a_quorum_is_two_copies_or_five_shards() {
+        assert_eq!(record_responses(REPLICATED_GROUP, &[None, ERROR]), Pending);
+        assert_eq!(record_responses(REPLICATED_GROUP, &[None; 2]), Quorum);
+        assert_eq!(record_responses(REPLICATED_GROUP, &[None, ERROR, None]), Complete);
+        assert_eq!(record_responses(CODED_GROUP, &[None; 4]), Pending);
+        assert_eq!(record_responses(CODED_GROUP, &[None; 5]), Quorum);
+        assert_eq!(record_responses(CODED_GROUP, &[None; 6]), Complete);
+    }
+
+    #[test]
+    fn two_failures_or_a_sealed_epoch_end_an_attempt_at_once() {
+        for group in [REPLICATED_GROUP, CODED_GROUP] {
+            assert_eq!(record_responses(group, &[ERROR; 2]), Failed);
+            assert_eq!(record_responses(group, &[None, Some(&RpcError::StaleMap)]), Failed);
+        }
+    }
+
+    #[test]
+    fn a_silent_member_gets_its_request_only_if_the_quorum_needs_it() {
+        let mut attempt = create_attempt(CODED_GROUP, 1);
+        assert_eq!(take_due_slots(&mut attempt), [1, 2, 3, 4, 5]);
+        attempt.record_response(3, attempt.epoch, ERROR);
+        assert_eq!((attempt.get_progress(), take_due_slots(&mut attempt)), (Pending, vec![0]));
+
+        assert_eq!(take_due_slots(&mut create_attempt(CODED_GROUP, 2)).len(), 6);
+    }
+}
