@@ -8,6 +8,7 @@ mod fsck;
 mod node_status;
 mod operations;
 mod path_status;
+mod pins;
 mod problems;
 mod versions;
 
@@ -25,4 +26,5 @@ pub use path_status::{
     FileSummary, PathKind, PathStatus, describe_path, get_path_status, list_directory,
     summarize_version,
 };
+pub use pins::{PinStatus, list_pins, release_pins};
 pub use versions::{TagSummary, VersionEvent, list_tag_summaries};

@@ -10,6 +10,7 @@ mod listing;
 mod mount;
 mod namespace;
 mod node;
+mod pin;
 mod rotate_ca;
 mod settings;
 mod status;
@@ -109,6 +110,9 @@ pub enum ClientCommand {
     /// Add, list or remove the tags of a file
     #[command(subcommand)]
     Tag(tag::TagCommand),
+    /// List or release the pins of all clients
+    #[command(subcommand)]
+    Pin(pin::PinCommand),
     /// Print the versions of a file as they appear; versions in quick succession coalesce
     Watch(wait::WatchCommand),
 }
@@ -165,6 +169,7 @@ impl ClientCommand {
             Self::Restore(command) => command.run(client, options).await,
             Self::Retention(command) => command.run(client, options).await,
             Self::Tag(command) => command.run(client, options).await,
+            Self::Pin(command) => command.run(client, options).await,
             Self::Watch(command) => command.run(client, options).await,
         }
     }

@@ -101,6 +101,6 @@ impl Writer {
         }
         record.pieces.push(UploadedPiece { sequence, storage_group: StorageGroupId(0), length });
         let settled = std::iter::once(Sequence(0)..sequence).collect();
-        (RequestHeader { lease: self.lease, sequence: sequence.next(), settled }, record)
+        (RequestHeader { lease: self.lease.into(), sequence: sequence.next(), settled }, record)
     }
 }

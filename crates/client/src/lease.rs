@@ -9,7 +9,7 @@ use std::mem;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use piecelog_proto::log::{RenewLease, RequestHeader, SettledSequences};
+use piecelog_proto::log::{LeaseHandle, LeaseSecret, RenewLease, RequestHeader, SettledSequences};
 use piecelog_proto::{
     Error, ErrorKind, GroupId, LeaseId, Request, RpcError, Sequence, format_error,
 };
@@ -75,6 +75,7 @@ pub fn classify_failed_change(failure: CallError) -> Error {
 pub(crate) struct Lease {
     pub(crate) group: GroupId,
     pub(crate) id: LeaseId,
+    secret: Option<LeaseSecret>,
     router: ClusterRouter,
     state: Mutex<State>,
     end: SetOnce<()>,
@@ -89,13 +90,17 @@ struct State {
 }
 
 impl Lease {
-    fn new(router: ClusterRouter, group: GroupId, id: LeaseId) -> Self {
+    fn new(router: ClusterRouter, group: GroupId, LeaseHandle { id, secret }: LeaseHandle) -> Self {
         let state = State {
             next_sequence: Sequence(0),
             unreported: SmallVec::new(),
             renewal_time: Instant::now(),
         };
-        Self { group, id, router, state: Mutex::new(state), end: SetOnce::new() }
+        Self { group, id, secret, router, state: Mutex::new(state), end: SetOnce::new() }
+    }
+
+    fn get_handle(&self) -> LeaseHandle {
+        LeaseHandle { id: self.id, secret: self.secret }
     }
 
     pub(crate) fn allocate_sequence(self: &Arc<Self>) -> SequenceGuard {
@@ -112,7 +117,7 @@ impl Lease {
         build_request: impl FnOnce(RequestHeader) -> R,
     ) -> Result<(R::Response, SequenceGuard), LeaseError> {
         let guard = self.allocate_sequence();
-        let (lease, sequence) = (self.id, guard.sequence);
+        let (lease, sequence) = (self.get_handle(), guard.sequence);
         let build_request = |settled| build_request(RequestHeader { lease, sequence, settled });
         Ok((self.send_with_settlement(deadline, build_request).await?, guard))
     }
@@ -122,7 +127,8 @@ impl Lease {
     }
 
     async fn send_renewal(&self, deadline: Instant) -> Result<(), CallError> {
-        let build_request = |settled| RenewLease { group: self.group, lease: self.id, settled };
+        let build_request =
+            |settled| RenewLease { group: self.group, lease: self.get_handle(), settled };
         self.send_with_settlement(deadline, build_request).await
     }
 
@@ -171,7 +177,7 @@ impl SequenceGuard {
     /// Returns the header of a long poll, which would delay any settlement that it carried.
     pub(crate) fn build_header(&self) -> RequestHeader {
         RequestHeader {
-            lease: self.lease.id,
+            lease: self.lease.get_handle(),
             sequence: self.sequence,
             settled: SettledSequences::new(),
         }

@@ -52,7 +52,7 @@ impl Fixture {
         }
         record.pieces.push(UploadedPiece { sequence, storage_group: StorageGroupId(1), length });
         let settled = [Sequence(0)..sequence; 1].into();
-        (RequestHeader { lease: self.lease, sequence: self.last_sequence, settled }, record)
+        (RequestHeader { lease: self.lease.into(), sequence: self.last_sequence, settled }, record)
     }
 
     fn write_range(&mut self, offset: u64, length: u64) {

@@ -95,7 +95,7 @@ impl Benchmark {
         let sequence = Sequence(self.next_sequences[lease_index]);
         self.next_sequences[lease_index] += 2;
         let header = RequestHeader {
-            lease: LeaseId(lease_index as u64 + 1),
+            lease: LeaseId(lease_index as u64 + 1).into(),
             sequence: sequence.next(),
             settled: std::iter::once(Sequence(0)..sequence).collect(),
         };
@@ -223,7 +223,7 @@ impl Benchmark {
     fn pin_latest_version(&mut self) {
         self.time_command(Command::OpenLease { client: String::new() });
         let (lease, settled) = (self.get_pin_lease(), Default::default());
-        let header = RequestHeader { lease, sequence: Sequence(0), settled };
+        let header = RequestHeader { lease: lease.into(), sequence: Sequence(0), settled };
         let selector = VersionSelector::Latest;
         self.time_command(Command::AcquirePin(AcquirePin { header, file: FILE, selector }));
     }
@@ -231,7 +231,7 @@ impl Benchmark {
     /// An open snapshot makes every change a copy.
     fn measure_pin_release(&mut self) {
         let _snapshot = self.state.create_snapshot();
-        self.time_command(Command::EndLeases { leases: vec![self.get_pin_lease()] });
+        self.time_command(Command::EndLeases { leases: vec![self.get_pin_lease().into()] });
         println!("commit after a pin release: {:.2?}", self.time_writes(10_000) / 10_000);
         self.advance_clock(1000);
         print_distribution("  its clock commands", std::mem::take(&mut self.clock_durations));

@@ -6,18 +6,21 @@ use piecelog_proto::cluster::RetentionPolicy;
 use piecelog_proto::gateway::AddTimedPin;
 use piecelog_proto::log::locks::SetLock;
 use piecelog_proto::log::{
-    AcquirePin, Commit, CommitImage, CommitResult, PinnedVersion, SettledSequences,
+    AcquirePin, Commit, CommitImage, CommitResult, LeaseHandle, LeaseSecret, PinnedVersion,
+    SettledSequences,
 };
 use piecelog_proto::publication::{AddTag, JoinCollectiveTag, RemoveTag, SetRetention};
 use piecelog_proto::{FileId, LeaseId, Version};
 use serde::{Deserialize, Serialize};
+
+use crate::PinId;
 
 /// The highest feature level that this build supports. Commands that were logged at one level must
 /// have the same effect in every later build, because replicas and restarts replay them.
 ///
 /// Level 1 has pending copies, packed entries and the limit of settled ranges, and its commits do
 /// not prune for released holds.
-pub const MAX_FEATURE_LEVEL: u32 = 1;
+pub const MAX_FEATURE_LEVEL: u32 = 2;
 
 /// The output of a command is [`Output::Done`] unless its variant states another.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -45,12 +48,12 @@ pub enum Command {
     },
     /// Fails with `LeaseEnded` unless the lease is active.
     SettleLease {
-        lease: LeaseId,
+        lease: LeaseHandle,
         settled: SettledSequences,
     },
     /// Closes or expires leases. Idempotent.
     EndLeases {
-        leases: Vec<LeaseId>,
+        leases: Vec<LeaseHandle>,
     },
     /// Gives [`Output::Committed`].
     Commit(Commit),
@@ -83,6 +86,20 @@ pub enum Command {
     /// Enables the behavior up to `level`. Every replica must support it.
     RaiseFeatureLevel {
         level: u32,
+    },
+    /// Gives [`Output::Lease`].
+    OpenProtectedLease {
+        client: String,
+        secret: LeaseSecret,
+    },
+    /// Ignores the pins that have ended.
+    ReleasePins {
+        file: FileId,
+        pins: Vec<PinId>,
+    },
+    /// Overrides `HistoryOptions::max_index_bytes`.
+    SetIndexLimit {
+        max_index_bytes: u64,
     },
 }
 

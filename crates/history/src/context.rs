@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use imbl::OrdSet;
+use piecelog_proto::{Result, format_error};
 use serde::{Deserialize, Serialize};
 use triomphe::Arc;
 
@@ -17,6 +18,8 @@ use crate::pieces::PieceTable;
 const TIMER_UNITS: usize = 32;
 /// The memory of an unpacked entry.
 pub(crate) const ENTRY_BYTES: u64 = 80;
+/// The memory of a block without its entries.
+pub(crate) const EMPTY_BLOCK_BYTES: u64 = 300;
 
 /// Replicated time. It lags real time by the age of the last `AdvanceClock` command, so a timeout
 /// starts at the first such command after its cause.
@@ -73,6 +76,10 @@ pub(crate) struct Context {
     pub image_run_count: u64,
     /// The memory that packing saves in this replica. It must not affect replicated state.
     pub packing_saved_bytes: i64,
+    /// The sum of `reserved_bytes` of all pending copies. Restoring them counts it again.
+    pub reserved_index_bytes: u64,
+    /// The value of the last `SetIndexLimit` command.
+    pub index_limit_bytes: Option<u64>,
     pub leases: LeaseTable,
     pub pieces: PieceTable,
     pub deaths: DeathQueues,
@@ -94,6 +101,8 @@ impl Context {
             totals: Totals::default(),
             image_run_count: 0,
             packing_saved_bytes: 0,
+            reserved_index_bytes: 0,
+            index_limit_bytes: None,
             leases: LeaseTable::default(),
             pieces: PieceTable::default(),
             deaths: DeathQueues::default(),
@@ -135,11 +144,31 @@ impl Context {
         self.count_other_bytes()
             + self.totals.entry_count.saturating_sub(packed_count) * ENTRY_BYTES
             + packed_count * 8
+            + self.reserved_index_bytes
+    }
+
+    pub fn get_max_index_bytes(&self) -> u64 {
+        self.index_limit_bytes.unwrap_or(self.options.max_index_bytes)
+    }
+
+    /// Fails unless the index is within its limit, also with `added_bytes` more.
+    pub fn check_index_space(&self, added_bytes: u64) -> Result<()> {
+        let added_bytes = if self.has_feature_level(2) { added_bytes } else { 0 };
+        let (index_bytes, max_bytes) =
+            (self.count_charged_index_bytes() + added_bytes, self.get_max_index_bytes());
+        if index_bytes <= max_bytes {
+            return Ok(());
+        }
+        Err(format_error!(
+            NoSpace,
+            "the index of the file's log group would be charged {index_bytes} bytes of memory, \
+             which exceeds max_index_bytes {max_bytes}"
+        ))
     }
 
     /// Counts everything but entries, from measured sizes that include allocation slack.
     fn count_other_bytes(&self) -> u64 {
-        self.totals.block_count * 300
+        self.totals.block_count * EMPTY_BLOCK_BYTES
             + self.totals.version_count * 40
             + self.pieces.len() as u64 * 64
     }

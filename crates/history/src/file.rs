@@ -23,8 +23,9 @@ use self::collective::CollectiveTag;
 use self::locks::LockTable;
 pub(crate) use self::locks::describe_lock_conflict;
 use self::tags::TagTable;
+pub(crate) use self::timed_pins::TimedPin;
 use crate::context::{Budget, Context};
-use crate::index::{BlockIndex, CopySource, PlacedRecord, PruningScope};
+use crate::index::{BlockIndex, CopySource, PendingCopy, PlacedRecord, PruningScope};
 use crate::versions::VersionLog;
 
 /// The budget of a commit. It leaves larger work to `AdvanceClock`, which keeps bursts short.
@@ -84,9 +85,11 @@ impl File {
         context: &mut Context,
     ) -> Result<Self> {
         let source = self.select_version(&VersionSelector::Number(version))?;
-        check_index_space(context)?;
+        let reserved_bytes = self.index.estimate_clone_bytes();
+        context.check_index_space(reserved_bytes)?;
         let mut target = Self::new(retention, context);
-        target.index.begin_copy(CopySource::Clone(id, version), source.size, Version(1), context);
+        let copy = PendingCopy::new(CopySource::Clone(id, version), Version(1), reserved_bytes);
+        target.index.begin_copy(copy, source.size, context);
         target.versions.push_version(ChangeKind::Clone, source.size, 0, context);
         Ok(target)
     }
@@ -131,6 +134,21 @@ impl File {
         }
     }
 
+    /// Cancels, within the budget, the copies of a deleted file that no pin or clone can read.
+    /// Returns whether it has cancelled all of them.
+    fn cancel_copies(&mut self, context: &mut Context) -> bool {
+        while let Some(copy) = self.index.pending_copies.back()
+            && self.versions.find_hold(copy.version..Version(u64::MAX)).is_none()
+        {
+            match self.index.cancel_last_copy(context) {
+                None => return false,
+                Some(CopySource::Restore(version)) => self.release_hold(version),
+                Some(_) => {}
+            }
+        }
+        true
+    }
+
     fn check_fence(&self, fence_count: u64) -> Result<()> {
         if fence_count >= self.fence_count {
             return Ok(());
@@ -146,19 +164,21 @@ impl File {
     /// Creates the next version. A failure leaves the file unchanged.
     pub fn apply_commit(&mut self, commit: &Commit, context: &mut Context) -> Result<CommitResult> {
         self.check_fence(commit.fence_count)?;
-        let (lease, version) = (commit.header.lease, self.versions.get_latest().next());
+        let (lease, version) = (commit.header.lease.id, self.versions.get_latest().next());
         let previous_size = self.versions.get_latest_info().size;
         let (kind, min_size, record) = match &commit.change {
             Change::Write { record, if_unchanged_since } => {
-                let record = place_record(record, lease, 0, context)?;
+                let record = self.place_record(record, lease, 0, context)?;
                 if let Some(since) = *if_unchanged_since {
                     self.check_unchanged(record, since, context)?;
                 }
                 (ChangeKind::Write, previous_size, Some(record))
             }
-            Change::Append { record } => {
-                (ChangeKind::Append, 0, Some(place_record(record, lease, previous_size, context)?))
-            }
+            Change::Append { record } => (
+                ChangeKind::Append,
+                0,
+                Some(self.place_record(record, lease, previous_size, context)?),
+            ),
             Change::Truncate { size } => {
                 ByteRange::from_offset(0, *size)?;
                 self.index.begin_truncation(*size, version, context);
@@ -167,7 +187,7 @@ impl File {
             }
             Change::Replace { record, size } => {
                 ByteRange::from_offset(0, *size)?;
-                let record = place_record(record, lease, 0, context)?;
+                let record = self.place_record(record, lease, 0, context)?;
                 if !record.needs_pending_copy(context) {
                     self.index.begin_truncation(0, version, context);
                     self.advance_copies(context);
@@ -176,14 +196,12 @@ impl File {
             }
             Change::Restore { selector, fence } => {
                 let source = self.select_version(selector)?;
-                check_index_space(context)?;
+                let reserved_bytes = self.index.estimate_restore_bytes(source.version);
+                context.check_index_space(reserved_bytes)?;
                 self.versions.acquire_hold(source.version)?;
-                self.index.begin_copy(
-                    CopySource::Restore(source.version),
-                    source.size,
-                    version,
-                    context,
-                );
+                let copy =
+                    PendingCopy::new(CopySource::Restore(source.version), version, reserved_bytes);
+                self.index.begin_copy(copy, source.size, context);
                 self.advance_copies(context);
                 if *fence {
                     self.raise_fence(1, context);
@@ -212,6 +230,21 @@ impl File {
             if context.has_feature_level(1) { PruningScope::DueBlocks } else { PruningScope::All };
         self.index.prune_blocks(scope, &self.versions, context);
         Ok(CommitResult { version, previous_size, fence_count: self.fence_count })
+    }
+
+    fn place_record<'a>(
+        &self,
+        record: &'a Record,
+        lease: LeaseId,
+        base_offset: u64,
+        context: &Context,
+    ) -> Result<PlacedRecord<'a>> {
+        context.check_index_space(0)?;
+        let record = PlacedRecord::new(record, lease, base_offset, context)?;
+        if record.needs_pending_copy(context) {
+            context.check_index_space(self.index.estimate_entry_bytes(record.iter_entries()))?;
+        }
+        Ok(record)
     }
 
     fn compute_commit_budget(&self, record: PlacedRecord, now_ms: u64) -> Budget {
@@ -245,7 +278,7 @@ impl File {
     pub fn apply_image(&mut self, image: CommitImage, context: &mut Context) -> Result<()> {
         let CommitImage { header, version, mut cleared, record, .. } = image;
         let size = self.versions.get_info(version)?.size;
-        let record = PlacedRecord::new(&record, header.lease, 0, context)?;
+        let record = PlacedRecord::new(&record, header.lease.id, 0, context)?;
         if record.end > size {
             let end = record.end;
             return Err(format_error!(InvalidArgument, "image end {end} exceeds file size {size}"));
@@ -272,11 +305,7 @@ impl File {
 
     /// Iterates over the version of each tag and timed pin.
     pub fn iter_own_holds(&self) -> impl Iterator<Item = Version> {
-        let pinned = self.timers.iter().filter_map(|(_, timer)| match timer {
-            Timer::Pin { version, .. } => Some(*version),
-            _ => None,
-        });
-        self.tags.iter_versions().chain(pinned)
+        self.tags.iter_versions().chain(self.iter_timed_pins().map(|pin| pin.version))
     }
 
     /// Returns whether each timer of a restored file ends with its tag.
@@ -316,7 +345,9 @@ impl File {
         }
         self.index.prune_blocks(PruningScope::All, &self.versions, context);
         let latest = self.versions.get_latest();
-        self.advance_copies(context);
+        if !self.is_deleted || !context.has_feature_level(2) || self.cancel_copies(context) {
+            self.advance_copies(context);
+        }
         if !self.index.pending_copies.is_empty()
             || (self.is_deleted && !self.index.clear_incrementally(latest, context))
             || self.index.has_due_work(self.versions.get_floor())
@@ -328,27 +359,4 @@ impl File {
         let next_timer_ms = self.timers.get_min().map(|&(deadline_ms, _)| deadline_ms.max(now_ms));
         next_timer_ms.into_iter().chain(self.versions.get_next_expiry_ms(now_ms)).min()
     }
-}
-
-fn place_record<'a>(
-    record: &'a Record,
-    lease: LeaseId,
-    base_offset: u64,
-    context: &Context,
-) -> Result<PlacedRecord<'a>> {
-    check_index_space(context)?;
-    PlacedRecord::new(record, lease, base_offset, context)
-}
-
-fn check_index_space(context: &Context) -> Result<()> {
-    let (index_bytes, max_bytes) =
-        (context.count_charged_index_bytes(), context.options.max_index_bytes);
-    if index_bytes <= max_bytes {
-        return Ok(());
-    }
-    Err(format_error!(
-        NoSpace,
-        "the index of the file's log group is charged {index_bytes} bytes of memory, which \
-         exceeds max_index_bytes {max_bytes}"
-    ))
 }

@@ -6,6 +6,7 @@
 mod changes;
 mod copy;
 mod insertion;
+mod reservation;
 mod resolution;
 mod view;
 
@@ -65,6 +66,9 @@ pub(crate) struct BlockIndex {
     /// The blocks that have entries, by block index.
     #[serde(skip)]
     pub blocks: PagedMap<Arc<Block>>,
+    /// The number of entries in `blocks`.
+    #[serde(skip)]
+    entry_count: u64,
     #[serde(skip)]
     pub fragmented_blocks: OrdSet<u64>,
     /// Blocks by the retention floor from which they have work.
@@ -139,6 +143,7 @@ impl BlockIndex {
     }
 
     fn update_sets(&mut self, block_index: u64, before: &BlockSummary, after: &BlockSummary) {
+        self.entry_count = self.entry_count + after.entry_count - before.entry_count;
         if before.due_version != after.due_version {
             if let Some(version) = before.due_version {
                 self.due_blocks.remove(&(version, block_index));

@@ -12,6 +12,7 @@ use std::sync::Arc;
 
 use imbl::OrdSet;
 use piecelog_proto::limits::MAX_NAME_BYTES;
+use piecelog_proto::log::{LeaseHandle, LeaseSecret};
 use piecelog_proto::reclamation::PieceState;
 use piecelog_proto::{FileId, LeaseId, RpcError, Sequence, format_error};
 use rangemap::RangeSet;
@@ -46,9 +47,20 @@ pub(crate) struct Lease {
     pub locked_files: OrdSet<FileId>,
     /// The client's description of itself.
     pub client: Arc<str>,
+    /// A snapshot encodes it separately.
+    #[serde(skip)]
+    pub secret: Option<LeaseSecret>,
 }
 
 impl Lease {
+    /// Fails unless `handle` has the secret of the lease, or the lease has nothing left to protect.
+    pub fn check_secret(&self, handle: LeaseHandle) -> Result<(), RpcError> {
+        if handle.secret == self.secret || self.phase == Phase::ResultsExpired {
+            return Ok(());
+        }
+        Err(format_error!(PermissionDenied, "lease {} belongs to another client", handle.id).into())
+    }
+
     pub fn is_active(&self) -> bool {
         self.phase == Phase::Active
     }
@@ -119,10 +131,10 @@ pub(crate) struct LeaseTable {
 }
 
 impl LeaseTable {
-    pub fn open_lease(&mut self, client: &str) -> LeaseId {
+    pub fn open_lease(&mut self, client: &str, secret: Option<LeaseSecret>) -> LeaseId {
         let client = client[..client.floor_char_boundary(MAX_NAME_BYTES)].into();
         self.last_id = self.last_id.next();
-        self.by_id.insert(self.last_id.0, Lease { client, ..Lease::default() });
+        self.by_id.insert(self.last_id.0, Lease { client, secret, ..Lease::default() });
         self.last_id
     }
 

@@ -24,4 +24,6 @@ mod versions;
 
 pub use command::{Command, MAX_FEATURE_LEVEL, Output};
 pub use options::HistoryOptions;
-pub use state::{BlockStatistics, FileStatistics, HeldBlockStatistics, LogState};
+pub use state::{
+    BlockStatistics, FileStatistics, HeldBlockStatistics, LogState, PinId, PinScanner,
+};

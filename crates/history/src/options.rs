@@ -17,7 +17,8 @@ pub struct HistoryOptions {
     pub max_results_per_lease: usize,
     /// The most separate ranges of settled sequences of one lease. More end the lease.
     pub max_settled_ranges: usize,
-    /// Writes fail with `NoSpace` while the estimated memory of the group exceeds this.
+    /// Writes fail with `NoSpace` while the estimated memory of the group exceeds this, unless
+    /// `SetIndexLimit` has given another limit.
     pub max_index_bytes: u64,
     /// A group with more entries also packs its fragmented blocks, which slows their reads.
     pub max_unpacked_entries: u64,

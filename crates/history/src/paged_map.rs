@@ -91,6 +91,12 @@ impl<V: Clone + Default> PagedMap<V> {
         std::iter::from_fn(find_page).flat_map(move |(&index, page)| page.iter_from(index, min_key))
     }
 
+    /// Iterates over the keys and values of at most `max_page_count` evenly spaced pages.
+    pub fn iter_sample(&self, max_page_count: usize) -> impl Iterator<Item = (u64, &V)> {
+        let step = self.pages.len().div_ceil(max_page_count).max(1);
+        self.pages.iter().step_by(step).flat_map(|(&index, page)| page.iter_from(index, 0))
+    }
+
     /// Returns the lowest key of at least `min_key`.
     pub fn find_key_from(&self, min_key: u64) -> Option<u64> {
         Some(self.iter_from(min_key).next()?.0)

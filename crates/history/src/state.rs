@@ -3,6 +3,7 @@
 mod clones;
 mod held_blocks;
 mod maintenance;
+mod pins;
 mod prefetch;
 mod queries;
 mod reclamation;
@@ -23,6 +24,7 @@ use triomphe::Arc;
 
 pub use self::held_blocks::HeldBlockStatistics;
 use self::maintenance::Timer;
+pub use self::pins::{PinId, PinScanner};
 use self::statistics::BusyFiles;
 pub use self::statistics::{BlockStatistics, FileStatistics};
 use crate::context::{Budget, Clock, Context};
@@ -65,6 +67,10 @@ impl LogState {
         self.context.feature_level
     }
 
+    pub fn get_max_index_bytes(&self) -> u64 {
+        self.context.get_max_index_bytes()
+    }
+
     /// Validates and applies a command.
     pub fn apply(&mut self, command: Command) -> Result<Output, RpcError> {
         self.context.budget = Budget(self.context.options.maintenance_budget);
@@ -75,7 +81,11 @@ impl LogState {
                 self.clone_file(source, version, target, retention)?;
             }
             Command::SettleLease { lease, settled } => self.settle_lease(lease, &settled)?,
-            Command::EndLeases { leases } => leases.into_iter().for_each(|id| self.end_lease(id)),
+            Command::EndLeases { leases } => self.end_leases(&leases)?,
+            Command::ReleasePins { file, pins } => self.release_pins(file, pins),
+            Command::SetIndexLimit { max_index_bytes } => {
+                self.context.index_limit_bytes = Some(max_index_bytes);
+            }
             Command::AdvanceClock { now_ms, unix_ms, applied_commit_count } => {
                 self.advance_clock(Clock { now_ms, unix_ms, applied_commit_count })
             }
@@ -84,7 +94,10 @@ impl LogState {
             }
             Command::RecoverFromMinority => self.recover_from_minority(),
             Command::OpenLease { client } => {
-                return Ok(Output::Lease(self.context.leases.open_lease(&client)));
+                return Ok(Output::Lease(self.context.leases.open_lease(&client, None)));
+            }
+            Command::OpenProtectedLease { client, secret } => {
+                return Ok(Output::Lease(self.context.leases.open_lease(&client, Some(secret))));
             }
             Command::Commit(request) => return self.apply_commit(&request),
             Command::AcquirePin(request) => return self.acquire_pin(&request),

@@ -4,7 +4,9 @@
 //! sequence when it has finished with it. That discards the stored result of a request, releases a
 //! pin, and forbids any later commit to name the sequence.
 
+mod lease_handle;
 pub mod locks;
+pub mod pins;
 pub mod space;
 
 use std::ops::{Range, RangeInclusive};
@@ -12,6 +14,7 @@ use std::ops::{Range, RangeInclusive};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+pub use self::lease_handle::{LeaseHandle, LeaseSecret};
 use crate::compaction::CompactionBacklog;
 use crate::plan::ReadPlan;
 use crate::record::Record;
@@ -30,6 +33,7 @@ define_methods! {
     309, Node: CreateHistory => ();
     310, Node: DeleteHistories => ();
     311, Node: CloneHistory => ();
+    319, Reader: OpenProtectedLease => LeaseId;
 }
 
 /// Newly settled sequences. The client repeats them until a request that carries them succeeds.
@@ -38,7 +42,7 @@ pub type SettledSequences = SmallVec<[Range<Sequence>; 1]>;
 /// Identifies a request that takes effect at most once. A retry returns the stored result.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RequestHeader {
-    pub lease: LeaseId,
+    pub lease: LeaseHandle,
     pub sequence: Sequence,
     pub settled: SettledSequences,
 }
@@ -51,11 +55,19 @@ pub struct OpenLease {
     pub client: String,
 }
 
+/// Like [`OpenLease`], but the lease refuses every request that lacks `secret`. It needs format
+/// version 2.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct OpenProtectedLease {
+    pub request: OpenLease,
+    pub secret: LeaseSecret,
+}
+
 /// Restarts the timeout of a lease. It is logged only if `settled` is not empty.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RenewLease {
     pub group: GroupId,
-    pub lease: LeaseId,
+    pub lease: LeaseHandle,
     pub settled: SettledSequences,
 }
 
@@ -63,7 +75,7 @@ pub struct RenewLease {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CloseLease {
     pub group: GroupId,
-    pub lease: LeaseId,
+    pub lease: LeaseHandle,
 }
 
 /// Creates the next version of a file.

@@ -17,7 +17,9 @@ use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
-use piecelog_proto::log::{AcquirePin, CloseLease, Commit, GetFileStatus, OpenLease, RenewLease};
+use piecelog_proto::log::{
+    AcquirePin, CloseLease, Commit, GetFileStatus, OpenLease, OpenProtectedLease, RenewLease,
+};
 use piecelog_proto::namespace::{LookupChild, LookupInode, LookupPath};
 use piecelog_proto::{NodeId, Request, RpcError};
 use piecelog_runtime::Task;
@@ -53,6 +55,7 @@ define_relayed_requests!(
     LookupChild,
     GetFileStatus,
     OpenLease,
+    OpenProtectedLease,
     RenewLease,
     CloseLease,
     Commit,

@@ -9,6 +9,7 @@ mod group;
 mod leader;
 mod long_polls;
 mod machine;
+mod pins;
 mod queries;
 
 use std::collections::BTreeMap;
@@ -51,6 +52,7 @@ impl LogService {
         routes.add_commands();
         routes.add_queries();
         routes.add_long_polls();
+        routes.add_pin_requests();
     }
 
     /// Starts to serve `group`.

@@ -10,6 +10,7 @@ mod file_commands;
 mod large_files;
 mod large_namespace;
 mod local_cluster;
+mod log_resources;
 mod operations;
 mod storage_faults;
 mod support;

@@ -50,10 +50,10 @@ impl CollectiveTag {
                 Conflict,
                 "rank {rank} of collective tag {name:?} reported twice, under leases {first_lease} \
                  and {}",
-                header.lease
+                header.lease.id
             ));
         }
-        self.requests.insert(*rank, (header.lease, header.sequence));
+        self.requests.insert(*rank, (header.lease.id, header.sequence));
         self.pending_timeout = self.pending_timeout.min(request.timeout);
         Ok(self.requests.len() == self.rank_count as usize)
     }

@@ -34,7 +34,7 @@ impl LockTable {
     }
 
     pub fn set_lock(&mut self, request: &SetLock, leases: &mut LeaseTable) -> Result<StoredResult> {
-        let (lease, lock) = (request.header.lease, request.lock);
+        let (lease, lock) = (request.header.lease.id, request.lock);
         self.validate_lock(lease, &lock)?;
         let result = if self.find_conflict(lease, &lock).is_none() {
             self.replace_range(lease, lock);

@@ -7,13 +7,14 @@
 
 use std::ops::Range;
 
+use piecelog_proto::limits::MAX_FILE_BYTES;
 use piecelog_proto::{FileId, Version};
 use serde::{Deserialize, Serialize};
 use triomphe::Arc;
 
 use super::{BlockIndex, IndexView, PlacedRecord, VISIT_UNITS};
 use crate::block::{Entry, get_block_range};
-use crate::context::Context;
+use crate::context::{Context, EMPTY_BLOCK_BYTES, ENTRY_BYTES};
 
 /// Bounds the copies that a read examines for each block. One more completes the oldest at once.
 const MAX_PENDING_COPY_COUNT: usize = 1024;
@@ -42,9 +43,17 @@ pub(crate) struct PendingCopy {
     pub(super) blocks: Range<u64>,
     /// `(block index, entry)`, sorted by block index. Their piece references have been counted.
     record: Arc<Vec<(u64, Entry)>>,
+    /// The index memory that is charged for the remaining blocks. A snapshot encodes it separately.
+    #[serde(skip)]
+    pub reserved_bytes: u64,
 }
 
 impl PendingCopy {
+    /// Returns a copy of all blocks, without a record.
+    pub fn new(source: CopySource, version: Version, reserved_bytes: u64) -> Self {
+        Self { source, version, blocks: 0..u64::MAX, record: Arc::default(), reserved_bytes }
+    }
+
     /// Returns whether `source` has yet to replace a block whose last write is `last_version`.
     fn replaces_block(&self, block_index: u64, last_version: Version) -> bool {
         let first_replaced = match self.source {
@@ -81,23 +90,16 @@ impl BlockIndex {
         }
     }
 
-    /// Queues the copy of a whole version, which has `size` bytes.
-    pub fn begin_copy(
-        &mut self,
-        source: CopySource,
-        size: u64,
-        version: Version,
-        context: &Context,
-    ) {
+    /// Queues `copy`, which has only zeros from the offset `data_end`.
+    pub fn begin_copy(&mut self, mut copy: PendingCopy, data_end: u64, context: &mut Context) {
         if context.has_feature_level(1) {
-            self.data_end = self.data_end.max(size);
+            self.data_end = self.data_end.max(data_end);
         }
-        self.pending_copies.push_back(PendingCopy {
-            source,
-            version,
-            blocks: 0..u64::MAX,
-            record: Arc::default(),
-        });
+        if !context.has_feature_level(2) {
+            copy.reserved_bytes = 0;
+        }
+        context.reserved_index_bytes += copy.reserved_bytes;
+        self.pending_copies.push_back(copy);
     }
 
     /// Queues a copy that makes `version` read as zeros from `offset`.
@@ -110,12 +112,9 @@ impl BlockIndex {
         self.apply_copies(blocks.start - 1, context);
         self.clear_block(blocks.start - 1, offset, version, context);
         if !blocks.is_empty() {
-            self.pending_copies.push_back(PendingCopy {
-                source: CopySource::Zeros,
-                version,
-                blocks,
-                record: Arc::default(),
-            });
+            let reserved_bytes = self.estimate_zeros_bytes(blocks.start);
+            let copy = PendingCopy::new(CopySource::Zeros, version, reserved_bytes);
+            self.begin_copy(PendingCopy { blocks, ..copy }, 0, context);
         }
         self.data_end = offset;
     }
@@ -134,9 +133,35 @@ impl BlockIndex {
             true
         });
         entries.sort_by_key(|&(block_index, _)| block_index);
-        self.data_end = self.data_end.max(record.end);
-        let (blocks, record) = (0..u64::MAX, Arc::new(entries));
-        self.pending_copies.push_back(PendingCopy { source, version, blocks, record });
+        let zeros_bytes =
+            if source == CopySource::Zeros { self.estimate_zeros_bytes(0) } else { 0 };
+        let reserved_bytes = zeros_bytes + self.estimate_entry_bytes(entries.iter().copied());
+        let copy = PendingCopy::new(source, version, reserved_bytes);
+        self.begin_copy(PendingCopy { record: Arc::new(entries), ..copy }, record.end, context);
+    }
+
+    /// Discards the newest copy within the budget, and returns its source if nothing of it is left.
+    /// Its version must not be readable, because only some blocks have its content.
+    pub fn cancel_last_copy(&mut self, context: &mut Context) -> Option<CopySource> {
+        let mut copy = self.pending_copies.pop_back()?;
+        // Any block may keep data, because the copy may have been a truncation.
+        self.data_end = MAX_FILE_BYTES;
+        while let Some(block_index) = copy.find_record_block(0) {
+            if self.get_last_version(block_index) < copy.version {
+                for entry in copy.iter_record_entries(block_index) {
+                    context.release_entry(&entry);
+                    context.budget.consume_units(ENTRY_UNITS);
+                }
+            }
+            copy.blocks.start = block_index + 1;
+            context.budget.consume_units(ENTRY_UNITS);
+            if context.budget.is_exhausted() {
+                self.pending_copies.push_back(copy);
+                return None;
+            }
+        }
+        context.reserved_index_bytes -= copy.reserved_bytes;
+        Some(copy.source)
     }
 
     /// Advances the oldest copy by at least one block, and returns its source if it is complete.
@@ -152,6 +177,7 @@ impl BlockIndex {
                 _ => view.find_next_block(blocks.start),
             };
             let Some(block_index) = next_index.filter(|index| blocks.contains(index)) else {
+                context.reserved_index_bytes -= copy.reserved_bytes;
                 return self.pending_copies.pop_front().map(|copy| copy.source);
             };
             let entry_count = self.apply_copy(0, block_index, context);
@@ -229,7 +255,15 @@ impl BlockIndex {
                 record.iter().for_each(|&entry| block.append_entry(entry, version, context));
             });
         }
-        copies.len() + record.len()
+        let entry_count = copies.len() + record.len();
+        let is_new_block = entry_count > 0 && last_version == Version(0);
+        let added_bytes =
+            entry_count as u64 * ENTRY_BYTES + u64::from(is_new_block) * EMPTY_BLOCK_BYTES;
+        let reserved_bytes = &mut self.pending_copies[copy_index].reserved_bytes;
+        let used_bytes = added_bytes.min(*reserved_bytes);
+        *reserved_bytes -= used_bytes;
+        context.reserved_index_bytes -= used_bytes;
+        entry_count
     }
 
     fn append_copies(

@@ -145,6 +145,7 @@ impl BlockIndex {
             let block_index =
                 self.blocks.find_key_before(self.data_end.div_ceil(block_bytes)).unwrap_or(0);
             self.clear_block(block_index, 0, version, context);
+            self.remove_block_if_empty(block_index, context);
             self.data_end = block_index * block_bytes;
             context.budget.consume_units(VISIT_UNITS);
         }

@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use piecelog_proto::log::PinnedVersion;
-use piecelog_proto::{Error, FileId, RpcError, Sequence};
+use piecelog_proto::{Error, FileId, RpcError, Sequence, Version};
 use serde::{Deserialize, Serialize};
 
 use super::sequence_map::SequenceMap;
@@ -78,9 +78,15 @@ impl ResultMap {
         }
     }
 
-    pub fn values(&self) -> impl Iterator<Item = &StoredResult> {
-        let older = self.older.iter().map(|(_, result)| result);
-        older.chain(self.newest.iter().map(|(_, result)| result))
+    /// Iterates over the sequence, file and version of each pin.
+    pub fn iter_pins(&self) -> impl Iterator<Item = (Sequence, FileId, Version)> {
+        let newest = self.newest.iter().map(|(sequence, result)| (*sequence, result));
+        self.older.iter().chain(newest).filter_map(|(sequence, result)| match result {
+            StoredResult::Holding(Resource::Pin { file, pinned }) => {
+                Some((sequence, *file, pinned.version))
+            }
+            _ => None,
+        })
     }
 
     /// Inserts an absent sequence.

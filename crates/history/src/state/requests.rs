@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use piecelog_proto::gateway::AddTimedPin;
 use piecelog_proto::log::locks::SetLock;
-use piecelog_proto::log::{AcquirePin, Commit, CommitImage, RequestHeader};
+use piecelog_proto::log::{AcquirePin, Commit, CommitImage, LeaseHandle, RequestHeader};
 use piecelog_proto::publication::{
     AddTag, JoinCollectiveTag, RemoveTag, SetRetention, validate_tag_name,
 };
@@ -19,9 +19,9 @@ use crate::leases::{Resource, StoredResult};
 type Response = Result<Output, RpcError>;
 
 impl LogState {
-    pub fn list_active_leases(&self) -> Vec<LeaseId> {
-        let leases = self.context.leases.iter();
-        leases.filter(|(_, lease)| lease.is_active()).map(|(id, _)| id).collect()
+    pub fn list_active_leases(&self) -> Vec<LeaseHandle> {
+        let leases = self.context.leases.iter().filter(|(_, lease)| lease.is_active());
+        leases.map(|(id, lease)| LeaseHandle { id, secret: lease.secret }).collect()
     }
 
     /// Returns the response to a repetition of a request, or `None` if it would be executed.
@@ -42,18 +42,29 @@ impl LogState {
 
     pub(super) fn settle_lease(
         &mut self,
-        id: LeaseId,
+        handle @ LeaseHandle { id, .. }: LeaseHandle,
         settled: &[Range<Sequence>],
     ) -> Result<(), RpcError> {
         let max_ranges = self.get_max_settled_ranges();
         let lease = self.context.leases.get_mut(id).filter(|lease| lease.is_active());
         let lease = lease.ok_or(RpcError::LeaseEnded)?;
+        lease.check_secret(handle)?;
         if lease.count_settled_ranges() > max_ranges {
             self.end_lease(id);
             return Err(RpcError::LeaseEnded);
         }
         let resources = lease.settle_sequences(settled);
         self.release_resources(id, resources);
+        Ok(())
+    }
+
+    pub(super) fn end_leases(&mut self, handles: &[LeaseHandle]) -> Result<(), RpcError> {
+        for &handle in handles {
+            if let Some(lease) = self.context.leases.get(handle.id) {
+                lease.check_secret(handle)?;
+                self.end_lease(handle.id);
+            }
+        }
         Ok(())
     }
 
@@ -71,7 +82,7 @@ impl LogState {
         }
     }
 
-    fn release_resources(&mut self, lease: LeaseId, resources: Vec<Resource>) {
+    pub(super) fn release_resources(&mut self, lease: LeaseId, resources: Vec<Resource>) {
         for resource in resources {
             match resource {
                 Resource::Pin { file, pinned } => {
@@ -103,18 +114,19 @@ impl LogState {
         execute: impl FnOnce(&mut Self) -> Result<StoredResult>,
     ) -> Response {
         let max_ranges = self.get_max_settled_ranges();
-        let Some(lease) = self.context.leases.get_mut(header.lease) else {
-            return Err(self.context.leases.describe_absent_lease(header.lease));
+        let Some(lease) = self.context.leases.get_mut(header.lease.id) else {
+            return Err(self.context.leases.describe_absent_lease(header.lease.id));
         };
+        lease.check_secret(header.lease)?;
         if lease.count_settled_ranges() > max_ranges {
-            self.end_lease(header.lease);
-            let response = self.find_response(header.lease, header.sequence);
+            self.end_lease(header.lease.id);
+            let response = self.find_response(header.lease.id, header.sequence);
             return response.expect("an ended lease executes no request");
         }
         let resources = lease.settle_sequences(&header.settled);
         let is_full = lease.results.len() >= self.context.options.max_results_per_lease;
         let response = lease.find_response(header.sequence);
-        self.release_resources(header.lease, resources);
+        self.release_resources(header.lease.id, resources);
         match response {
             Some(response) => return response,
             None if is_full => return Err(RpcError::Overloaded),
@@ -122,7 +134,8 @@ impl LogState {
         }
         let result = execute(self).unwrap_or_else(StoredResult::from);
         let response = result.to_response();
-        let lease = self.context.leases.get_mut(header.lease).expect("a request removes no lease");
+        let lease =
+            self.context.leases.get_mut(header.lease.id).expect("a request removes no lease");
         lease.results.insert(header.sequence, result);
         response
     }
@@ -196,12 +209,13 @@ impl LogState {
     pub(super) fn set_lock(&mut self, request: &SetLock) -> Response {
         let (RequestHeader { lease, sequence, .. }, file) = (&request.header, request.file.id);
         if request.poll_timeout.is_none()
-            && self.find_response(*lease, *sequence) == Some(Ok(Output::Pending))
+            && let Some(holder) = self.context.leases.get(lease.id)
+            && holder.find_response(*sequence) == Some(Ok(Output::Pending))
         {
-            self.context
-                .leases
-                .replace_result((*lease, *sequence), &describe_lock_conflict(&request.lock).into());
-            self.release_resources(*lease, vec![Resource::LockWait { file }]);
+            holder.check_secret(*lease)?;
+            let conflict = describe_lock_conflict(&request.lock).into();
+            self.context.leases.replace_result((lease.id, *sequence), &conflict);
+            self.release_resources(lease.id, vec![Resource::LockWait { file }]);
         }
         self.execute_once(&request.header, |state| {
             state.update_file(file, |file, context| {

@@ -6,6 +6,7 @@
 use std::iter::once;
 
 use piecelog_proto::codec::{DecodeError, encode_into};
+use piecelog_proto::log::LeaseSecret;
 use piecelog_proto::{FileId, LeaseId, StorageGroupId};
 use rangemap::RangeInclusiveSet;
 use serde::{Deserialize, Serialize};
@@ -37,6 +38,10 @@ enum Item {
     Block(FileId, u64, Arc<Block>),
     FeatureLevel(u32),
     PendingCopy(FileId, PendingCopy),
+    LeaseSecret(LeaseId, LeaseSecret),
+    IndexLimit(u64),
+    /// The `reserved_bytes` of the preceding copy.
+    Reservation(FileId, u64),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -66,8 +71,9 @@ impl LogState {
         let (level, is_packed) = (context.feature_level, context.has_feature_level(1));
         let mut items = once(Item::Header(header))
             .chain((level > 0).then_some(Item::FeatureLevel(level)))
+            .chain(context.index_limit_bytes.map(Item::IndexLimit))
             .chain(iter_lazily(&self.timers).map(Item::Timer))
-            .chain(context.leases.by_id.iter_cloned().map(Item::Lease))
+            .chain(context.leases.by_id.iter_cloned().flat_map(split_lease))
             .chain(iter_lazily(&context.pieces).map(Item::Piece))
             .chain(iter_lazily(&context.deaths.queues).map(Item::DeathQueue))
             .chain(
@@ -122,6 +128,18 @@ impl LogState {
             Item::PendingCopy(id, copy) => {
                 self.get_restored_file(id)?.index.pending_copies.push_back(copy)
             }
+            Item::LeaseSecret(id, secret) => {
+                let lease = context.leases.get_mut(id);
+                lease.ok_or(DecodeError::DeserializeBadEncoding)?.secret = Some(secret);
+            }
+            Item::IndexLimit(max_bytes) => context.index_limit_bytes = Some(max_bytes),
+            Item::Reservation(id, byte_count) => {
+                let total = context.reserved_index_bytes.checked_add(byte_count);
+                context.reserved_index_bytes = (total.filter(|&total| total <= i64::MAX as u64))
+                    .ok_or(DecodeError::DeserializeBadEncoding)?;
+                let copy = self.get_restored_file(id)?.index.pending_copies.back_mut();
+                copy.ok_or(DecodeError::DeserializeBadEncoding)?.reserved_bytes += byte_count;
+            }
             Item::Block(id, index, block) => {
                 context.image_run_count += u64::from(block.usage.image_run_count);
                 context.packing_saved_bytes += block.count_packing_saved_bytes();
@@ -136,6 +154,11 @@ impl LogState {
     }
 }
 
+fn split_lease((id, lease): (u64, Lease)) -> impl Iterator<Item = Item> {
+    let secret = lease.secret.map(|secret| Item::LeaseSecret(LeaseId(id), secret));
+    once(Item::Lease((id, lease))).chain(secret)
+}
+
 fn split_file(id: FileId, file: Arc<File>, is_packed: bool) -> impl Iterator<Item = Item> {
     let mut file = Arc::unwrap_or_clone(file);
     let versions = file.versions.infos.take_chunks().into_iter();
@@ -148,7 +171,11 @@ fn split_file(id: FileId, file: Arc<File>, is_packed: bool) -> impl Iterator<Ite
     });
     once(Item::File(id, Arc::new(file)))
         .chain(versions.map(move |chunk| Item::Versions(id, chunk)))
-        .chain(copies.map(move |copy| Item::PendingCopy(id, copy)))
+        .chain(copies.flat_map(move |copy| {
+            let reservation =
+                (copy.reserved_bytes > 0).then_some(Item::Reservation(id, copy.reserved_bytes));
+            once(Item::PendingCopy(id, copy)).chain(reservation)
+        }))
         .chain(blocks)
 }
 

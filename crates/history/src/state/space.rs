@@ -10,7 +10,7 @@ use piecelog_proto::{FileId, LeaseId, Version};
 
 use super::LogState;
 use crate::file::File;
-use crate::leases::{LeaseTable, Resource, StoredResult};
+use crate::leases::LeaseTable;
 
 type PinHolders = BTreeMap<(FileId, Version), Vec<(LeaseId, String)>>;
 
@@ -35,12 +35,10 @@ impl LogState {
 fn list_pin_holders(leases: &LeaseTable) -> PinHolders {
     let mut pins = PinHolders::new();
     for (id, lease) in leases.iter() {
-        for result in lease.results.values() {
-            if let StoredResult::Holding(Resource::Pin { file, pinned }) = result {
-                let holders = pins.entry((*file, pinned.version)).or_default();
-                if holders.len() < MAX_REPORTED_COUNT {
-                    holders.push((id, lease.client.to_string()));
-                }
+        for (_, file, version) in lease.results.iter_pins() {
+            let holders = pins.entry((file, version)).or_default();
+            if holders.len() < MAX_REPORTED_COUNT {
+                holders.push((id, lease.client.to_string()));
             }
         }
     }

@@ -11,7 +11,7 @@ use crate::MAX_FEATURE_LEVEL;
 use crate::block::{Block, Entry};
 use crate::file::File;
 use crate::index::CopySource;
-use crate::leases::{Liveness, Resource, StoredResult};
+use crate::leases::Liveness;
 use crate::pieces::SequenceKey;
 
 const MAX_THREAD_COUNT: usize = 8;
@@ -82,11 +82,10 @@ impl LogState {
         let mut add_hold =
             |id, version| *holds.entry(id).or_default().entry(version).or_default() += 1;
         let (mut pin_count, expected) = (0, self.context.totals.pin_count);
-        for result in self.context.leases.iter().flat_map(|(_, lease)| lease.results.values()) {
-            if let StoredResult::Holding(Resource::Pin { file, pinned }) = result {
-                add_hold(*file, pinned.version);
-                pin_count += 1;
-            }
+        let leases = self.context.leases.iter();
+        for (_, file, version) in leases.flat_map(|(_, lease)| lease.results.iter_pins()) {
+            add_hold(file, version);
+            pin_count += 1;
         }
         ensure!(pin_count == expected, "the leases have {pin_count} pins; expected {expected}");
         for (&id, file) in &self.files {

@@ -84,18 +84,18 @@ impl Harness {
     }
 
     pub fn end_lease(&mut self, lease: LeaseId) {
-        self.apply(Command::EndLeases { leases: vec![lease] }).unwrap();
+        self.apply(Command::EndLeases { leases: vec![lease.into()] }).unwrap();
     }
 
     pub fn settle_sequence(&mut self, (lease, sequence): PieceKey) {
         let settled = std::iter::once(sequence..sequence.next()).collect();
-        self.apply(Command::SettleLease { lease, settled }).unwrap();
+        self.apply(Command::SettleLease { lease: lease.into(), settled }).unwrap();
     }
 
     pub fn create_header(&mut self) -> RequestHeader {
         let sequence = self.next_sequence;
         self.next_sequence = sequence.next();
-        RequestHeader { lease: self.lease, sequence, settled: Default::default() }
+        RequestHeader { lease: self.lease.into(), sequence, settled: Default::default() }
     }
 
     /// Returns a record that maps `runs` to consecutive bytes of one new piece.
@@ -162,14 +162,14 @@ impl Harness {
         let response = self.apply(command);
         let sequences = record.pieces.iter().map(|piece| piece.sequence).chain([request]);
         let settled = sequences.map(|sequence| sequence..sequence.next()).collect();
-        self.apply(Command::SettleLease { lease: self.lease, settled }).unwrap();
+        self.apply(Command::SettleLease { lease: self.lease.into(), settled }).unwrap();
         response
     }
 
     /// Returns the sequence whose settling releases the pin.
     pub fn acquire_pin(&mut self, file: FileKey, version: Version) -> Result<PieceKey, RpcError> {
         let (header, selector) = (self.create_header(), VersionSelector::Number(version));
-        let key = (header.lease, header.sequence);
+        let key = (header.lease.id, header.sequence);
         self.apply(Command::AcquirePin(AcquirePin { header, file, selector })).map(|_| key)
     }
 

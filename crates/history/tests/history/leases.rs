@@ -1,7 +1,7 @@
 //! Exactly-once requests (I2), piece states (I6) and tombstones.
 
-use piecelog_history::{Command, HistoryOptions, Output};
-use piecelog_proto::log::{Change, Commit};
+use piecelog_history::{Command, HistoryOptions, LogState, Output};
+use piecelog_proto::log::{Change, Commit, LeaseHandle, LeaseSecret};
 use piecelog_proto::reclamation::{GetPieceStates, ListDeadPieces, PieceState};
 use piecelog_proto::{ByteRange, ErrorKind, FileId, LeaseId, RpcError, Sequence, Version};
 
@@ -170,4 +170,20 @@ fn too_many_settled_ranges_end_the_lease() {
     assert_eq!(harness.apply(Command::Commit(commit)), response);
     let commit = harness.create_commit(FILE, Change::Truncate { size: 2 });
     assert_eq!(harness.apply(Command::Commit(commit)), Err(RpcError::LeaseEnded));
+}
+
+#[test]
+fn secret_of_a_lease_survives_a_snapshot() {
+    let mut harness = Harness::default();
+    let secret = LeaseSecret([1; 8]);
+    let output = harness.apply(Command::OpenProtectedLease { client: "test".into(), secret });
+    let Ok(Output::Lease(id)) = output else { unreachable!() };
+    let mut state = LogState::new(GROUP, HistoryOptions::default());
+    harness.state.create_snapshot().for_each(|chunk| state.restore_chunk(&chunk).unwrap());
+    let mut commit = create_append(&mut harness);
+    commit.header.lease = id.into();
+    let response = state.apply(Command::Commit(commit.clone()));
+    assert_eq!(get_error_kind(response), ErrorKind::PermissionDenied);
+    commit.header.lease = LeaseHandle { id, secret: Some(secret) };
+    assert!(matches!(state.apply(Command::Commit(commit)), Ok(Output::Committed(_))));
 }

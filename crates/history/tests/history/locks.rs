@@ -25,7 +25,7 @@ impl Model {
             let modes = [mode, lock.mode];
             (lock.range.start..lock.range.end).contains(&offset)
                 && is_flock == (lock.kind == LockKind::Flock)
-                && (lease, owner) != (header.lease, lock.owner)
+                && (lease, owner) != (header.lease.id, lock.owner)
                 && modes.contains(&LockMode::Exclusive)
                 && !modes.contains(&LockMode::Unlocked)
         })
@@ -33,7 +33,7 @@ impl Model {
 
     fn grant_lock(&mut self, SetLock { header, lock, .. }: &SetLock) {
         for offset in lock.range.start..lock.range.end {
-            let key = (offset, lock.kind == LockKind::Flock, header.lease, lock.owner);
+            let key = (offset, lock.kind == LockKind::Flock, header.lease.id, lock.owner);
             self.modes.insert(key, lock.mode);
         }
     }
@@ -55,7 +55,7 @@ impl Model {
 
     fn check_waiting(&mut self, harness: &Harness) {
         let get_response = |SetLock { header, .. }: &SetLock| {
-            harness.state.find_response(header.lease, header.sequence).unwrap()
+            harness.state.find_response(header.lease.id, header.sequence).unwrap()
         };
         while let Some(index) = self.waiting.iter().position(|request| !self.has_conflict(request))
         {
@@ -92,12 +92,12 @@ fn locks_and_waits_match_the_model() {
             0 | 1 => {
                 harness.end_lease(*lease);
                 model.modes.retain(|key, _| key.2 != *lease);
-                model.waiting.retain(|request| request.header.lease != *lease);
+                model.waiting.retain(|request| request.header.lease.id != *lease);
                 *lease = harness.open_lease();
             }
             2 if !model.waiting.is_empty() => {
                 let header = model.waiting.remove(0).header;
-                harness.settle_sequence((header.lease, header.sequence));
+                harness.settle_sequence((header.lease.id, header.sequence));
             }
             3 if !model.waiting.is_empty() => {
                 let request = SetLock { poll_timeout: None, ..model.waiting.remove(0) };

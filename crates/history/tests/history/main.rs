@@ -5,6 +5,7 @@
 mod copies;
 mod feature_levels;
 mod harness;
+mod index_limit;
 mod leases;
 mod locks;
 mod model;

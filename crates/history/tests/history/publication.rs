@@ -27,7 +27,7 @@ fn find_tag(harness: &Harness, pattern: &str) -> Option<u64> {
 fn join_rank(harness: &mut Harness, rank: u32, rank_count: u32) -> PieceKey {
     harness.open_lease();
     let header = harness.create_header();
-    let key = (header.lease, header.sequence);
+    let key = (header.lease.id, header.sequence);
     let response = harness.apply(Command::JoinCollectiveTag(JoinCollectiveTag {
         header,
         file: FILE,

@@ -68,8 +68,11 @@ async fn concurrent_requests_arrive_once_and_receive_their_own_responses() {
 #[tokio::test]
 async fn a_relay_checks_the_role_of_the_client() {
     let fixture = start_fixture().await;
-    let header =
-        RequestHeader { lease: LeaseId(1), sequence: Sequence(0), settled: Default::default() };
+    let header = RequestHeader {
+        lease: LeaseId(1).into(),
+        sequence: Sequence(0),
+        settled: Default::default(),
+    };
     let file = FileKey { group: GROUP, id: FileId(1) };
     let commit = Commit { header, file, fence_count: 0, change: Change::Truncate { size: 0 } };
     let error = call_through_relay(&fixture.client, commit).await.unwrap_err();
@@ -82,7 +85,8 @@ async fn a_relay_checks_the_role_of_the_client() {
 #[tokio::test]
 async fn only_an_attempt_that_the_leader_never_received_is_refused() {
     let Fixture { leader, relay: _relay, client, sender_roles } = start_fixture().await;
-    let request = RenewLease { group: GROUP, lease: LeaseId(1), settled: Default::default() };
+    let request =
+        RenewLease { group: GROUP, lease: LeaseId(1).into(), settled: Default::default() };
     let call_leader = || call_through_relay(&client, request.clone());
     assert!(matches!(call_leader().await, Err(RpcError::Interrupted(_))));
     drop(leader);

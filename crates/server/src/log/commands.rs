@@ -8,7 +8,8 @@ use piecelog_history::{Command, Output};
 use piecelog_proto::gateway::AddTimedPin;
 use piecelog_proto::log::{
     AcquirePin, CloneHistory, CloseLease, Commit, CommitImage, CommitResult, CreateHistory,
-    DeleteHistories, OpenLease, PinnedVersion, RenewLease,
+    DeleteHistories, LeaseHandle, LeaseSecret, OpenLease, OpenProtectedLease, PinnedVersion,
+    RenewLease,
 };
 use piecelog_proto::publication::{AddTag, RemoveTag, SetRetention};
 use piecelog_proto::{LeaseId, Request, RpcError, Version, format_error};
@@ -54,9 +55,11 @@ implement_from_output! {
 /// Registers requests that have a `header` and a `file`, and a [`Command`] variant of their name.
 macro_rules! add_lease_requests {
     ($routes:expr, $($name:ident),*) => {$(
-        let handler = |group: Arc<LogGroup>, request: $name, responder| {
-            group.renew_lease(request.header.lease);
-            group.propose_command(Command::$name(request), responder);
+        let handler = |group: Arc<LogGroup>, request: $name, responder: Responder<$name>| {
+            match group.renew_lease(request.header.lease) {
+                Ok(_) => group.propose_command(Command::$name(request), responder),
+                Err(error) => responder.respond(Err(error)),
+            }
         };
         $routes.add_handler(handler, |request| request.file.group);
     )*};
@@ -65,7 +68,11 @@ macro_rules! add_lease_requests {
 impl GroupRoutes<'_> {
     pub(super) fn add_commands(&mut self) {
         add_lease_requests!(self, Commit, AcquirePin, CommitImage, AddTag, RemoveTag, SetRetention);
-        self.add_handler(open_lease, |request| request.group);
+        self.add_handler(
+            |group, request: OpenLease, responder| open_lease(group, request, None, responder),
+            |request| request.group,
+        );
+        self.add_handler(open_protected_lease, |protected| protected.request.group);
         self.add_handler(renew_lease, |request| request.group);
         self.add_handler(close_lease, |request| request.group);
         self.add_handler(add_timed_pin, |request| request.file.group);
@@ -88,23 +95,44 @@ impl LogGroup {
     }
 }
 
-fn open_lease(group: Arc<LogGroup>, request: OpenLease, responder: Responder<OpenLease>) {
+fn open_protected_lease(
+    group: Arc<LogGroup>,
+    OpenProtectedLease { request, secret }: OpenProtectedLease,
+    responder: Responder<OpenProtectedLease>,
+) {
+    match require_feature_level(&group.replica, 2) {
+        Ok(()) => open_lease(group, request, Some(secret), responder),
+        Err(error) => responder.respond(Err(error)),
+    }
+}
+
+fn open_lease<R: Request<Response = LeaseId>>(
+    group: Arc<LogGroup>,
+    OpenLease { client, .. }: OpenLease,
+    secret: Option<LeaseSecret>,
+    responder: Responder<R>,
+) {
     if let Err(error) = group.check_lease_count() {
         return responder.respond(Err(error.into()));
     }
-    group.replica.clone().propose(Command::OpenLease { client: request.client }, move |result| {
+    let command = match secret {
+        Some(secret) => Command::OpenProtectedLease { client, secret },
+        None => Command::OpenLease { client },
+    };
+    group.replica.clone().propose(command, move |result| {
         let lease = result.flatten().and_then(LeaseId::from_output);
-        responder.respond(lease.inspect(|&lease| group.track_lease(lease)));
+        responder.respond(lease.inspect(|&id| group.track_lease(LeaseHandle { id, secret })));
     });
 }
 
 /// Only the log decides that a lease has ended, so an unknown lease is also proposed.
 fn renew_lease(group: Arc<LogGroup>, request: RenewLease, responder: Responder<RenewLease>) {
     let RenewLease { lease, settled, .. } = request;
-    if group.renew_lease(lease) && settled.is_empty() {
-        return responder.respond(Ok(()));
+    match group.renew_lease(lease) {
+        Ok(true) if settled.is_empty() => responder.respond(Ok(())),
+        Ok(_) => group.propose_command(Command::SettleLease { lease, settled }, responder),
+        Err(error) => responder.respond(Err(error)),
     }
-    group.propose_command(Command::SettleLease { lease, settled }, responder);
 }
 
 fn close_lease(group: Arc<LogGroup>, request: CloseLease, responder: Responder<CloseLease>) {

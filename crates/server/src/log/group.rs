@@ -20,7 +20,7 @@ pub(super) struct LogGroup {
     pub leader_state: Mutex<Option<LeaderState>>,
     pub subscriptions: Subscriptions,
     pub scheduler: Scheduler,
-    /// Lets one space report run at a time.
+    /// Lets one scan for a space report or for pins run at a time.
     pub space_scan: tokio::sync::Mutex<()>,
 }
 

@@ -6,13 +6,14 @@
 use std::time::Duration;
 
 use futures::future::join;
-use piecelog_history::Command;
-use piecelog_proto::{LeaseId, Result, format_error};
+use piecelog_history::{Command, LogState};
+use piecelog_proto::log::{LeaseHandle, LeaseSecret};
+use piecelog_proto::{LeaseId, Result, RpcError, format_error};
 use rustc_hash::FxHashMap;
 use tokio::time::{Instant, sleep};
 
 use super::LogGroup;
-use crate::feature_level::raise_feature_level;
+use crate::feature_level::{raise_feature_level, require_feature_level};
 
 /// How often the leader checks whether the clock must advance.
 const CLOCK_POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -31,9 +32,20 @@ pub(super) struct LeaderState {
     start_clock_ms: u64,
     /// When `AdvanceClock` was last proposed in this term.
     clock_time: Option<Instant>,
-    /// For each active lease, the sum of the scan intervals that began since its last renewal.
-    /// A pause of this process therefore counts as one interval at most.
-    lease_ages: FxHashMap<LeaseId, Duration>,
+    leases: FxHashMap<LeaseId, ActiveLease>,
+}
+
+struct ActiveLease {
+    secret: Option<LeaseSecret>,
+    /// The sum of the scan intervals that began since the last renewal. A pause of this process
+    /// therefore counts as one interval at most.
+    age: Duration,
+}
+
+impl From<LeaseHandle> for ActiveLease {
+    fn from(handle: LeaseHandle) -> Self {
+        Self { secret: handle.secret, age: Duration::ZERO }
+    }
 }
 
 impl LogGroup {
@@ -62,7 +74,7 @@ impl LogGroup {
             start_time: Instant::now(),
             start_clock_ms: state.get_clock_ms(),
             clock_time: None,
-            lease_ages: leases.map(|lease| (lease, Duration::ZERO)).collect(),
+            leases: leases.map(|lease| (lease.id, lease.into())).collect(),
         });
     }
 
@@ -73,6 +85,7 @@ impl LogGroup {
 
     async fn drive_clock(&self, term: u64) {
         loop {
+            self.replicate_index_limit(term).await;
             let commit_count = self.replica.read_state().get_commit_count();
             let delay = self.replica.read_state().get_maintenance_delay();
             let command = self.update_leader_state(|leader| {
@@ -85,6 +98,18 @@ impl LogGroup {
                 continue;
             }
             sleep(CLOCK_POLL_INTERVAL).await;
+        }
+    }
+
+    /// Copies the setting into the log, so that all replicas enforce it from the same command.
+    async fn replicate_index_limit(&self, term: u64) {
+        let max_index_bytes = self.get_settings().max_index_bytes;
+        let is_outdated = |state: &LogState| {
+            state.get_feature_level() >= 2 && state.get_max_index_bytes() != max_index_bytes
+        };
+        if is_outdated(&self.replica.read_state()) {
+            let command = Command::SetIndexLimit { max_index_bytes };
+            let _ = self.replica.execute_in_term(term, command).await;
         }
     }
 
@@ -121,7 +146,7 @@ impl LogGroup {
     /// Fails if the group may not have another active lease.
     pub(super) fn check_lease_count(&self) -> Result<()> {
         let max_count = self.replica.read_state().options().max_lease_count;
-        if self.update_leader_state(|leader| leader.lease_ages.len()) < Some(max_count) {
+        if self.update_leader_state(|leader| leader.leases.len()) < Some(max_count) {
             return Ok(());
         }
         let group = self.replica.get_group();
@@ -131,19 +156,26 @@ impl LogGroup {
         ))
     }
 
-    pub(super) fn track_lease(&self, lease: LeaseId) {
-        self.update_leader_state(|leader| leader.lease_ages.insert(lease, Duration::ZERO));
+    pub(super) fn track_lease(&self, lease: LeaseHandle) {
+        self.update_leader_state(|leader| leader.leases.insert(lease.id, lease.into()));
     }
 
-    pub(super) fn untrack_lease(&self, lease: LeaseId) {
-        self.update_leader_state(|leader| leader.lease_ages.remove(&lease));
+    pub(super) fn untrack_lease(&self, lease: LeaseHandle) {
+        self.update_leader_state(|leader| leader.leases.remove(&lease.id));
     }
 
-    /// Restarts the timeout of `lease`. Returns false unless this node leads and tracks the lease.
-    pub(super) fn renew_lease(&self, lease: LeaseId) -> bool {
-        let reset_age =
-            |leader: &mut LeaderState| leader.lease_ages.get_mut(&lease).map(std::mem::take);
-        self.update_leader_state(reset_age).flatten().is_some()
+    /// Restarts the timeout of a lease. Returns false unless this node leads and tracks a lease with
+    /// the ID and secret of `handle`. Fails if a command with `handle` may not be logged yet.
+    pub(super) fn renew_lease(&self, handle: LeaseHandle) -> Result<bool, RpcError> {
+        let reset_age = |leader: &mut LeaderState| {
+            let lease = leader.leases.get_mut(&handle.id)?;
+            (lease.secret == handle.secret).then(|| lease.age = Duration::ZERO)
+        };
+        let is_renewed = self.update_leader_state(reset_age).flatten().is_some();
+        if !is_renewed && handle.secret.is_some() {
+            require_feature_level(&self.replica, 2)?;
+        }
+        Ok(is_renewed)
     }
 
     async fn expire_leases(&self, term: u64) {
@@ -164,10 +196,10 @@ impl LogGroup {
 
 impl LeaderState {
     /// Returns the leases whose age has reached `timeout`, and adds `next_interval` to every age.
-    fn scan_leases(&mut self, timeout: Duration, next_interval: Duration) -> Vec<LeaseId> {
+    fn scan_leases(&mut self, timeout: Duration, next_interval: Duration) -> Vec<LeaseHandle> {
         let mut expired = Vec::new();
-        for (&lease, age) in &mut self.lease_ages {
-            expired.extend((*age >= timeout).then_some(lease));
+        for (&id, ActiveLease { secret, age }) in &mut self.leases {
+            expired.extend((*age >= timeout).then_some(LeaseHandle { id, secret: *secret }));
             *age += next_interval;
         }
         expired

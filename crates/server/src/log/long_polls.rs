@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use piecelog_history::{Command, LogState, Output};
-use piecelog_proto::log::VersionSelector;
 use piecelog_proto::log::locks::SetLock;
+use piecelog_proto::log::{LeaseHandle, VersionSelector};
 use piecelog_proto::publication::{
     JoinCollectiveTag, MAX_POLL_TIMEOUT, ReachedVersion, WaitForVersion,
 };
@@ -97,20 +97,20 @@ impl LogGroup {
     async fn execute_and_poll<T>(
         &self,
         command: Command,
-        (lease, sequence): (LeaseId, Sequence),
+        (lease, sequence): (LeaseHandle, Sequence),
         topic: Topic,
         timeout: Duration,
     ) -> Result<Option<T>, RpcError>
     where
         Option<T>: FromOutput,
     {
-        self.renew_lease(lease);
+        self.renew_lease(lease)?;
         if let Some(result) = Option::<T>::from_output(self.replica.execute(command).await??)? {
             return Ok(Some(result));
         }
         let find_result = |state: &LogState| {
             state
-                .find_response(lease, sequence)
+                .find_response(lease.id, sequence)
                 .transpose()?
                 .map_or(Ok(None), FromOutput::from_output)
         };
@@ -168,7 +168,8 @@ async fn join_collective_tag(
 
 async fn set_lock(group: Arc<LogGroup>, request: SetLock) -> Result<bool, RpcError> {
     let key = (request.header.lease, request.header.sequence);
-    let (topic, timeout) = (Topic::Request(key.0, key.1), request.poll_timeout.unwrap_or_default());
+    let (topic, timeout) =
+        (Topic::Request(key.0.id, key.1), request.poll_timeout.unwrap_or_default());
     let grant = group.execute_and_poll::<()>(Command::SetLock(request), key, topic, timeout);
     Ok(grant.await?.is_some())
 }

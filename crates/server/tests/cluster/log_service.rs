@@ -5,7 +5,10 @@ use std::time::Duration;
 use piecelog_client::{Client, File};
 use piecelog_proto::log::locks::{Lock, LockKind, LockMode, SetLock};
 use piecelog_proto::log::space::GetSpaceReport;
-use piecelog_proto::log::{AcquirePin, OpenLease, RenewLease, RequestHeader, VersionSelector};
+use piecelog_proto::log::{
+    AcquirePin, CloseLease, LeaseHandle, LeaseSecret, OpenLease, OpenProtectedLease, RenewLease,
+    RequestHeader, VersionSelector,
+};
 use piecelog_proto::membership::SetClusterSettings;
 use piecelog_proto::publication::{NewTag, RemoveTag};
 use piecelog_proto::{
@@ -37,7 +40,8 @@ async fn open_lease(client: &Client, file: &File) -> LeaseId {
 }
 
 async fn renew_lease(client: &Client, file: &File, lease: LeaseId) -> Result<(), RpcError> {
-    let request = RenewLease { group: file.key().group, lease, settled: Default::default() };
+    let request =
+        RenewLease { group: file.key().group, lease: lease.into(), settled: Default::default() };
     call_log(client, file, &request).await
 }
 
@@ -71,6 +75,40 @@ fn lease_expires_only_after_a_whole_timeout_under_one_leader() {
 }
 
 #[test]
+fn only_the_holder_uses_renews_or_closes_a_lease() {
+    run_cluster(3, async |cluster, client| {
+        let file = client.create("/file", false).await.unwrap().bind_lease().await.unwrap();
+        let (key, id) = (file.key(), file.get_bound_lease_id().unwrap());
+        stop_leader(cluster, client, &file).await;
+        let other = &cluster.connect_client().await;
+        for secret in [None, Some(LeaseSecret([0; 8]))] {
+            let (group, lease) = (key.group, LeaseHandle { id, secret });
+            let header =
+                RequestHeader { lease, sequence: Sequence(0), settled: Default::default() };
+            let pin = AcquirePin { header, file: key, selector: VersionSelector::Latest };
+            for result in [
+                call_log(other, &file, &RenewLease { group, lease, settled: Default::default() })
+                    .await,
+                call_log(other, &file, &CloseLease { group, lease }).await,
+                call_log(other, &file, &pin).await.map(drop),
+            ] {
+                let Err(RpcError::Failed(error)) = result else { panic!("got {result:?}") };
+                assert_eq!(error.kind, ErrorKind::PermissionDenied);
+            }
+        }
+        assert_eq!(file.truncate(0).await, Ok(Version(1)));
+
+        let request = OpenLease { group: key.group, client: "test".into() };
+        let request = OpenProtectedLease { request, secret: LeaseSecret([1; 8]) };
+        let silent_lease = call_log(client, &file, &request).await.unwrap();
+        sleep(MOST_OF_LEASE_TIMEOUT).await;
+        assert!(matches!(renew_lease(other, &file, silent_lease).await, Err(RpcError::Failed(_))));
+        sleep(MOST_OF_LEASE_TIMEOUT).await;
+        assert_eq!(renew_lease(other, &file, silent_lease).await, Err(RpcError::LeaseEnded));
+    });
+}
+
+#[test]
 fn lowered_lease_timeout_ends_only_the_leases_of_silent_clients() {
     run_cluster(3, async |cluster, client| {
         let file = client.create("/file", false).await.unwrap().bind_lease().await.unwrap();
@@ -84,7 +122,7 @@ fn lowered_lease_timeout_ends_only_the_leases_of_silent_clients() {
         let silent_lease = open_lease(client, &file).await;
         sleep(Duration::from_secs(2)).await;
         assert_eq!(renew_lease(client, &file, silent_lease).await, Err(RpcError::LeaseEnded));
-        assert_eq!(renew_lease(client, &file, file.get_bound_lease_id().unwrap()).await, Ok(()));
+        assert_eq!(file.truncate(0).await, Ok(Version(1)));
     });
 }
 
@@ -93,8 +131,12 @@ fn lock_survives_a_failover_and_passes_on_when_its_lease_expires() {
     run_cluster(3, async |cluster, client| {
         let file = client.create("/file", false).await.unwrap();
         let (kind, range, mode) = (LockKind::Fcntl, ByteRange::new(0, 10), LockMode::Exclusive);
-        let create_request = |lease| SetLock {
-            header: RequestHeader { lease, sequence: Sequence(0), settled: Default::default() },
+        let create_request = |lease: LeaseId| SetLock {
+            header: RequestHeader {
+                lease: lease.into(),
+                sequence: Sequence(0),
+                settled: Default::default(),
+            },
             file: file.key(),
             lock: Lock { kind, owner: 1, process_id: 1, range, mode },
             poll_timeout: Some(MOST_OF_LEASE_TIMEOUT),
@@ -106,7 +148,7 @@ fn lock_survives_a_failover_and_passes_on_when_its_lease_expires() {
         assert_eq!(call_log(client, &file, &waiter).await, Ok(false));
         assert_eq!(call_log(client, &file, &waiter).await, Ok(true));
         assert_eq!(
-            renew_lease(client, &file, holder.header.lease).await,
+            renew_lease(client, &file, holder.header.lease.id).await,
             Err(RpcError::LeaseEnded)
         );
     });
@@ -196,7 +238,11 @@ fn sequence_of_another_type_of_request_is_rejected() {
     run_cluster(3, async |_, client| {
         let file = client.create("/file", false).await.unwrap();
         let lease = open_lease(client, &file).await;
-        let header = RequestHeader { lease, sequence: Sequence(0), settled: Default::default() };
+        let header = RequestHeader {
+            lease: lease.into(),
+            sequence: Sequence(0),
+            settled: Default::default(),
+        };
         let removal = RemoveTag { header: header.clone(), file: file.key(), name: "a".into() };
         let pin = AcquirePin { header, file: file.key(), selector: VersionSelector::Latest };
         call_log(client, &file, &pin).await.unwrap();

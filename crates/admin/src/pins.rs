@@ -1,0 +1,84 @@
+//! Lists and releases the pins of any client.
+
+use futures::future::try_join_all;
+use piecelog_client::{Client, classify_failed_change};
+use piecelog_proto::log::pins::{ListPins, MAX_LISTED_PINS, PinSummary, ReleasePins};
+use piecelog_proto::namespace::MAX_FIND_FILES;
+use piecelog_proto::{FileId, FileKey, GroupId, LeaseId, Result, Version};
+use serde::Serialize;
+use tokio::time::Instant;
+
+use crate::find_paths;
+
+/// The pins that one lease has on one version, or all timed pins of that version.
+#[derive(Clone, Debug, Serialize)]
+pub struct PinStatus {
+    pub file_id: FileId,
+    /// `None` for a file that has been removed.
+    pub path: Option<String>,
+    pub version: Version,
+    pub pin_count: u64,
+    /// `None` for timed pins, like `client`.
+    pub lease: Option<LeaseId>,
+    pub client: Option<String>,
+    /// The time until the last timed pin ends.
+    pub remaining_seconds: Option<f64>,
+}
+
+/// Lists the pins of `file`, or of all files.
+pub async fn list_pins(client: &Client, file: Option<FileKey>) -> Result<Vec<PinStatus>> {
+    let map = client.router().get_map();
+    let groups = map.list_log_groups().filter(|&group| file.is_none_or(|key| key.group == group));
+    let calls = groups.map(|group| list_group_pins(client, group, file.map(|key| key.id)));
+    let mut summaries = try_join_all(calls).await?.concat();
+    summaries.sort_by_key(|summary| summary.key);
+    let mut paths = Vec::with_capacity(summaries.len());
+    for pins in summaries.chunks(MAX_FIND_FILES) {
+        paths.extend(find_paths(client, pins.iter().map(|pin| pin.key.file).collect()).await);
+    }
+    let pins = summaries.into_iter().zip(paths).map(|(summary, path)| PinStatus {
+        file_id: summary.key.file,
+        path,
+        version: summary.key.version,
+        pin_count: summary.pin_count,
+        lease: summary.key.lease,
+        client: summary.client,
+        remaining_seconds: summary.remaining_time.map(|duration| duration.as_secs_f64()),
+    });
+    Ok(pins.collect())
+}
+
+async fn list_group_pins(
+    client: &Client,
+    group: GroupId,
+    file: Option<FileId>,
+) -> Result<Vec<PinSummary>> {
+    let mut pins = Vec::<PinSummary>::new();
+    loop {
+        let request = ListPins { group, file, start_after: pins.last().map(|last| last.key) };
+        let deadline = Instant::now() + client.options().timeout;
+        let page = client.router().call_group(group, &request, deadline).await?;
+        let is_last_page = page.len() < MAX_LISTED_PINS;
+        pins.extend(page);
+        if is_last_page {
+            return Ok(pins);
+        }
+    }
+}
+
+/// Ends the pins of `version`, or of all versions, and returns their number. Without `group` it
+/// asks every log group, because the namespace does not know the group of a removed file.
+pub async fn release_pins(
+    client: &Client,
+    group: Option<GroupId>,
+    id: FileId,
+    version: Option<Version>,
+) -> Result<u64> {
+    let (map, deadline) = (client.router().get_map(), Instant::now() + client.options().timeout);
+    let groups = map.list_log_groups().filter(|&other| group.is_none_or(|group| group == other));
+    let calls = groups.map(async |group| {
+        let request = ReleasePins { file: FileKey { group, id }, version };
+        client.router().call_group(group, &request, deadline).await.map_err(classify_failed_change)
+    });
+    Ok(try_join_all(calls).await?.into_iter().sum())
+}
