@@ -97,9 +97,10 @@ impl<'a> Decoder<'a> {
 
     /// Returns `None` if a stripe does not match its checksum.
     fn decode_slots(&self, slots: Range<u8>) -> Option<Vec<ShardData>> {
-        let mut builders: Vec<_> = (slots.map(|slot| Shard { slot, ..self.shard }))
-            .map(|shard| ShardBuilder::new(shard, count_chunk_bytes(shard, self.stripes.clone())))
-            .collect();
+        let shards = slots.map(|slot| Shard { slot, ..self.shard });
+        let mut builders = ShardBuilder::create_builders(shards, |shard| {
+            count_chunk_bytes(shard, self.stripes.clone())
+        });
         let mut buffer = vec![0; self.coder.p() * CHUNK_BYTES];
         for (index, stripe) in self.stripes.clone().enumerate() {
             if self.released.contains(stripe) {

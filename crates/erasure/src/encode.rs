@@ -1,5 +1,6 @@
 //! Encodes a piece as shards.
 
+use bytes::BytesMut;
 use piecelog_proto::checksum::{CHUNK_BYTES, ChunkChecksums, compute_checksum};
 use piecelog_proto::shard::{ChunkRanges, Shard};
 
@@ -14,10 +15,9 @@ use crate::code::{SlotVec, compute_stripe_checksum, create_coder, get_chunk, pad
 pub fn encode_piece(piece: &[u8], data_count: u8, parity_count: u8) -> Vec<ShardData> {
     let coder = create_coder(data_count, parity_count).expect("the counts describe a code");
     let piece_length = piece.len() as u32;
-    let mut builders: Vec<_> = (0..data_count + parity_count)
-        .map(|slot| Shard { slot, data_count, parity_count, piece_length })
-        .map(|shard| ShardBuilder::new(shard, shard.get_length() as usize))
-        .collect();
+    let slots = 0..data_count + parity_count;
+    let shards = slots.map(|slot| Shard { slot, data_count, parity_count, piece_length });
+    let mut builders = ShardBuilder::create_builders(shards, |shard| shard.get_length() as usize);
     let mut parity_buffer = vec![0; coder.p() * CHUNK_BYTES];
     // One stripe at a time stays in the CPU's first-level cache.
     for stripe in piece.chunks(coder.k() * CHUNK_BYTES) {
@@ -41,20 +41,30 @@ pub fn encode_piece(piece: &[u8], data_count: u8, parity_count: u8) -> Vec<Shard
 /// Collects consecutive chunks of one shard.
 pub(crate) struct ShardBuilder {
     pub(crate) shard: Shard,
-    data: Vec<u8>,
+    data: BytesMut,
     checksums: ChunkChecksums,
     stripe_checksums: ChunkChecksums,
 }
 
 impl ShardBuilder {
-    pub(crate) fn new(shard: Shard, capacity_bytes: usize) -> Self {
-        let chunk_count = capacity_bytes.div_ceil(CHUNK_BYTES);
-        Self {
-            shard,
-            data: Vec::with_capacity(capacity_bytes),
-            checksums: ChunkChecksums::with_capacity(chunk_count),
-            stripe_checksums: ChunkChecksums::with_capacity(chunk_count),
-        }
+    /// The builders share one allocation. With one each, glibc returns the memory of a large piece to
+    /// the kernel after each use, and the page faults take ten times as long as the encoding.
+    pub(crate) fn create_builders(
+        shards: impl Iterator<Item = Shard> + Clone,
+        get_length: impl Fn(Shard) -> usize,
+    ) -> Vec<Self> {
+        let mut buffer = BytesMut::with_capacity(shards.clone().map(&get_length).sum());
+        let create_builder = |shard| {
+            let remainder = buffer.split_off(get_length(shard));
+            let chunk_count = get_length(shard).div_ceil(CHUNK_BYTES);
+            Self {
+                shard,
+                data: std::mem::replace(&mut buffer, remainder),
+                checksums: ChunkChecksums::with_capacity(chunk_count),
+                stripe_checksums: ChunkChecksums::with_capacity(chunk_count),
+            }
+        };
+        shards.map(create_builder).collect()
     }
 
     /// Ignores an empty `chunk`, which a data shard has in a last stripe that ends before its slot.
