@@ -2,6 +2,7 @@
 
 PREFIX ?= /usr/local
 PROFILE ?= release
+CFLAGS ?= -O2
 FFLAGS ?= -O2
 CARGO_TARGET_DIR ?= ../target
 ifeq ($(origin FC),default)
@@ -10,6 +11,7 @@ endif
 
 BUILD_DIRECTORY := $(CARGO_TARGET_DIR)/$(PROFILE:dev=debug)
 VERSION := $(lastword $(subst @, ,$(shell cargo pkgid piecelog-c)))
+FORTRAN_MODULES := piecelog_arrays piecelog_c piecelog
 TARGET := $(DESTDIR)$(PREFIX)
 EXPAND_TEMPLATE := sed -e 's|@PREFIX@|$(abspath $(PREFIX))|' -e 's|@VERSION@|$(VERSION)|'
 
@@ -27,7 +29,8 @@ install: library
 install-fortran: install
 	install -d $(BUILD_DIRECTORY)/fortran $(TARGET)/include/piecelog
 	cd $(BUILD_DIRECTORY)/fortran && \
-		$(FC) $(FFLAGS) -fPIC -c $(CURDIR)/fortran/piecelog_c.f90 $(CURDIR)/fortran/piecelog.f90
+		$(CC) $(CFLAGS) -fPIC -c $(CURDIR)/fortran/array_layout.c && \
+		$(FC) $(FFLAGS) -fPIC -c $(FORTRAN_MODULES:%=$(CURDIR)/fortran/%.f90)
 	$(AR) rcs $(TARGET)/lib/libpiecelog_fortran.a $(BUILD_DIRECTORY)/fortran/*.o
 	install -m 644 $(BUILD_DIRECTORY)/fortran/*.mod $(TARGET)/include/piecelog
 	$(EXPAND_TEMPLATE) fortran/piecelog-fortran.pc.in > $(TARGET)/lib/pkgconfig/piecelog-fortran.pc

@@ -1,9 +1,10 @@
 !> The Fortran client of piecelog, a thin layer over the C library.
 !>
-!> Data is an array of any type and rank, and may be a section. Offsets, lengths and strides
+!> Data is an array of any type, rank and memory layout. Offsets, lengths and strides
 !> count bytes from 0. A selector is a version number in decimal, or a tag name or pattern.
 !> A failure stops the program with its message, unless the optional argument `stat` is present.
 module piecelog
+  use piecelog_arrays
   use piecelog_c
   implicit none
   private
@@ -141,40 +142,45 @@ contains
   subroutine write_range(file, offset, data, version, if_unchanged_since, stat)
     class(piecelog_file), intent(in) :: file
     integer(c_int64_t), intent(in) :: offset
-    type(*), intent(in), contiguous, target :: data(..)
+    type(*), intent(in), target :: data(..)
     integer(c_int64_t), intent(out), optional :: version
     integer(c_int64_t), intent(in), optional :: if_unchanged_since
     integer, intent(out), optional :: stat
-    call commit_ranges(file, [build_range(offset, data)], version, if_unchanged_since, stat)
+    type(packed_array), target :: packed
+    call pack_array(data, packed)
+    call commit_ranges(file, [build_range(offset, packed)], version, if_unchanged_since, stat)
   end subroutine
 
   !> Writes `data` in rows of `length` bytes, of which row i goes to `offset + i * stride`.
   subroutine write_strided(file, offset, length, stride, data, version, if_unchanged_since, stat)
     class(piecelog_file), intent(in) :: file
     integer(c_int64_t), intent(in) :: offset, length, stride
-    type(*), intent(in), contiguous, target :: data(..)
+    type(*), intent(in), target :: data(..)
     integer(c_int64_t), intent(out), optional :: version
     integer(c_int64_t), intent(in), optional :: if_unchanged_since
     integer, intent(out), optional :: stat
+    type(packed_array), target :: packed
+    call pack_array(data, packed)
     call commit_ranges( &
-      file, [build_range(offset, data, length, stride)], version, if_unchanged_since, stat)
+      file, [build_range(offset, packed, length, stride)], version, if_unchanged_since, stat)
   end subroutine
 
   !> Writes consecutive parts of `data` as one version: `lengths(i)` bytes go to `offsets(i)`.
   subroutine write_ranges(file, offsets, lengths, data, version, if_unchanged_since, stat)
     class(piecelog_file), intent(in) :: file
     integer(c_int64_t), intent(in) :: offsets(:), lengths(:)
-    type(*), intent(in), contiguous, target :: data(..)
+    type(*), intent(in), target :: data(..)
     integer(c_int64_t), intent(out), optional :: version
     integer(c_int64_t), intent(in), optional :: if_unchanged_since
     integer, intent(out), optional :: stat
     type(c_range), allocatable :: ranges(:)
     integer(c_int8_t), pointer :: bytes(:)
-    type(c_range) :: whole
+    type(packed_array), target :: packed
     integer :: index
-    whole = build_range(0_c_int64_t, data)
-    call c_f_pointer(whole%data, bytes, [whole%size])
-    if (size(lengths) /= size(offsets) .or. any(lengths < 0) .or. sum(lengths) /= whole%size) then
+    call pack_array(data, packed)
+    call c_f_pointer(packed%address, bytes, [packed%byte_count])
+    if (size(lengths) /= size(offsets) .or. any(lengths < 0) &
+        .or. sum(lengths) /= packed%byte_count) then
       error stop "piecelog: lengths must have one entry per offset and add up to the size of data"
     end if
     allocate (ranges(size(offsets)))
@@ -187,10 +193,13 @@ contains
 
   subroutine append_data(file, data, version, offset, stat)
     class(piecelog_file), intent(in) :: file
-    type(*), intent(in), contiguous, target :: data(..)
+    type(*), intent(in), target :: data(..)
     integer(c_int64_t), intent(out), optional :: version, offset
     integer, intent(out), optional :: stat
-    call check_status(c_append(file%handle, c_loc(data), count_bytes(data), version, offset), stat)
+    type(packed_array), target :: packed
+    call pack_array(data, packed)
+    call check_status( &
+      c_append(file%handle, packed%address, packed%byte_count, version, offset), stat)
   end subroutine
 
   subroutine truncate_file(file, size, version, stat)
@@ -205,12 +214,14 @@ contains
   subroutine start_write(file, offset, data, request, length, stride, stat)
     class(piecelog_file), intent(in) :: file
     integer(c_int64_t), intent(in) :: offset
-    type(*), intent(in), contiguous, target :: data(..)
+    type(*), intent(in), target :: data(..)
     type(piecelog_request), intent(out) :: request
     integer(c_int64_t), intent(in), optional :: length, stride
     integer, intent(out), optional :: stat
+    type(packed_array), target :: packed
+    call pack_array(data, packed)
     call check_status(c_start_write( &
-      file%handle, [build_range(offset, data, length, stride)], 1_c_size_t, request%handle), stat)
+      file%handle, [build_range(offset, packed, length, stride)], 1_c_size_t, request%handle), stat)
   end subroutine
 
   !> Returns whether `wait` would return at once.
@@ -241,11 +252,13 @@ contains
   subroutine add_transaction_range(transaction, offset, data, length, stride, stat)
     class(piecelog_transaction), intent(inout) :: transaction
     integer(c_int64_t), intent(in) :: offset
-    type(*), intent(in), contiguous, target :: data(..)
+    type(*), intent(in), target :: data(..)
     integer(c_int64_t), intent(in), optional :: length, stride
     integer, intent(out), optional :: stat
+    type(packed_array), target :: packed
+    call pack_array(data, packed)
     call check_status(c_transaction_writev( &
-      transaction%handle, [build_range(offset, data, length, stride)], 1_c_size_t), stat)
+      transaction%handle, [build_range(offset, packed, length, stride)], 1_c_size_t), stat)
   end subroutine
 
   subroutine commit_transaction(transaction, version, stat)
@@ -264,16 +277,19 @@ contains
   subroutine read_range(file, offset, buffer, selector, allow_stale, byte_count, version, stat)
     class(piecelog_file), intent(in) :: file
     integer(c_int64_t), intent(in) :: offset
-    type(*), intent(inout), contiguous, target :: buffer(..)
+    type(*), intent(inout), target :: buffer(..)
     character(*), intent(in), optional :: selector
     logical, intent(in), optional :: allow_stale
     integer(c_size_t), intent(out), optional :: byte_count
     integer(c_int64_t), intent(out), optional :: version
     integer, intent(out), optional :: stat
     character(kind=c_char), allocatable :: c_selector(:)
+    type(packed_array), target :: packed
     if (present(selector)) c_selector = encode_text(selector)
-    call check_status(c_read(file%handle, offset, c_loc(buffer), count_bytes(buffer), c_selector, &
+    call pack_array(buffer, packed)
+    call check_status(c_read(file%handle, offset, packed%address, packed%byte_count, c_selector, &
                              get_flag(allow_stale), byte_count, version), stat)
+    call unpack_array(packed, buffer)
   end subroutine
 
   subroutine pin_version(file, snapshot, selector, stat)
@@ -295,22 +311,28 @@ contains
   subroutine read_into(snapshot, offset, buffer, byte_count, stat)
     class(piecelog_snapshot), intent(in) :: snapshot
     integer(c_int64_t), intent(in) :: offset
-    type(*), intent(inout), contiguous, target :: buffer(..)
+    type(*), intent(inout), target :: buffer(..)
     integer(c_size_t), intent(out), optional :: byte_count
     integer, intent(out), optional :: stat
+    type(packed_array), target :: packed
+    call pack_array(buffer, packed)
     call check_status( &
-      c_read_into(snapshot%handle, offset, c_loc(buffer), count_bytes(buffer), byte_count), stat)
+      c_read_into(snapshot%handle, offset, packed%address, packed%byte_count, byte_count), stat)
+    call unpack_array(packed, buffer)
   end subroutine
 
   !> Fills `buffer` with rows of `length` bytes, of which row i is at `offset + i * stride`.
   subroutine read_strided(snapshot, offset, length, stride, buffer, byte_count, stat)
     class(piecelog_snapshot), intent(in) :: snapshot
     integer(c_int64_t), intent(in) :: offset, length, stride
-    type(*), intent(inout), contiguous, target :: buffer(..)
+    type(*), intent(inout), target :: buffer(..)
     integer(c_size_t), intent(out), optional :: byte_count
     integer, intent(out), optional :: stat
-    call check_status(c_read_strided(snapshot%handle, offset, length, stride, c_loc(buffer), &
-                                     count_bytes(buffer), byte_count), stat)
+    type(packed_array), target :: packed
+    call pack_array(buffer, packed)
+    call check_status(c_read_strided(snapshot%handle, offset, length, stride, packed%address, &
+                                     packed%byte_count, byte_count), stat)
+    call unpack_array(packed, buffer)
   end subroutine
 
   subroutine add_tag(file, name, selector, ttl, replace, version, stat)
@@ -405,21 +427,13 @@ contains
     end if
   end subroutine
 
-  !> `data` must be contiguous. It lacks that attribute so that no compiler passes a temporary copy.
-  type(c_range) function build_range(offset, data, length, stride) result(range)
+  type(c_range) function build_range(offset, packed, length, stride) result(range)
     integer(c_int64_t), intent(in) :: offset
-    type(*), intent(in), target :: data(..)
+    type(packed_array), intent(in) :: packed
     integer(c_int64_t), intent(in), optional :: length, stride
-    range = c_range(offset, c_loc(data), count_bytes(data))
+    range = c_range(offset, packed%address, packed%byte_count)
     if (present(length)) range%length = length
     if (present(stride)) range%stride = stride
-  end function
-
-  !> Scalars are refused, because gfortran 12 passes an incorrect length for a character scalar.
-  integer(c_size_t) function count_bytes(data)
-    type(*), intent(in) :: data(..)
-    if (rank(data) == 0) error stop "piecelog: data must be an array; pass a scalar x as [x]"
-    count_bytes = c_get_element_bytes(data)*size(data, kind=c_size_t)
   end function
 
   function encode_text(text) result(characters)

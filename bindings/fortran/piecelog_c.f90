@@ -24,11 +24,6 @@ module piecelog_c
       import
     end function
 
-    integer(c_size_t) function c_get_element_bytes(array) bind(c, name="piecelog_get_element_bytes")
-      import
-      type(*), intent(in) :: array(..)
-    end function
-
     integer(c_int) function c_connect(config, timeout_seconds, client) &
         bind(c, name="piecelog_connect")
       import
