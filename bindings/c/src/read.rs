@@ -57,7 +57,8 @@ pub extern "C" fn piecelog_read(
     run_call_into(byte_count, || {
         let (file, selector) = (get_file(file)?, selector.decode_selector()?);
         ReadRange::new(offset, buffer, size).fill_buffer(|output| {
-            let selected = file.copy_range(offset, size as u64, selector, allow_stale, output)?;
+            let (selected, read_bytes) = file.copy_range(offset, selector, allow_stale, output)?;
+            output.split_off_mut(..read_bytes).expect("the data fits in the buffer");
             store_output(version, selected.0);
             Ok(())
         })

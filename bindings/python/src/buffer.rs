@@ -12,7 +12,7 @@ use pyo3::types::{PyBytes, PyMemoryView};
 use pyo3::{ffi, intern};
 
 use crate::arguments::{Integer, convert_integer};
-use crate::call::{reject_argument, run_detached};
+use crate::call::reject_argument;
 
 /// The bytes of any buffer in C order. Only a buffer that is not C-contiguous is copied.
 pub(crate) struct InputBuffer(PyUntypedBuffer);
@@ -124,11 +124,12 @@ impl WriteArguments {
 }
 
 /// Returns a `bytes` object of `length` bytes, which `fill` writes in place without the GIL.
+/// The outer error is that of the allocation, and the inner one that of `fill`.
 pub(crate) fn fill_bytes<'py>(
     py: Python<'py>,
     length: u64,
     fill: impl FnOnce(&mut &mut [MaybeUninit<u8>]) -> Result<(), Error> + Send,
-) -> PyResult<Bound<'py, PyBytes>> {
+) -> PyResult<Result<Bound<'py, PyBytes>, Error>> {
     // SAFETY: With a null source, the function returns a new reference to an uninitialized `bytes`
     // object of `length` bytes, which may be written until it is shared.
     let (bytes, mut remainder) = unsafe {
@@ -136,7 +137,8 @@ pub(crate) fn fill_bytes<'py>(
         let bytes = Bound::from_owned_ptr_or_err(py, pointer)?.cast_into_unchecked();
         (bytes, slice::from_raw_parts_mut(ffi::PyBytes_AsString(pointer).cast(), length as usize))
     };
-    run_detached(py, || fill(&mut remainder))?;
-    assert!(remainder.is_empty(), "{} of {length} bytes were not written", remainder.len());
-    Ok(bytes)
+    Ok(py.detach(|| fill(&mut remainder)).map(|()| {
+        assert!(remainder.is_empty(), "{} of {length} bytes were not written", remainder.len());
+        bytes
+    }))
 }

@@ -14,8 +14,12 @@ pub(crate) fn run_detached<T: Send>(
     py: Python<'_>,
     operation: impl FnOnce() -> Result<T, Error> + Send,
 ) -> PyResult<T> {
-    py.detach(operation)
-        .map_err(|error| SIGNAL_EXCEPTION.take().unwrap_or_else(|| convert_error(error)))
+    py.detach(operation).map_err(convert_failure)
+}
+
+/// Returns the exception of the signal handler that interrupted an operation, or that of `error`.
+pub(crate) fn convert_failure(error: Error) -> PyErr {
+    SIGNAL_EXCEPTION.take().unwrap_or_else(|| convert_error(error))
 }
 
 /// Runs pending signal handlers, and returns whether one raised an exception.

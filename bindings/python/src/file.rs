@@ -156,8 +156,16 @@ impl File {
             let result = run_detached(py, read)?;
             (result.version, PyBytes::new(py, &result.data))
         } else {
-            let snapshot = run_detached(py, || self.handle.open_snapshot(selector, allow_stale))?;
-            (snapshot.version(), read_bytes(py, &snapshot, offset, length)?)
+            let open = || self.handle.open_snapshot(selector.clone(), allow_stale);
+            let mut snapshot = run_detached(py, open)?;
+            loop {
+                snapshot = match read_bytes(py, &snapshot, offset, length)? {
+                    Ok(data) => break (snapshot.version(), data),
+                    Err(error) => run_detached(py, || {
+                        self.handle.reselect_version(error, &selector, allow_stale)
+                    })?,
+                };
+            }
         };
         build_tuple(py, "ReadResult", (version.0, data))
     }

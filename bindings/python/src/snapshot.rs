@@ -1,13 +1,13 @@
 //! `piecelog.Snapshot`.
 
 use parking_lot::Mutex;
-use piecelog_client::{StridedRange, VersionSelector, blocking};
+use piecelog_client::{Error, StridedRange, VersionSelector, blocking};
 use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyTuple};
 
 use crate::arguments::{Integer, convert_integer, convert_range};
 use crate::buffer::{OutputBuffer, fill_bytes};
-use crate::call::{reject_argument, run_detached};
+use crate::call::{convert_failure, reject_argument, run_detached};
 use crate::file::File;
 
 /// One pinned version of a file. Holes read as zeros, and reads are short at the end of the file.
@@ -57,7 +57,7 @@ impl Snapshot {
         length: Option<Integer>,
     ) -> PyResult<Bound<'py, PyBytes>> {
         let (offset, length) = convert_range(offset, length)?;
-        read_bytes(py, &self.get_handle()?, offset, length)
+        read_bytes(py, &self.get_handle()?, offset, length)?.map_err(convert_failure)
     }
 
     /// Fill `buffer`, such as a NumPy array, from `offset`, and return the number of bytes read.
@@ -97,7 +97,8 @@ impl Snapshot {
             (convert_integer("stride", stride)?, convert_integer("count", count)?);
         let (handle, rows) = (self.get_handle()?, StridedRange { offset, length, stride, count });
         let byte_count = run_detached(py, || handle.count_row_bytes(rows))?;
-        fill_bytes(py, byte_count, |output| handle.copy_rows(rows, output))
+        fill_bytes(py, byte_count, |output| handle.copy_rows(rows, output))?
+            .map_err(convert_failure)
     }
 
     /// Iterate over consecutive chunks of a range, which are prefetched in parallel.
@@ -162,7 +163,7 @@ pub(crate) fn read_bytes<'py>(
     snapshot: &blocking::Snapshot,
     offset: u64,
     length: u64,
-) -> PyResult<Bound<'py, PyBytes>> {
+) -> PyResult<Result<Bound<'py, PyBytes>, Error>> {
     let length = length.min(snapshot.size().saturating_sub(offset));
     fill_bytes(py, length, |output| snapshot.copy_range(offset, length, output).map(drop))
 }

@@ -4,11 +4,12 @@ import multiprocessing
 import os
 import signal
 import tomllib
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
 import fsspec
 import pytest
-from cluster_fixtures import is_expired, wait_until
+from cluster_fixtures import Cluster, is_expired, wait_until
 
 import piecelog
 
@@ -101,3 +102,21 @@ def test_error_of_a_paused_fsspec_writer_names_the_path_and_the_lease(private_cl
     with run_paused_process(write_across_pause):
         wait_until(lambda: len(fs.client.list("/")) == 1)
     assert fs.cat("/*") == {"/existing": b"saved"}
+
+
+def test_stale_read_selects_a_newer_version_if_its_own_expires(tmp_path, request):
+    cluster = Cluster(tmp_path / "cluster", "--nodes", "6", "--log-nodes", "3")
+    request.addfinalizer(cluster.stop)
+    file = piecelog.connect(cluster.config).create("/grid")
+    file.set_retention(window=0, history_bytes=0)
+    file.write(0, b"saved")
+    for index in (3, 4, 5):
+        cluster.kill_node(index)
+    with ThreadPoolExecutor() as executor:
+        read = executor.submit(file.read, allow_stale=True)
+        for size in (6, 7, 8):
+            file.truncate(size)
+            wait_until(lambda: (status := file.stat()).oldest_contiguous_version == status.version)
+        cluster.start()
+        version, data = read.result()
+    assert data == b"saved" + bytes(version - 1)

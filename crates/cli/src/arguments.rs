@@ -88,6 +88,16 @@ impl GlobalOptions {
     }
 }
 
+/// Returns the last component of `path`, including any selector.
+pub fn get_file_name(path: &str) -> &str {
+    path.rsplit('/').find(|component| !component.is_empty()).unwrap_or_default()
+}
+
+/// Returns `target`, followed by the name of `source` if a final slash makes it a directory.
+pub fn resolve_target(source: &str, target: &str) -> String {
+    target.to_owned() + if target.ends_with('/') { get_file_name(source) } else { "" }
+}
+
 pub fn parse_size(text: &str) -> Result<u64, String> {
     match text.trim().parse() {
         Ok(ByteSize(byte_count)) => Ok(byte_count),

@@ -73,6 +73,7 @@ impl Client {
 
     /// Creates an empty file, at version 0, and its missing parent directories.
     pub async fn create(&self, path: &str, exist_ok: bool) -> Result<File> {
+        let file_path = parse_file_path(path)?;
         // Most of the workers that create one file find it, which needs no log entry.
         if exist_ok {
             match self.open(path).await {
@@ -80,7 +81,7 @@ impl Client {
                 result => return result,
             }
         }
-        let change = NamespaceChange::CreateFile { path: StorePath::parse(path)?, exist_ok };
+        let change = NamespaceChange::CreateFile { path: file_path, exist_ok };
         let key = get_file_key(path, self.change_namespace(change).await?)?;
         if !exist_ok {
             return Ok(self.attach_file(key, 0));
@@ -185,15 +186,19 @@ impl Client {
     }
 
     /// Moves a file or directory. An existing target gives `AlreadyExists` unless `replace` is set.
+    /// If either path has a final slash, `source` must be a directory.
     pub async fn rename(&self, source: &str, target: &str, replace: bool) -> Result<()> {
+        let has_final_slash = source.ends_with('/') || target.ends_with('/');
         let (source, target) = (StorePath::parse(source)?, StorePath::parse(target)?);
-        self.change_namespace(NamespaceChange::Rename { source, target, replace }).await.map(drop)
+        let directory = has_final_slash.then(|| source.clone());
+        self.change_entry(NamespaceChange::Rename { source, target, replace }, directory).await
     }
 
-    /// Removes a file or an empty directory.
+    /// Removes a file or an empty directory. With a final slash, `path` must be a directory.
     pub async fn remove(&self, path: &str) -> Result<()> {
-        let path = StorePath::parse(path)?;
-        self.change_namespace(NamespaceChange::Remove { path }).await.map(drop)
+        let (has_final_slash, path) = (path.ends_with('/'), StorePath::parse(path)?);
+        let directory = has_final_slash.then(|| path.clone());
+        self.change_entry(NamespaceChange::Remove { path }, directory).await
     }
 
     pub async fn create_directory(&self, path: &str, exist_ok: bool) -> Result<()> {
@@ -218,7 +223,11 @@ impl Client {
     /// Like [`Self::lookup`], but also returns the mode and the modification time.
     pub async fn lookup_entry(&self, path: &str, allow_stale: bool) -> Result<Entry> {
         let request = LookupPath { path: StorePath::parse(path)?, allow_stale };
-        self.session.query_group(GroupId::ROOT, &request).await
+        let entry = self.session.query_group(GroupId::ROOT, &request).await?;
+        if path.ends_with('/') && entry.kind != EntryKind::Directory {
+            return Err(format_error!(NotADirectory, "{path:?} is not a directory"));
+        }
+        Ok(entry)
     }
 
     /// Like [`Self::lookup_entry`], with the ID that tells two directories of the same path apart.
@@ -231,6 +240,18 @@ impl Client {
     pub async fn lookup_child(&self, directory_id: u64, name: &str) -> Result<Inode> {
         let request = LookupChild { directory_id, name: name.into() };
         self.session.query_group(GroupId::ROOT, &request).await
+    }
+
+    /// Applies `change`, or fails with `NotADirectory` if `directory` is the path of a file.
+    async fn change_entry(
+        &self,
+        change: NamespaceChange,
+        directory: Option<StorePath>,
+    ) -> Result<()> {
+        let Some(path) = directory else { return self.change_namespace(change).await.map(drop) };
+        let preconditions = vec![Precondition { path, expected: ExpectedEntry::AnyDirectory }];
+        let options = ChangeOptions { preconditions, ..Default::default() };
+        self.change_namespace_if(change, options).await.map(drop)
     }
 
     async fn send_change<R: Request<Response = Entry>>(
@@ -256,6 +277,17 @@ impl Client {
         let status = self.session.fetch_file_status(key, allow_stale).await?;
         Ok(self.attach_file(key, status.fence_count))
     }
+}
+
+/// Parses the path of a file that is about to be created.
+pub(crate) fn parse_file_path(path: &str) -> Result<StorePath> {
+    if path.ends_with('/') {
+        return Err(format_error!(
+            IsADirectory,
+            "{path:?} ends with a slash, so it is a directory"
+        ));
+    }
+    StorePath::parse(path)
 }
 
 pub(crate) fn get_file_key(path: &str, entry: Entry) -> Result<FileKey> {

@@ -38,7 +38,12 @@ impl Client {
                 let selector = parse_selector(selector).map_err(|error| {
                     format_error!(InvalidArgument, "{:?}: {error}", format!("{path}@{selector}"))
                 })?;
-                self.run_on_path(path, allow_stale, |key| operation(key, selector.clone())).await
+                let run_on_selected = |key| operation(key, selector.clone());
+                match self.run_on_path(path, allow_stale, run_on_selected).await {
+                    // A directory has no versions, so the `@` is part of a missing name.
+                    Err(failure) if failure.kind == ErrorKind::IsADirectory => Err(error),
+                    result => result,
+                }
             }
             (result, _) => result,
         }

@@ -1,6 +1,7 @@
 //! Reads: a log replica resolves ranges of one version to pieces, and storage nodes deliver them.
 //!
-//! Once a read has selected its version, every retry resolves that same version (I4).
+//! Once a read has selected its version, every retry resolves that same version (I4). If it expires,
+//! a read that named no version number discards its data and restarts on a newer version.
 
 mod extent_cache;
 mod fetch;
@@ -12,9 +13,10 @@ mod snapshot;
 mod verification;
 mod window;
 
+use std::mem::MaybeUninit;
 use std::time::Duration;
 
-use bytes::{BufMut, Bytes};
+use bytes::Bytes;
 use piecelog_proto::limits::MAX_FILE_BYTES;
 use piecelog_proto::log::{
     Consistency, GetFileStatus, PinnedVersion, ResolveRead, VersionSelector,
@@ -87,29 +89,43 @@ impl File {
         {
             return Ok(ReadResult { version, size, data: window.into_bytes() });
         }
-        let snapshot = Box::pin(self.open_snapshot(selector, allow_stale)).await?;
-        let data = Box::pin(snapshot.read(offset, length)).await?;
-        Ok(ReadResult { version: snapshot.version(), size: snapshot.size(), data })
+        let mut snapshot = Box::pin(self.open_snapshot(selector.clone(), allow_stale)).await?;
+        loop {
+            let (version, size) = (snapshot.version(), snapshot.size());
+            snapshot = match Box::pin(snapshot.read(offset, length)).await {
+                Ok(data) => return Ok(ReadResult { version, size, data }),
+                Err(error) => self.reselect_version(error, &selector, allow_stale).await?,
+            };
+        }
     }
 
-    /// Like [`Self::read_selected`], but writes the data to `output`, which must have room for it.
+    /// Like [`Self::read_selected`], but writes the data to the start of `buffer`. Returns the
+    /// version and the number of bytes read. After a restart, bytes beyond those may be overwritten.
     pub async fn copy_range(
         &self,
         offset: u64,
-        length: u64,
         selector: VersionSelector,
         allow_stale: bool,
-        output: &mut impl BufMut,
-    ) -> Result<Version> {
+        buffer: &mut [MaybeUninit<u8>],
+    ) -> Result<(Version, usize)> {
+        let length = buffer.len() as u64;
         if let Some((selected, window)) =
             self.try_short_read(offset, length, &selector, allow_stale).await?
         {
-            window.copy_content(output);
-            return Ok(selected.version);
+            window.copy_content(&mut &mut *buffer);
+            return Ok((
+                selected.version,
+                clamp_range(offset, length, selected.size)?.len() as usize,
+            ));
         }
-        let snapshot = Box::pin(self.open_snapshot(selector, allow_stale)).await?;
-        Box::pin(snapshot.copy_range(offset, length, output)).await?;
-        Ok(snapshot.version())
+        let mut snapshot = Box::pin(self.open_snapshot(selector.clone(), allow_stale)).await?;
+        loop {
+            snapshot = match Box::pin(snapshot.copy_range(offset, length, &mut &mut *buffer)).await
+            {
+                Ok(byte_count) => return Ok((snapshot.version(), byte_count)),
+                Err(error) => self.reselect_version(error, &selector, allow_stale).await?,
+            };
+        }
     }
 
     /// Reads one window without a pin. Returns `None` if the read needs a snapshot, because it is

@@ -1,6 +1,6 @@
 //! `read` and `get`. Each returns the bytes of exactly one version.
 
-use std::fs::{File, Permissions};
+use std::fs::{File, Permissions, create_dir_all};
 use std::io::{self, IsTerminal, Seek, Write};
 use std::os::fd::AsFd;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
@@ -14,7 +14,7 @@ use piecelog_client::{Bytes, Client, Snapshot};
 use serde_json::json;
 use tokio::sync::mpsc;
 
-use crate::arguments::{GlobalOptions, parse_size};
+use crate::arguments::{GlobalOptions, get_file_name, parse_size};
 use crate::output::{convert_stdout_error, print_message};
 use crate::process::listen_for_termination;
 use crate::progress::create_progress_bar;
@@ -35,14 +35,9 @@ struct SourceVersion {
 impl SourceVersion {
     async fn open_snapshot(&self, client: &Client) -> Result<Snapshot> {
         let open = |key, selector| async move {
-            client.attach_file(key, 0).open_snapshot(selector, self.allow_stale).await
+            client.attach_file(key, 0).pin_if_possible(selector, self.allow_stale).await
         };
         Ok(client.run_on_version(&self.path, self.allow_stale, open).await?)
-    }
-
-    /// Returns the last component of the path, including any selector.
-    fn get_file_name(&self) -> &str {
-        self.path.rsplit('/').find(|component| !component.is_empty()).unwrap_or_default()
     }
 }
 
@@ -92,8 +87,11 @@ impl GetCommand {
             return ReadCommand { source, offset: 0, length: None }.run(client, options).await;
         }
         let snapshot = source.open_snapshot(client).await?;
+        if local.as_os_str().as_encoded_bytes().ends_with(b"/") {
+            create_dir_all(&local).with_context(|| format!("cannot create directory {local:?}"))?;
+        }
         if local.is_dir() {
-            local.push(source.get_file_name());
+            local.push(get_file_name(&source.path));
         }
         // Dropping the download deletes its temporary file.
         tokio::select! {

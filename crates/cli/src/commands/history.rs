@@ -6,7 +6,7 @@ use piecelog_client::{Client, VersionSelector, VersionSummary};
 use serde_json::json;
 
 use super::settings::RetentionArguments;
-use crate::arguments::GlobalOptions;
+use crate::arguments::{GlobalOptions, resolve_target};
 use crate::exit_code::UsageError;
 use crate::output::{format_size, format_table, format_time, print_message};
 
@@ -84,15 +84,16 @@ pub struct CloneCommand {
     /// Version to copy [default: the latest]
     #[arg(value_name = "PATH[@SELECTOR]")]
     source: String,
-    /// Path of the new file
+    /// Path of the new file or, with a final slash, its directory
     target: String,
 }
 
 impl CloneCommand {
     pub async fn run(self, client: &Client, options: &GlobalOptions) -> Result<()> {
         let source = client.pin(&self.source).await?;
-        source.file().clone_to(&self.target, VersionSelector::Number(source.version())).await?;
-        options.print_change(&json!({ "source": self.source, "target": self.target }), "");
+        let target = resolve_target(&self.source, &self.target);
+        source.file().clone_to(&target, VersionSelector::Number(source.version())).await?;
+        options.print_change(&json!({ "source": self.source, "target": target }), "");
         Ok(())
     }
 }

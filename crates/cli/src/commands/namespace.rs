@@ -7,7 +7,7 @@ use piecelog_client::{Client, DirectoryEntry, EntryKind};
 use piecelog_proto::path::StorePath;
 use serde_json::json;
 
-use crate::arguments::GlobalOptions;
+use crate::arguments::{GlobalOptions, resolve_target};
 
 const MAX_CONCURRENT_REMOVALS: usize = 64;
 
@@ -84,7 +84,7 @@ async fn remove_entries(client: &Client, directory: &str) -> Result<()> {
 pub struct MoveCommand {
     /// File or directory
     source: String,
-    /// Its new path; missing parent directories are created
+    /// Its new path or, with a final slash, its new directory; missing directories are created
     target: String,
     /// Replace an existing target, which removes all of its versions
     #[arg(long, short = 'f', visible_alias = "force")]
@@ -93,8 +93,9 @@ pub struct MoveCommand {
 
 impl MoveCommand {
     pub async fn run(self, client: &Client, options: &GlobalOptions) -> Result<()> {
-        client.rename(&self.source, &self.target, self.replace).await?;
-        options.print_change(&json!({ "source": self.source, "target": self.target }), "");
+        let target = resolve_target(&self.source, &self.target);
+        client.rename(&self.source, &target, self.replace).await?;
+        options.print_change(&json!({ "source": self.source, "target": target }), "");
         Ok(())
     }
 }

@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 use std::io::Write;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use piecelog_client::blocking::File;
-use piecelog_client::{Bytes, Version};
+use piecelog_client::{Bytes, ClientOptions, Version, VersionSelector};
 use piecelog_launcher::ClusterOptions;
 
 use crate::support::{TestCluster, assert_bytes_equal, generate_data, wait_until};
@@ -177,4 +178,41 @@ fn unanswered_commit_exits_with_outcome_unknown() {
     (0..3).for_each(|index| cluster.resume_node(index).unwrap());
     let content = cluster.cli.read_bytes("read /file");
     assert!(content.is_empty() || content == data, "the file has {} bytes", content.len());
+}
+
+#[test]
+fn stale_reads_outlast_the_retention_during_a_storage_outage() {
+    let options =
+        ClusterOptions { node_count: 6, log_node_count: Some(3), ..ClusterOptions::default() };
+    let mut cluster = TestCluster::start_with(&options);
+    let [file, pinned_file] = ["/file", "/pinned"].map(|path| {
+        let file = cluster.connect().create(path, false).unwrap();
+        file.set_retention(Some(Duration::ZERO), Some(0)).unwrap();
+        file.write(0, "saved".into()).unwrap();
+        file
+    });
+    (3..6).for_each(|index| cluster.kill_node(index).unwrap());
+    let mut command = cluster.cli.build_command("read /pinned --allow-stale --length 5");
+    let length = ClientOptions::default().read_window_bytes + 1;
+    std::thread::scope(|scope| {
+        scope.spawn(|| command.assert().success().stdout("saved"));
+        scope.spawn(|| {
+            let result = file.read_stale(0, length as u64).unwrap();
+            assert_eq!(result.data, b"saved\0\0\0"[..4 + result.version.0 as usize]);
+        });
+        scope.spawn(|| {
+            let mut buffer = Box::new_uninit_slice(length);
+            let (version, byte_count) =
+                file.copy_range(0, VersionSelector::Latest, true, &mut buffer).unwrap();
+            assert_eq!(byte_count as u64, 4 + version.0);
+        });
+        for size in 6..=8 {
+            pinned_file.truncate(size).unwrap();
+            let version = file.truncate(size).unwrap();
+            wait_until("the previous version expires", || {
+                file.stat().unwrap().oldest_contiguous_version == version
+            });
+        }
+        cluster.start().unwrap();
+    });
 }

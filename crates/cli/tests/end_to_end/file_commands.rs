@@ -3,6 +3,7 @@
 use std::fs;
 use std::io::Read;
 
+use piecelog_client::ErrorKind;
 use serde_json::{Value, json};
 
 use crate::support::{TestCluster, assert_bytes_equal, generate_data, get_binary_path};
@@ -32,6 +33,42 @@ fn each_change_creates_one_readable_version() {
     assert_eq!(cli.run("read /run7/grid.nc --offset 3 --length 1MiB"), "eL");
     assert_eq!(cli.run("read /run7/grid.nc --offset 40KB"), "");
     assert!(cli.run("stat /run7/grid.nc").contains("version:  4"));
+}
+
+#[test]
+fn final_slash_means_a_directory() {
+    let cluster = TestCluster::start();
+    let cli = &cluster.cli;
+    for name in ["a", "b"] {
+        cli.run_with_input(&format!("put - /{name}"), name);
+        let report = cli.read_json(&format!("mv /{name} /run/ --replace"));
+        assert_eq!(report["target"], format!("/run/{name}"));
+    }
+    cli.run("mv /run/ /archive/");
+    assert_eq!(cli.run("ls /archive/run/"), "a\nb");
+    cli.run("clone /archive/run/a /");
+    let output_directory = cluster.get_local_path("output");
+    cli.run(&format!("get /a {output_directory}/"));
+    cli.assert_failure(&format!("get /archive/run/b {output_directory}/a/"), 1, "directory");
+    assert_eq!(fs::read(format!("{output_directory}/a")).unwrap(), b"a");
+
+    let creations = "create /new/, put - /new/, append /new/ --create, create /a/ --exist-ok";
+    for command_line in creations.split(", ") {
+        cli.assert_failure(command_line, 1, "is a directory");
+    }
+    for command_line in ["mv /archive/run/b /a/ --replace", "clone /a /a/", "read /a/@1"] {
+        cli.assert_failure(command_line, 1, "is a file");
+    }
+    let file_commands = "rm /a/, rm -r /a/, mv /a/ /new, write /a/ --offset 0, append /a/, \
+        put - /a/, truncate /a/ --size 0, read /a/, get /a/ -, stat /a/, ls /a/, log /a/, \
+        diff /a/, clone /a/ /new, restore /a/ --fence, retention /a/, tag add /a/ x, tag ls /a/, \
+        tag rm /a/ x, wait /a/, watch /a/, fsck /a/";
+    for command_line in file_commands.split(", ") {
+        cli.assert_failure(command_line, 1, "not a directory");
+    }
+    let error = cluster.connect().rename("/a", "/new/", true).unwrap_err();
+    assert_eq!(error.kind, ErrorKind::NotADirectory);
+    assert_eq!((cli.run("ls").as_str(), cli.run("read /a").as_str()), ("a\narchive/", "a"));
 }
 
 #[test]

@@ -1,12 +1,13 @@
 //! The blocking form of [`crate::File`].
 
+use std::mem::MaybeUninit;
 use std::sync::Arc;
 use std::time::Duration;
 
 use super::process_local::ProcessLocal;
 use super::{Client, PendingWrite, Snapshot, Transaction, Watch};
 use crate::{
-    AppendResult, BufMut, ByteRange, Bytes, CommitResult, FileKey, FileStatus, NewTag, ReadResult,
+    AppendResult, ByteRange, Bytes, CommitResult, Error, FileKey, FileStatus, NewTag, ReadResult,
     Result, RetentionPolicy, Tag, TransactionMode, Version, VersionSelector, VersionSummary,
     WriteRange,
 };
@@ -41,11 +42,10 @@ impl File {
             -> ReadResult;
         fn copy_range(
             offset: u64,
-            length: u64,
             selector: VersionSelector,
             allow_stale: bool,
-            output: &mut impl BufMut
-        ) -> Version;
+            buffer: &mut [MaybeUninit<u8>]
+        ) -> (Version, usize);
         fn add_tag(tag: NewTag, selector: VersionSelector) -> Version;
         fn add_collective_tag(tag: NewTag, rank: u32, rank_count: u32, timeout: Option<Duration>)
             -> Version;
@@ -77,6 +77,18 @@ impl File {
     /// See [`crate::File::open_snapshot`].
     pub fn open_snapshot(&self, selector: VersionSelector, allow_stale: bool) -> Result<Snapshot> {
         self.open_snapshot_with(async |file| file.open_snapshot(selector, allow_stale).await)
+    }
+
+    /// See [`crate::File::reselect_version`].
+    pub fn reselect_version(
+        &self,
+        error: Error,
+        selector: &VersionSelector,
+        allow_stale: bool,
+    ) -> Result<Snapshot> {
+        self.open_snapshot_with(async |file| {
+            file.reselect_version(error, selector, allow_stale).await
+        })
     }
 
     /// See [`crate::File::watch`].
@@ -123,7 +135,7 @@ impl File {
         Ok(Snapshot::new(self.clone(), self.run_operation(open)?))
     }
 
-    fn get_handle(&self) -> Result<&crate::File> {
+    pub(super) fn get_handle(&self) -> Result<&crate::File> {
         self.handle.get_or_replace(|inherited| {
             let session = self.client.get_handle()?.session.clone();
             Ok(crate::File::new(session, inherited.key(), inherited.fence_count()))

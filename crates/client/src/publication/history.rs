@@ -5,13 +5,12 @@ use std::time::Duration;
 use piecelog_proto::cluster::RetentionPolicy;
 use piecelog_proto::log::{Change, VersionSelector};
 use piecelog_proto::namespace::NamespaceChange;
-use piecelog_proto::path::StorePath;
 use piecelog_proto::publication::{
     DiffVersions, GetRetention, ListVersions, MAX_PAGE_ITEMS, SetRetention, VersionSummary,
 };
 use piecelog_proto::{ByteRange, Result, Version};
 
-use crate::client::get_file_key;
+use crate::client::{get_file_key, parse_file_path};
 use crate::read::merge_overlaps;
 use crate::{Client, File};
 
@@ -54,7 +53,7 @@ impl File {
 
     /// Creates a file whose version 1 has the content of the selected version. No data is copied.
     pub async fn clone_to(&self, target_path: &str, selector: VersionSelector) -> Result<Self> {
-        let target = StorePath::parse(target_path)?;
+        let target = parse_file_path(target_path)?;
         let source = self.pin(selector).await?;
         let change =
             NamespaceChange::CloneFile { source: self.key, version: source.version(), target };

@@ -10,6 +10,8 @@ use crate::lease::SequenceGuard;
 use crate::{File, Snapshot};
 
 const PIN_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// How long a read that needs no majority waits for a pin, before it starts without one.
+const OPTIONAL_PIN_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl File {
     /// Returns a snapshot whose version stays readable until the snapshot is dropped.
@@ -49,11 +51,45 @@ impl File {
         selector: VersionSelector,
         allow_stale: bool,
     ) -> Result<Snapshot> {
-        if allow_stale || matches!(selector, VersionSelector::Number(_)) {
-            self.open_unpinned(selector, allow_stale).await
-        } else {
+        if needs_majority(&selector, allow_stale) {
             self.pin(selector).await
+        } else {
+            self.open_unpinned(selector, allow_stale).await
         }
+    }
+
+    /// Like [`Self::pin`], but a read that needs no majority gets its snapshot without one. That
+    /// snapshot is pinned as soon as there is a majority.
+    pub async fn pin_if_possible(
+        &self,
+        selector: VersionSelector,
+        allow_stale: bool,
+    ) -> Result<Snapshot> {
+        let pin = self.pin(selector.clone());
+        if needs_majority(&selector, allow_stale) {
+            return pin.await;
+        }
+        if let Ok(Ok(snapshot)) = tokio::time::timeout(OPTIONAL_PIN_TIMEOUT, pin).await {
+            return Ok(snapshot);
+        }
+        let snapshot = self.open_unpinned(selector, allow_stale).await?;
+        snapshot.start_pin_task(None);
+        Ok(snapshot)
+    }
+
+    /// Returns the snapshot on which to restart a read whose version has expired. It returns `error`
+    /// if that has another cause, or if `selector` is a version number.
+    pub async fn reselect_version(
+        &self,
+        error: Error,
+        selector: &VersionSelector,
+        allow_stale: bool,
+    ) -> Result<Snapshot> {
+        if error.kind != ErrorKind::VersionExpired || matches!(selector, VersionSelector::Number(_))
+        {
+            return Err(error);
+        }
+        Box::pin(self.pin_if_possible(selector.clone(), allow_stale)).await
     }
 
     /// Holds `pin`, and pins `version` again whenever there is no pin or its lease has ended.
@@ -87,4 +123,8 @@ impl File {
             _ => error,
         })
     }
+}
+
+fn needs_majority(selector: &VersionSelector, allow_stale: bool) -> bool {
+    !allow_stale && !matches!(selector, VersionSelector::Number(_))
 }
