@@ -8,21 +8,23 @@ from __future__ import annotations
 
 import io
 import os
+import posixpath
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from datetime import UTC, datetime
 from functools import cache, cached_property
-from glob import has_magic
 from typing import TYPE_CHECKING, Any
 
 from fsspec.callbacks import DEFAULT_CALLBACK
 from fsspec.compression import compr
 from fsspec.core import get_compression
-from fsspec.spec import AbstractBufferedFile, AbstractFileSystem
+from fsspec.spec import AbstractBufferedFile
 
 import piecelog
 from piecelog._native import is_temporary_name
-from piecelog.streams import EncodingWriter, SnapshotReader, TransactionWriter, describe_file
+from piecelog.bulk_operations import BulkOperations
+from piecelog.reader import SnapshotReader, describe_file, describe_snapshot
+from piecelog.writer import EncodingWriter, TransactionWriter
 
 if TYPE_CHECKING:
     from typing_extensions import Buffer
@@ -30,7 +32,11 @@ if TYPE_CHECKING:
 _STAT_THREAD_COUNT = 16
 
 
-class PiecelogFileSystem(AbstractFileSystem):
+class SelectorNotFoundError(piecelog.NotFoundError, piecelog.VersionNotFoundError):
+    """`PATH@SELECTOR` selects no version. Libraries recognize only `FileNotFoundError` as absence."""
+
+
+class PiecelogFileSystem(BulkOperations):
     """`config` and `timeout` are the arguments of `piecelog.connect`."""
 
     protocol = "piecelog"
@@ -59,7 +65,7 @@ class PiecelogFileSystem(AbstractFileSystem):
                 # A rename may replace the file between both calls.
                 with suppress(FileNotFoundError):
                     status = file.stat()
-                    return describe_file(file, status.version, status.size)
+                    return describe_file(file, status.version, status.size, status.modified_time)
         except IsADirectoryError:
             return {"name": path, "type": "directory", "size": 0}
         except NotADirectoryError as error:
@@ -67,8 +73,8 @@ class PiecelogFileSystem(AbstractFileSystem):
         except FileNotFoundError:
             if "@" not in path:
                 raise
-        with self.client.pin(path) as snapshot:
-            return describe_file(snapshot.file, snapshot.version, snapshot.size)
+        with self._pin_path(path) as snapshot:
+            return describe_snapshot(snapshot)
 
     # The base versions of the next four methods report a failure, such as an unreachable cluster
     # or a revoked token, as absence.
@@ -95,7 +101,8 @@ class PiecelogFileSystem(AbstractFileSystem):
     def ls(self, path: str, detail: bool = True, **options: Any) -> list[Any]:
         path = self._strip_protocol(path)
         try:
-            paths, _ = self._list_paths(path)
+            names = [entry.name for entry in self.client.list(path)]
+            paths = [posixpath.join(path, name) for name in names if not is_temporary_name(name)]
         except (NotADirectoryError, FileNotFoundError):
             paths = [self.info(path)["name"]]
         if not detail:
@@ -104,8 +111,10 @@ class PiecelogFileSystem(AbstractFileSystem):
             return [info for info in executor.map(self._find_info, paths) if info is not None]
 
     def modified(self, path: str) -> datetime:
-        status = self.client.stat(self._strip_protocol(path))
-        return datetime.fromtimestamp(status.modified_time, UTC)
+        info = self.info(path)
+        if info["type"] == "directory":
+            raise piecelog.IsADirectoryError(f"{path!r} is a directory")
+        return datetime.fromtimestamp(info["mtime"], UTC)
 
     def mkdir(self, path: str, create_parents: bool = True, **options: Any) -> None:
         if not create_parents:
@@ -116,20 +125,14 @@ class PiecelogFileSystem(AbstractFileSystem):
         self.client.create_directory(self._strip_protocol(path), exist_ok)
 
     def rmdir(self, path: str) -> None:
-        if self.info(path)["type"] != "directory":
-            raise piecelog.NotADirectoryError(f"{path!r} is not a directory")
-        self.rm_file(path)
+        self.client.remove(f"{self._strip_protocol(path)}/")
 
     def rm_file(self, path: str) -> None:
-        path = self._strip_protocol(path)
-        try:
-            self.client.remove(path)
-        except piecelog.DirectoryNotEmptyError:
-            paths, temporary_paths = self._list_paths(path)
-            if paths:
-                raise
-            for remaining_path in [*temporary_paths, path]:
-                self.client.remove(remaining_path)
+        self.client.remove(self._strip_protocol(path))
+
+    def touch(self, path: str, truncate: bool = True, **options: Any) -> None:
+        """Without `truncate`, keep the content, even of a file that is created concurrently."""
+        self.open(path, "wb" if truncate else "ab", **options).close()
 
     def cp_file(self, path1: str, path2: str, **options: Any) -> None:
         """Clone the source without copying data, or write a new version of an existing target."""
@@ -138,32 +141,13 @@ class PiecelogFileSystem(AbstractFileSystem):
             self.makedirs(target, exist_ok=True)
             return
         if source == target:
-            # The base `mv` removes each source after copying it.
             raise piecelog.InvalidArgumentError(f"source and target are the same file {source!r}")
-        with self.client.pin(source) as snapshot:
+        with self._pin_path(source) as snapshot:
             try:
                 snapshot.file.clone(target, snapshot.version)
             except FileExistsError:
                 with self.open(target, "wb") as writer:
                     writer.writelines(snapshot.scan())
-
-    def mv(
-        self,
-        path1: Any,
-        path2: Any,
-        recursive: bool = False,
-        maxdepth: int | None = None,
-        **options: Any,
-    ) -> None:
-        """Rename one path with its versions and tags. Lists and patterns move latest versions."""
-        source, target = self._strip_protocol([path1, path2])
-        is_single = isinstance(source, str) and isinstance(target, str) and not has_magic(source)
-        if not is_single or maxdepth is not None or str(path1).endswith("/"):
-            super().mv(path1, path2, recursive, maxdepth, **options)
-        elif source != target:
-            if str(path2).endswith("/") or self.isdir(target):
-                target += source[source.rindex("/") :]
-            self.client.rename(source, target, replace=True)
 
     def cat_ranges(
         self,
@@ -179,7 +163,7 @@ class PiecelogFileSystem(AbstractFileSystem):
         ends = ends if isinstance(ends, list) else [ends] * len(paths)
         results: list[bytes | Exception] = []
         with ExitStack() as stack:
-            pin_once = cache(lambda path: stack.enter_context(self.client.pin(path)))
+            pin_once = cache(lambda path: stack.enter_context(self._pin_path(path)))
             for path, start, end in zip(paths, starts, ends, strict=True):
                 try:
                     snapshot = pin_once(self._strip_protocol(path))
@@ -204,11 +188,12 @@ class PiecelogFileSystem(AbstractFileSystem):
         **options: Any,
     ) -> None:
         """Unlike the base method, check and create the path atomically in mode "create"."""
-        if mode != "create" or not os.path.isfile(lpath):
-            super().put_file(lpath, rpath, callback, mode, **options)
+        if os.path.isdir(lpath):
+            self.makedirs(rpath, exist_ok=mode != "create")
             return
         callback.set_size(os.path.getsize(lpath))
-        with open(lpath, "rb") as source, self.open(rpath, "xb", **options) as writer:
+        open_mode = "xb" if mode == "create" else "wb"
+        with open(lpath, "rb") as source, self.open(rpath, open_mode, **options) as writer:
             while chunk := source.read(self.blocksize):
                 callback.relative_update(writer.write(chunk))
 
@@ -236,22 +221,23 @@ class PiecelogFileSystem(AbstractFileSystem):
 
     def _open(self, path: str, mode: str = "rb", **options: Any) -> AbstractBufferedFile:
         if mode == "rb":
-            return SnapshotReader(self, self.client.pin(path), **options)
+            return SnapshotReader(self, self._pin_path(path), **options)
         return TransactionWriter(self, path, mode, **options)
 
-    def _list_paths(self, directory: str) -> tuple[list[str], list[str]]:
-        """Return the ordinary entries, and the temporary files of unfinished writes."""
-        paths: list[str] = []
-        temporary_paths: list[str] = []
-        for entry in self.client.list(directory):
-            output = temporary_paths if is_temporary_name(entry.name) else paths
-            output.append(f"{directory.rstrip('/')}/{entry.name}")
-        return paths, temporary_paths
+    def _pin_path(self, path: str) -> piecelog.Snapshot:
+        """Pin `PATH` or `PATH@SELECTOR`. Every kind of absence raises `FileNotFoundError`."""
+        try:
+            return self.client.pin(path)
+        except piecelog.VersionNotFoundError as error:
+            raise SelectorNotFoundError(f"{path!r}: {error}") from error
+        except NotADirectoryError as error:
+            raise piecelog.NotFoundError(str(error)) from error
+        except piecelog.InvalidArgumentError:
+            # The text after an `@` is not a valid selector, so it is part of the name.
+            return self.client.open(path).pin()
 
     def _find_info(self, path: str) -> dict[str, Any] | None:
-        with suppress(
-            FileNotFoundError, piecelog.VersionNotFoundError, piecelog.VersionExpiredError
-        ):
+        with suppress(FileNotFoundError, piecelog.VersionExpiredError):
             return self.info(path)
         return None
 

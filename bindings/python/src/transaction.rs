@@ -10,6 +10,7 @@ use pyo3::types::PyTuple;
 use crate::arguments::Integer;
 use crate::buffer::{InputBuffer, WriteArguments};
 use crate::call::run_detached;
+use crate::file::File;
 
 /// A write that streams any amount of data and becomes one version.
 ///
@@ -81,6 +82,11 @@ impl Transaction {
     /// Discard the data, unless the transaction has already ended.
     fn abort(&self, py: Python<'_>) {
         py.detach(|| drop(self.handle.lock().take()));
+    }
+
+    /// Commit to `file` instead, which must be a clone of the transaction's file.
+    fn _set_file(&self, py: Python<'_>, file: &File) -> PyResult<()> {
+        run_detached(py, || require_open(self.handle.lock().as_mut())?.set_file(&file.handle))
     }
 
     fn __enter__(this: Py<Self>) -> Py<Self> {

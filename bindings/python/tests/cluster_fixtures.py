@@ -10,6 +10,7 @@ import uuid
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import fsspec
 import pytest
 
 import piecelog
@@ -76,6 +77,11 @@ def private_cluster(tmp_path):
 def client(cluster):
     with piecelog.connect(cluster.config) as client:
         yield client
+
+
+@pytest.fixture
+def fs(cluster):
+    return fsspec.filesystem("piecelog", config=str(cluster.config))
 
 
 @pytest.fixture

@@ -22,11 +22,6 @@ import piecelog
 WRAPPED_MODES = [("w", None, "text"), ("wb", "gzip", b"bytes"), ("w", "zip", "text")]
 
 
-@pytest.fixture
-def fs(cluster):
-    return fsspec.filesystem("piecelog", config=str(cluster.config))
-
-
 class TestAbstractSuite(
     abstract.AbstractFixtures,
     abstract.AbstractCopyTests,

@@ -3,8 +3,8 @@
 use futures::FutureExt;
 use piecelog_runtime::Task;
 
-use super::Client;
 use super::process_local::ProcessLocal;
+use super::{Client, File};
 use crate::{Bytes, CommitResult, Result, WriteRange};
 
 /// See [`crate::Transaction`].
@@ -38,6 +38,10 @@ impl Transaction {
 
     pub fn write_ranges(&mut self, ranges: &[WriteRange<'_>]) -> Result<()> {
         self.client.get_executor()?.run_step(self.handle.get_mut()?.write_ranges(ranges))
+    }
+
+    pub fn set_file(&mut self, file: &File) -> Result<()> {
+        self.handle.get_mut()?.set_file(file.get_handle()?.clone())
     }
 
     pub fn commit(self) -> Result<CommitResult> {

@@ -82,6 +82,19 @@ impl Transaction {
         Ok(())
     }
 
+    /// Makes the transaction commit to `file`, which must be in the same log group.
+    pub fn set_file(&mut self, file: File) -> Result<()> {
+        let (group, expected_group) = (file.key.group, self.builder.file.key.group);
+        if group != expected_group {
+            return Err(format_error!(
+                InvalidArgument,
+                "file is in log group {group}, but the transaction is in {expected_group}"
+            ));
+        }
+        self.builder.file = file;
+        Ok(())
+    }
+
     /// Waits until all data is durable, and makes it the next version.
     pub async fn commit(self) -> Result<CommitResult> {
         Ok(self.try_commit().await?)

@@ -1,0 +1,131 @@
+"""The fsspec methods that take patterns or lists of paths.
+
+The base methods expand a pattern more than once, and move by copying and removing. These select
+their paths once, check them before the first change, and move by renaming.
+"""
+
+from __future__ import annotations
+
+import posixpath
+from contextlib import suppress
+from functools import cached_property
+from typing import Any
+
+from fsspec.callbacks import DEFAULT_CALLBACK
+from fsspec.implementations.local import LocalFileSystem
+from fsspec.spec import AbstractFileSystem
+from fsspec.utils import stringify_path
+
+import piecelog
+from piecelog import paths
+
+
+class BulkOperations(AbstractFileSystem):
+    @cached_property
+    def client(self) -> piecelog.Client:
+        raise NotImplementedError
+
+    def glob(self, path: Any, maxdepth: int | None = None, **options: Any) -> Any:
+        matches = paths.match_pattern(self, stringify_path(path), maxdepth)
+        if matches is None:
+            matches = {self._strip_protocol(path): self.info(path)} if self.exists(path) else {}
+        if not options.get("withdirs", True):
+            matches = {name: info for name, info in matches.items() if info["type"] == "file"}
+        return matches if options.get("detail") else list(matches)
+
+    def copy(
+        self,
+        path1: Any,
+        path2: Any,
+        recursive: bool = False,
+        maxdepth: int | None = None,
+        on_error: str | None = None,
+        **options: Any,
+    ) -> None:
+        sources, targets = paths.plan_copy(self, path1, self, path2, recursive, maxdepth)
+        super().copy(sources, targets, recursive, on_error=on_error, **options)
+
+    def get(
+        self,
+        rpath: Any,
+        lpath: Any,
+        recursive: bool = False,
+        callback: Any = DEFAULT_CALLBACK,
+        maxdepth: int | None = None,
+        **options: Any,
+    ) -> None:
+        plan = paths.plan_copy(self, rpath, LocalFileSystem(), lpath, recursive, maxdepth)
+        super().get(*plan, callback=callback, **options)
+
+    def put(
+        self,
+        lpath: Any,
+        rpath: Any,
+        recursive: bool = False,
+        callback: Any = DEFAULT_CALLBACK,
+        maxdepth: int | None = None,
+        **options: Any,
+    ) -> None:
+        plan = paths.plan_copy(LocalFileSystem(), lpath, self, rpath, recursive, maxdepth)
+        super().put(*plan, callback=callback, **options)
+
+    def mv(
+        self,
+        path1: Any,
+        path2: Any,
+        recursive: bool = False,
+        maxdepth: int | None = None,
+        **options: Any,
+    ) -> None:
+        """Rename each source, with its versions and tags. `recursive` merges directories."""
+        pending = paths.pair_paths(
+            self, path1, self, path2, recursive, maxdepth, literal_brackets=True
+        )[::-1]
+        pairs: dict[tuple[str, str], None] = {}
+        merged_directories: set[str] = set()
+        only_source = self._strip_protocol(path1) if paths.is_single_path(path1) else None
+        while pending:
+            transfer = source, target, is_directory, depth = pending.pop()
+            if source == target and (source == only_source or not paths.is_single_path(path2)):
+                continue
+            can_merge = is_directory and source != target
+            if can_merge and (depth is not None or (recursive and self.isdir(target))):
+                merged_directories.add(source)
+                pending += paths.list_children(self, transfer)
+            else:
+                pairs[source, target] = None
+        paths.reject_conflicts(pairs, is_one_file_system=True)
+        for source, target in pairs:
+            self.client.rename(source, target, replace=True)
+        for directory in sorted(merged_directories, reverse=True):
+            with suppress(piecelog.DirectoryNotEmptyError):
+                self.rmdir(directory)
+
+    def rm(self, path: Any, recursive: bool = False, maxdepth: int | None = None) -> None:
+        depth_by_path: dict[str, int | None] = {}
+        arguments = paths.list_arguments(path)
+        for argument in arguments:
+            matches = paths.match_pattern(self, argument, maxdepth, literal_brackets=True)
+            if matches is not None:
+                depth_by_path |= dict.fromkeys(matches, paths.reduce_depth(maxdepth))
+            elif not recursive or self.exists(argument):
+                depth_by_path[self._strip_protocol(argument)] = maxdepth
+        if arguments and not depth_by_path:
+            raise paths.describe_missing_paths(path)
+        if "/" in depth_by_path:
+            raise piecelog.InvalidArgumentError(f"cannot remove {path!r}, the root directory")
+        for selected_path, depth in sorted(depth_by_path.items(), reverse=True):
+            self._remove_tree(selected_path, depth if recursive else 0)
+
+    def _remove_tree(self, path: str, maxdepth: int | None) -> None:
+        """Remove `path` and `maxdepth` levels below it, including unfinished writes."""
+        try:
+            self.rm_file(path)
+        except piecelog.DirectoryNotEmptyError:
+            if maxdepth == 0:
+                raise
+            for entry in self.client.list(path):
+                with suppress(FileNotFoundError):
+                    child = posixpath.join(path, entry.name)
+                    self._remove_tree(child, paths.reduce_depth(maxdepth))
+            self.rmdir(path)

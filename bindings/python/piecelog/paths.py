@@ -1,0 +1,226 @@
+"""Expands the path arguments of fsspec methods, and pairs sources with targets.
+
+fsspec treats every path with `*`, `?` or `[` as a pattern, so that `run[1]` selects `run1`. Here,
+the part of a path that exists is never a pattern.
+"""
+
+from __future__ import annotations
+
+import glob
+import posixpath
+from collections.abc import Iterable, Iterator
+from itertools import compress
+from os import PathLike
+from pathlib import PurePosixPath
+from typing import Any, NamedTuple
+
+from fsspec.spec import AbstractFileSystem
+from fsspec.utils import other_paths, stringify_path
+
+import piecelog
+
+
+class Transfer(NamedTuple):
+    """A file or directory to copy or move."""
+
+    source: str
+    target: str
+    is_directory: bool
+    maxdepth: int | None
+    """The number of levels below a directory that are included. `None` includes all."""
+
+
+def is_single_path(argument: Any) -> bool:
+    return isinstance(argument, str | PathLike)
+
+
+def list_arguments(argument: Any) -> list[str]:
+    return [stringify_path(path) for path in ([argument] if is_single_path(argument) else argument)]
+
+
+def find_literal_prefix(fs: AbstractFileSystem, path: str) -> str:
+    """Return the leading components of `path` that exist or have no wildcards."""
+    prefix: str = fs._strip_protocol(path)
+    while glob.has_magic(prefix) and not fs.exists(prefix):
+        prefix = posixpath.dirname(prefix)
+    return prefix
+
+
+def match_pattern(
+    fs: AbstractFileSystem, path: str, maxdepth: int | None, literal_brackets: bool = False
+) -> dict[str, dict[str, Any]] | None:
+    """Return the `info` of each match of `path`, or `None` if `path` is not a pattern.
+
+    `PATTERN@SELECTOR` matches that version of each file that has it. With `literal_brackets`, `[`
+    is not a wildcard, even in a name that does not exist.
+    """
+    if maxdepth is not None and maxdepth < 1:
+        raise piecelog.InvalidArgumentError(f"maxdepth {maxdepth} must be at least 1")
+    prefix = find_literal_prefix(fs, path)
+    suffix = fs._strip_protocol(path).removeprefix(prefix)
+    if not glob.has_magic(suffix.replace("[", "") if literal_brackets else suffix):
+        return None
+    if literal_brackets:
+        suffix = suffix.replace("[", "[[]")
+    pattern = glob.escape(prefix) + suffix + ("/" if path.endswith("/") else "")
+    matches = dict(AbstractFileSystem.glob(fs, pattern, maxdepth, detail=True))
+    file_pattern, separator, selector = path.rpartition("@")
+    if matches or not separator or "/" in selector:
+        return matches
+    file_paths = match_pattern(fs, file_pattern, maxdepth, literal_brackets) or {}
+    version_paths = (f"{file_path}@{selector}" for file_path in file_paths)
+    return {name: fs.info(name) for name in version_paths if fs.exists(name)}
+
+
+def reduce_depth(maxdepth: int | None) -> int | None:
+    return None if maxdepth is None else maxdepth - 1
+
+
+def pair_paths(
+    source_fs: AbstractFileSystem,
+    sources: Any,
+    target_fs: AbstractFileSystem,
+    targets: Any,
+    recursive: bool,
+    maxdepth: int | None,
+    literal_brackets: bool = False,
+) -> list[Transfer]:
+    """Return a transfer for each path that `sources` names or matches, by the rules of `cp`.
+
+    A pattern matches directories only if `recursive` is set.
+    """
+    source_paths, target_paths = list_arguments(sources), list_arguments(targets)
+    if not is_single_path(targets):
+        if is_single_path(sources):
+            matches = match_pattern(source_fs, source_paths[0], maxdepth, literal_brackets)
+            source_paths = source_paths if matches is None else list(matches)
+        if len(source_paths) != len(target_paths):
+            raise piecelog.InvalidArgumentError(
+                f"{len(source_paths)} sources do not match {len(target_paths)} targets"
+            )
+        pairs = zip(
+            map(source_fs._strip_protocol, source_paths),
+            map(target_fs._strip_protocol, target_paths),
+            strict=True,
+        )
+        return [Transfer(*pair, source_fs.isdir(pair[0]), maxdepth) for pair in pairs]
+
+    target = target_fs._strip_protocol(target_paths[0])
+    is_target_directory = (
+        not is_single_path(sources) or target_paths[0].endswith("/") or target_fs.isdir(target)
+    )
+    transfers: list[Transfer] = []
+    has_match = False
+    for path in source_paths:
+        matches = match_pattern(source_fs, path, maxdepth, literal_brackets)
+        if matches is None:
+            source = source_fs._strip_protocol(path)
+            is_directory = source_fs.isdir(source)
+            has_match = has_match or not recursive or source_fs.exists(source)
+            selects_content = is_directory and posixpath.basename(path) in ("", ".")
+            keeps_name = is_target_directory and not selects_content
+            new_path = posixpath.join(target, posixpath.basename(source)) if keeps_name else target
+            transfers.append(Transfer(source, new_path, is_directory, maxdepth))
+            continue
+        has_match = has_match or bool(matches)
+        prefix = find_literal_prefix(source_fs, path)
+        excludes_target = source_fs is target_fs and prefix in list_ancestors(target)
+        is_directory_by_path = {
+            match: info["type"] == "directory"
+            for match, info in matches.items()
+            if match != prefix
+            and (recursive or info["type"] != "directory")
+            and not (excludes_target and target in (match, *list_ancestors(match)))
+        }
+        transfers += _pair_matches(is_directory_by_path, target, reduce_depth(maxdepth))
+    if source_paths and not has_match:
+        raise describe_missing_paths(sources)
+    return transfers
+
+
+def _pair_matches(
+    is_directory_by_path: dict[str, bool], target_directory: str, maxdepth: int | None
+) -> Iterator[Transfer]:
+    """Keep the paths of the matches relative to the deepest directory that contains all."""
+    if not is_directory_by_path:
+        return
+    parent = posixpath.commonpath([posixpath.dirname(path) for path in is_directory_by_path])
+    for path, is_directory in is_directory_by_path.items():
+        if maxdepth is not None or is_directory_by_path.keys().isdisjoint(list_ancestors(path)):
+            target = posixpath.join(target_directory, posixpath.relpath(path, parent))
+            yield Transfer(path, target, is_directory, maxdepth)
+
+
+def list_children(fs: AbstractFileSystem, directory: Transfer) -> list[Transfer]:
+    return [
+        Transfer(
+            info["name"],
+            posixpath.join(directory.target, posixpath.basename(info["name"])),
+            info["type"] == "directory",
+            reduce_depth(directory.maxdepth),
+        )
+        for info in ([] if directory.maxdepth == 0 else fs.ls(directory.source, detail=True))
+    ]
+
+
+def plan_copy(
+    source_fs: AbstractFileSystem,
+    sources: Any,
+    target_fs: AbstractFileSystem,
+    targets: Any,
+    recursive: bool,
+    maxdepth: int | None,
+) -> tuple[list[str], list[str]]:
+    """Return the source and target of each file and directory, in lists that fsspec takes as is."""
+    pending = pair_paths(source_fs, sources, target_fs, targets, recursive, maxdepth)[::-1]
+    includes_directories = (recursive and maxdepth is None) or not is_single_path(sources)
+    is_directory_by_pair: dict[tuple[str, str], bool] = {}
+    while pending:
+        transfer = pending.pop()
+        if includes_directories or not transfer.is_directory:
+            is_directory_by_pair[transfer.source, transfer.target] = transfer.is_directory
+        if recursive and transfer.is_directory:
+            pending += reversed(list_children(source_fs, transfer))
+    source_paths = [source for source, _ in is_directory_by_pair]
+    target_paths = [target for _, target in is_directory_by_pair]
+    if source_paths and is_single_path(targets) and _is_single_pattern(source_fs, sources):
+        # In fsspec's layout, a directory that is the only match contributes just its content.
+        target = target_fs._strip_protocol(targets)
+        target_paths = other_paths(source_paths, target, exists=len(source_paths) == 1)
+    pairs = zip(source_paths, target_paths, strict=True)
+    is_file_flags = [not is_directory for is_directory in is_directory_by_pair.values()]
+    reject_conflicts(compress(pairs, is_file_flags), is_one_file_system=source_fs is target_fs)
+    return source_paths, target_paths
+
+
+def _is_single_pattern(fs: AbstractFileSystem, path: Any) -> bool:
+    return is_single_path(path) and find_literal_prefix(fs, path) != fs._strip_protocol(path)
+
+
+def reject_conflicts(pairs: Iterable[tuple[str, str]], is_one_file_system: bool) -> None:
+    """Fail if a target of `pairs` would overwrite another one, or a source that is still needed."""
+    targets: set[str] = set()
+    target_ancestors: set[str] = set()
+
+    def overlaps_target(path: str) -> bool:
+        return path in target_ancestors or not targets.isdisjoint([path, *list_ancestors(path)])
+
+    for source, target in pairs:
+        if is_one_file_system and source == target:
+            raise piecelog.InvalidArgumentError(f"source and target are the same file {source!r}")
+        if overlaps_target(target):
+            raise piecelog.InvalidArgumentError(
+                f"target {target!r} of {source!r} overlaps the target of another source"
+            )
+        targets.add(target)
+        target_ancestors.update(list_ancestors(target))
+        if is_one_file_system and overlaps_target(source):
+            raise piecelog.InvalidArgumentError(f"source {source!r} overlaps a target")
+
+
+def list_ancestors(path: str) -> list[str]:
+    return [str(parent) for parent in PurePosixPath(path).parents]
+
+
+def describe_missing_paths(argument: Any) -> piecelog.NotFoundError:
+    return piecelog.NotFoundError(f"no file or directory matches {argument!r}")

@@ -1,0 +1,197 @@
+"""The fsspec files that write one version."""
+
+from __future__ import annotations
+
+import io
+import os
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from typing import TYPE_CHECKING, Any, Self
+
+from fsspec.spec import AbstractBufferedFile
+
+import piecelog
+from piecelog.pending_version import PendingVersion
+
+if TYPE_CHECKING:
+    from typing_extensions import Buffer
+
+    from piecelog.filesystem import PiecelogFileSystem
+
+
+class TransactionWriter(AbstractBufferedFile):
+    """A seekable stream that `close` commits. An exception in a `with` block discards it.
+
+    It belongs to the process that opened it: a forked child neither commits nor discards it.
+    """
+
+    loc: int
+    size: int
+    version: int | None = None
+    """The committed version, or `None` before the commit."""
+
+    def __init__(self, fs: PiecelogFileSystem, path: str, mode: str, **options: Any) -> None:
+        if mode not in ("wb", "xb", "ab", "w+b", "wb+", "x+b", "xb+"):
+            raise NotImplementedError(
+                f"mode {mode!r} must be 'rb', 'wb', 'w+b', 'xb', 'x+b' or 'ab'"
+            )
+        mode = mode.replace("+", "")
+        self._process_id = os.getpid()
+        self._content = PendingVersion(fs.client, path, mode)
+        super().__init__(fs, path, mode, **options)
+        self.loc = self.size = self._content.start_offset
+
+    def write(self, data: Buffer) -> int:
+        self._check_open()
+        with self._describe_errors():
+            self._content.write(self._get_content_offset(self.loc), data)
+        if byte_count := memoryview(data).nbytes:
+            self.loc += byte_count
+            self.size = max(self.size, self.loc)
+        return byte_count
+
+    def readable(self) -> bool:
+        return self.mode != "ab" and not self.closed
+
+    def read(self, length: int | None = -1) -> bytes:
+        """Read back the written data."""
+        self._check_open()
+        if not self.readable():
+            raise io.UnsupportedOperation("a file in mode 'ab' is not readable")
+        end = self.size if length is None or length < 0 else min(self.loc + length, self.size)
+        if end <= self.loc:
+            return b""
+        with self._describe_errors():
+            data = self._content.read(self.loc, end - self.loc)
+        self.loc = end
+        return data
+
+    def truncate(self, size: int | None = None) -> int:
+        self._check_open()
+        size = self.loc if size is None else size
+        content_size = self._get_content_offset(size)
+        with self._describe_errors():
+            if size > self.size:
+                self._content.write(content_size - 1, b"\0")
+            elif size < self.size:
+                if self.mode == "ab":
+                    raise io.UnsupportedOperation("a file in mode 'ab' cannot shrink")
+                self._content.truncate(content_size)
+        self.size = size
+        return size
+
+    def seekable(self) -> bool:
+        return True
+
+    def seek(self, loc: int, whence: int = io.SEEK_SET) -> int:
+        self._check_open()
+        if whence not in (io.SEEK_SET, io.SEEK_CUR, io.SEEK_END):
+            raise ValueError(f"whence {whence} must be 0, 1 or 2")
+        position = int(loc) + (0, self.loc, self.size)[whence]
+        if position < 0:
+            raise ValueError(f"position {position} must not be negative")
+        self.loc = position
+        return position
+
+    def flush(self, force: bool = False) -> None:
+        """Do nothing, unless `close` sets `force` to commit the file."""
+        self._check_open()
+        if force:
+            self.forced = True
+            if self.autocommit:
+                self.commit()
+
+    def commit(self) -> None:
+        if self._is_inherited():
+            raise piecelog.InvalidArgumentError(
+                f"process {self._process_id} opened {self.path!r}, so its child cannot commit it"
+            )
+        try:
+            with self._describe_errors():
+                self.version = self._content.publish()
+        finally:
+            with suppress(piecelog.Error):
+                self._content.discard()
+
+    def discard(self) -> None:
+        self.autocommit = False
+        if not self._is_inherited():
+            self._content.discard()
+
+    def _is_inherited(self) -> bool:
+        return os.getpid() != self._process_id
+
+    def _check_open(self) -> None:
+        if self.closed:
+            raise ValueError("I/O operation on closed file.")
+
+    def _get_content_offset(self, position: int) -> int:
+        if position < self._content.start_offset:
+            raise io.UnsupportedOperation(
+                f"position {position} is below {self._content.start_offset}, the first one that "
+                f"mode {self.mode!r} can change"
+            )
+        return position - self._content.start_offset
+
+    @contextmanager
+    def _describe_errors(self) -> Iterator[None]:
+        """Explain the errors after the end of a lease, which discards uploads and temporary files."""
+        try:
+            yield
+        except (piecelog.UnavailableError, piecelog.NotFoundError) as error:
+            message = f"cannot write {self.path!r}: {error}"
+            temporary_file = self._content.temporary_file
+            if temporary_file and isinstance(error, piecelog.NotFoundError):
+                message += (
+                    f"; the cluster removes the temporary file {temporary_file.path!r} if the "
+                    "writer is paused or disconnected until its lease ends"
+                )
+            raise type(error)(message) from error
+
+    def __exit__(self, exception_type: type[BaseException] | None, *details: object) -> None:
+        if exception_type is not None:
+            self.discard()
+        self.close()
+
+    def __del__(self) -> None:
+        if not self.closed and not self._is_inherited():
+            self.close()
+
+    def __hash__(self) -> int:
+        return id(self)
+
+
+class EncodingWriter:
+    """A text or compressing `stream` that commits or discards its `writer` when it ends.
+
+    By itself, a text stream would commit after an exception, and a compressor would leave the
+    commit to the garbage collector, which hides its errors.
+    """
+
+    def __init__(self, stream: Any, writer: TransactionWriter) -> None:
+        self._stream = stream
+        self._writer = writer
+
+    def close(self) -> None:
+        with self._writer:
+            self._stream.close()
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._stream, name)
+
+    @property  # type: ignore[misc]
+    def __class__(self) -> type:
+        """Libraries such as pandas tell text from binary streams with `isinstance`."""
+        return type(self._stream)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, exception_type: type[BaseException] | None, *details: object) -> None:
+        if exception_type is None:
+            self.close()
+            return
+        self._writer.autocommit = False
+        with suppress(piecelog.Error):
+            self._stream.close()
+        self._writer.__exit__(exception_type)
