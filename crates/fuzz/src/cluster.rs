@@ -28,6 +28,8 @@ pub fn create_node_options() -> NodeOptions {
     options.raft.log_bytes = 2 * SEGMENT_BYTES;
     options.raft.snapshot_frame_bytes = 512;
     options.storage.store.segment_bytes = SEGMENT_BYTES;
+    options.storage.store.volume_bytes = 128 << 10;
+    options.storage.store.min_volume_piece_bytes = 2 << 10;
     options
 }
 

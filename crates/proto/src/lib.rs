@@ -9,6 +9,7 @@ pub mod cluster;
 pub mod codec;
 pub mod compaction;
 pub mod consensus;
+pub mod disks;
 mod error;
 pub mod gateway;
 mod id;

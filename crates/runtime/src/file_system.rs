@@ -4,6 +4,7 @@
 //! complete. So may a creation, rename or removal without [`FileSystem::sync_directory`].
 
 use std::io;
+use std::ops::Range;
 use std::os::fd::BorrowedFd;
 use std::path::Path;
 use std::sync::Arc;
@@ -21,6 +22,14 @@ pub enum OpenMode {
     Create,
 }
 
+/// How the disk receives the data of one fsync.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Writeback {
+    Concurrent,
+    /// One small request at a time. That takes longer, and lets the requests of other files pass.
+    Stepped,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct DiskSpace {
     pub total_bytes: u64,
@@ -30,13 +39,16 @@ pub struct DiskSpace {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct FileMetadata {
     pub length: u64,
+    /// The space that the file takes, which excludes its holes.
+    pub allocated_bytes: u64,
     /// The inode change time (ctime), which a copy of the file cannot preserve.
     pub change_time_ns: i64,
 }
 
 #[async_trait]
 pub trait FileSystem: Send + Sync {
-    /// Opens a file for reading and writing. A new file has mode 0600.
+    /// Opens a file for reading and writing. A new file has mode 0600. Like the other calls, it
+    /// fails with `ResourceBusy` if no file descriptor is left.
     async fn open_file(&self, path: &Path, mode: OpenMode) -> io::Result<Arc<dyn File>>;
     async fn rename_file(&self, source: &Path, target: &Path) -> io::Result<()>;
     async fn remove_file(&self, path: &Path) -> io::Result<()>;
@@ -61,6 +73,8 @@ pub trait File: Send + Sync {
     /// Makes the content and length durable (fdatasync).
     async fn sync(&self) -> io::Result<()>;
     async fn set_length(&self, length: u64) -> io::Result<()>;
+    /// Returns the blocks of `ranges` to the file system. They then read as zeros.
+    async fn deallocate_ranges(&self, ranges: Vec<Range<u64>>) -> io::Result<()>;
     async fn get_metadata(&self) -> io::Result<FileMetadata>;
     /// Takes an exclusive lock until the file is closed, or fails with `WouldBlock`.
     fn try_lock(&self) -> io::Result<()>;
@@ -70,13 +84,19 @@ pub trait File: Send + Sync {
         Ok(self.read_ranges(&[(offset, length)]).await?.remove(0))
     }
 
-    /// Waits until each `(offset, length)` is in the page cache, if there is one.
-    async fn load_ranges(&self, _ranges: &[(u64, usize)]) -> io::Result<()> {
-        Ok(())
+    /// Waits until each `(offset, length)` is in the page cache, if there is one. It fails if a
+    /// range extends beyond the end of the file.
+    async fn load_ranges(&self, ranges: &[(u64, usize)]) -> io::Result<()> {
+        let file_length = self.get_metadata().await?.length;
+        let is_within_file =
+            ranges.iter().all(|&(offset, length)| offset + length as u64 <= file_length);
+        if is_within_file { Ok(()) } else { Err(io::ErrorKind::UnexpectedEof.into()) }
     }
 
     /// Makes reads through this handle fetch only the requested ranges, within `limit`.
-    fn set_read_limit(&self, _limit: &DiskReadLimit) {}
+    fn set_read_limit(&self, _limit: &DiskReadLimit) -> io::Result<()> {
+        Ok(())
+    }
 
     /// Returns `None` unless this is a file of the operating system.
     fn get_descriptor(&self) -> Option<BorrowedFd<'_>> {
@@ -85,14 +105,19 @@ pub trait File: Send + Sync {
 
     /// Performs [`File::write_at`] and then [`File::sync`].
     async fn write_and_sync_at(&self, offset: u64, buffers: Vec<Bytes>) -> io::Result<()> {
-        self.write_at(offset, buffers).await?;
-        self.sync().await
+        self.write_ranges_and_sync(vec![(offset, buffers)], Writeback::Concurrent).await
     }
 
-    /// Like [`File::write_and_sync_at`], but the disk gets one small request at a time. That takes
-    /// longer, and lets the requests of other files pass.
-    async fn write_and_sync_in_steps(&self, offset: u64, buffers: Vec<Bytes>) -> io::Result<()> {
-        self.write_and_sync_at(offset, buffers).await
+    /// Performs [`File::write_at`] for each `(offset, buffers)`, and then one [`File::sync`].
+    async fn write_ranges_and_sync(
+        &self,
+        writes: Vec<(u64, Vec<Bytes>)>,
+        _writeback: Writeback,
+    ) -> io::Result<()> {
+        for (offset, buffers) in writes {
+            self.write_at(offset, buffers).await?;
+        }
+        self.sync().await
     }
 
     /// Like [`File::write_and_sync_at`], but a small write of whole 4 KiB blocks may bypass the page

@@ -15,7 +15,7 @@ pub mod watch;
 
 pub use environment::{Environment, Platform};
 pub use file_range::{DataSource, FileRange};
-pub use file_system::{DiskSpace, File, FileMetadata, FileSystem, OpenMode};
+pub use file_system::{DiskSpace, File, FileMetadata, FileSystem, OpenMode, Writeback};
 pub use network::{Listener, Network, Stream};
 pub use system::Executor;
 pub use system::file_read::DiskReadLimit;

@@ -6,6 +6,7 @@ mod executor;
 pub(crate) mod file_read;
 mod file_system;
 pub(crate) mod network;
+mod page_residency;
 mod run_queue;
 
 use std::sync::Arc;

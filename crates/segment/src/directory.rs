@@ -137,12 +137,22 @@ impl SegmentDirectory {
 
     /// Adds a file of `length` written zeros to the pool.
     pub async fn create_free_file(&self, length: u64) -> io::Result<()> {
+        self.create_free_file_in_steps(length, || std::future::ready(())).await
+    }
+
+    /// Like [`Self::create_free_file`], but holds the result of `begin_step` during each write.
+    pub async fn create_free_file_in_steps<F: Future>(
+        &self,
+        length: u64,
+        begin_step: impl Fn() -> F,
+    ) -> io::Result<()> {
         let file_system = self.environment.file_system();
         let number = self.allocate_number();
         let path = self.build_path(number, FREE_EXTENSION);
         let file = file_system.open_file(&path, OpenMode::Create).await?;
         let zeros = Bytes::from(vec![0; ZERO_FILL_BYTES.min(length as usize)]);
         for offset in (0..length).step_by(ZERO_FILL_BYTES) {
+            let _step = begin_step().await;
             let buffer = zeros.slice(..zeros.len().min((length - offset) as usize));
             if let Err(error) = file.write_direct_at(offset, vec![buffer]).await {
                 file_system.remove_file(&path).await?;
@@ -188,11 +198,16 @@ impl SegmentDirectory {
     }
 
     fn build_path(&self, number: u64, extension: &str) -> PathBuf {
-        self.path.join(format!("{number:016}.{extension}"))
+        build_numbered_path(&self.path, number, extension)
     }
 }
 
-fn parse_numbers(names: &[String], extension: &str) -> Vec<u64> {
+pub fn build_numbered_path(directory: &Path, number: u64, extension: &str) -> PathBuf {
+    directory.join(format!("{number:016}.{extension}"))
+}
+
+/// Returns the numbers of those `names` that [`build_numbered_path`] gives for `extension`.
+pub fn parse_numbers(names: &[String], extension: &str) -> Vec<u64> {
     let stems = names.iter().filter_map(|name| name.strip_suffix(extension)?.strip_suffix('.'));
     stems.filter_map(|stem| stem.parse().ok()).collect()
 }

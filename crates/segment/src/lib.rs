@@ -15,7 +15,8 @@ mod reader;
 mod salvage;
 mod writer;
 
-pub use directory::SegmentDirectory;
+pub use directory::{SegmentDirectory, build_numbered_path, parse_numbers};
 pub use format::{ALIGNMENT_BYTES, FIRST_BATCH_OFFSET, compute_batch_length};
 pub use reader::{Batch, SegmentReader, SegmentScan};
+pub use salvage::SalvagingFile;
 pub use writer::{Durability, SegmentWriter};

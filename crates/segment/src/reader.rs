@@ -50,10 +50,7 @@ impl SegmentReader {
         file.sync().await?;
         let (file_length, source) = (file.get_metadata().await?.length, SalvagingFile::new(file));
         let blocks = source.read_at(0, FIRST_BATCH_OFFSET as usize).await?;
-        if source.has_unreadable_blocks() {
-            // This fails on a failed device, whose segments must not all count as corrupt.
-            source.read_at(0, file_length as usize).await?;
-        }
+        source.check_device().await?;
         let copies = blocks.chunks(ALIGNMENT_BYTES as usize).map(SegmentHeader::decode);
         let header = (copies.collect::<io::Result<Vec<_>>>()?.into_iter().flatten())
             .filter(|header| header.sequence == sequence)

@@ -16,7 +16,7 @@ const RETRY_COUNT: u32 = 2;
 /// More unreadable blocks in one file indicate a failure of the device, whose data may be intact.
 const MAX_UNREADABLE_BLOCK_COUNT: u32 = 256;
 
-pub(crate) struct SalvagingFile {
+pub struct SalvagingFile {
     pub file: Arc<dyn File>,
     unreadable_block_count: AtomicU32,
 }
@@ -28,6 +28,14 @@ impl SalvagingFile {
 
     pub fn has_unreadable_blocks(&self) -> bool {
         self.unreadable_block_count.load(Relaxed) > 0
+    }
+
+    /// Fails on a failed device, whose files must not all count as corrupt.
+    pub async fn check_device(&self) -> io::Result<()> {
+        if self.has_unreadable_blocks() {
+            self.read_at(0, self.file.get_metadata().await?.length as usize).await?;
+        }
+        Ok(())
     }
 
     /// Like [`File::read_at`], but returns zeros for unreadable blocks. `offset` is aligned.
@@ -60,7 +68,7 @@ impl SalvagingFile {
             return Ok(());
         }
         Err(io::Error::other(format!(
-            "more than {MAX_UNREADABLE_BLOCK_COUNT} blocks of a segment are unreadable: {cause}"
+            "more than {MAX_UNREADABLE_BLOCK_COUNT} blocks of a file are unreadable: {cause}"
         )))
     }
 }

@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use piecelog_runtime::File;
+use piecelog_runtime::{File, Writeback};
 
 use crate::format::{
     ALIGNMENT_BYTES, BatchHeader, FIRST_BATCH_OFFSET, SegmentHeader, compute_body_checksum,
@@ -92,7 +92,9 @@ impl SegmentWriter {
         match durability {
             Durability::Buffered => self.file.write_at(header.offset, buffers).await?,
             Durability::Stepped => {
-                self.file.write_and_sync_in_steps(header.offset, buffers).await?
+                self.file
+                    .write_ranges_and_sync(vec![(header.offset, buffers)], Writeback::Stepped)
+                    .await?
             }
             // A direct write makes only its own range durable.
             Durability::Direct if self.synced_offset == header.offset => {

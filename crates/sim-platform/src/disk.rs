@@ -99,7 +99,7 @@ impl State {
     }
 
     fn count_used_bytes(&self) -> u64 {
-        self.files.values().map(|inode| inode.lock().content().len() as u64).sum()
+        self.files.values().map(|inode| inode.lock().count_allocated_bytes()).sum()
     }
 }
 

@@ -68,6 +68,9 @@ pub(crate) fn generate_node_options(random: &Random) -> NodeOptions {
     storage.recent_piece_retention = choose_seconds(random, &[3, 15]);
     storage.scrub_interval = SCRUB_INTERVAL;
     storage.store.segment_bytes = random.choose_value(&[64 << 10, 256 << 10]);
+    storage.store.volume_bytes = random.choose_value(&[128 << 10, 512 << 10]);
+    storage.store.min_volume_piece_bytes = random.choose_value(&[500, 8 << 10]);
+    storage.store.min_extent_bytes = random.choose_value(&[4 << 10, 16 << 10]);
     storage.store.large_piece_bytes = random.choose_value(&[2 << 10, 256 << 10]);
     storage.store.max_open_file_count = random.choose_value(&[2, 2048]);
     options

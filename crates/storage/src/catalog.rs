@@ -1,27 +1,35 @@
-//! The in-memory state of all disks: the index, and how much of each segment is live.
+//! The in-memory state of all disks: the index, and how much of each container is live.
 //!
-//! Invariant: the `live_bytes` of a segment are the stored bytes of the indexed pieces in it.
+//! Invariant: the `live_bytes` of a container are the stored bytes of the indexed pieces in it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
 use piecelog_proto::PieceId;
+use piecelog_proto::checksum::CHUNK_BYTES;
+use piecelog_proto::shard::ChunkRanges;
+use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
-use crate::disk::Disk;
-use crate::index::{PieceIndex, SegmentId, StoredPiece};
+use crate::disk::{ContainerKind, ContainerName, Disk};
+use crate::index::{ContainerId, PieceIndex, StoredPiece};
 use crate::piece::PieceInfo;
-use crate::record::compute_stored_bytes;
+use crate::segment::record::compute_stored_bytes;
+use crate::volume::layout::Layout;
 
+/// The time for which background work skips a container after it has failed on it.
+const RETRY_DELAY: Duration = Duration::from_secs(5);
 /// A bulk operation releases the lock after this many items, so that it does not delay puts.
 pub(crate) const ITEMS_PER_LOCK: usize = 256;
 
 pub(crate) type SharedCatalog = Arc<Mutex<Catalog>>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum SegmentState {
-    /// A writer may still append to it.
+pub(crate) enum ContainerState {
+    /// A task owns it, and may still write to it.
     Open,
     Closed,
     /// Recovery could not identify all of its pieces. It is kept as durable evidence of that.
@@ -31,51 +39,83 @@ pub(crate) enum SegmentState {
 }
 
 #[derive(Clone)]
-pub(crate) struct Segment {
+pub(crate) struct Container {
     pub disk: Arc<Disk>,
-    pub sequence: u64,
-    pub state: SegmentState,
-    pub file_length: u64,
-    /// The total length of its batches.
+    pub name: ContainerName,
+    pub state: ContainerState,
+    /// The space that its file takes.
+    pub allocated_bytes: u64,
+    /// Whether a volume has been written since `allocated_bytes` was measured.
+    pub is_allocation_stale: bool,
+    /// The part of `allocated_bytes` that the metadata of a sealed volume takes.
+    pub overhead_bytes: u64,
+    /// The total length of a segment's batches. For a volume, the space that pieces held or could
+    /// have taken when it was last open.
     pub written_bytes: u64,
+    /// It is 0 only without pieces.
     pub live_bytes: u64,
     pub creation_time: Instant,
-    /// The cleaner skips the segment until this time, after it has failed to clean it.
+    /// Background work skips the container until this time.
     pub retry_time: Instant,
+}
+
+impl Container {
+    pub fn is_volume(&self) -> bool {
+        self.name.kind == ContainerKind::Volume
+    }
+
+    /// Returns the space that cleaning a segment, or reopening a volume, would gain for puts.
+    pub fn count_garbage_bytes(&self) -> u64 {
+        self.written_bytes.saturating_sub(self.live_bytes)
+    }
+
+    /// Returns the space that trimming would return to the file system, which is 0 for a segment.
+    pub fn count_slack_bytes(&self) -> u64 {
+        let needed_bytes = self.live_bytes + self.overhead_bytes;
+        if self.is_volume() { self.allocated_bytes.saturating_sub(needed_bytes) } else { 0 }
+    }
+
+    pub fn postpone_maintenance(&mut self) {
+        self.retry_time = Instant::now() + RETRY_DELAY;
+    }
 }
 
 #[derive(Default)]
 pub(crate) struct Catalog {
     index: PieceIndex,
-    pub segments: BTreeMap<SegmentId, Segment>,
-    last_segment: SegmentId,
+    pub containers: BTreeMap<ContainerId, Container>,
+    /// The layout of each volume.
+    layouts: FxHashMap<ContainerId, Layout>,
+    last_container: ContainerId,
     corrupt_pieces: BTreeSet<PieceId>,
     pub piece_count: u64,
+    /// The total length of the pieces, without released chunks.
     pub piece_bytes: u64,
 }
 
-/// Returns a copy of the segments of `disk`. A large disk has over 100,000, so it takes the lock
+/// Returns a copy of the containers of `disk`. A large disk has over 100,000, so it takes the lock
 /// once per page.
-pub(crate) fn list_segments(
+pub(crate) fn list_containers(
     catalog: &SharedCatalog,
     disk: &Arc<Disk>,
-) -> Vec<(SegmentId, Segment)> {
-    let (mut segments, mut next_id) = (Vec::new(), Some(SegmentId(0)));
+) -> Vec<(ContainerId, Container)> {
+    let (mut containers, mut next_id) = (Vec::new(), Some(ContainerId(0)));
     while let Some(first_id) = next_id {
         let catalog = catalog.lock();
-        let mut entries = catalog.segments.range(first_id..);
+        let mut entries = catalog.containers.range(first_id..);
         let page = entries.by_ref().take(ITEMS_PER_LOCK);
-        let page = page.filter(|(_, segment)| Arc::ptr_eq(&segment.disk, disk));
-        segments.extend(page.map(|(&id, segment)| (id, segment.clone())));
+        let page = page.filter(|(_, container)| Arc::ptr_eq(&container.disk, disk));
+        containers.extend(page.map(|(&id, container)| (id, container.clone())));
         next_id = entries.next().map(|(&id, _)| id);
         MutexGuard::unlock_fair(catalog);
     }
-    segments
+    containers
 }
 
-/// Returns the total length of the segment files and free files of `disk`.
+/// Returns the space of the containers and free files of `disk`.
 pub(crate) fn count_used_bytes(catalog: &SharedCatalog, disk: &Arc<Disk>) -> u64 {
-    let lengths = list_segments(catalog, disk).into_iter().map(|(_, segment)| segment.file_length);
+    let lengths =
+        list_containers(catalog, disk).into_iter().map(|(_, container)| container.allocated_bytes);
     lengths.sum::<u64>() + disk.directory.count_free_bytes()
 }
 
@@ -84,26 +124,72 @@ impl Catalog {
         &self.index
     }
 
-    /// Registers an open segment without pieces.
-    pub fn add_segment(&mut self, disk: Arc<Disk>, sequence: u64, file_length: u64) -> SegmentId {
+    /// Registers an open container without pieces. Only a volume has a `layout`.
+    pub fn add_container(
+        &mut self,
+        disk: Arc<Disk>,
+        sequence: u64,
+        layout: Option<Layout>,
+    ) -> ContainerId {
         let now = Instant::now();
-        let segment = Segment {
+        let kind = if layout.is_some() { ContainerKind::Volume } else { ContainerKind::Segment };
+        let container = Container {
             disk,
-            sequence,
-            state: SegmentState::Open,
-            file_length,
+            name: ContainerName { kind, sequence },
+            state: ContainerState::Open,
+            allocated_bytes: 0,
+            is_allocation_stale: false,
+            overhead_bytes: 0,
             written_bytes: 0,
             live_bytes: 0,
             creation_time: now,
             retry_time: now,
         };
-        self.last_segment.0 += 1;
-        self.segments.insert(self.last_segment, segment);
-        self.last_segment
+        self.last_container.0 += 1;
+        let id = self.last_container;
+        self.containers.insert(id, container);
+        self.layouts.extend(layout.map(|layout| (id, layout)));
+        id
     }
 
-    pub fn get_segment_mut(&mut self, id: SegmentId) -> &mut Segment {
-        self.segments.get_mut(&id).expect("a segment stays registered while it is in use")
+    /// Makes a closed container open, so that only the caller writes to it.
+    pub fn acquire_container(&mut self, id: ContainerId) -> Option<Container> {
+        let container = self
+            .containers
+            .get_mut(&id)
+            .filter(|container| container.state == ContainerState::Closed)?;
+        container.state = ContainerState::Open;
+        Some(container.clone())
+    }
+
+    pub fn remove_container(&mut self, id: ContainerId) -> Container {
+        let container = self.containers.remove(&id).expect("the container is registered");
+        assert_eq!(container.live_bytes, 0, "{:?} holds live pieces", container.name);
+        self.layouts.remove(&id);
+        container
+    }
+
+    pub fn get_container_mut(&mut self, id: ContainerId) -> &mut Container {
+        self.containers.get_mut(&id).expect("a container stays registered while it is in use")
+    }
+
+    pub fn get_layout(&self, id: ContainerId) -> Option<&Layout> {
+        self.layouts.get(&id)
+    }
+
+    pub fn get_layout_mut(&mut self, id: ContainerId) -> &mut Layout {
+        self.layouts.get_mut(&id).expect("a volume stays registered while it is in use")
+    }
+
+    /// Returns the disk of a piece that is in the index.
+    pub fn get_disk(&self, piece: &StoredPiece) -> &Arc<Disk> {
+        &self.containers[&piece.location.container].disk
+    }
+
+    /// Returns those of `chunks` that are released.
+    pub fn list_released(&self, piece: &StoredPiece, chunks: Range<u32>) -> ChunkRanges {
+        let layout = self.get_layout(piece.location.container);
+        layout.map(|layout| layout.list_released(piece, chunks)).unwrap_or_default()
     }
 
     /// Returns whether the index still refers to this copy of the piece.
@@ -119,38 +205,87 @@ impl Catalog {
 
     pub fn insert_absent_piece(&mut self, piece: StoredPiece) {
         self.index.insert(piece);
-        let length = piece.info.length;
-        self.get_segment_mut(piece.location.segment).live_bytes += compute_stored_bytes(length);
-        self.piece_count += 1;
-        self.piece_bytes += u64::from(length);
+        self.account_piece(&piece, 1);
     }
 
     pub fn remove_piece(&mut self, id: PieceId) {
         let Some(piece) = self.index.remove(id) else { return };
         self.corrupt_pieces.remove(&id);
-        let length = piece.info.length;
-        self.get_segment_mut(piece.location.segment).live_bytes -= compute_stored_bytes(length);
-        self.piece_count -= 1;
-        self.piece_bytes -= u64::from(length);
+        self.account_piece(&piece, -1);
+    }
+
+    pub fn release_chunks(&mut self, id: PieceId, chunks: &ChunkRanges) {
+        if let Some(piece) = self.index.get(id)
+            && self.layouts.contains_key(&piece.location.container)
+        {
+            self.account_piece(&piece, -1);
+            self.mark_released(&piece, chunks);
+            self.account_piece(&piece, 1);
+        }
+    }
+
+    /// Points each original that is still current to its rows in a new table.
+    pub fn move_rows(&mut self, moves: &[(StoredPiece, StoredPiece)]) {
+        for (original, moved) in moves {
+            if self.is_current(original) {
+                self.account_piece(original, -1);
+                self.index.update(*moved);
+                self.mark_released(
+                    moved,
+                    &self.list_released(original, 0..original.info.count_chunks()),
+                );
+                self.account_piece(moved, 1);
+            }
+        }
+    }
+
+    fn mark_released(&mut self, piece: &StoredPiece, chunks: &ChunkRanges) {
+        let layout = self.get_layout_mut(piece.location.container);
+        chunks.iter().for_each(|range| layout.mark_released(piece, range));
+    }
+
+    /// Adds `piece` to the totals if `sign` is 1, and subtracts it if `sign` is -1.
+    fn account_piece(&mut self, piece: &StoredPiece, sign: i64) {
+        let (length, stored_bytes) = match self.get_layout(piece.location.container) {
+            Some(layout) => {
+                let length = layout.count_retained_bytes(piece);
+                (length, u64::from(length).next_multiple_of(CHUNK_BYTES as u64).max(1))
+            }
+            None => (piece.info.length, compute_stored_bytes(piece.info.length)),
+        };
+        let live_bytes = &mut self.get_container_mut(piece.location.container).live_bytes;
+        *live_bytes = live_bytes.strict_add_signed(sign * stored_bytes as i64);
+        self.piece_count = self.piece_count.strict_add_signed(sign);
+        self.piece_bytes = self.piece_bytes.strict_add_signed(sign * i64::from(length));
     }
 
     /// Does nothing if the piece has been moved, replaced or deleted since it was read.
     pub fn mark_corrupt(&mut self, piece: &StoredPiece) {
         if self.is_current(piece) && self.corrupt_pieces.insert(piece.info.id) {
-            let Segment { disk, sequence, .. } = &self.segments[&piece.location.segment];
-            tracing::error!(piece = %piece.info.id, %disk, sequence, "found a corrupt piece");
+            let Container { disk, name, .. } = &self.containers[&piece.location.container];
+            if !disk.health.has_failed() {
+                tracing::error!(piece = %piece.info.id, %disk, ?name, "found a corrupt piece");
+                disk.health.request_probe();
+            }
         }
     }
 
     /// Records a successful read of the whole piece, which shows that an error was transient.
     pub fn mark_intact(&mut self, piece: &StoredPiece) {
-        if self.is_corrupt(piece.info.id) && self.is_current(piece) {
+        if self.is_corrupt(piece.info.id)
+            && self.is_current(piece)
+            && !self.get_disk(piece).health.has_failed()
+        {
             self.corrupt_pieces.remove(&piece.info.id);
         }
     }
 
     pub fn is_corrupt(&self, id: PieceId) -> bool {
         self.corrupt_pieces.contains(&id)
+    }
+
+    pub fn count_corrupt_pieces(&self) -> usize {
+        self.corrupt_pieces.len()
     }
 
     pub fn list_corrupt_pieces(&self) -> Vec<PieceInfo> {

@@ -1,119 +1,127 @@
-//! Decides whether a disk needs cleaning, which segment to clean, and how fast.
+//! Decides which volume to reuse, which to trim, and which segments to clean.
 //!
-//! Most segments empty on their own as their pieces are overwritten, and a copy of a piece that
-//! dies soon afterwards is wasted. A busy disk therefore tolerates garbage up to a limit.
+//! Dead space costs nothing until it is needed, and a copy of a piece that dies soon afterwards is
+//! wasted. Every rule therefore tolerates dead space, and less of it as the disk fills.
 
 use std::cmp::Reverse;
 
 use piecelog_segment::ALIGNMENT_BYTES;
 use tokio::time::Instant;
 
-use crate::catalog::{Segment, SegmentState};
-use crate::index::SegmentId;
+use crate::StoreOptions;
+use crate::catalog::{Container, ContainerState};
+use crate::index::ContainerId;
 
 /// Moving pieces adds padding, so less garbage than this cannot be reclaimed.
 const MIN_GARBAGE_BYTES: u64 = 2 * ALIGNMENT_BYTES;
-/// Segments are rated again after this many have been cleaned.
+/// Containers are rated again after this many have been cleaned or trimmed.
 const MAX_VICTIM_COUNT: usize = 16;
-const MIN_STEP_BYTES: f64 = (256 << 10) as f64;
-/// The longest pause after a step, relative to the duration of the step.
-const MAX_PAUSE_RATIO: f64 = 7.0;
 
-/// The speed of cleaning. It rises with the garbage, so that the cleaner settles at the rate that
-/// the load requires. Cleaning at full speed and then waiting would delay puts in bursts.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub(crate) struct Pace {
-    /// The bytes that one fsync covers.
-    pub step_bytes: u64,
-    /// The pause after a step, relative to the duration of the step.
-    pub pause_ratio: f64,
-}
+type Containers = [(ContainerId, Container)];
 
-impl Pace {
-    pub const CONTINUOUS: Self = Self { step_bytes: 1 << 20, pause_ratio: 0.0 };
-
-    /// Cleaning is continuous at 1.125 times `max_garbage_ratio`. Up to 1.25 times, its steps grow
-    /// further, so that it keeps up with the large batches of a saturated disk.
-    pub fn from_garbage(segments: &[(SegmentId, Segment)], max_garbage_ratio: f64) -> Self {
-        let (mut garbage_bytes, mut live_bytes) = (0, 0);
-        for (_, segment) in segments.iter().filter(|(_, segment)| segment.live_bytes > 0) {
-            garbage_bytes += count_garbage_bytes(segment);
-            live_bytes += segment.live_bytes;
-        }
-        Self::from_limit_share(garbage_bytes as f64 / (live_bytes as f64 * max_garbage_ratio + 1.0))
-    }
-
-    fn from_limit_share(limit_share: f64) -> Self {
-        let urgency = (8.0 * (limit_share - 1.0)).clamp(0.0, 2.0);
-        Self {
-            step_bytes: (MIN_STEP_BYTES * 4.0_f64.powf(urgency)) as u64,
-            pause_ratio: MAX_PAUSE_RATIO * (1.0 - urgency).max(0.0),
-        }
-    }
-}
-
-/// Returns the segments that can be discarded without copying anything.
-pub(crate) fn select_empty_segments(segments: &[(SegmentId, Segment)]) -> Vec<SegmentId> {
+fn iterate_sealed_volumes(
+    containers: &Containers,
+) -> impl Iterator<Item = &(ContainerId, Container)> {
     let now = Instant::now();
-    let is_empty = |segment: &Segment| segment.live_bytes == 0 && is_cleanable(segment, now);
-    segments.iter().filter(|(_, segment)| is_empty(segment)).map(|&(id, _)| id).collect()
+    containers.iter().filter(move |(_, container)| {
+        container.is_volume()
+            && container.state == ContainerState::Closed
+            && container.retry_time <= now
+    })
 }
 
-/// Returns the failed segments, followed by the most rewarding ones until the remaining garbage
-/// per live byte is at most `max_garbage_ratio`.
-pub(crate) fn select_victims(
-    mut segments: Vec<(SegmentId, Segment)>,
-    max_garbage_ratio: f64,
-) -> Vec<(SegmentId, Segment)> {
-    let now = Instant::now();
-    let is_failed = |segment: &Segment| segment.state == SegmentState::Failed;
-    let count_excess_bytes = |segment: &Segment| {
-        count_garbage_bytes(segment) as f64 - segment.live_bytes as f64 * max_garbage_ratio
+/// Prefers dead space that is still allocated, because an fsync that allocates blocks is slower.
+pub(crate) fn select_reusable_volume(
+    containers: &Containers,
+    options: &StoreOptions,
+) -> Option<ContainerId> {
+    let min_bytes = (options.volume_bytes as f64 * options.min_reusable_share) as u64;
+    let candidates = iterate_sealed_volumes(containers)
+        .filter(|(_, volume)| volume.count_garbage_bytes() >= min_bytes);
+    let rate_volume = |volume: &Container| {
+        (volume.count_slack_bytes() >= min_bytes, volume.count_garbage_bytes())
     };
-    segments.retain(|(_, segment)| segment.live_bytes > 0 && is_cleanable(segment, now));
-    let mut excess_bytes: f64 =
-        segments.iter().map(|(_, segment)| count_excess_bytes(segment)).sum();
-    segments.retain(|(_, segment)| {
-        let is_sparse =
-            count_excess_bytes(segment) > 0.0 && count_garbage_bytes(segment) > MIN_GARBAGE_BYTES;
-        is_failed(segment) || (is_sparse && excess_bytes > 0.0)
-    });
-    segments.sort_by_cached_key(|(_, segment)| {
-        Reverse((is_failed(segment), compute_score(segment, now)))
-    });
-    segments.truncate(MAX_VICTIM_COUNT);
-    segments.retain(|(_, segment)| {
-        let is_needed = is_failed(segment) || excess_bytes > 0.0;
-        excess_bytes -= count_garbage_bytes(segment) as f64;
+    candidates.max_by_key(|(_, volume)| rate_volume(volume)).map(|&(id, _)| id)
+}
+
+/// Returns the volumes whose dead space should return to the file system, emptiest first.
+///
+/// The volumes keep the dead space that puts will reuse. Its share of the live bytes rises to
+/// `max_garbage_ratio` as `recent_put_bytes` approaches one volume, and it stays below `free_bytes`.
+pub(crate) fn select_volumes_to_trim(
+    containers: &Containers,
+    options: &StoreOptions,
+    recent_put_bytes: u64,
+    free_bytes: u64,
+) -> Vec<ContainerId> {
+    let mut volumes = Vec::from_iter(iterate_sealed_volumes(containers));
+    let live_bytes = volumes.iter().map(|(_, volume)| volume.live_bytes).sum::<u64>() as f64;
+    let activity = (recent_put_bytes as f64 / options.volume_bytes as f64).min(1.0);
+    let ratio = (activity * options.max_garbage_ratio).max(options.min_garbage_ratio);
+    let max_slack_bytes = ((live_bytes * ratio) as u64 + recent_put_bytes / 4).min(free_bytes);
+    let mut slack_bytes: u64 = volumes.iter().map(|(_, volume)| volume.count_slack_bytes()).sum();
+    // Trimming writes two directories, so it must free clearly more than that.
+    volumes.retain(|(_, volume)| volume.count_slack_bytes() > options.volume_bytes / 64);
+    volumes.sort_by_key(|(_, volume)| (volume.live_bytes > 0, Reverse(volume.count_slack_bytes())));
+    let victims = volumes.into_iter().take(MAX_VICTIM_COUNT).take_while(|(_, volume)| {
+        let is_needed = slack_bytes > max_slack_bytes;
+        slack_bytes -= volume.count_slack_bytes();
         is_needed
     });
-    segments
+    victims.map(|&(id, _)| id).collect()
 }
 
-fn count_garbage_bytes(segment: &Segment) -> u64 {
-    segment.written_bytes.saturating_sub(segment.live_bytes)
+/// Returns the segments and failed volumes that can be discarded without copying anything.
+pub(crate) fn select_empty_containers(containers: &Containers) -> Vec<ContainerId> {
+    let now = Instant::now();
+    let is_empty =
+        |container: &Container| container.live_bytes == 0 && is_cleanable(container, now);
+    containers.iter().filter(|(_, container)| is_empty(container)).map(|&(id, _)| id).collect()
+}
+
+/// Returns the failed containers, followed by the most rewarding segments until the remaining
+/// garbage is at most `free_bytes`, within the limits that `options` sets per live byte.
+pub(crate) fn select_victims(
+    mut containers: Vec<(ContainerId, Container)>,
+    options: &StoreOptions,
+    free_bytes: u64,
+) -> Vec<(ContainerId, Container)> {
+    let now = Instant::now();
+    let is_failed = |container: &Container| container.state == ContainerState::Failed;
+    containers.retain(|(_, container)| container.live_bytes > 0 && is_cleanable(container, now));
+    let live_bytes: u64 = containers.iter().map(|(_, container)| container.live_bytes).sum();
+    let max_ratio = (free_bytes as f64 / (live_bytes + 1) as f64)
+        .max(options.min_garbage_ratio)
+        .min(options.max_garbage_ratio);
+    let count_excess_bytes = |container: &Container| {
+        container.count_garbage_bytes() as f64 - container.live_bytes as f64 * max_ratio
+    };
+    let mut excess_bytes: f64 =
+        containers.iter().map(|(_, container)| count_excess_bytes(container)).sum();
+    containers.retain(|(_, container)| {
+        let is_sparse = count_excess_bytes(container) > 0.0
+            && container.count_garbage_bytes() > MIN_GARBAGE_BYTES;
+        is_failed(container) || (is_sparse && excess_bytes > 0.0)
+    });
+    containers.sort_by_cached_key(|(_, container)| {
+        Reverse((is_failed(container), compute_score(container, now)))
+    });
+    containers.truncate(MAX_VICTIM_COUNT);
+    containers.retain(|(_, container)| {
+        let is_needed = is_failed(container) || excess_bytes > 0.0;
+        excess_bytes -= container.count_garbage_bytes() as f64;
+        is_needed
+    });
+    containers
 }
 
 /// The survivors of an old segment are likely to stay, so moving them frees space for long.
-fn compute_score(segment: &Segment, now: Instant) -> u128 {
-    let age_ms = (now - segment.creation_time).as_millis() + 1000;
-    age_ms * u128::from(count_garbage_bytes(segment)) / u128::from(segment.live_bytes)
+fn compute_score(container: &Container, now: Instant) -> u128 {
+    let age_ms = (now - container.creation_time).as_millis() + 1000;
+    age_ms * u128::from(container.count_garbage_bytes()) / u128::from(container.live_bytes)
 }
 
-fn is_cleanable(segment: &Segment, now: Instant) -> bool {
-    matches!(segment.state, SegmentState::Closed | SegmentState::Failed)
-        && segment.retry_time <= now
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn the_pace_rises_with_the_garbage_and_is_bounded() {
-        let slowest = Pace { step_bytes: 256 << 10, pause_ratio: MAX_PAUSE_RATIO };
-        let fastest = Pace { step_bytes: 4 << 20, pause_ratio: 0.0 };
-        let paces = [0.0, 1.0, 1.125, 1.25, 1e9].map(Pace::from_limit_share);
-        assert_eq!(paces, [slowest, slowest, Pace::CONTINUOUS, fastest, fastest]);
-    }
+fn is_cleanable(container: &Container, now: Instant) -> bool {
+    let is_closed_segment = container.state == ContainerState::Closed && !container.is_volume();
+    (is_closed_segment || container.state == ContainerState::Failed) && container.retry_time <= now
 }

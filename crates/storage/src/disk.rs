@@ -1,86 +1,163 @@
-//! One disk: its segment directory, its open files and its free space.
+//! One disk: its files, its free space and its counters.
 
 use std::collections::VecDeque;
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicI64, AtomicU64};
 use std::{fmt, io};
 
 use parking_lot::Mutex;
-use piecelog_runtime::{DiskReadLimit, DiskSpace, Environment, File};
+use piecelog_proto::disks::{DiskStatus, WriteCause};
+use piecelog_runtime::{DiskReadLimit, DiskSpace, Environment, File, OpenMode};
 use piecelog_segment::SegmentDirectory;
 use rustc_hash::FxHashMap;
-use tokio::time::Instant;
 
-use crate::StoreOptions;
-use crate::readahead::Readahead;
+use crate::health::DiskHealth;
+use crate::scheduler::DiskScheduler;
+use crate::segment::readahead::Readahead;
+use crate::volume::files::VolumeFiles;
+use crate::{PutCause, StoreOptions};
 
 /// Only the cleaner may take the last free files, so it works even on a completely full disk.
 pub(crate) const RESERVED_FILE_COUNT: usize = 2;
-const MIN_SEGMENTS_PER_DISK: u64 = 32;
+const MIN_CONTAINERS_PER_DISK: u64 = 32;
+/// A new file is preallocated only while the disk has space for this many, twice the open ones.
+const MIN_FREE_FILE_COUNT: u64 = 12;
 
-/// Cumulative byte counts since the store was opened.
-#[derive(Default)]
-pub(crate) struct DiskCounters {
-    pub put_bytes: AtomicU64,
-    pub moved_bytes: AtomicU64,
-    pub written_bytes: AtomicU64,
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) enum ContainerKind {
+    Segment,
+    Volume,
 }
 
-/// Open segment files by sequence number, evicted first in, first out.
+/// Identifies a file of one disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct ContainerName {
+    pub kind: ContainerKind,
+    pub sequence: u64,
+}
+
+/// Files that are open for reading, evicted first in, first out.
 #[derive(Default)]
 struct FileCache {
-    files: FxHashMap<u64, Arc<dyn File>>,
-    insertion_order: VecDeque<u64>,
+    files: FxHashMap<ContainerName, Arc<dyn File>>,
+    insertion_order: VecDeque<ContainerName>,
 }
 
 pub(crate) struct Disk {
     pub environment: Environment,
     pub options: StoreOptions,
     pub directory: SegmentDirectory,
-    pub counters: DiskCounters,
+    pub volume_files: VolumeFiles,
     pub readahead: Readahead,
-    /// When the last batch of puts without a large piece started.
-    pub last_small_put_time: Mutex<Option<Instant>>,
+    pub scheduler: DiskScheduler,
+    pub health: DiskHealth,
+    /// The bytes written since the store was opened, indexed by their cause.
+    written_bytes: [AtomicU64; WriteCause::ALL.len()],
+    /// The highest put number on all disks of the store.
+    last_put_number: Arc<AtomicU64>,
     /// The space left for puts: the last measurement minus the puts admitted since.
     free_bytes: AtomicI64,
     file_cache: Mutex<FileCache>,
     read_limit: DiskReadLimit,
 }
 
+pub(crate) fn is_out_of_space(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+}
+
+/// Returns whether the process lacks file descriptors or memory, which says nothing about the disk.
+pub(crate) fn is_out_of_resources(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::ResourceBusy | io::ErrorKind::OutOfMemory)
+}
+
 impl Disk {
-    pub async fn new(
+    /// Opens or creates the directory `path`, and lists its containers.
+    pub async fn open(
         environment: &Environment,
-        directory: SegmentDirectory,
+        path: &Path,
         mut options: StoreOptions,
-    ) -> io::Result<Self> {
-        let space = environment.file_system().get_disk_space(directory.path()).await?;
-        let capacity_bytes = compute_capacity(space, &options);
-        options.segment_bytes = options.segment_bytes.min(capacity_bytes / MIN_SEGMENTS_PER_DISK);
-        Ok(Self {
+        last_put_number: Arc<AtomicU64>,
+    ) -> io::Result<(Arc<Self>, Vec<ContainerName>)> {
+        let (directory, segments) = SegmentDirectory::open(environment, path).await?;
+        let (volume_files, volumes) = VolumeFiles::open(environment.file_system(), path).await?;
+        let space = environment.file_system().get_disk_space(path).await?;
+        let max_container_bytes = compute_capacity(space, &options) / MIN_CONTAINERS_PER_DISK;
+        options.segment_bytes = options.segment_bytes.min(max_container_bytes);
+        options.volume_bytes = options.volume_bytes.min(max_container_bytes);
+        let disk = Self {
             environment: environment.clone(),
             read_limit: DiskReadLimit::new(options.max_disk_read_bytes),
             options,
             directory,
-            counters: DiskCounters::default(),
+            volume_files,
             readahead: Readahead::default(),
-            last_small_put_time: Mutex::default(),
+            scheduler: DiskScheduler::new(),
+            health: DiskHealth::default(),
+            written_bytes: Default::default(),
+            last_put_number,
             free_bytes: AtomicI64::new(0),
             file_cache: Mutex::default(),
-        })
+        };
+        let mut names = Vec::new();
+        for (kind, sequences) in
+            [(ContainerKind::Segment, segments), (ContainerKind::Volume, volumes)]
+        {
+            names.extend(sequences.into_iter().map(|sequence| ContainerName { kind, sequence }));
+        }
+        Ok((Arc::new(disk), names))
     }
 
+    pub fn allocate_put_number(&self) -> u64 {
+        self.last_put_number.fetch_add(1, Relaxed).wrapping_add(1)
+    }
+
+    pub fn record_put_number(&self, put_number: u64) {
+        self.last_put_number.fetch_max(put_number, Relaxed);
+    }
+
+    pub fn count_write(&self, cause: WriteCause, byte_count: u64) {
+        self.written_bytes[cause as usize].fetch_add(byte_count, Relaxed);
+    }
+
+    pub fn get_written_bytes(&self, cause: WriteCause) -> u64 {
+        self.written_bytes[cause as usize].load(Relaxed)
+    }
+
+    pub fn count_put_bytes(&self) -> u64 {
+        let causes = [WriteCause::Upload, WriteCause::Image, WriteCause::Repair];
+        causes.into_iter().map(|cause| self.get_written_bytes(cause)).sum()
+    }
+
+    pub fn get_status(&self) -> DiskStatus {
+        let written_bytes =
+            WriteCause::ALL.map(|cause| (cause, self.get_written_bytes(cause))).into();
+        DiskStatus {
+            directory: self.to_string(),
+            failure: self.health.get_failure(),
+            written_bytes,
+        }
+    }
+
+    /// Returns the space that the file system or the capacity leaves for puts. The dead space of
+    /// volumes is not included, and is trimmed as this falls.
     pub fn get_free_bytes(&self) -> u64 {
         self.free_bytes.load(Relaxed).max(0) as u64
+    }
+
+    /// Images may take one volume more than other puts, so that compaction can free a full disk.
+    pub fn has_space(&self, byte_count: u64, cause: PutCause) -> bool {
+        let reserve_bytes = if cause == PutCause::Image { self.options.volume_bytes } else { 0 };
+        self.free_bytes.load(Relaxed) + reserve_bytes as i64 >= byte_count as i64
     }
 
     pub fn consume_free_bytes(&self, byte_count: u64) {
         self.free_bytes.fetch_sub(byte_count as i64, Relaxed);
     }
 
-    /// Updates the free space, given the total length of the files. Returns whether the file
-    /// system has less space available than is reserved.
-    pub async fn measure_free_space(&self, used_bytes: u64) -> io::Result<bool> {
+    /// Updates the free space, given the space of the files.
+    pub async fn measure_free_space(&self, used_bytes: u64) -> io::Result<()> {
         let space = self.environment.file_system().get_disk_space(self.directory.path()).await?;
         let capacity_bytes = compute_capacity(space, &self.options);
         let reserved_bytes = self.options.reserved_bytes.min(space.total_bytes / 10);
@@ -89,7 +166,7 @@ impl Disk {
         let reusable_bytes = self.directory.count_free_bytes() as i64
             - RESERVED_FILE_COUNT as i64 * self.options.segment_bytes as i64;
         self.free_bytes.store(growth_bytes + reusable_bytes, Relaxed);
-        Ok(unreserved_bytes < 0)
+        Ok(())
     }
 
     /// Returns whether a file can hold a segment without growing.
@@ -97,17 +174,48 @@ impl Disk {
         file_length >= self.options.segment_bytes / 4 * 3
     }
 
-    pub async fn open_file(&self, sequence: u64) -> io::Result<Arc<dyn File>> {
-        if let Some(file) = self.file_cache.lock().files.get(&sequence) {
+    /// Files that grow at the same time get interleaved extents, and each fdatasync must then also
+    /// write a block of the extent tree. A nearly empty or nearly full store does not spend the space.
+    pub async fn preallocate_file(&self, file: &dyn File, length: u64) {
+        if self.count_put_bytes() > length / 2
+            && self.get_free_bytes() > MIN_FREE_FILE_COUNT * length
+        {
+            // After a failure, the file grows with its batches.
+            file.allocate_blocks(length).await.ok();
+        }
+    }
+
+    async fn open_uncached_file(&self, name: ContainerName) -> io::Result<Arc<dyn File>> {
+        match name.kind {
+            ContainerKind::Segment => self.directory.open_segment_file(name.sequence).await,
+            ContainerKind::Volume => {
+                let path = self.volume_files.build_path(name.sequence);
+                self.environment.file_system().open_file(&path, OpenMode::Existing).await
+            }
+        }
+    }
+
+    pub async fn read_allocated_bytes(&self, name: ContainerName) -> io::Result<u64> {
+        Ok(self.open_uncached_file(name).await?.get_metadata().await?.allocated_bytes)
+    }
+
+    /// Opens a container for reading. If the process has no file descriptor left, it closes the
+    /// cached files, so that the next attempt can succeed.
+    pub async fn open_file(&self, name: ContainerName) -> io::Result<Arc<dyn File>> {
+        if let Some(file) = self.file_cache.lock().files.get(&name) {
             return Ok(file.clone());
         }
-        let file = self.directory.open_segment_file(sequence).await?;
+        let result = self.open_uncached_file(name).await;
+        if result.as_ref().is_err_and(is_out_of_resources) {
+            *self.file_cache.lock() = FileCache::default();
+        }
+        let file = result?;
         // This also disables readahead: the neighbors of a piece belong to other ranges, or are
         // read from other replicas.
-        file.set_read_limit(&self.read_limit);
+        file.set_read_limit(&self.read_limit)?;
         let mut cache = self.file_cache.lock();
-        if cache.files.insert(sequence, file.clone()).is_none() {
-            cache.insertion_order.push_back(sequence);
+        if cache.files.insert(name, file.clone()).is_none() {
+            cache.insertion_order.push_back(name);
         }
         if cache.insertion_order.len() > self.options.max_open_file_count
             && let Some(oldest) = cache.insertion_order.pop_front()
@@ -117,9 +225,9 @@ impl Disk {
         Ok(file)
     }
 
-    /// Must follow the last [`Self::open_file`] of a discarded segment, to release its space.
-    pub fn close_file(&self, sequence: u64) {
-        self.file_cache.lock().files.remove(&sequence);
+    /// Must follow the last [`Self::open_file`] of a discarded container, to release its space.
+    pub fn close_file(&self, name: ContainerName) {
+        self.file_cache.lock().files.remove(&name);
     }
 }
 

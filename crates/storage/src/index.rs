@@ -14,13 +14,13 @@ use piecelog_proto::{GroupId, LeaseId, PieceId, Sequence, StorageGroupId};
 use self::sequence_map::SequenceMap;
 use crate::piece::PieceInfo;
 
-/// Identifies a segment of any disk. It is not stored, and not reused while the process runs.
+/// Identifies a container of any disk. It is not stored, and not reused while the process runs.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(crate) struct SegmentId(pub u32);
+pub(crate) struct ContainerId(pub u32);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Location {
-    pub segment: SegmentId,
+    pub container: ContainerId,
     pub offset: u32,
 }
 
@@ -102,6 +102,16 @@ impl PieceIndex {
             index
         });
         partitions[index].1.insert(id.sequence, Value::from_piece(piece));
+    }
+
+    /// Replaces the location of a piece that is present.
+    pub fn update(&mut self, piece: StoredPiece) {
+        let PieceInfo { id, storage_group, .. } = piece.info;
+        let lease = self.leases.get_mut(&(id.group, id.lease));
+        let partition = lease
+            .and_then(|lease| lease.partitions.iter_mut().find(|entry| entry.0 == storage_group));
+        let value = partition.and_then(|(_, pieces)| pieces.get_mut(id.sequence));
+        *value.expect("the piece is present") = Value::from_piece(piece);
     }
 
     pub fn remove(&mut self, id: PieceId) -> Option<StoredPiece> {

@@ -1,12 +1,14 @@
-//! The piece store: the immutable pieces of one storage node, in append-only segments.
+//! The piece store: the immutable pieces of one storage node.
 //!
-//! Each disk has writers that commit all waiting pieces with one fsync, and a cleaner that moves
-//! live pieces out of sparse segments. One in-memory index locates every piece, and is rebuilt from
-//! segment footers at startup. `docs/formats/pieces.md` describes the layout.
+//! Pieces lie in two kinds of files, both called *containers*. A *volume* holds shards and all but
+//! the smallest copies in 4 KiB blocks, which are reused in place. A *segment* packs small pieces,
+//! and a cleaner moves the live ones out of sparse segments. Each disk has writers that commit all
+//! waiting pieces with one fsync, and a scheduler for its background work. One in-memory index
+//! locates every piece, and is rebuilt at startup. `docs/formats/pieces.md` describes the layout.
 //!
 //! Invariants:
-//! - The index refers only to durable records, and a segment is recycled only when the index no
-//!   longer refers to it.
+//! - The index refers only to durable records, and space is reused only when the index no longer
+//!   refers to it.
 //! - Every byte returned was verified against the checksums of the client that wrote it.
 //! - A corrupt piece stays in the index until it is replaced or deleted (I7).
 
@@ -15,15 +17,17 @@ mod catalog;
 mod cleaner;
 mod cleaning_policy;
 mod disk;
+mod health;
 mod index;
 mod options;
 mod piece;
-mod readahead;
 mod reader;
-mod record;
 mod recovery;
+mod scheduler;
+mod segment;
+mod space_manager;
 mod store;
-mod unverified_reader;
+mod volume;
 mod writer;
 
 pub use options::StoreOptions;

@@ -7,7 +7,15 @@ use std::time::Duration;
 pub struct StoreOptions {
     /// The size at which a segment is sealed. A small disk uses 1/32 of its capacity instead.
     pub segment_bytes: u64,
-    /// Limits the total size of the segment files. By default, only the file system does.
+    /// The size of a volume, below 256 MiB. A small disk uses 1/32 of its capacity instead.
+    pub volume_bytes: u64,
+    /// Copies of at least this length go to volumes, where padding adds 2 KiB on average.
+    pub min_volume_piece_bytes: u64,
+    /// Shorter free extents of a volume receive no data, because each costs a disk request.
+    pub min_extent_bytes: u64,
+    /// A volume is reused once this share of it has died. Otherwise, puts go to a new file.
+    pub min_reusable_share: f64,
+    /// Limits the total size of the segments and volumes. By default, only the file system does.
     pub capacity_bytes: Option<u64>,
     /// Puts leave this much of the file system, but at most a tenth, to the logs and the cleaner.
     pub reserved_bytes: u64,
@@ -21,17 +29,17 @@ pub struct StoreOptions {
     pub overflow_writer_count: usize,
     /// A put goes to an overflow writer while its usual writer has this many bytes queued.
     pub overflow_bytes: u64,
-    /// The cleaner of a busy disk runs while there is more garbage than this per live byte.
-    pub busy_garbage_ratio: f64,
-    /// The same limit for a disk that is idle or full.
-    pub idle_garbage_ratio: f64,
-    /// A disk is idle if it received less than half a segment within this time.
-    pub idle_window: Duration,
+    /// The most dead bytes per live byte that the segments, or the volumes, of a disk keep.
+    pub max_garbage_ratio: f64,
+    /// The dead bytes per live byte that segments keep on a full disk, and volumes without puts.
+    pub min_garbage_ratio: f64,
+    /// The puts within this time determine how much dead space is kept for reuse.
+    pub reuse_window: Duration,
     /// The interval at which free space is measured and segments are considered for cleaning.
     pub maintenance_interval: Duration,
     /// Further uncached reads wait while the disk is reading this many bytes.
     pub max_disk_read_bytes: u32,
-    /// The most segment files that are kept open for reading.
+    /// The most files that are kept open for reading.
     pub max_open_file_count: usize,
 }
 
@@ -39,6 +47,10 @@ impl Default for StoreOptions {
     fn default() -> Self {
         Self {
             segment_bytes: 24 << 20,
+            volume_bytes: 64 << 20,
+            min_volume_piece_bytes: 8 << 10,
+            min_extent_bytes: 32 << 10,
+            min_reusable_share: 0.25,
             capacity_bytes: None,
             reserved_bytes: 1 << 30,
             max_queued_bytes: 96 << 20,
@@ -46,9 +58,9 @@ impl Default for StoreOptions {
             large_piece_bytes: 256 << 10,
             overflow_writer_count: 2,
             overflow_bytes: 2 << 20,
-            busy_garbage_ratio: 0.35,
-            idle_garbage_ratio: 0.05,
-            idle_window: Duration::from_secs(5),
+            max_garbage_ratio: 1.0,
+            min_garbage_ratio: 0.05,
+            reuse_window: Duration::from_secs(5),
             maintenance_interval: Duration::from_millis(250),
             max_disk_read_bytes: 3 << 20,
             max_open_file_count: 2048,

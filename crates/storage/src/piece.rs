@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use piecelog_proto::checksum::{CHUNK_BYTES, ChunkChecksums, compute_checksum};
+use piecelog_proto::disks::WriteCause;
 use piecelog_proto::limits::MAX_PIECE_BYTES;
 use piecelog_proto::shard::{ChunkRanges, Shard};
 use piecelog_proto::{PieceId, Result, StorageGroupId, format_error};
@@ -86,8 +87,7 @@ impl Piece {
         }
         let (chunk_count, stripe_count) =
             (length.div_ceil(CHUNK_BYTES), self.stripe_checksums.len());
-        let is_valid = |shard: Shard| shard.is_valid() && shard.get_length() as usize == length;
-        if !self.shard.is_none_or(is_valid) || stripe_count != self.shard.map_or(0, |_| chunk_count)
+        if !self.compute_info().is_valid() || stripe_count != self.shard.map_or(0, |_| chunk_count)
         {
             return Err(format_error!(
                 InvalidArgument,
@@ -104,6 +104,15 @@ impl Piece {
             return Err(format_error!(Corruption, "piece {id} does not match its checksums"));
         }
         Ok(())
+    }
+
+    /// Returns the length without the released chunks.
+    pub(crate) fn count_retained_bytes(&self) -> u64 {
+        let clip_offset =
+            |chunk_index: u32| (chunk_index as usize * CHUNK_BYTES).min(self.data.len());
+        let lengths =
+            self.released.iter().map(|range| clip_offset(range.end) - clip_offset(range.start));
+        (self.data.len() - lengths.sum::<usize>()) as u64
     }
 
     pub(crate) fn compute_info(&self) -> PieceInfo {
@@ -123,17 +132,40 @@ impl Piece {
     }
 }
 
+impl From<PutCause> for WriteCause {
+    fn from(cause: PutCause) -> Self {
+        match cause {
+            PutCause::Upload => Self::Upload,
+            PutCause::Image => Self::Image,
+            PutCause::Repair => Self::Repair,
+        }
+    }
+}
+
 impl PieceInfo {
-    /// Returns whether both can describe the same piece, perhaps as shards of different slots.
-    pub(crate) fn is_compatible(&self, other: &Self) -> bool {
-        let get_shape = |info: &Self| {
-            (
-                info.storage_group,
-                info.shard.map(|shard| Shard { slot: 0, ..shard }).ok_or(info.length),
-            )
+    pub(crate) fn count_chunks(&self) -> u32 {
+        self.length.div_ceil(CHUNK_BYTES as u32)
+    }
+
+    /// Returns whether the lengths are consistent and within the limit.
+    pub(crate) fn is_valid(&self) -> bool {
+        self.shard.map_or(self.length, |shard| shard.piece_length) as usize <= MAX_PIECE_BYTES
+            && self.shard.is_none_or(|shard| {
+                shard.is_valid() && shard.get_length() == self.length && self.digest >> 20 == 0
+            })
+    }
+
+    /// Returns whether `new` describes the same piece. A shard may give way to another slot's, or to
+    /// a copy.
+    pub(crate) fn accepts_replacement(&self, new: &Self) -> bool {
+        let has_same_shape = match (self.shard, new.shard) {
+            (Some(shard), Some(new_shard)) => new_shard == Shard { slot: new_shard.slot, ..shard },
+            (Some(shard), None) => shard.piece_length == new.length,
+            (None, new_shard) => new_shard.is_none() && self.length == new.length,
         };
-        let has_comparable_digests = self.shard == other.shard && self.digest.min(other.digest) > 0;
-        get_shape(self) == get_shape(other)
-            && (!has_comparable_digests || self.digest == other.digest)
+        let has_comparable_digests = self.shard == new.shard && self.digest.min(new.digest) > 0;
+        has_same_shape
+            && self.storage_group == new.storage_group
+            && (!has_comparable_digests || self.digest == new.digest)
     }
 }

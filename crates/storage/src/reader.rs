@@ -1,39 +1,63 @@
 //! Reads and verifies spans of pieces.
 //!
-//! Readers hold no lock during I/O, so the cleaner may recycle a segment under them. They detect
-//! that afterwards, because a segment leaves the catalog before its file is reused.
+//! Readers hold no lock during I/O, so space may be reused under them. They detect that afterwards:
+//! a container leaves the catalog before its records or rows are overwritten, and a chunk is deleted
+//! or released before its block is.
 
 use std::io;
 use std::ops::Range;
+use std::sync::Arc;
 
-use bytes::Bytes;
 use futures::{StreamExt, stream};
+use piecelog_proto::checksum::{CHUNK_BYTES, ChunkChecksums};
+use piecelog_proto::shard::ChunkRanges;
+use piecelog_runtime::{File, FileRange};
 
-use crate::catalog::{Segment, SharedCatalog};
+use crate::catalog::{Catalog, Container, SharedCatalog};
+use crate::disk::is_out_of_resources;
 use crate::index::StoredPiece;
-use crate::piece::{Piece, VerifiedChunks};
-use crate::record::{decode_chunks, locate_chunks};
+use crate::volume::reader::RowLocations;
+use crate::{Piece, PieceError, VerifiedChunks, segment};
 
-/// Checksums and data at most this far apart are read with one system call.
-const MAX_GAP_BYTES: usize = 8192;
-const MAX_CONCURRENT_SEGMENT_READS: usize = 32;
+const MAX_CONCURRENT_CONTAINER_READS: usize = 32;
 
 #[derive(Clone)]
 pub(crate) struct SpanRead {
     pub piece: StoredPiece,
     /// It lies within the piece.
     pub span: Range<u32>,
+    /// The released chunks that touch the span. They are read as zeros.
+    pub released: ChunkRanges,
+}
+
+impl SpanRead {
+    pub fn new(catalog: &Catalog, piece: StoredPiece, span: Range<u32>) -> Self {
+        let mut read = Self { piece, span, released: ChunkRanges::default() };
+        read.released = catalog.list_released(&piece, read.get_chunks());
+        read
+    }
+
+    /// Returns the indexes of the chunks that touch the span.
+    pub fn get_chunks(&self) -> Range<u32> {
+        self.span.start / CHUNK_BYTES as u32..self.span.end.div_ceil(CHUNK_BYTES as u32)
+    }
+
+    pub fn count_chunk_bytes(&self) -> usize {
+        let chunks = self.get_chunks();
+        (chunks.end as usize * CHUNK_BYTES).min(self.piece.info.length as usize)
+            - chunks.start as usize * CHUNK_BYTES
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum ReadError {
-    /// The segment was discarded, so the caller must look up the piece again.
+    /// The piece was moved, deleted or partly released, so the caller must look it up again.
     Moved,
-    /// The piece is now marked as corrupt.
-    Corrupt,
+    /// After `Corrupt`, the piece is marked as corrupt.
+    Failed(PieceError),
 }
 
-type ReadResult<T> = Result<T, ReadError>;
+pub(crate) type ReadResult<T> = Result<T, ReadError>;
 
 /// Returns the chunks that touch each span.
 pub(crate) async fn read_spans(
@@ -43,12 +67,14 @@ pub(crate) async fn read_spans(
     let get_location = |index: usize| reads[index].piece.location;
     let mut order: Vec<usize> = (0..reads.len()).collect();
     order.sort_unstable_by_key(|&index| get_location(index));
-    let segment_reads: Vec<_> = order
-        .chunk_by(|&left, &right| get_location(left).segment == get_location(right).segment)
-        .map(|indexes| read_segment(catalog, indexes.iter().map(|&index| &reads[index]).collect()))
+    let container_reads: Vec<_> = order
+        .chunk_by(|&left, &right| get_location(left).container == get_location(right).container)
+        .map(|indexes| {
+            read_container(catalog, indexes.iter().map(|&index| &reads[index]).collect())
+        })
         .collect();
     let sorted_results =
-        stream::iter(segment_reads).buffered(MAX_CONCURRENT_SEGMENT_READS).concat().await;
+        stream::iter(container_reads).buffered(MAX_CONCURRENT_CONTAINER_READS).concat().await;
     let mut results = vec![Err(ReadError::Moved); reads.len()];
     for (index, result) in order.into_iter().zip(sorted_results) {
         results[index] = result;
@@ -60,89 +86,99 @@ pub(crate) async fn read_pieces(
     catalog: &SharedCatalog,
     pieces: &[StoredPiece],
 ) -> Vec<ReadResult<Piece>> {
-    let reads: Vec<_> =
-        pieces.iter().map(|&piece| SpanRead { piece, span: 0..piece.info.length }).collect();
-    let build_piece = |(result, piece): (ReadResult<VerifiedChunks>, &StoredPiece)| {
-        let VerifiedChunks { checksums, data, .. } = result?;
-        Ok(Piece::from_copy(piece.info.id, piece.info.storage_group, checksums, data))
+    let plan_read =
+        |&piece: &StoredPiece| SpanRead::new(&catalog.lock(), piece, 0..piece.info.length);
+    let reads: Vec<_> = pieces.iter().map(plan_read).collect();
+    let build_piece = |(result, read): (ReadResult<VerifiedChunks>, SpanRead)| {
+        let VerifiedChunks { checksums, data, shard, stripe_checksums } = result?;
+        let copy =
+            Piece::from_copy(read.piece.info.id, read.piece.info.storage_group, checksums, data);
+        Ok(Piece { shard, stripe_checksums, released: read.released, ..copy })
     };
-    read_spans(catalog, &reads).await.into_iter().zip(pieces).map(build_piece).collect()
+    read_spans(catalog, &reads).await.into_iter().zip(reads).map(build_piece).collect()
 }
 
-/// Performs `reads`, which are all in one segment.
-async fn read_segment(
+/// Returns the checksums and the location of the chunks that touch the span, after loading them
+/// into the page cache. Their receiver verifies them. Returns `None` after any failure, which a
+/// verified read then classifies.
+pub(crate) async fn open_span(
     catalog: &SharedCatalog,
-    reads: Vec<&SpanRead>,
-) -> Vec<ReadResult<VerifiedChunks>> {
-    let id = reads[0].piece.location.segment;
-    let Some(segment) = catalog.lock().segments.get(&id).cloned() else {
-        return vec![Err(ReadError::Moved); reads.len()];
+    read: &SpanRead,
+) -> Option<(ChunkChecksums, Vec<FileRange>)> {
+    let result = match open_container(catalog, &[read]).await.ok()? {
+        (_, file, Some(rows)) => rows.open_span(file, read).await,
+        (_, file, None) => segment::reader::open_span(file, read).await,
     };
-    let results = match read_file(&segment, &reads).await {
-        Ok(results) => results,
-        Err(_) => {
-            // One unreadable block must not mark the other pieces as corrupt.
-            let mut results = Vec::new();
-            for &read in &reads {
-                let result = read_file(&segment, &[read]).await;
-                results.push(result.ok().and_then(|mut results| results.remove(0)));
-            }
-            results
-        }
-    };
-    let mut catalog = catalog.lock();
-    if !catalog.segments.contains_key(&id) {
-        segment.disk.close_file(segment.sequence);
-        return vec![Err(ReadError::Moved); reads.len()];
+    let catalog = catalog.lock();
+    result
+        .ok()
+        .filter(|_| catalog.is_current(&read.piece) && !catalog.is_corrupt(read.piece.info.id))
+}
+
+/// Opens the container of `reads`. For a volume, it also locates their rows.
+async fn open_container(
+    catalog: &SharedCatalog,
+    reads: &[&SpanRead],
+) -> io::Result<(Container, Arc<dyn File>, Option<RowLocations>)> {
+    let id = reads[0].piece.location.container;
+    let container = catalog.lock().containers.get(&id).cloned().ok_or(io::ErrorKind::NotFound)?;
+    let file = container.disk.open_file(container.name).await?;
+    let catalog = catalog.lock();
+    if !catalog.containers.contains_key(&id) {
+        container.disk.close_file(container.name);
+        return Err(io::ErrorKind::NotFound.into());
     }
-    let report_corruption = |(chunks, read): (Option<VerifiedChunks>, &SpanRead)| {
-        chunks.ok_or(ReadError::Corrupt).inspect_err(|_| catalog.mark_corrupt(&read.piece))
-    };
-    results.into_iter().zip(reads).map(report_corruption).collect()
+    Ok((container, file, catalog.get_layout(id).map(|layout| RowLocations::new(layout, reads))))
 }
 
 /// Returns `None` for each read that fails verification.
 async fn read_file(
-    segment: &Segment,
+    catalog: &SharedCatalog,
     reads: &[&SpanRead],
 ) -> io::Result<Vec<Option<VerifiedChunks>>> {
-    let ranges: Vec<_> = reads.iter().flat_map(|read| read.list_file_ranges()).collect();
-    let file = segment.disk.open_file(segment.sequence).await?;
-    segment.disk.readahead.record_reads(segment, &file, reads);
-    let mut buffers = file.read_ranges(&ranges).await?.into_iter();
-    Ok(reads.iter().map(|read| read.decode_buffers(&mut buffers)).collect())
+    match open_container(catalog, reads).await? {
+        (_, file, Some(rows)) => rows.read_chunks(&*file, reads).await,
+        (container, file, None) => segment::reader::read_chunks(&container, &file, reads).await,
+    }
 }
 
-impl SpanRead {
-    /// Returns the record's ranges of checksums and data, and whether one read covers both.
-    fn plan_ranges(&self) -> (Range<usize>, Range<usize>, bool) {
-        let (checksums, data) = locate_chunks(self.piece.info.length, &self.span);
-        let is_merged = data.start - checksums.end <= MAX_GAP_BYTES;
-        (checksums, data, is_merged)
-    }
-
-    fn list_file_ranges(&self) -> impl Iterator<Item = (u64, usize)> + use<> {
-        let ranges = match self.plan_ranges() {
-            (checksums, data, true) => [Some(checksums.start..data.end), None],
-            (checksums, data, false) => [Some(checksums), Some(data)],
-        };
-        let offset = u64::from(self.piece.location.offset);
-        ranges.into_iter().flatten().map(move |range| (offset + range.start as u64, range.len()))
-    }
-
-    /// Consumes one buffer per range of [`Self::list_file_ranges`]. They are short if the file was
-    /// truncated.
-    fn decode_buffers(&self, buffers: &mut impl Iterator<Item = Bytes>) -> Option<VerifiedChunks> {
-        let (checksums, data, is_merged) = self.plan_ranges();
-        let mut first_buffer = buffers.next()?;
-        let data_buffer = if is_merged {
-            first_buffer.split_off((data.start - checksums.start).min(first_buffer.len()))
-        } else {
-            buffers.next()?
-        };
-        if data_buffer.len() != data.len() {
-            return None;
+/// Performs `reads`, which are all in one container.
+async fn read_container(
+    catalog: &SharedCatalog,
+    reads: Vec<&SpanRead>,
+) -> Vec<ReadResult<VerifiedChunks>> {
+    let mut results = Vec::new();
+    match read_file(catalog, &reads).await {
+        Ok(chunks) => {
+            results.extend(chunks.into_iter().map(|chunks| chunks.ok_or(PieceError::Corrupt)))
         }
-        decode_chunks(self.piece.info.id, first_buffer.get(..checksums.len())?, data_buffer)
+        // One unreadable block must not mark the other pieces as corrupt.
+        Err(_) => {
+            for &read in &reads {
+                results.push(match read_file(catalog, &[read]).await {
+                    Err(error) if is_out_of_resources(&error) => Err(PieceError::Overloaded),
+                    result => result
+                        .ok()
+                        .and_then(|mut chunks| chunks.remove(0))
+                        .ok_or(PieceError::Corrupt),
+                });
+            }
+        }
     }
+    let mut catalog = catalog.lock();
+    if !catalog.containers.contains_key(&reads[0].piece.location.container) {
+        return vec![Err(ReadError::Moved); reads.len()];
+    }
+    let classify_result = |(result, read): (Result<VerifiedChunks, PieceError>, &SpanRead)| {
+        if matches!(result, Err(PieceError::Corrupt)) {
+            if !catalog.is_current(&read.piece)
+                || catalog.list_released(&read.piece, read.get_chunks()) != read.released
+            {
+                return Err(ReadError::Moved);
+            }
+            catalog.mark_corrupt(&read.piece);
+        }
+        result.map_err(ReadError::Failed)
+    };
+    results.into_iter().zip(reads).map(classify_result).collect()
 }

@@ -1,163 +1,190 @@
-//! Rebuilds the catalog from the segments of a disk.
-//!
-//! Deletes are not stored, so a deleted piece reappears unless its segment has been cleaned.
+//! Rebuilds the catalog from the containers of all disks.
 
+use std::collections::BTreeMap;
 use std::io;
-use std::path::Path;
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use futures::{StreamExt, stream};
-use piecelog_proto::codec;
-use piecelog_proto::limits::MAX_PIECE_BYTES;
+use piecelog_proto::disks::DiskStatus;
 use piecelog_runtime::Environment;
-use piecelog_segment::{Batch, FIRST_BATCH_OFFSET, SegmentDirectory, SegmentReader};
 
-use crate::catalog::{Catalog, SegmentState, SharedCatalog, count_used_bytes};
-use crate::disk::Disk;
-use crate::index::StoredPiece;
+use crate::StoreOptions;
+use crate::catalog::{ContainerState, SharedCatalog, count_used_bytes};
+use crate::disk::{ContainerKind, ContainerName, Disk, is_out_of_resources};
+use crate::index::{ContainerId, Location, StoredPiece};
 use crate::reader::read_pieces;
-use crate::record::{
-    FooterEntry, assign_offsets, compute_record_length, decode_chunks, locate_chunks,
-};
-use crate::{PieceInfo, StoreOptions};
+use crate::segment::recovery::read_segment;
+use crate::volume::layout::Layout;
+use crate::volume::lifecycle::OwnedVolume;
+use crate::volume::recovery::VolumeLoader;
+use crate::volume::state::Volume;
 
-const MAX_CONCURRENT_SEGMENT_COUNT: usize = 8;
+const MAX_CONCURRENT_CONTAINER_COUNT: usize = 8;
 const MAX_PENDING_PIECE_COUNT: usize = 1 << 20;
 
+/// What the file of a container holds. `Container` describes the sizes.
 #[derive(Default)]
-struct SegmentContent {
-    file_length: u64,
-    /// The space that cleaning the segment would free if no piece were live.
-    written_bytes: u64,
-    entries: Vec<FooterEntry>,
-    /// The subset of `entries` that is known to be corrupt.
-    corrupt_entries: Vec<FooterEntry>,
-    has_lost_pieces: bool,
+pub(crate) struct ContainerContent {
+    pub allocated_bytes: u64,
+    pub overhead_bytes: u64,
+    pub written_bytes: u64,
+    /// Their container ID is not set.
+    pub pieces: Vec<StoredPiece>,
+    /// The subset of `pieces` that is known to be corrupt.
+    pub corrupt_pieces: Vec<StoredPiece>,
+    pub has_lost_pieces: bool,
+    /// Whether the file must not be written again.
+    pub has_failed: bool,
+    /// For a volume, the put number of each of `pieces`.
+    pub put_numbers: Vec<u64>,
+    pub layout: Option<Layout>,
+    pub open_volume: Option<Volume>,
 }
 
-pub(crate) async fn recover_disk(
+#[derive(Default)]
+pub(crate) struct RecoveredStore {
+    pub catalog: SharedCatalog,
+    pub disks: Vec<Arc<Disk>>,
+    /// The caller must seal them.
+    pub open_volumes: Vec<OwnedVolume>,
+    pub unusable_disks: Vec<DiskStatus>,
+}
+
+/// After a disk has failed, recovery starts again without it, because its pieces may already have
+/// displaced those of other disks from the index.
+pub(crate) async fn recover_store(
     environment: &Environment,
-    path: &Path,
+    directories: &[PathBuf],
     options: &StoreOptions,
-    catalog: &SharedCatalog,
-) -> io::Result<Arc<Disk>> {
-    let (directory, sequences) = SegmentDirectory::open(environment, path).await?;
-    let disk = Arc::new(Disk::new(environment, directory, options.clone()).await?);
-    let reads: Vec<_> = sequences.iter().map(|&sequence| read_segment(&disk, sequence)).collect();
-    let contents = stream::iter(reads).buffered(MAX_CONCURRENT_SEGMENT_COUNT);
-    let mut contents = contents.zip(stream::iter(sequences));
-    let mut pending = PendingPieces::default();
-    while let Some((content, sequence)) = contents.next().await {
-        pending.register_segment(&mut catalog.lock(), &disk, sequence, content?);
-        if pending.pieces.len() >= MAX_PENDING_PIECE_COUNT {
-            pending.index_pieces(catalog).await;
-        }
-    }
-    drop(contents);
-    pending.index_pieces(catalog).await;
-    disk.measure_free_space(count_used_bytes(catalog, &disk)).await?;
-    Ok(disk)
-}
-
-/// Returns `None` if the segment has no intact footer.
-pub(crate) async fn read_footer(reader: &SegmentReader) -> io::Result<Option<Vec<FooterEntry>>> {
-    let footer = reader.read_footer().await?;
-    let entries = footer.and_then(|footer| codec::decode::<Vec<FooterEntry>>(&footer).ok());
-    let is_valid = |entry: &FooterEntry| {
-        has_valid_length(&entry.info) && entry.get_end_offset() <= reader.file_length()
-    };
-    Ok(entries.filter(|entries| entries.iter().all(is_valid)))
-}
-
-/// Returns `None` unless the body of `batch` describes exactly its attachment.
-fn decode_batch_body(batch: &Batch) -> Option<Vec<PieceInfo>> {
-    let infos: Vec<PieceInfo> = codec::decode(&batch.body).ok()?;
-    let lengths = infos.iter().map(|info| compute_record_length(info.length) as usize);
-    (infos.iter().all(has_valid_length) && lengths.sum::<usize>() == batch.attachment.len())
-        .then_some(infos)
-}
-
-fn has_valid_length(info: &PieceInfo) -> bool {
-    info.length as usize <= MAX_PIECE_BYTES
-}
-
-async fn read_segment(disk: &Disk, sequence: u64) -> io::Result<SegmentContent> {
-    let reader = match disk.directory.open_segment(sequence).await {
-        Err(error) if error.kind() == io::ErrorKind::InvalidData => {
-            return Ok(SegmentContent { has_lost_pieces: true, ..SegmentContent::default() });
-        }
-        result => result?,
-    };
-    let Some(entries) = read_footer(&reader).await? else { return scan_segment(&reader).await };
-    let written_bytes =
-        entries.last().map_or(0, |entry| entry.get_end_offset().saturating_sub(FIRST_BATCH_OFFSET));
-    let file_length = reader.file_length();
-    Ok(SegmentContent { file_length, written_bytes, entries, ..SegmentContent::default() })
-}
-
-/// Reads and verifies all batches. Only the pieces of a torn last batch are left out.
-async fn scan_segment(reader: &SegmentReader) -> io::Result<SegmentContent> {
-    let scan = reader.scan_batches().await?;
-    let mut content = SegmentContent {
-        file_length: reader.file_length(),
-        written_bytes: reader.file_length(),
-        has_lost_pieces: !scan.corrupt_ranges.is_empty() || scan.has_unreadable_blocks,
-        ..SegmentContent::default()
-    };
-    for mut batch in scan.batches {
-        let Some(infos) = decode_batch_body(&batch) else {
-            content.has_lost_pieces = true;
-            continue;
+) -> io::Result<RecoveredStore> {
+    let (mut store, mut directories) = (RecoveredStore::default(), directories.to_vec());
+    let last_put_number = Arc::default();
+    while let Some(path) = directories.get(store.disks.len()) {
+        let recovery = async {
+            let (disk, names) =
+                Disk::open(environment, path, options.clone(), Arc::clone(&last_put_number))
+                    .await?;
+            store.open_volumes.extend(recover_disk(&disk, names, &store.catalog).await?);
+            io::Result::Ok(disk)
         };
-        for entry in assign_offsets(infos, batch.attachment_offset as u32) {
-            let (checksums, data) = locate_chunks(entry.info.length, &(0..entry.info.length));
-            let checksums = batch.attachment.split_to(checksums.len());
-            let data = batch.attachment.split_to(data.len());
-            if decode_chunks(entry.info.id, &checksums, data).is_some() {
-                content.entries.push(entry);
-            } else if batch.offset < scan.synced_offset {
-                content.entries.push(entry);
-                content.corrupt_entries.push(entry);
+        match recovery.await {
+            Ok(disk) => store.disks.push(disk),
+            Err(error)
+                if directories.len() == 1
+                    || is_out_of_resources(&error)
+                    || error.kind() == io::ErrorKind::Unsupported =>
+            {
+                return Err(error);
+            }
+            Err(error) => {
+                let directory = directories.remove(store.disks.len()).display().to_string();
+                tracing::error!(directory, %error, "a disk has failed, and is left out");
+                store =
+                    RecoveredStore { unusable_disks: store.unusable_disks, ..Default::default() };
+                store.unusable_disks.push(DiskStatus {
+                    directory,
+                    failure: Some(error.to_string()),
+                    ..Default::default()
+                });
             }
         }
     }
-    Ok(content)
+    Ok(store)
 }
 
-/// The pieces of registered segments that are not in the index yet.
-#[derive(Default)]
-struct PendingPieces {
+/// Returns the volumes that are open.
+async fn recover_disk(
+    disk: &Arc<Disk>,
+    names: Vec<ContainerName>,
+    catalog: &SharedCatalog,
+) -> io::Result<Vec<OwnedVolume>> {
+    let reads: Vec<_> = names.iter().map(|&name| read_container(disk, name)).collect();
+    let contents = stream::iter(reads).buffered(MAX_CONCURRENT_CONTAINER_COUNT);
+    let mut contents = contents.zip(stream::iter(names));
+    let mut recovery = Recovery {
+        catalog,
+        pieces: Vec::new(),
+        corrupt_pieces: Vec::new(),
+        open_volumes: Vec::new(),
+    };
+    while let Some((content, name)) = contents.next().await {
+        recovery.register_container(disk, name, content?);
+        if recovery.pieces.len() >= MAX_PENDING_PIECE_COUNT {
+            recovery.index_pieces().await?;
+        }
+    }
+    drop(contents);
+    recovery.index_pieces().await?;
+    disk.measure_free_space(count_used_bytes(catalog, disk)).await?;
+    Ok(recovery.open_volumes)
+}
+
+async fn read_container(disk: &Arc<Disk>, name: ContainerName) -> io::Result<ContainerContent> {
+    let content = async {
+        match name.kind {
+            ContainerKind::Segment => read_segment(disk, name.sequence).await,
+            ContainerKind::Volume => {
+                VolumeLoader::open(disk, name.sequence).await?.read_content().await
+            }
+        }
+    };
+    match content.await {
+        Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+            let layout = (name.kind == ContainerKind::Volume).then(Layout::default);
+            Ok(ContainerContent { has_lost_pieces: true, layout, ..ContainerContent::default() })
+        }
+        result => result,
+    }
+}
+
+struct Recovery<'a> {
+    catalog: &'a SharedCatalog,
+    /// The pieces of registered containers that are not in the index yet.
     pieces: Vec<StoredPiece>,
     /// The subset of `pieces` that is known to be corrupt.
     corrupt_pieces: Vec<StoredPiece>,
+    open_volumes: Vec<OwnedVolume>,
 }
 
-impl PendingPieces {
-    fn register_segment(
+impl Recovery<'_> {
+    fn register_container(
         &mut self,
-        catalog: &mut Catalog,
         disk: &Arc<Disk>,
-        sequence: u64,
-        content: SegmentContent,
+        name: ContainerName,
+        content: ContainerContent,
     ) {
-        let id = catalog.add_segment(disk.clone(), sequence, content.file_length);
-        let segment = catalog.get_segment_mut(id);
-        segment.written_bytes = content.written_bytes;
-        segment.state = SegmentState::Closed;
+        let mut catalog = self.catalog.lock();
+        let id = catalog.add_container(disk.clone(), name.sequence, content.layout);
+        let container = catalog.get_container_mut(id);
+        container.allocated_bytes = content.allocated_bytes;
+        container.overhead_bytes = content.overhead_bytes;
+        container.written_bytes = content.written_bytes;
         if content.has_lost_pieces {
-            tracing::error!(%disk, sequence, "a corrupt segment has lost unidentified pieces");
-            segment.state = SegmentState::Damaged;
+            tracing::error!(%disk, ?name, "a corrupt file has lost unidentified pieces");
+            container.state = ContainerState::Damaged;
+        } else if content.has_failed {
+            container.state = ContainerState::Failed;
+        } else if let Some(volume) = content.open_volume {
+            self.open_volumes.push(OwnedVolume::new(self.catalog.clone(), id, volume));
+        } else {
+            container.state = ContainerState::Closed;
         }
-        self.pieces.extend(content.entries.iter().map(|entry| entry.locate_in(id)));
-        self.corrupt_pieces.extend(content.corrupt_entries.iter().map(|entry| entry.locate_in(id)));
+        disk.record_put_number(content.put_numbers.into_iter().max().unwrap_or(0));
+        let locate_piece = |piece: StoredPiece| StoredPiece {
+            location: Location { container: id, ..piece.location },
+            ..piece
+        };
+        self.pieces.extend(content.pieces.into_iter().map(locate_piece));
+        self.corrupt_pieces.extend(content.corrupt_pieces.into_iter().map(locate_piece));
     }
 
     /// Indexes the pieces in ID order, which avoids several cache misses for each.
-    async fn index_pieces(&mut self, catalog: &SharedCatalog) {
+    async fn index_pieces(&mut self) -> io::Result<()> {
         self.pieces.sort_unstable_by_key(|piece| (piece.info.id, piece.location));
         let mut duplicates = Vec::new();
         {
-            let mut catalog = catalog.lock();
+            let mut catalog = self.catalog.lock();
             for piece in self.pieces.drain(..) {
                 match catalog.index().get(piece.info.id) {
                     Some(_) => duplicates.push(piece),
@@ -166,17 +193,51 @@ impl PendingPieces {
             }
             self.corrupt_pieces.drain(..).for_each(|piece| catalog.mark_corrupt(&piece));
         }
-        // A second copy stems from interrupted cleaning, or from the replacement of a corrupt copy,
-        // which may lie in either segment. Reading one segment at a time bounds the memory.
+        // A second record stems from interrupted cleaning, or from the replacement of a corrupt
+        // one, which may be either, or of another slot's shard. Reading one container at a time
+        // bounds the memory.
         duplicates.sort_unstable_by_key(|piece| piece.location);
+        let mut put_numbers = PutNumbers::default();
         for pieces in
-            duplicates.chunk_by(|left, right| left.location.segment == right.location.segment)
+            duplicates.chunk_by(|left, right| left.location.container == right.location.container)
         {
-            for (result, &piece) in read_pieces(catalog, pieces).await.iter().zip(pieces) {
-                if result.is_ok() {
-                    catalog.lock().insert_piece(piece);
+            for (result, piece) in read_pieces(self.catalog, pieces).await.iter().zip(pieces) {
+                let indexed =
+                    self.catalog.lock().index().get(piece.info.id).expect("it is a duplicate");
+                let is_preferred = if indexed.info.shard == piece.info.shard {
+                    result.is_ok()
+                } else {
+                    put_numbers.read(self.catalog, piece).await?
+                        > put_numbers.read(self.catalog, &indexed).await?
+                };
+                if is_preferred {
+                    self.catalog.lock().insert_piece(*piece);
                 }
             }
         }
+        Ok(())
+    }
+}
+
+/// The put numbers of the containers that hold conflicting shards, by row offset.
+#[derive(Default)]
+struct PutNumbers(BTreeMap<ContainerId, BTreeMap<u32, u64>>);
+
+impl PutNumbers {
+    /// No shard replaces a copy, so a copy counts as the last put.
+    async fn read(&mut self, catalog: &SharedCatalog, piece: &StoredPiece) -> io::Result<u64> {
+        if piece.info.shard.is_none() {
+            return Ok(u64::MAX);
+        }
+        let Location { container: id, offset } = piece.location;
+        let numbers = self.0.entry(id).or_default();
+        if numbers.is_empty() {
+            let container = catalog.lock().containers[&id].clone();
+            let content = read_container(&container.disk, container.name).await?;
+            numbers.extend(
+                content.pieces.iter().map(|piece| piece.location.offset).zip(content.put_numbers),
+            );
+        }
+        Ok(numbers.get(&offset).copied().unwrap_or(0))
     }
 }

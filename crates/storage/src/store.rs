@@ -4,24 +4,27 @@ use std::io;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use futures::future::{try_join, try_join_all};
 use parking_lot::MutexGuard;
 use piecelog_proto::checksum::{CHUNK_BYTES, compute_checksum};
+use piecelog_proto::disks::{DiskStatus, WriteCause};
 use piecelog_proto::shard::ChunkRanges;
 use piecelog_proto::storage::{Fragment, FragmentStatus};
 use piecelog_proto::{PieceId, Result, RpcError, StorageGroupId, format_error};
 use piecelog_runtime::{DataSource, Environment, Task};
 
-use crate::catalog::{ITEMS_PER_LOCK, SegmentState, SharedCatalog, count_used_bytes};
+use crate::catalog::{
+    ContainerState, ITEMS_PER_LOCK, SharedCatalog, count_used_bytes, list_containers,
+};
 use crate::cleaner::Cleaner;
 use crate::disk::Disk;
+use crate::health::monitor_disk;
 use crate::index::StoredPiece;
-use crate::reader::{ReadError, SpanRead, read_pieces, read_spans};
-use crate::recovery::recover_disk;
-use crate::unverified_reader::open_span;
+use crate::reader::{ReadError, SpanRead, open_span, read_pieces, read_spans};
+use crate::recovery::{RecoveredStore, recover_store};
+use crate::space_manager::SpaceManager;
 use crate::writer::Writers;
 use crate::{Piece, PieceError, PieceInfo, PutCause, StoreOptions, VerifiedChunks};
 
@@ -32,11 +35,11 @@ pub type SlotFragment = (Fragment, Option<u8>);
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct StoreStatistics {
     pub piece_count: u64,
-    /// The total length of the pieces.
+    /// The total length of the pieces, without released chunks.
     pub piece_bytes: u64,
-    /// The total length of the segment files, including free ones.
+    /// The space of all files, including dead space that is kept for reuse.
     pub used_bytes: u64,
-    /// The space left for puts.
+    /// The space left for puts, including the dead space of volumes.
     pub free_bytes: u64,
     /// The cumulative length of the pieces that puts have written.
     pub put_bytes: u64,
@@ -51,29 +54,39 @@ pub struct PieceStore {
     catalog: SharedCatalog,
     disks: Vec<Arc<Disk>>,
     writers: Writers,
-    _cleaners: Vec<Task>,
+    /// The disks that could not be opened.
+    unusable_disks: Vec<DiskStatus>,
+    _tasks: Vec<Task>,
 }
 
 impl PieceStore {
-    /// Opens or creates a store with one of `directories` on each disk.
+    /// Opens or creates a store with one of `directories` on each disk. It leaves out the disks that
+    /// fail, unless all do.
     pub async fn open(
         environment: &Environment,
         directories: &[PathBuf],
         options: StoreOptions,
     ) -> io::Result<Self> {
-        let catalog = SharedCatalog::default();
-        let mut disks = Vec::new();
-        for path in directories {
-            disks.push(recover_disk(environment, path, &options, &catalog).await?);
+        let RecoveredStore { catalog, disks, open_volumes, unusable_disks } =
+            recover_store(environment, directories, &options).await?;
+        let mut tasks =
+            Vec::from_iter(open_volumes.into_iter().map(|volume| environment.spawn(volume.seal())));
+        for disk in &disks {
+            tasks.push(environment.spawn(Cleaner::new(disk.clone(), catalog.clone()).run()));
+            tasks.push(environment.spawn(SpaceManager::new(disk.clone(), catalog.clone()).run()));
+            tasks.push(environment.spawn(monitor_disk(
+                disk.clone(),
+                disks.clone(),
+                catalog.clone(),
+            )));
         }
-        let cleaners = (disks.iter())
-            .map(|disk| environment.spawn(Cleaner::new(disk.clone(), catalog.clone()).run()))
-            .collect();
-        Ok(Self { writers: Writers::start(&disks, &catalog), catalog, disks, _cleaners: cleaners })
+        let writers = Writers::start(&disks, &catalog);
+        Ok(Self { catalog, disks, writers, unusable_disks, _tasks: tasks })
     }
 
     /// Stores a piece, and calls `completion`, possibly before it returns. Success means that the
-    /// piece is durable and visible. Repeating a put replaces a copy that is known to be corrupt.
+    /// piece is durable and visible. Repeating a put replaces a copy that is known to be corrupt,
+    /// and a shard replaces that of another slot.
     ///
     /// The errors are `Corruption` if the data does not match the checksums, `InvalidArgument` if
     /// the ID is known with other content, `NoSpace`, `Overloaded`, and `Interrupted` after an I/O
@@ -81,10 +94,10 @@ impl PieceStore {
     pub fn submit_put(
         &self,
         piece: Piece,
-        _cause: PutCause,
+        cause: PutCause,
         completion: impl FnOnce(Result<(), RpcError>) + Send + 'static,
     ) {
-        self.writers.submit_put(piece, Box::new(completion));
+        self.writers.submit_put(piece, cause, Box::new(completion));
     }
 
     /// Performs [`Self::submit_put`] and waits for its result.
@@ -127,7 +140,10 @@ impl PieceStore {
                         statuses[index] = FragmentStatus::Found { checksum };
                         buffers[index] = Some(data);
                     }
-                    Err(ReadError::Corrupt) => statuses[index] = FragmentStatus::Corrupt,
+                    Err(ReadError::Failed(PieceError::Overloaded)) => {
+                        return Err(RpcError::Overloaded);
+                    }
+                    Err(ReadError::Failed(_)) => statuses[index] = FragmentStatus::Corrupt,
                     Err(ReadError::Moved) => remaining_indexes.push(index),
                 }
             }
@@ -155,10 +171,11 @@ impl PieceStore {
 
     async fn open_fragment(&self, fragment: SlotFragment) -> Result<OpenedFragment, RpcError> {
         if let Some(read) = self.locate_fragment(fragment)?
-            && let Some((checksums, range)) = open_span(&self.catalog, read).await
+            && let Some((checksums, ranges)) = open_span(&self.catalog, &read).await
         {
-            let status = FragmentStatus::Unverified { length: range.length as u32, checksums };
-            return Ok((status, Some(DataSource::File(range))));
+            let status =
+                FragmentStatus::Unverified { length: read.count_chunk_bytes() as u32, checksums };
+            return Ok((status, ranges.into_iter().map(DataSource::File).collect()));
         }
         let mut results = attach_buffers(self.read_fragments(&[fragment]).await?);
         Ok(results.next().expect("each fragment has a status"))
@@ -167,12 +184,14 @@ impl PieceStore {
     fn locate_fragment(&self, (fragment, slot): SlotFragment) -> Result<Option<SpanRead>> {
         let Fragment { piece: id, offset, length } = fragment;
         let has_slot = |piece: &StoredPiece| piece.info.shard.map(|shard| shard.slot) == slot;
-        let Some(piece) = self.catalog.lock().index().get(id).filter(has_slot) else {
+        let catalog = self.catalog.lock();
+        let Some(piece) = catalog.index().get(id).filter(has_slot) else {
             return Ok(None);
         };
         match offset.checked_add(length) {
             Some(end) if end <= piece.info.length => {
-                Ok(Some(SpanRead { piece, span: offset..end }))
+                Ok(Some(SpanRead::new(&catalog, piece, offset..end))
+                    .filter(|read| read.released.is_empty()))
             }
             _ => Err(format_error!(
                 InvalidArgument,
@@ -182,7 +201,7 @@ impl PieceStore {
         }
     }
 
-    /// Reads and verifies a whole piece, for repair, scrubbing and fsck.
+    /// Reads and verifies a whole piece, for repair and fsck.
     pub async fn read_piece(&self, id: PieceId) -> Result<Piece, PieceError> {
         loop {
             let stored_piece = self.catalog.lock().index().get(id).ok_or(PieceError::NotFound)?;
@@ -191,10 +210,20 @@ impl PieceStore {
                     self.catalog.lock().mark_intact(&stored_piece);
                     return Ok(piece);
                 }
-                Err(ReadError::Corrupt) => return Err(PieceError::Corrupt),
+                Err(ReadError::Failed(error)) => return Err(error),
                 Err(ReadError::Moved) => {}
             }
         }
+    }
+
+    /// Like [`Self::read_piece`], as background work of the piece's disk.
+    pub async fn scrub_piece(&self, id: PieceId) -> Result<Piece, PieceError> {
+        let disk = {
+            let catalog = self.catalog.lock();
+            catalog.get_disk(&catalog.index().get(id).ok_or(PieceError::NotFound)?).clone()
+        };
+        let _step = disk.scheduler.begin_background_step().await;
+        self.read_piece(id).await
     }
 
     /// Reads and verifies those of `chunks` that lie within the copy or shard. It fails with
@@ -205,15 +234,19 @@ impl PieceStore {
         chunks: Range<u32>,
     ) -> Result<VerifiedChunks, PieceError> {
         loop {
-            let piece = self.catalog.lock().index().get(id).ok_or(PieceError::NotFound)?;
-            let [start, end] = [chunks.start, chunks.end]
-                .map(|index| index.saturating_mul(CHUNK_BYTES as u32).min(piece.info.length));
-            match read_spans(&self.catalog, &[SpanRead { piece, span: start..end.max(start) }])
-                .await
-                .remove(0)
-            {
+            let read = {
+                let catalog = self.catalog.lock();
+                let piece = catalog.index().get(id).ok_or(PieceError::NotFound)?;
+                let [start, end] = [chunks.start, chunks.end]
+                    .map(|index| index.saturating_mul(CHUNK_BYTES as u32).min(piece.info.length));
+                SpanRead::new(&catalog, piece, if start < end { start..end } else { 0..0 })
+            };
+            if !read.released.is_empty() {
+                return Err(PieceError::NotFound);
+            }
+            match read_spans(&self.catalog, &[read]).await.remove(0) {
                 Ok(chunks) => return Ok(chunks),
-                Err(ReadError::Corrupt) => return Err(PieceError::Corrupt),
+                Err(ReadError::Failed(error)) => return Err(error),
                 Err(ReadError::Moved) => {}
             }
         }
@@ -221,7 +254,9 @@ impl PieceStore {
 
     /// Frees dead chunks of a piece without any I/O. They may reappear after a restart. A piece in
     /// a segment stays whole.
-    pub fn release_chunks(&self, _id: PieceId, _chunks: &ChunkRanges) {}
+    pub fn release_chunks(&self, id: PieceId, chunks: &ChunkRanges) {
+        self.catalog.lock().release_chunks(id, chunks);
+    }
 
     pub fn get_piece_info(&self, id: PieceId) -> Option<PieceInfo> {
         self.catalog.lock().index().get(id).map(|piece| piece.info)
@@ -263,35 +298,51 @@ impl PieceStore {
     /// Returns whether corruption has destroyed the IDs of some pieces, so that listings are
     /// incomplete. It stays true, also across restarts, until [`Self::clear_lost_pieces`].
     pub fn has_lost_pieces(&self) -> bool {
-        self.catalog.lock().segments.values().any(|segment| segment.state == SegmentState::Damaged)
+        self.catalog
+            .lock()
+            .containers
+            .values()
+            .any(|container| container.state == ContainerState::Damaged)
     }
 
-    /// Lets the cleaner discard the damaged segments, once the node has caught up with its peers.
+    /// Lets the cleaner discard the damaged containers, once the node has caught up with its peers.
     pub fn clear_lost_pieces(&self) {
-        for segment in self.catalog.lock().segments.values_mut() {
-            if segment.state == SegmentState::Damaged {
-                segment.state = SegmentState::Failed;
+        for container in self.catalog.lock().containers.values_mut() {
+            if container.state == ContainerState::Damaged {
+                container.state = ContainerState::Failed;
             }
         }
+    }
+
+    pub fn list_disks(&self) -> Vec<DiskStatus> {
+        self.disks.iter().map(|disk| disk.get_status()).chain(self.unusable_disks.clone()).collect()
     }
 
     pub fn get_statistics(&self) -> StoreStatistics {
         let sum = |get_value: &dyn Fn(&Arc<Disk>) -> u64| self.disks.iter().map(get_value).sum();
         let used_bytes = sum(&|disk| count_used_bytes(&self.catalog, disk));
+        let slack_bytes = sum(&|disk| {
+            list_containers(&self.catalog, disk)
+                .iter()
+                .map(|(_, container)| container.count_slack_bytes())
+                .sum()
+        });
         let catalog = self.catalog.lock();
         StoreStatistics {
             piece_count: catalog.piece_count,
             piece_bytes: catalog.piece_bytes,
             used_bytes,
-            free_bytes: sum(&|disk| disk.get_free_bytes()),
-            put_bytes: sum(&|disk| disk.counters.put_bytes.load(Relaxed)),
-            moved_bytes: sum(&|disk| disk.counters.moved_bytes.load(Relaxed)),
-            written_bytes: sum(&|disk| disk.counters.written_bytes.load(Relaxed)),
+            free_bytes: sum(&|disk| disk.get_free_bytes()) + slack_bytes,
+            put_bytes: sum(&|disk| disk.count_put_bytes()),
+            moved_bytes: sum(&|disk| disk.get_written_bytes(WriteCause::Cleaning)),
+            written_bytes: sum(&|disk| {
+                WriteCause::ALL.iter().map(|&cause| disk.get_written_bytes(cause)).sum()
+            }),
         }
     }
 }
 
-type OpenedFragment = (FragmentStatus, Option<DataSource>);
+type OpenedFragment = (FragmentStatus, Vec<DataSource>);
 
 /// Pairs each status of [`PieceStore::read_fragments`] with its data.
 fn attach_buffers(
@@ -299,7 +350,7 @@ fn attach_buffers(
 ) -> impl Iterator<Item = OpenedFragment> {
     let mut sources = buffers.into_iter().map(DataSource::Memory);
     statuses.into_iter().map(move |status| match status {
-        FragmentStatus::Found { .. } => (status, sources.next()),
-        _ => (status, None),
+        FragmentStatus::Found { .. } => (status, Vec::from_iter(sources.next())),
+        _ => (status, Vec::new()),
     })
 }

@@ -2,7 +2,6 @@
 
 use std::cmp::Reverse;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 use std::{io, iter};
 
@@ -11,13 +10,15 @@ use piecelog_proto::{PieceId, RpcError, format_error};
 use piecelog_runtime::Task;
 use rustc_hash::FxHashMap;
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::Instant;
+use tokio::time::{Instant, MissedTickBehavior};
 
-use crate::appender::{Appender, SpareSegment};
+use crate::StoreOptions;
+use crate::appender::{Appender, Priority, needs_volume};
 use crate::catalog::SharedCatalog;
-use crate::disk::Disk;
-use crate::piece::{Piece, PieceInfo};
-use crate::record::compute_stored_bytes;
+use crate::disk::{Disk, is_out_of_resources, is_out_of_space};
+use crate::piece::{Piece, PieceInfo, PutCause};
+use crate::segment::appender::SpareSegment;
+use crate::segment::record::compute_stored_bytes;
 
 const MAX_JOBS_PER_BATCH: usize = 4096;
 /// After a write error, other disks are preferred for this long.
@@ -25,16 +26,31 @@ const FAILURE_PENALTY: Duration = Duration::from_secs(5);
 
 pub(crate) type Completion = Box<dyn FnOnce(Result<(), RpcError>) + Send>;
 
+/// Holds a put, or a barrier that is answered after the earlier puts.
 enum Job {
-    Put(Piece, Completion),
+    Put(Piece, PutCause, Completion),
     Flush(oneshot::Sender<()>),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum QueueKind {
     SmallPieces,
+    MediumPieces,
     LargePieces,
+    /// Takes uploads of any size.
     Overflow,
+    Background,
+}
+
+impl QueueKind {
+    fn select(piece: &Piece, cause: PutCause, options: &StoreOptions) -> Self {
+        match cause {
+            PutCause::Image | PutCause::Repair => Self::Background,
+            _ if piece.data.len() as u64 >= options.large_piece_bytes => Self::LargePieces,
+            _ if needs_volume(piece, options) => Self::MediumPieces,
+            _ => Self::SmallPieces,
+        }
+    }
 }
 
 struct Queue {
@@ -68,9 +84,18 @@ impl Writers {
             let spare_segment = Some(SpareSegment::default());
             let overflow_kinds =
                 iter::repeat_n(QueueKind::Overflow, disk.options.overflow_writer_count);
-            for kind in
-                [QueueKind::SmallPieces, QueueKind::LargePieces].into_iter().chain(overflow_kinds)
-            {
+            let kinds = [
+                QueueKind::SmallPieces,
+                QueueKind::MediumPieces,
+                QueueKind::LargePieces,
+                QueueKind::Background,
+            ];
+            for kind in kinds.into_iter().chain(overflow_kinds) {
+                let priority = if kind == QueueKind::Background {
+                    Priority::Background
+                } else {
+                    Priority::Foreground
+                };
                 let (sender, receiver) = mpsc::unbounded_channel();
                 admission.lock().queues.push(Queue {
                     disk: disk.clone(),
@@ -83,7 +108,12 @@ impl Writers {
                     queue_index: tasks.len(),
                     admission: admission.clone(),
                     catalog: catalog.clone(),
-                    appender: Appender::new(disk.clone(), catalog.clone(), spare_segment.clone()),
+                    appender: Appender::new(
+                        disk.clone(),
+                        catalog.clone(),
+                        priority,
+                        spare_segment.clone(),
+                    ),
                 };
                 tasks.push(disk.environment.spawn(writer.run(receiver)));
             }
@@ -91,15 +121,16 @@ impl Writers {
         Self { admission, catalog: catalog.clone(), _tasks: tasks }
     }
 
-    pub fn submit_put(&self, piece: Piece, completion: Completion) {
+    pub fn submit_put(&self, piece: Piece, cause: PutCause, completion: Completion) {
         if let Err(error) = piece.validate() {
             return completion(Err(error.into()));
         }
         let info = piece.compute_info();
         // Sending may wake a thread, which takes too long to do under the lock.
-        let admission_result = self.admission.lock().admit_piece(info, &self.catalog);
+        let admission_result =
+            self.admission.lock().admit_piece(&piece, info, cause, &self.catalog);
         match admission_result {
-            Ok(Some(sender)) => drop(sender.send(Job::Put(piece, completion))),
+            Ok(Some(sender)) => drop(sender.send(Job::Put(piece, cause, completion))),
             result => completion(result.map(drop)),
         }
     }
@@ -119,7 +150,9 @@ impl Admission {
     /// Returns the queue that must receive the piece, or `None` if it is already stored intact.
     fn admit_piece(
         &mut self,
+        piece: &Piece,
         info: PieceInfo,
+        cause: PutCause,
         catalog: &SharedCatalog,
     ) -> Result<Option<mpsc::UnboundedSender<Job>>, RpcError> {
         let id = info.id;
@@ -128,18 +161,23 @@ impl Admission {
             (catalog.index().get(id).map(|piece| piece.info), catalog.is_corrupt(id))
         };
         let known_info = stored_info.or_else(|| Some(self.pending_pieces.get(&id)?.0));
-        if known_info.is_some_and(|known_info| !known_info.is_compatible(&info)) {
+        if known_info.is_some_and(|known_info| !known_info.accepts_replacement(&info)) {
             return Err(format_error!(
                 InvalidArgument,
                 "piece {id} already exists with different checksums or in another storage group"
             )
             .into());
         }
-        if stored_info.is_some() && !is_corrupt {
+        let has_same_slot = |other: &PieceInfo| other.shard == info.shard;
+        if self.pending_pieces.get(&id).is_some_and(|(pending, _)| !has_same_slot(pending)) {
+            // Two writers could complete the shards of two slots in either order.
+            return Err(RpcError::Overloaded);
+        }
+        if stored_info.as_ref().is_some_and(has_same_slot) && !is_corrupt {
             return Ok(None);
         }
         let stored_bytes = compute_stored_bytes(info.length);
-        let queue = select_queue(&mut self.queues, stored_bytes)?;
+        let queue = select_queue(&mut self.queues, piece, cause)?;
         queue.queued_bytes += stored_bytes;
         queue.disk.consume_free_bytes(stored_bytes);
         self.pending_pieces.entry(id).or_insert((info, 0)).1 += 1;
@@ -156,14 +194,20 @@ impl Admission {
 }
 
 /// Selects the shortest queue of a healthy disk with space, and on a tie the emptiest disk.
-fn select_queue(queues: &mut [Queue], stored_bytes: u64) -> Result<&mut Queue, RpcError> {
+fn select_queue<'a>(
+    queues: &'a mut [Queue],
+    piece: &Piece,
+    cause: PutCause,
+) -> Result<&'a mut Queue, RpcError> {
+    let stored_bytes = compute_stored_bytes(piece.data.len() as u32);
+    let kind = QueueKind::select(piece, cause, &queues[0].disk.options);
     let is_eligible = |queue: &&mut Queue| {
-        let is_large = stored_bytes >= queue.disk.options.large_piece_bytes;
-        let other_kind = if is_large { QueueKind::SmallPieces } else { QueueKind::LargePieces };
-        queue.kind != other_kind && queue.disk.get_free_bytes() >= stored_bytes
+        (queue.kind == kind || (queue.kind == QueueKind::Overflow && cause == PutCause::Upload))
+            && queue.disk.has_space(stored_bytes, cause)
     };
     let queue = queues.iter_mut().filter(is_eligible).min_by_key(|queue| {
-        let has_failed = queue.failure_time.is_some_and(|time| time.elapsed() < FAILURE_PENALTY);
+        let has_failed = queue.failure_time.is_some_and(|time| time.elapsed() < FAILURE_PENALTY)
+            || queue.disk.health.has_failed();
         let load_level = queue.queued_bytes / queue.disk.options.overflow_bytes;
         let is_overflow = queue.kind == QueueKind::Overflow;
         (
@@ -192,37 +236,62 @@ struct Writer {
 
 impl Writer {
     async fn run(mut self, mut receiver: mpsc::UnboundedReceiver<Job>) {
-        let mut jobs = Vec::new();
-        let (mut pieces, mut completions, mut barriers) = (Vec::new(), Vec::new(), Vec::new());
-        while receiver.recv_many(&mut jobs, MAX_JOBS_PER_BATCH).await > 0 {
-            for job in jobs.drain(..) {
-                match job {
-                    Job::Put(piece, completion) => {
-                        pieces.push(piece);
-                        completions.push(completion);
+        let mut idle_checks = tokio::time::interval(self.appender.disk.options.reuse_window / 2);
+        idle_checks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let (mut jobs, mut is_idle) = (Vec::new(), false);
+        loop {
+            tokio::select! {
+                biased;
+                1.. = receiver.recv_many(&mut jobs, MAX_JOBS_PER_BATCH) => {
+                    self.run_jobs(&mut jobs).await;
+                    is_idle = false;
+                }
+                _ = idle_checks.tick() => {
+                    if std::mem::replace(&mut is_idle, true) {
+                        self.appender.volumes.release_unused_space().await;
                     }
-                    Job::Flush(barrier) => barriers.push(barrier),
                 }
             }
+        }
+    }
+
+    async fn run_jobs(&mut self, jobs: &mut Vec<Job>) {
+        let (mut puts, mut barriers) = ([(); 2].map(|()| (Vec::new(), Vec::new())), Vec::new());
+        for job in jobs.drain(..) {
+            match job {
+                Job::Put(piece, cause, completion) => {
+                    let (pieces, completions) =
+                        &mut puts[usize::from(needs_volume(&piece, &self.appender.disk.options))];
+                    pieces.push(piece);
+                    completions.push((cause, completion));
+                }
+                Job::Flush(barrier) => barriers.push(barrier),
+            }
+        }
+        for (mut pieces, mut completions) in puts {
             while !pieces.is_empty() {
                 let result = self.commit_batch(&pieces).await;
                 let piece_count = *result.as_ref().unwrap_or(&pieces.len());
                 self.release_pieces(&pieces[..piece_count]);
                 let result = result.map(drop).map_err(|error| self.record_failure(&error));
-                completions.drain(..piece_count).for_each(|complete| complete(result.clone()));
-                pieces.drain(..piece_count);
+                for (piece, (cause, complete)) in
+                    pieces.drain(..piece_count).zip(completions.drain(..piece_count))
+                {
+                    if result.is_ok() {
+                        self.appender.disk.count_write(cause.into(), piece.count_retained_bytes());
+                    }
+                    complete(result.clone());
+                }
             }
-            for barrier in barriers.drain(..) {
-                barrier.send(()).ok();
-            }
+        }
+        for barrier in barriers {
+            barrier.send(()).ok();
         }
     }
 
     /// Makes a prefix of `pieces` durable and visible, and returns its length.
     async fn commit_batch(&mut self, pieces: &[Piece]) -> io::Result<usize> {
         let stored_pieces = self.appender.append_batch(pieces).await?;
-        let byte_count = stored_pieces.iter().map(|piece| u64::from(piece.info.length)).sum();
-        self.appender.disk.counters.put_bytes.fetch_add(byte_count, Relaxed);
         let mut catalog = self.catalog.lock();
         stored_pieces.iter().for_each(|&piece| catalog.insert_piece(piece));
         Ok(stored_pieces.len())
@@ -240,11 +309,12 @@ impl Writer {
             tracing::error!("{message}");
             queue.failure_time = Some(Instant::now());
         }
-        match error.kind() {
-            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => {
-                format_error!(NoSpace, "{message}").into()
-            }
-            _ => RpcError::Interrupted(message),
+        if is_out_of_space(error) {
+            format_error!(NoSpace, "{message}").into()
+        } else if is_out_of_resources(error) {
+            RpcError::Overloaded
+        } else {
+            RpcError::Interrupted(message)
         }
     }
 }

@@ -3,6 +3,7 @@
 use std::fs;
 use std::io::{self, IoSliceMut};
 use std::num::NonZero;
+use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
 use bytes::{Bytes, BytesMut};
@@ -12,6 +13,7 @@ use rustix::io::{ReadWriteFlags, retry_on_intr};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use super::file_system::run_system_call;
+use super::page_residency::PageResidency;
 
 /// Up to this many bytes are read from the page cache on the calling thread, which takes less
 /// time than waking another thread.
@@ -19,7 +21,7 @@ const MAX_INLINE_READ_BYTES: usize = 256 << 10;
 /// Ranges at most this far apart become one disk request. A request costs about as much as
 /// transferring this many bytes.
 const MAX_PREFETCH_GAP_BYTES: u64 = 16 << 10;
-/// One byte in this many is read to find out whether a range is cached.
+/// One byte in this many is read to wait until a range is cached.
 const PROBE_INTERVAL_BYTES: usize = 128 << 10;
 const MAX_READ_THREAD_COUNT: usize = 32;
 
@@ -40,24 +42,41 @@ impl DiskReadLimit {
     }
 }
 
+/// The state of a file whose disk reads are limited.
+pub(super) struct LimitedFile {
+    limit: DiskReadLimit,
+    residency: PageResidency,
+}
+
+impl LimitedFile {
+    /// Also disables the readahead of `file`.
+    pub(super) fn new(file: &fs::File, limit: DiskReadLimit) -> io::Result<Self> {
+        let _ = fadvise(file, 0, None, Advice::Random);
+        Ok(Self { limit, residency: PageResidency::new(file)? })
+    }
+}
+
 async fn acquire_permit<'a>(
-    limit: Option<&'a DiskReadLimit>,
+    limit: Option<&'a LimitedFile>,
     ranges: &[(u64, usize)],
 ) -> Option<SemaphorePermit<'a>> {
     let cost: u64 = ranges.iter().map(|range| range.1 as u64 + MAX_PREFETCH_GAP_BYTES).sum();
-    limit?.permits.acquire_many(cost.min(limit?.max_bytes.into()) as u32).await.ok()
+    let DiskReadLimit { max_bytes, permits } = &limit?.limit;
+    permits.acquire_many(cost.min((*max_bytes).into()) as u32).await.ok()
 }
 
 pub(super) async fn read_ranges(
     file: &Arc<fs::File>,
-    limit: Option<&DiskReadLimit>,
+    limit: Option<&LimitedFile>,
     ranges: &[(u64, usize)],
 ) -> io::Result<Vec<Bytes>> {
     let mut results = Vec::with_capacity(ranges.len());
     if ranges.iter().map(|(_, length)| length).sum::<usize>() <= MAX_INLINE_READ_BYTES {
         for &(offset, length) in ranges {
             let mut buffer = BytesMut::zeroed(length);
-            if !read_cached_bytes(file, offset, &mut buffer) {
+            if limit.is_some_and(|limit| !limit.residency.is_cached((offset, length)))
+                || !read_cached_bytes(file, offset, &mut buffer)
+            {
                 break;
             }
             results.push(buffer.freeze());
@@ -84,24 +103,19 @@ pub(super) async fn read_ranges(
 
 pub(super) async fn load_ranges(
     file: &Arc<fs::File>,
-    limit: Option<&DiskReadLimit>,
+    limit: Option<&LimitedFile>,
     ranges: &[(u64, usize)],
 ) -> io::Result<()> {
-    if list_probe_offsets(ranges).all(|offset| read_cached_bytes(file, offset, &mut [0])) {
+    if limit.is_some_and(|limit| ranges.iter().all(|&range| limit.residency.is_cached(range))) {
         return Ok(());
     }
     let _permit = acquire_permit(limit, ranges).await;
     let (file, ranges) = (file.clone(), ranges.to_vec());
     run_read(move || {
         prefetch_ranges(&file, &ranges);
-        list_probe_offsets(&ranges)
-            .try_for_each(|offset| read_range(&file, (offset, 1), Vec::with_capacity(1)).map(drop))
+        list_probe_offsets(&ranges).try_for_each(|offset| file.read_exact_at(&mut [0], offset))
     })
     .await
-}
-
-pub(super) fn disable_readahead(file: &fs::File) {
-    let _ = fadvise(file, 0, None, Advice::Random);
 }
 
 async fn run_read<T: Send + 'static>(

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::io::{self, IoSlice};
+use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::Path;
@@ -9,11 +10,12 @@ use std::sync::{Arc, OnceLock};
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use rustix::io::retry_on_intr;
+use rustix::fs::{FallocateFlags, fallocate};
+use rustix::io::{Errno, retry_on_intr};
 
 use super::direct_write::{DirectWriter, WriteRing};
-use super::file_read::{self, DiskReadLimit};
-use crate::{DiskSpace, File, FileMetadata, FileSystem, OpenMode};
+use super::file_read::{self, DiskReadLimit, LimitedFile};
+use crate::{DiskSpace, File, FileMetadata, FileSystem, OpenMode, Writeback};
 
 const WRITEBACK_STEP_BYTES: usize = 128 << 10;
 
@@ -29,9 +31,12 @@ async fn run_on_path<T: Send + 'static>(
     call: impl FnOnce(&Path) -> io::Result<T> + Send + 'static,
 ) -> io::Result<T> {
     let owned_path = path.to_owned();
-    run_system_call(move || call(&owned_path))
-        .await
-        .map_err(|error| io::Error::new(error.kind(), format!("{}: {error}", path.display())))
+    run_system_call(move || call(&owned_path)).await.map_err(|error| {
+        let lacks_descriptor =
+            matches!(Errno::from_io_error(&error), Some(Errno::MFILE | Errno::NFILE));
+        let kind = if lacks_descriptor { io::ErrorKind::ResourceBusy } else { error.kind() };
+        io::Error::new(kind, format!("{}: {error}", path.display()))
+    })
 }
 
 pub(super) struct LocalFileSystem {
@@ -106,7 +111,7 @@ fn sync_path(path: &Path) -> io::Result<()> {
 struct LocalFile {
     file: Arc<fs::File>,
     direct_writer: Option<DirectWriter>,
-    read_limit: OnceLock<DiskReadLimit>,
+    read_limit: OnceLock<LimitedFile>,
 }
 
 impl LocalFile {
@@ -129,9 +134,10 @@ impl File for LocalFile {
         file_read::load_ranges(&self.file, self.read_limit.get(), ranges).await
     }
 
-    fn set_read_limit(&self, limit: &DiskReadLimit) {
-        self.read_limit.get_or_init(|| limit.clone());
-        file_read::disable_readahead(&self.file);
+    fn set_read_limit(&self, limit: &DiskReadLimit) -> io::Result<()> {
+        let limited_file = LimitedFile::new(&self.file, limit.clone())?;
+        self.read_limit.get_or_init(|| limited_file);
+        Ok(())
     }
 
     fn get_descriptor(&self) -> Option<BorrowedFd<'_>> {
@@ -146,20 +152,20 @@ impl File for LocalFile {
         self.run_on_file(fs::File::sync_data).await
     }
 
-    async fn write_and_sync_at(&self, offset: u64, buffers: Vec<Bytes>) -> io::Result<()> {
+    async fn write_ranges_and_sync(
+        &self,
+        writes: Vec<(u64, Vec<Bytes>)>,
+        writeback: Writeback,
+    ) -> io::Result<()> {
         self.run_on_file(move |file| {
-            write_buffers(file, offset, &buffers)?;
-            file.sync_data()
-        })
-        .await
-    }
-
-    async fn write_and_sync_in_steps(&self, offset: u64, buffers: Vec<Bytes>) -> io::Result<()> {
-        self.run_on_file(move |file| {
-            write_buffers(file, offset, &buffers)?;
-            let end_offset = offset + buffers.iter().map(Bytes::len).sum::<usize>() as u64;
-            for offset in (offset..end_offset).step_by(WRITEBACK_STEP_BYTES) {
-                write_back_range(file, offset, WRITEBACK_STEP_BYTES)?;
+            for (offset, buffers) in writes {
+                write_buffers(file, offset, &buffers)?;
+                if writeback == Writeback::Stepped {
+                    let end_offset = offset + buffers.iter().map(Bytes::len).sum::<usize>() as u64;
+                    for offset in (offset..end_offset).step_by(WRITEBACK_STEP_BYTES) {
+                        write_back_range(file, offset, WRITEBACK_STEP_BYTES)?;
+                    }
+                }
             }
             file.sync_data()
         })
@@ -178,8 +184,17 @@ impl File for LocalFile {
     }
 
     async fn allocate_blocks(&self, length: u64) -> io::Result<()> {
-        let flags = rustix::fs::FallocateFlags::empty();
-        self.run_on_file(move |file| Ok(rustix::fs::fallocate(file, flags, 0, length)?)).await
+        self.run_on_file(move |file| Ok(fallocate(file, FallocateFlags::empty(), 0, length)?)).await
+    }
+
+    async fn deallocate_ranges(&self, ranges: Vec<Range<u64>>) -> io::Result<()> {
+        let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+        self.run_on_file(move |file| {
+            Ok(ranges.iter().try_for_each(|range| {
+                fallocate(file, flags, range.start, range.end - range.start)
+            })?)
+        })
+        .await
     }
 
     async fn set_length(&self, length: u64) -> io::Result<()> {
@@ -189,7 +204,11 @@ impl File for LocalFile {
     async fn get_metadata(&self) -> io::Result<FileMetadata> {
         let metadata = self.run_on_file(fs::File::metadata).await?;
         let change_time_ns = metadata.ctime() * 1_000_000_000 + metadata.ctime_nsec();
-        Ok(FileMetadata { length: metadata.len(), change_time_ns })
+        Ok(FileMetadata {
+            length: metadata.len(),
+            allocated_bytes: metadata.blocks() * 512,
+            change_time_ns,
+        })
     }
 
     fn try_lock(&self) -> io::Result<()> {

@@ -1,6 +1,7 @@
 //! The file system calls on a simulated disk.
 
 use std::io;
+use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -158,8 +159,8 @@ struct OpenFile {
 }
 
 impl OpenFile {
-    fn check_capacity(&self, state: &State, length: u64) -> io::Result<()> {
-        let added_bytes = length.saturating_sub(self.inode.lock().content().len() as u64);
+    fn check_capacity(&self, state: &State, range: Range<usize>) -> io::Result<()> {
+        let added_bytes = self.inode.lock().count_missing_bytes(range);
         if added_bytes > 0 && added_bytes > state.count_available_bytes() {
             return Err(io::ErrorKind::StorageFull.into());
         }
@@ -194,7 +195,7 @@ impl File for OpenFile {
             return Ok(());
         }
         let mut state = self.disk.state.lock();
-        self.check_capacity(&state, offset + data.len() as u64)?;
+        self.check_capacity(&state, offset as usize..offset as usize + data.len())?;
         let result = self.disk.inject_error(state.faults.write_error_rate);
         if result.is_err() {
             data.truncate(self.disk.random.sample_range(0..data.len()));
@@ -214,14 +215,32 @@ impl File for OpenFile {
     async fn set_length(&self, length: u64) -> io::Result<()> {
         self.disk.delay_operation().await;
         let mut state = self.disk.state.lock();
-        self.check_capacity(&state, length)?;
+        let kept_length = self.inode.lock().content().len().min(length as usize);
+        self.check_capacity(&state, kept_length..length as usize)?;
         self.inode.lock().set_length(length as usize, state.advance_change_time());
+        Ok(())
+    }
+
+    async fn deallocate_ranges(&self, ranges: Vec<Range<u64>>) -> io::Result<()> {
+        self.disk.delay_operation().await;
+        let mut state = self.disk.state.lock();
+        for range in ranges {
+            self.disk.inject_error(state.faults.write_error_rate)?;
+            self.inode.lock().deallocate_range(
+                range.start as usize..range.end as usize,
+                state.advance_change_time(),
+            );
+        }
         Ok(())
     }
 
     async fn get_metadata(&self) -> io::Result<FileMetadata> {
         let inode = self.inode.lock();
-        Ok(FileMetadata { length: inode.content().len() as u64, change_time_ns: inode.change_time })
+        Ok(FileMetadata {
+            length: inode.content().len() as u64,
+            allocated_bytes: inode.count_allocated_bytes(),
+            change_time_ns: inode.change_time,
+        })
     }
 
     fn try_lock(&self) -> io::Result<()> {

@@ -1,6 +1,6 @@
 //! The content of one file, in the page cache and on the medium.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Weak;
 
@@ -8,10 +8,14 @@ use crate::Random;
 
 /// The unit that a power loss keeps or drops whole.
 const SECTOR_BYTES: usize = 512;
+/// The unit of a hole.
+const BLOCK_BYTES: usize = 4096;
 
 pub(super) struct Inode {
     cached: Vec<u8>,
     durable: Vec<u8>,
+    /// The indexes of the whole blocks within the file that take no space.
+    holes: BTreeSet<usize>,
     /// The change time of each sector that differs from the medium, by sector index.
     dirty_sectors: BTreeMap<usize, i64>,
     /// The change time up to which an fsync has completed.
@@ -31,7 +35,13 @@ pub(super) struct Writeback {
 
 impl Inode {
     pub(super) fn new(content: Vec<u8>, change_time: i64) -> Self {
+        let blocks = content.chunks_exact(BLOCK_BYTES).enumerate();
         Self {
+            // As after `cp --sparse=always`.
+            holes: blocks
+                .filter(|(_, block)| *block == [0; BLOCK_BYTES])
+                .map(|(index, _)| index)
+                .collect(),
             cached: content.clone(),
             durable: content,
             dirty_sectors: BTreeMap::new(),
@@ -46,8 +56,30 @@ impl Inode {
         &self.cached
     }
 
+    pub(super) fn count_allocated_bytes(&self) -> u64 {
+        (self.cached.len() - self.holes.len() * BLOCK_BYTES) as u64
+    }
+
+    /// Returns the space that a write of `range` would allocate.
+    pub(super) fn count_missing_bytes(&self, range: Range<usize>) -> u64 {
+        let holes = self.holes.range(range.start / BLOCK_BYTES..range.end.div_ceil(BLOCK_BYTES));
+        let first_new_offset = self.cached.len().max(range.start / BLOCK_BYTES * BLOCK_BYTES);
+        (holes.count() * BLOCK_BYTES + range.end.saturating_sub(first_new_offset)) as u64
+    }
+
+    pub(super) fn deallocate_range(&mut self, range: Range<usize>, change_time: i64) {
+        let range = range.start.min(self.cached.len())..range.end.min(self.cached.len());
+        self.holes.extend(range.start.div_ceil(BLOCK_BYTES)..range.end / BLOCK_BYTES);
+        self.cached[range.clone()].fill(0);
+        self.mark_dirty(range, change_time);
+    }
+
     pub(super) fn write_at(&mut self, offset: usize, data: &[u8], change_time: i64) {
         let end = offset + data.len();
+        self.holes.extend(self.cached.len().div_ceil(BLOCK_BYTES)..offset / BLOCK_BYTES);
+        for index in offset / BLOCK_BYTES..end.div_ceil(BLOCK_BYTES) {
+            self.holes.remove(&index);
+        }
         self.cached.resize(self.cached.len().max(end), 0);
         self.cached[offset..end].copy_from_slice(data);
         self.mark_dirty(offset..end, change_time);
@@ -56,6 +88,7 @@ impl Inode {
     pub(super) fn set_length(&mut self, length: usize, change_time: i64) {
         self.mark_dirty(length..self.cached.len(), change_time);
         self.cached.resize(length, 0);
+        self.holes.retain(|&index| index < length / BLOCK_BYTES);
     }
 
     fn mark_dirty(&mut self, range: Range<usize>, change_time: i64) {
@@ -108,7 +141,9 @@ impl Inode {
         let mut content = self.durable.clone();
         writeback.apply_to(&mut content);
         let unreadable_offsets = self.unreadable_offsets.clone();
-        Self { unreadable_offsets, ..Self::new(content, self.change_time) }
+        let mut inode = Self { unreadable_offsets, ..Self::new(content, self.change_time) };
+        inode.holes.retain(|index| self.holes.contains(index));
+        inode
     }
 }
 

@@ -30,6 +30,11 @@ impl<V: Copy> SequenceMap<V> {
         Some(chunk[search_chunk(chunk, sequence).ok()?].1)
     }
 
+    pub fn get_mut(&mut self, sequence: Sequence) -> Option<&mut V> {
+        let (_, chunk) = self.chunks.range_mut(..=sequence).next_back()?;
+        search_chunk(chunk, sequence).ok().map(|index| &mut chunk[index].1)
+    }
+
     /// `sequence` must be absent.
     pub fn insert(&mut self, sequence: Sequence, value: V) {
         let Some((_, chunk)) = self.chunks.range_mut(..=sequence).next_back() else {

@@ -29,7 +29,7 @@ async fn corrupt_first_batch(fixture: &mut Fixture, offset: u64) {
 fn an_unreadable_block_costs_only_its_pieces_at_startup() {
     // The blocks are a header, the start and the middle of the first batch, and the last batch.
     for (block_index, expected) in [(0, vec![]), (2, vec![0]), (3, vec![0]), (8, vec![2])] {
-        Setup::default().run(1, async |mut fixture| {
+        Setup::without_volumes().run(1, async |mut fixture| {
             let path = write_three_batches(&mut fixture).await;
             fixture.machine.disk().mark_unreadable(&path, block_index * ALIGNMENT_BYTES);
             fixture.restart_process().await;
@@ -68,7 +68,7 @@ fn an_unreadable_device_fails_the_startup_and_loses_nothing() {
 
 #[test]
 fn a_corrupt_piece_stays_listed_until_it_is_replaced() {
-    Setup::default().run(1, async |mut fixture| {
+    Setup::without_volumes().run(1, async |mut fixture| {
         corrupt_first_batch(&mut fixture, 1000).await;
         let fragments =
             [0, 5000].map(|offset| (Fragment { piece: build_id(0), offset, length: 10 }, None));
@@ -92,7 +92,7 @@ fn a_corrupt_piece_stays_listed_until_it_is_replaced() {
 
 #[test]
 fn lost_piece_ids_are_reported_until_the_node_has_caught_up() {
-    Setup::default().run(1, async |mut fixture| {
+    Setup::without_volumes().run(1, async |mut fixture| {
         corrupt_first_batch(&mut fixture, 0).await;
         for _ in 0..2 {
             fixture.restart_process().await;
@@ -110,7 +110,7 @@ fn lost_piece_ids_are_reported_until_the_node_has_caught_up() {
 #[test]
 fn a_piece_length_beyond_its_batch_counts_as_corruption() {
     for length in [1000, u32::MAX] {
-        Setup::default().run(1, async |mut fixture| {
+        Setup::without_volumes().run(1, async |mut fixture| {
             let environment = fixture.machine.start_process();
             let (directory, _) =
                 SegmentDirectory::open(&environment, "/pieces".as_ref()).await.unwrap();
@@ -128,7 +128,7 @@ fn a_piece_length_beyond_its_batch_counts_as_corruption() {
 
 #[test]
 fn a_transient_read_error_destroys_nothing() {
-    Setup::default().run(1, async |mut fixture| {
+    Setup::without_volumes().run(1, async |mut fixture| {
         assert_eq!(fixture.put_pieces(0..200).await, []);
         let disk = fixture.machine.disk().clone();
         disk.set_faults(DiskFaults { read_error_rate: 1.0, ..DiskFaults::default() });
@@ -142,7 +142,7 @@ fn a_transient_read_error_destroys_nothing() {
 
 #[test]
 fn unverified_fragments_carry_checksums_that_expose_corruption() {
-    Setup::default().run(1, async |mut fixture| {
+    Setup::without_volumes().run(1, async |mut fixture| {
         corrupt_first_batch(&mut fixture, 1000).await;
         let fragments = [(0, 5, 5000), (1, 0, 10), (9, 0, 5000), (2, 4100, 5900)].map(
             |(number, offset, length)| (Fragment { piece: build_id(number), offset, length }, None),

@@ -10,7 +10,7 @@ use crate::fixture::{Setup, build_id, build_piece, wait_for_cleaner};
 
 /// Returns false if the cleaner finished in fewer than `step` disk operations.
 fn cut_power_during_cleaning(step: u64) -> bool {
-    Setup::default().run(step, async |mut fixture| {
+    Setup::without_volumes().run(step, async |mut fixture| {
         assert_eq!(fixture.put_pieces(0..150).await, []);
         fixture.delete_pieces(|number| number % 5 >= 2);
         let disk = fixture.machine.disk();
@@ -71,9 +71,9 @@ fn acknowledged_pieces_survive_write_errors_and_crashes() {
 
 #[test]
 fn slow_reads_are_exact_while_their_segments_are_recycled() {
-    let mut setup = Setup::default();
+    let mut setup = Setup::without_volumes();
     setup.options.maintenance_interval = Duration::from_millis(10);
-    setup.options.busy_garbage_ratio = 0.0;
+    setup.options.max_garbage_ratio = 0.0;
     setup.run(1, async |mut fixture| {
         assert_eq!(fixture.put_pieces(0..100).await, []);
         fixture.delete_pieces(|number| number % 2 == 0);

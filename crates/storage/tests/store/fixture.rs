@@ -1,4 +1,4 @@
-//! A store with tiny segments on a simulated machine, and its reference model.
+//! A store with tiny files on a simulated machine, and its reference model.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -6,7 +6,8 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use futures::future::join_all;
-use piecelog_proto::checksum::compute_chunk_checksums;
+use piecelog_proto::checksum::{CHUNK_BYTES, compute_chunk_checksums};
+use piecelog_proto::shard::{ChunkRanges, Shard};
 use piecelog_proto::{ErrorKind, GroupId, LeaseId, PieceId, RpcError, Sequence, StorageGroupId};
 use piecelog_sim_platform::{DiskFaults, Machine, Simulation};
 use piecelog_storage::{Piece, PieceStore, StoreOptions};
@@ -14,6 +15,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, RngCore, SeedableRng};
 
 pub const SEGMENT_BYTES: u64 = 256 << 10;
+pub const VOLUME_BYTES: u64 = 1 << 20;
 
 pub fn build_id(number: u64) -> PieceId {
     PieceId { group: GroupId(1), lease: LeaseId(number % 3), sequence: Sequence(number) }
@@ -29,6 +31,25 @@ pub fn build_piece_with_length(number: u64, length: usize) -> Piece {
 
 pub fn build_piece(number: u64) -> Piece {
     build_piece_with_length(number, SmallRng::seed_from_u64(number).random_range(1..20_000))
+}
+
+/// The store does not interpret the data of a shard, so it is random.
+pub fn build_shard(number: u64, slot: u8, piece_length: u32) -> Piece {
+    let shard = Shard { slot, data_count: 4, parity_count: 2, piece_length };
+    let piece = build_piece_with_length(number, shard.get_length() as usize);
+    let stripe_checksums = piece.checksums.iter().map(|checksum| checksum.rotate_left(7)).collect();
+    Piece { shard: Some(shard), stripe_checksums, ..piece }
+}
+
+/// Returns `piece` as a read returns it if exactly the chunks `released` are released.
+fn erase_chunks(piece: &Piece, released: &ChunkRanges) -> Piece {
+    let (mut piece, mut data) = (piece.clone(), piece.data.to_vec());
+    for index in released.iter().flatten().map(|index| index as usize) {
+        data.chunks_mut(CHUNK_BYTES).nth(index).unwrap().fill(0);
+        piece.checksums[index] = 0;
+        piece.stripe_checksums.get_mut(index).map(std::mem::take);
+    }
+    Piece { data: data.into(), released: released.clone(), ..piece }
 }
 
 pub fn get_error_kind(result: Result<(), RpcError>) -> ErrorKind {
@@ -53,6 +74,7 @@ impl Default for Setup {
     fn default() -> Self {
         let options = StoreOptions {
             segment_bytes: SEGMENT_BYTES,
+            volume_bytes: VOLUME_BYTES,
             large_piece_bytes: 16 << 10,
             max_open_file_count: 4,
             ..StoreOptions::default()
@@ -62,6 +84,13 @@ impl Default for Setup {
 }
 
 impl Setup {
+    /// Stores copies of all sizes in segments, as format version 1 did.
+    pub fn without_volumes() -> Self {
+        let mut setup = Self::default();
+        setup.options.min_volume_piece_bytes = u64::MAX;
+        setup
+    }
+
     pub fn run<T>(self, seed: u64, scenario: impl AsyncFnOnce(Fixture) -> T) -> T {
         Simulation::run(seed, async |simulation| {
             let machine = simulation.add_machine("node");
@@ -116,10 +145,34 @@ impl Fixture {
         self.store.delete_pieces(pieces.map(|(_, piece)| piece.id));
     }
 
+    pub fn release_chunks(&mut self, number: u64, chunks: Range<u32>) {
+        let (piece, chunks) =
+            (self.expected.get_mut(&number).unwrap(), ChunkRanges::from_iter([chunks]));
+        piece.released = piece.released.union(&chunks);
+        self.store.release_chunks(piece.id, &chunks);
+    }
+
+    /// Released chunks and deleted pieces may reappear after a restart, but must then be intact.
     pub async fn verify_pieces(&self) {
         for piece in self.expected.values() {
+            let is_expected = |actual: Piece| {
+                actual.released.union(&piece.released) == piece.released
+                    && actual == erase_chunks(piece, &actual.released)
+            };
             let actual = self.store.read_piece(piece.id).await;
-            assert_eq!(actual.map(|actual| actual == *piece), Ok(true), "piece {}", piece.id);
+            assert_eq!(actual.map(is_expected), Ok(true), "piece {}", piece.id);
+        }
+        for storage_group in self.store.list_storage_groups() {
+            for info in self.store.list_pieces(storage_group, None, usize::MAX) {
+                if !self.expected.contains_key(&info.id.sequence.0) {
+                    assert_eq!(
+                        self.store.read_piece(info.id).await.err(),
+                        None,
+                        "piece {}",
+                        info.id
+                    );
+                }
+            }
         }
         assert_eq!(self.store.list_corrupt_pieces(), []);
         assert!(!self.store.has_lost_pieces());

@@ -6,3 +6,4 @@ mod crashes;
 mod fixture;
 mod operations;
 mod space;
+mod volumes;

@@ -1,12 +1,14 @@
 //! Cleaning, the return of space, and full disks.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use piecelog_proto::ErrorKind;
 use piecelog_sim_platform::DiskFaults;
 
 use crate::fixture::{
-    Fixture, SEGMENT_BYTES, Setup, build_piece, get_error_kind, wait_for_cleaner,
+    Fixture, SEGMENT_BYTES, Setup, build_piece, build_piece_with_length, get_error_kind,
+    wait_for_cleaner,
 };
 
 /// Five open segments, a spare one and two reserved files.
@@ -19,10 +21,18 @@ fn assert_usage_at_most(fixture: &Fixture, max_ratio: f64) {
     assert!(used_bytes <= max_bytes, "used_bytes {used_bytes} for piece_bytes {piece_bytes}");
 }
 
+/// Puts pieces with the log-uniform lengths of a forecast, 1 to 215 KB.
+async fn put_forecast_pieces(fixture: &mut Fixture, numbers: Range<u64>) {
+    for number in numbers {
+        let length = 1000.0 * 215.0_f64.powf(fixture.simulation.random.sample_range(0.0..1.0));
+        fixture.put_piece(build_piece_with_length(number, length as usize)).await.unwrap();
+    }
+}
+
 #[test]
 fn an_idle_store_returns_its_garbage() {
     Setup::default().run(1, async |mut fixture| {
-        assert_eq!(fixture.put_pieces(0..3000).await, []);
+        put_forecast_pieces(&mut fixture, 0..3000).await;
         for divisor in [4, 2, 1] {
             fixture.delete_pieces(|number| number % divisor == 0);
             wait_for_cleaner().await;
@@ -39,11 +49,11 @@ fn an_idle_store_returns_its_garbage() {
 #[test]
 fn usage_and_write_amplification_stay_bounded_under_random_overwrites() {
     let mut setup = Setup::default();
-    setup.options.idle_window = Duration::from_secs(1);
+    setup.options.reuse_window = Duration::from_secs(1);
     setup.run(1, async |mut fixture| {
         let random = fixture.simulation.random.clone();
         for round in 0..200 {
-            assert_eq!(fixture.put_pieces(round * 50..(round + 1) * 50).await, []);
+            put_forecast_pieces(&mut fixture, round * 50..(round + 1) * 50).await;
             fixture.delete_pieces(|_| random.sample_bool(0.05));
             tokio::time::sleep(Duration::from_millis(500)).await;
             assert_usage_at_most(&fixture, 2.2);
@@ -55,21 +65,36 @@ fn usage_and_write_amplification_stay_bounded_under_random_overwrites() {
 }
 
 #[test]
-fn a_busy_store_keeps_freed_files_for_two_idle_windows() {
+fn a_busy_store_keeps_only_the_dead_space_that_it_will_reuse() {
     let mut setup = Setup::default();
-    setup.options.idle_window = Duration::from_secs(2);
+    setup.options.reuse_window = Duration::from_secs(2);
     setup.run(1, async |mut fixture| {
-        assert_eq!(fixture.put_pieces(0..3000).await, []);
-        let peak_bytes = fixture.store.get_statistics().used_bytes;
-        let mut has_shrunk = Vec::new();
+        put_forecast_pieces(&mut fixture, 0..3000).await;
+        let peak_bytes = fixture.machine.disk().count_used_bytes();
+        let mut percentages = Vec::new();
         for round in 0..24 {
-            let first_number = 3000 + round * 20;
-            assert_eq!(fixture.put_pieces(first_number..first_number + 20).await, []);
-            fixture.delete_pieces(|_| round >= 8);
+            let first_number = 3000 + round * 40;
+            put_forecast_pieces(&mut fixture, first_number..first_number + 40).await;
+            fixture.delete_pieces(|number| number % 3 == 0 || round >= 14);
             tokio::time::sleep(Duration::from_millis(500)).await;
-            has_shrunk.push(fixture.store.get_statistics().used_bytes < peak_bytes / 2);
+            percentages.push(fixture.store.get_statistics().used_bytes * 100 / peak_bytes);
         }
-        assert!(!has_shrunk[13] && has_shrunk[23], "{has_shrunk:?}");
+        assert!(percentages[13] >= 100 && percentages[23] < 50, "{percentages:?}");
+    });
+}
+
+#[test]
+fn the_cleaner_copies_at_most_one_byte_per_byte_that_it_frees() {
+    Setup::without_volumes().run(1, async |mut fixture| {
+        assert_eq!(fixture.put_pieces(0..3000).await, []);
+        for remainder in 0..10 {
+            fixture.delete_pieces(|number| number % 10 == remainder);
+            wait_for_cleaner().await;
+            assert_usage_at_most(&fixture, 2.3);
+            let statistics = fixture.store.get_statistics();
+            assert!(statistics.moved_bytes <= statistics.put_bytes - statistics.piece_bytes);
+            assert!(remainder >= 4 || statistics.moved_bytes == 0, "{statistics:?}");
+        }
     });
 }
 
@@ -77,7 +102,7 @@ fn a_busy_store_keeps_freed_files_for_two_idle_windows() {
 fn a_full_disk_refuses_puts_until_pieces_are_deleted() {
     let capacity_bytes = 16 << 20;
     let faults = DiskFaults { capacity_bytes, ..DiskFaults::default() };
-    Setup { faults, ..Setup::default() }.run(1, async |mut fixture| {
+    Setup { faults, ..Setup::without_volumes() }.run(1, async |mut fixture| {
         for error in fixture.put_pieces(0..2000).await {
             assert_eq!(get_error_kind(Err(error)), ErrorKind::NoSpace);
         }
@@ -96,7 +121,7 @@ fn a_full_disk_refuses_puts_until_pieces_are_deleted() {
 
 #[test]
 fn cleaning_works_after_another_program_has_filled_the_disk() {
-    Setup::default().run(1, async |mut fixture| {
+    Setup::without_volumes().run(1, async |mut fixture| {
         assert_eq!(fixture.put_pieces(0..1500).await, []);
         wait_for_cleaner().await;
         let capacity_bytes = fixture.machine.disk().count_used_bytes();
@@ -114,7 +139,7 @@ fn cleaning_works_after_another_program_has_filled_the_disk() {
 #[test]
 fn a_file_system_that_grows_accepts_more_pieces() {
     let faults = DiskFaults { capacity_bytes: 2 << 20, ..DiskFaults::default() };
-    Setup { faults, ..Setup::default() }.run(1, async |mut fixture| {
+    Setup { faults, ..Setup::without_volumes() }.run(1, async |mut fixture| {
         assert_ne!(fixture.put_pieces(0..500).await, []);
         fixture.machine.disk().set_faults(DiskFaults::default());
         wait_for_cleaner().await;

@@ -10,7 +10,7 @@ use piecelog_proto::PieceId;
 use piecelog_proto::checksum::{CHUNK_BYTES, ChunkChecksums, compute_checksum, verify_chunks};
 use serde::{Deserialize, Serialize};
 
-use crate::index::{Location, SegmentId, StoredPiece};
+use crate::index::{ContainerId, Location, StoredPiece};
 use crate::piece::{Piece, PieceInfo, VerifiedChunks};
 
 const CHECKSUM_BYTES: usize = size_of::<u32>();
@@ -30,8 +30,8 @@ impl FooterEntry {
         u64::from(self.offset) + u64::from(compute_record_length(self.info.length))
     }
 
-    pub fn locate_in(&self, segment: SegmentId) -> StoredPiece {
-        StoredPiece { info: self.info, location: Location { segment, offset: self.offset } }
+    pub fn locate_in(&self, container: ContainerId) -> StoredPiece {
+        StoredPiece { info: self.info, location: Location { container, offset: self.offset } }
     }
 }
 
@@ -97,7 +97,7 @@ pub(crate) fn decode_checksums(id: PieceId, stored: &[u8]) -> ChunkChecksums {
     stored.as_chunks().0.iter().map(|&bytes| u32::from_le_bytes(bytes) ^ mask).collect()
 }
 
-fn compute_mask(id: PieceId) -> u32 {
+pub(crate) fn compute_mask(id: PieceId) -> u32 {
     let words = [u64::from(id.group.0), id.lease.0, id.sequence.0];
     compute_checksum(words.map(u64::to_le_bytes).as_flattened())
 }

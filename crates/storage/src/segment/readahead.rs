@@ -12,7 +12,7 @@ use piecelog_runtime::File;
 use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
-use crate::catalog::Segment;
+use crate::catalog::Container;
 use crate::reader::SpanRead;
 
 const SMALL_PIECE_BYTES: u32 = 16 << 10;
@@ -37,11 +37,11 @@ struct ReadCounts {
 }
 
 impl Readahead {
-    pub fn record_reads(&self, segment: &Segment, file: &Arc<dyn File>, reads: &[&SpanRead]) {
+    pub fn record_reads(&self, segment: &Container, file: &Arc<dyn File>, reads: &[&SpanRead]) {
         let small_reads = reads.iter().filter(|read| read.piece.info.length <= SMALL_PIECE_BYTES);
         let (read_count, length) = (small_reads.count() as u64, segment.written_bytes);
         if read_count > 0
-            && self.0.lock().add_reads(segment.sequence, read_count, length / BYTES_PER_READ)
+            && self.0.lock().add_reads(segment.name.sequence, read_count, length / BYTES_PER_READ)
         {
             segment.disk.environment.spawn(load_segment(file.clone(), length)).detach();
         }

@@ -1,0 +1,60 @@
+//! The state of each disk of a storage node.
+
+use serde::{Deserialize, Serialize};
+
+use crate::define_methods;
+
+define_methods! {
+    450, Reader: ListDisks => Vec<DiskStatus>;
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListDisks;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskStatus {
+    pub directory: String,
+    /// The error of a disk that has failed. The node continues with its other disks.
+    pub failure: Option<String>,
+    /// The bytes that the piece store has written since the process started.
+    pub written_bytes: Vec<(WriteCause, u64)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum WriteCause {
+    Upload,
+    Image,
+    Repair,
+    Cleaning,
+    /// Checksums, headers, footers, tables and directories.
+    Metadata,
+    /// The zeros that complete the last block of a piece or batch.
+    Padding,
+    /// The zeros that prepare a new segment file for fast fsyncs.
+    ZeroFill,
+}
+
+impl WriteCause {
+    pub const ALL: [Self; 7] = [
+        Self::Upload,
+        Self::Image,
+        Self::Repair,
+        Self::Cleaning,
+        Self::Metadata,
+        Self::Padding,
+        Self::ZeroFill,
+    ];
+
+    pub fn get_name(self) -> &'static str {
+        match self {
+            Self::Upload => "upload",
+            Self::Image => "image",
+            Self::Repair => "repair",
+            Self::Cleaning => "cleaning",
+            Self::Metadata => "metadata",
+            Self::Padding => "padding",
+            Self::ZeroFill => "zero_fill",
+        }
+    }
+}

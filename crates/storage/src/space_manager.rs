@@ -1,0 +1,164 @@
+//! Measures the space of one disk, and returns to the file system what puts will not reuse.
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
+use piecelog_proto::disks::WriteCause;
+use tokio::time::sleep;
+
+use crate::catalog::{ContainerState, SharedCatalog, count_used_bytes, list_containers};
+use crate::cleaning_policy::{select_empty_containers, select_volumes_to_trim};
+use crate::disk::{Disk, RESERVED_FILE_COUNT};
+use crate::index::ContainerId;
+use crate::volume::lifecycle::OwnedVolume;
+
+/// A disk with at most this many segments gains nothing from cleaning, so it needs no reserve.
+const MAX_UNRESERVED_SEGMENT_COUNT: u64 = 4;
+
+pub(crate) struct SpaceManager {
+    disk: Arc<Disk>,
+    catalog: SharedCatalog,
+    /// The length of the puts within the last `reuse_window`.
+    recent_put_bytes: AtomicU64,
+}
+
+impl SpaceManager {
+    pub fn new(disk: Arc<Disk>, catalog: SharedCatalog) -> Self {
+        Self { disk, catalog, recent_put_bytes: AtomicU64::new(0) }
+    }
+
+    /// Measuring has its own loop, because admission depends on it and trimming can take long.
+    pub async fn run(self) {
+        let options = &self.disk.options;
+        let sample_count = options.reuse_window.div_duration_f64(options.maintenance_interval);
+        let mut samples = VecDeque::from(vec![0; sample_count as usize]);
+        let measure = async {
+            loop {
+                sleep(options.maintenance_interval).await;
+                let put_bytes = self.disk.count_put_bytes();
+                samples.push_back(put_bytes);
+                self.recent_put_bytes.store(put_bytes - samples.pop_front().unwrap_or(0), Relaxed);
+                self.report_failure(self.measure_space().await);
+            }
+        };
+        let release = async {
+            loop {
+                sleep(options.maintenance_interval).await;
+                if !self.disk.health.has_failed() {
+                    self.report_failure(self.manage_segment_files().await);
+                    self.report_failure(self.trim_volumes().await);
+                }
+            }
+        };
+        futures::join!(measure, release);
+    }
+
+    fn report_failure(&self, result: io::Result<()>) {
+        if let Err(error) = result
+            && !self.disk.health.has_failed()
+        {
+            tracing::warn!(disk = %self.disk, %error, "failed to manage the free space");
+            self.disk.health.request_probe();
+        }
+    }
+
+    async fn measure_space(&self) -> io::Result<()> {
+        let mut containers = list_containers(&self.catalog, &self.disk);
+        containers.retain(|(_, container)| container.is_allocation_stale);
+        for (id, container) in containers {
+            self.catalog
+                .lock()
+                .containers
+                .entry(id)
+                .and_modify(|container| container.is_allocation_stale = false);
+            let result = self.disk.read_allocated_bytes(container.name).await;
+            self.catalog.lock().containers.entry(id).and_modify(|container| match result {
+                Ok(allocated_bytes) => container.allocated_bytes = allocated_bytes,
+                Err(_) => container.is_allocation_stale = true,
+            });
+        }
+        self.disk.measure_free_space(count_used_bytes(&self.catalog, &self.disk)).await
+    }
+
+    async fn trim_volumes(&self) -> io::Result<()> {
+        let containers = list_containers(&self.catalog, &self.disk);
+        let (recent_put_bytes, free_bytes) =
+            (self.recent_put_bytes.load(Relaxed), self.disk.get_free_bytes());
+        for id in
+            select_volumes_to_trim(&containers, &self.disk.options, recent_put_bytes, free_bytes)
+        {
+            if !self.discard_if_empty(id).await?
+                && let Some(volume) = OwnedVolume::acquire(&self.catalog, id, false).await?
+            {
+                volume.trim().await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Recycles empty segments, and keeps free files in proportion to the rate of puts. Segments
+    /// empty in bursts, and deleting a file and writing a new one both delay fsyncs.
+    async fn manage_segment_files(&self) -> io::Result<()> {
+        let Disk { options, directory, scheduler, .. } = &*self.disk;
+        let containers = list_containers(&self.catalog, &self.disk);
+        for id in select_empty_containers(&containers) {
+            self.discard_if_empty(id).await?;
+        }
+        let segments = containers.iter().filter(|(_, container)| !container.is_volume());
+        let segment_bytes: u64 = segments.map(|(_, segment)| segment.allocated_bytes).sum();
+        let surplus_bytes = (self.recent_put_bytes.load(Relaxed).min(segment_bytes))
+            .min(self.disk.get_free_bytes().saturating_sub(directory.count_free_bytes()));
+        directory
+            .trim_pool(RESERVED_FILE_COUNT + (surplus_bytes / options.segment_bytes) as usize)
+            .await?;
+        if directory.count_free_files() < RESERVED_FILE_COUNT
+            && segment_bytes > MAX_UNRESERVED_SEGMENT_COUNT * options.segment_bytes
+            && self.disk.get_free_bytes() > 0
+        {
+            directory
+                .create_free_file_in_steps(options.segment_bytes, || {
+                    scheduler.begin_background_step()
+                })
+                .await?;
+            self.disk.count_write(WriteCause::ZeroFill, options.segment_bytes);
+        }
+        Ok(())
+    }
+
+    /// Returns false if the container has pieces or an owner.
+    async fn discard_if_empty(&self, id: ContainerId) -> io::Result<bool> {
+        let mut container = {
+            let mut catalog = self.catalog.lock();
+            let container = catalog.containers.get(&id);
+            if container.is_none_or(|container| {
+                container.live_bytes > 0 || container.state == ContainerState::Open
+            }) {
+                return Ok(false);
+            }
+            catalog.remove_container(id)
+        };
+        let (disk, sequence) = (&self.disk, container.name.sequence);
+        disk.close_file(container.name);
+        let result = if container.is_volume() {
+            disk.environment
+                .file_system()
+                .remove_file(&disk.volume_files.build_path(sequence))
+                .await
+        } else if container.state == ContainerState::Closed
+            && disk.is_full_length(container.allocated_bytes)
+        {
+            disk.directory.recycle_segment(sequence).await
+        } else {
+            disk.directory.remove_segment(sequence).await
+        };
+        if result.as_ref().is_err_and(|error| error.kind() != io::ErrorKind::NotFound) {
+            container.state = ContainerState::Failed;
+            container.postpone_maintenance();
+            self.catalog.lock().containers.insert(id, container);
+        }
+        result.map(|()| true)
+    }
+}

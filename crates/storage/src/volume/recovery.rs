@@ -1,0 +1,208 @@
+//! Reads the metadata of a volume, and tells a torn last batch from corruption.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use piecelog_proto::checksum::compute_checksum;
+use piecelog_runtime::{OpenMode, Writeback};
+use piecelog_segment::SalvagingFile;
+
+use super::format::{
+    BLOCK_BYTES, BlockIndex, Directory, Entry, NO_BLOCK, PAYLOAD_BYTES, Superblock, Tag,
+    decode_block, decode_blocks, decode_prefix, decode_rows, get_block_offset,
+};
+use super::layout::Layout;
+use super::state::{Record, Volume};
+use crate::disk::Disk;
+use crate::index::ContainerId;
+use crate::recovery::ContainerContent;
+
+pub(crate) struct VolumeLoader {
+    source: SalvagingFile,
+    volume: Volume,
+}
+
+fn create_corruption_error(sequence: u64, part: &str) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, format!("volume {sequence} has no intact {part}"))
+}
+
+/// Returns `None` if a block is damaged.
+async fn read_metadata(
+    source: &SalvagingFile,
+    blocks: &[BlockIndex],
+    tag: Tag,
+) -> io::Result<Option<Vec<u8>>> {
+    let mut parts = Vec::new();
+    for run in Vec::from_iter(blocks.chunk_by(|left, right| left.checked_add(1) == Some(*right))) {
+        let mut bytes = source.read_at(get_block_offset(run[0]), run.len() * BLOCK_BYTES).await?;
+        parts.extend(run.iter().map(|_| bytes.split_to(BLOCK_BYTES.min(bytes.len()))));
+    }
+    Ok(decode_blocks(tag, &parts))
+}
+
+fn decode_directory(content: &[u8]) -> Option<Directory> {
+    let (directory, _) = decode_prefix::<Directory>(content)?;
+    let table_bytes = directory.table_blocks.len() * PAYLOAD_BYTES;
+    let is_valid = |entry: &Entry| {
+        entry.get_info().is_valid()
+            && entry.offset as usize + entry.count_row_bytes() <= table_bytes
+    };
+    directory.entries.iter().all(is_valid).then_some(directory)
+}
+
+/// Returns the records of a header, and the offset of its first row.
+fn decode_header(content: &[u8]) -> Option<(Vec<Record>, usize)> {
+    let (entries, entry_bytes) = decode_prefix::<Vec<Entry>>(content)?;
+    let mut remainder = &content[entry_bytes..];
+    let decode_record = |entry: Entry| {
+        let bytes = remainder.split_off(..entry.count_row_bytes())?;
+        let info = entry.get_info();
+        info.is_valid().then(|| Record { entry, rows: decode_rows(&info, 0, bytes) })
+    };
+    Some((entries.into_iter().map(decode_record).collect::<Option<_>>()?, entry_bytes))
+}
+
+/// Returns a block of `content`, which is short or empty beyond its end.
+fn slice_block(content: &Bytes, block: BlockIndex) -> Bytes {
+    let start = content.len().min(get_block_offset(block) as usize);
+    content.slice(start..content.len().min(start + BLOCK_BYTES))
+}
+
+fn is_intact(record: &Record, content: &Bytes) -> bool {
+    let length = record.entry.get_info().length as usize;
+    record.rows.iter().enumerate().filter(|(_, row)| row.block != NO_BLOCK).all(|(index, row)| {
+        let chunk_bytes = BLOCK_BYTES.min(length - index * BLOCK_BYTES);
+        slice_block(content, row.block).get(..chunk_bytes).map(compute_checksum)
+            == Some(row.checksum)
+    })
+}
+
+impl VolumeLoader {
+    /// Reads the latest intact directory. It fails with `InvalidData` if there is none.
+    pub async fn open(disk: &Arc<Disk>, sequence: u64) -> io::Result<Self> {
+        let path = disk.volume_files.build_path(sequence);
+        let file = disk.environment.file_system().open_file(&path, OpenMode::Existing).await?;
+        let source = SalvagingFile::new(file.clone());
+        let mut superblocks = Vec::new();
+        for index in 0..2 {
+            let content = read_metadata(&source, &[index], Tag::for_superblock(sequence)).await?;
+            let superblock = content.and_then(|content| decode_prefix::<Superblock>(&content));
+            superblocks.extend(superblock.map(|(superblock, _)| (usize::from(index), superblock)));
+        }
+        superblocks.sort_by_key(|(_, superblock)| superblock.generation);
+        while let Some((index, superblock)) = superblocks.pop() {
+            let (blocks, tag) =
+                (&superblock.directory_blocks[index], Tag::from_nonce(superblock.nonce));
+            let content = read_metadata(&source, blocks, tag).await?;
+            let Some(directory) = content.as_deref().and_then(decode_directory) else { continue };
+            let Directory { block_count, table_nonce, table_blocks, entries, released_bits } =
+                directory;
+            let volume = Volume {
+                superblock,
+                next_copy_index: 1 - index,
+                block_count,
+                table_nonce,
+                layout: Layout { row_blocks: table_blocks, released_bits },
+                records: entries
+                    .into_iter()
+                    .map(|entry| Record { entry, rows: Vec::new() })
+                    .collect(),
+                ..Volume::new(disk.clone(), file, sequence, 0)
+            };
+            return Ok(Self { source, volume });
+        }
+        source.check_device().await?;
+        Err(create_corruption_error(sequence, "directory"))
+    }
+
+    /// Reads the rows of a sealed volume. It fails with `InvalidData` if they are damaged.
+    pub async fn load_sealed(mut self) -> io::Result<Volume> {
+        let is_intact = self.load_rows().await?;
+        let sequence = self.volume.sequence;
+        is_intact.then_some(self.volume).ok_or_else(|| create_corruption_error(sequence, "table"))
+    }
+
+    /// Returns whether the table is intact.
+    async fn load_rows(&mut self) -> io::Result<bool> {
+        let Volume { layout, table_nonce, records, .. } = &mut self.volume;
+        let table = read_metadata(&self.source, &layout.row_blocks, Tag::from_nonce(*table_nonce));
+        let Some(table) = table.await? else { return Ok(false) };
+        for record in records {
+            let bytes = &table[record.entry.offset as usize..][..record.entry.count_row_bytes()];
+            record.rows = decode_rows(&record.entry.get_info(), 0, bytes);
+            record.clear_released(layout);
+        }
+        Ok(true)
+    }
+
+    /// Lists the pieces of the volume. Only an open one is read beyond its directory.
+    pub async fn read_content(mut self) -> io::Result<ContainerContent> {
+        let mut content = ContainerContent::default();
+        let is_open = self.volume.superblock.is_open;
+        if is_open {
+            content.has_failed = !self.load_rows().await?;
+            self.scan_batches(&mut content).await?;
+        }
+        let volume = self.volume;
+        content.allocated_bytes = volume.file.get_metadata().await?.allocated_bytes;
+        content.overhead_bytes = volume.count_metadata_bytes();
+        content.written_bytes =
+            get_block_offset(volume.block_count).saturating_sub(content.overhead_bytes);
+        content.pieces = volume.list_pieces(ContainerId::default());
+        content.put_numbers = volume.records.iter().map(|record| record.entry.put_number).collect();
+        content.layout = Some(volume.layout.clone());
+        content.open_volume = is_open.then_some(volume);
+        Ok(content)
+    }
+
+    /// Adds the batches that follow the directory. Each was durable before the next one was written,
+    /// so only the last can be torn.
+    async fn scan_batches(&mut self, content: &mut ContainerContent) -> io::Result<()> {
+        let Self { source, volume } = self;
+        let bytes = source.read_at(0, get_block_offset(volume.block_count) as usize).await?;
+        let (nonce, mut headers) = (volume.superblock.nonce, BTreeMap::<_, BTreeMap<_, _>>::new());
+        for (block, index) in bytes.chunks(BLOCK_BYTES).zip(0..volume.block_count) {
+            if let Some(part) = decode_block(block, nonce).filter(|part| part.number > 0) {
+                headers.entry(part.number).or_default().insert(part.part_index, index);
+            }
+        }
+        let last_number = headers.keys().next_back().copied().unwrap_or(0);
+        content.has_lost_pieces =
+            headers.len() != last_number as usize || source.has_unreadable_blocks();
+        for (number, parts) in headers {
+            let mut blocks = Vec::from_iter(parts.into_values());
+            let parts = Vec::from_iter(blocks.iter().map(|&block| slice_block(&bytes, block)));
+            let header = decode_blocks(Tag { nonce, number }, &parts);
+            let Some((records, entry_bytes)) = header.as_deref().and_then(decode_header) else {
+                content.has_lost_pieces |= number < last_number;
+                continue;
+            };
+            let first_index = volume.records.len();
+            volume.add_batch(records, &blocks, entry_bytes);
+            if number < last_number {
+                let damaged = volume.records[first_index..]
+                    .iter()
+                    .filter(|record| !is_intact(record, &bytes));
+                content
+                    .corrupt_pieces
+                    .extend(damaged.map(|record| record.entry.locate_in(ContainerId::default())));
+                continue;
+            }
+            volume
+                .records
+                .extract_if(first_index.., |record| !is_intact(record, &bytes))
+                .for_each(drop);
+            // Linux marks pages clean when their fsync fails, so this batch may exist only in the
+            // page cache. Another fsync would not write it unless it is dirtied again.
+            let rows = volume.records[first_index..].iter().flat_map(|record| &record.rows);
+            blocks.extend(rows.map(|row| row.block).filter(|&block| block != NO_BLOCK));
+            let build_write = |block| (get_block_offset(block), vec![slice_block(&bytes, block)]);
+            let writes = blocks.into_iter().map(build_write).collect();
+            volume.file.write_ranges_and_sync(writes, Writeback::Concurrent).await?;
+        }
+        volume.reset_free_space();
+        Ok(())
+    }
+}

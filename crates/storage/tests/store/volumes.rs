@@ -1,0 +1,225 @@
+//! Shards, released chunks, and the reuse of dead blocks in place.
+
+use std::time::Duration;
+
+use piecelog_proto::ErrorKind;
+use piecelog_proto::checksum::CHUNK_BYTES;
+use piecelog_proto::storage::{Fragment, FragmentStatus};
+use piecelog_sim_platform::DiskFaults;
+use piecelog_storage::PieceError;
+use tokio::time::sleep;
+
+use crate::fixture::{
+    Fixture, Setup, VOLUME_BYTES, build_id, build_piece_with_length, build_shard, get_error_kind,
+    wait_for_cleaner,
+};
+
+const SHARD_PIECE_BYTES: u32 = 100_000;
+
+/// Puts a copy or a shard, and then releases chunks of one piece and perhaps deletes another.
+async fn run_overwrite(fixture: &mut Fixture, number: u64, max_piece_count: usize) {
+    let random = fixture.simulation.random.clone();
+    let piece = match number % 2 {
+        0 => build_piece_with_length(number, random.sample_range(8192..100_000)),
+        _ => build_shard(number, random.sample_range(0..6), random.sample_range(16_384..200_000)),
+    };
+    if fixture.put_piece(piece).await.is_ok() {
+        let numbers = Vec::from_iter(fixture.expected.keys().copied());
+        let start = random.sample_range(0..12);
+        fixture.release_chunks(
+            random.choose_value(&numbers),
+            start..start + random.sample_range(1..12),
+        );
+        let victim = random.choose_value(&numbers);
+        fixture.delete_pieces(|number| number == victim && numbers.len() > max_piece_count);
+    }
+}
+
+#[test]
+fn overwrites_reuse_space_without_moving_any_piece() {
+    Setup::default().run(1, async |mut fixture| {
+        let mut peak_ratio: f64 = 0.0;
+        for number in 0..10_000 {
+            run_overwrite(&mut fixture, number, 600).await;
+            if number >= 1000 {
+                let piece_bytes = fixture.store.get_statistics().piece_bytes;
+                let used_bytes = fixture.machine.disk().count_used_bytes() - 4 * VOLUME_BYTES;
+                peak_ratio = peak_ratio.max(used_bytes as f64 / piece_bytes as f64);
+            }
+        }
+        assert!(peak_ratio < 1.6, "peak_ratio {peak_ratio}");
+        let statistics = fixture.store.get_statistics();
+        assert_eq!(statistics.moved_bytes, 0);
+        assert!(statistics.written_bytes < statistics.put_bytes * 13 / 10, "{statistics:?}");
+        fixture.verify_pieces().await;
+    });
+}
+
+/// Returns false if the scenario ended in fewer than `step` disk operations.
+fn cut_power_during_reuse(step: u64) -> bool {
+    let mut setup = Setup::default();
+    setup.options.volume_bytes = 256 << 10;
+    setup.run(step, async |mut fixture| {
+        let disk = fixture.machine.disk().clone();
+        let scenario = async {
+            for number in 0..60 {
+                run_overwrite(&mut fixture, number, 12).await;
+            }
+            fixture.delete_pieces(|number| number % 3 == 0);
+            wait_for_cleaner().await;
+        };
+        let was_interrupted = tokio::select! {
+            () = disk.wait_for_operation_count(disk.count_operations() + step) => true,
+            () = scenario => false,
+        };
+        for first_number in [100, 200] {
+            fixture.machine.cut_power();
+            fixture.restart_process().await;
+            fixture.verify_pieces().await;
+            for number in first_number..first_number + step % 20 {
+                run_overwrite(&mut fixture, number, 12).await;
+            }
+        }
+        fixture.verify_pieces().await;
+        was_interrupted
+    })
+}
+
+#[test]
+fn power_loss_at_each_step_of_reuse_and_trimming_loses_and_corrupts_nothing() {
+    let step_count = (0..1500).filter(|&step| cut_power_during_reuse(step)).count();
+    assert!((300..1400).contains(&step_count), "the scenario took {step_count} operations");
+}
+
+#[test]
+fn shards_and_released_chunks_survive_write_errors_and_crashes() {
+    for seed in 0..40 {
+        Setup::default().run(seed, async |mut fixture| {
+            let (random, disk) =
+                (fixture.simulation.random.clone(), fixture.machine.disk().clone());
+            for number in 0..600 {
+                disk.set_faults(DiskFaults { write_error_rate: 0.01, ..DiskFaults::default() });
+                run_overwrite(&mut fixture, number, 40).await;
+                if random.sample_bool(0.03) {
+                    sleep(random.sample_latency(Duration::from_secs(1))).await;
+                    if random.sample_bool(0.5) {
+                        fixture.machine.cut_power();
+                    }
+                    disk.set_faults(DiskFaults::default());
+                    fixture.restart_process().await;
+                    fixture.verify_pieces().await;
+                }
+            }
+        });
+    }
+}
+
+#[test]
+fn released_chunks_are_not_found_and_return_their_space() {
+    Setup::default().run(1, async |mut fixture| {
+        for number in 0..100 {
+            fixture.put_piece(build_piece_with_length(number, 200_000)).await.unwrap();
+            fixture.release_chunks(number, 2..46);
+        }
+        wait_for_cleaner().await;
+        fixture.restart_process().await;
+        let retained_bytes = 100 * (200_000 - 44 * CHUNK_BYTES as u64);
+        assert_eq!(fixture.store.get_statistics().piece_bytes, retained_bytes);
+        assert!(fixture.machine.disk().count_used_bytes() < retained_bytes + VOLUME_BYTES);
+        let fragments =
+            [8182, 8183].map(|offset| (Fragment { piece: build_id(0), offset, length: 10 }, None));
+        let (statuses, _) = fixture.store.read_fragments(&fragments).await.unwrap();
+        assert!(matches!(statuses[..], [FragmentStatus::Found { .. }, FragmentStatus::NotFound]));
+        assert_eq!(fixture.store.read_chunks(build_id(0), 45..47).await, Err(PieceError::NotFound));
+
+        // Repair stores what another member has read.
+        let piece = fixture.store.read_piece(build_id(0)).await.unwrap();
+        fixture.delete_pieces(|number| number == 0);
+        fixture.store.put_piece(piece.clone()).await.unwrap();
+        assert_eq!(fixture.store.read_piece(piece.id).await, Ok(piece));
+        assert_eq!(fixture.store.get_statistics().piece_bytes, retained_bytes);
+    });
+}
+
+#[test]
+fn the_last_slot_stays_after_a_restart_and_a_copy_replaces_it() {
+    for seed in 0..10 {
+        let setup = Setup { directories: vec!["/a".into(), "/b".into()], ..Setup::default() };
+        setup.run(seed, async |mut fixture| {
+            for (round, slot) in (0..).zip([5, 0, 3, 1, 5]) {
+                let first_number = 1 + 50 * round;
+                assert_eq!(fixture.put_pieces(first_number..first_number + seed * 5).await, []);
+                fixture.delete_pieces(|number| number == 0 && round % 2 == 0);
+                fixture.put_piece(build_shard(0, slot, SHARD_PIECE_BYTES)).await.unwrap();
+                fixture.machine.cut_power();
+                fixture.restart_process().await;
+                fixture.verify_pieces().await;
+                let fragment = Fragment { piece: build_id(0), offset: 0, length: 10 };
+                let fragments = [Some(slot), Some(2), None].map(|slot| (fragment, slot));
+                let (statuses, _) = fixture.store.read_fragments(&fragments).await.unwrap();
+                assert!(matches!(
+                    statuses[..],
+                    [
+                        FragmentStatus::Found { .. },
+                        FragmentStatus::NotFound,
+                        FragmentStatus::NotFound
+                    ]
+                ));
+            }
+            fixture
+                .put_piece(build_piece_with_length(0, SHARD_PIECE_BYTES as usize))
+                .await
+                .unwrap();
+            let result = fixture.put_piece(build_shard(0, 1, SHARD_PIECE_BYTES)).await;
+            assert_eq!(get_error_kind(result), ErrorKind::InvalidArgument);
+            fixture.restart_process().await;
+            fixture.verify_pieces().await;
+        });
+    }
+}
+
+#[test]
+fn a_flipped_bit_anywhere_in_a_volume_is_harmless_or_reported() {
+    let mut outcome_counts = [0; 3];
+    for seed in 0..600 {
+        Setup::default().run(seed, async |mut fixture| {
+            let (random, disk) =
+                (fixture.simulation.random.clone(), fixture.machine.disk().clone());
+            // Damage to the last batch looks like a torn write, so its piece is not expected.
+            for number in 0..13 {
+                fixture.put_piece(build_shard(number, 4, 20_000)).await.unwrap();
+                if number == 5 || (number == 12 && seed % 2 == 0) {
+                    fixture.restart_process().await;
+                    sleep(Duration::from_secs(1)).await;
+                }
+            }
+            fixture.expected.remove(&12);
+            let (path, length) = random.choose_value(&disk.list_files());
+            let block_offset = random.sample_range(0..length / 4096) * 4096;
+            disk.flip_bit(&path, block_offset + random.sample_range(0..64));
+            fixture.restart_process().await;
+
+            let mut outcome = 0;
+            for piece in fixture.expected.clone().into_values() {
+                match fixture.store.read_piece(piece.id).await {
+                    Ok(actual) => assert_eq!(actual, piece),
+                    Err(PieceError::Corrupt) => outcome = 1,
+                    Err(error) => {
+                        assert!(fixture.store.has_lost_pieces(), "seed {seed}: {error}");
+                        outcome = 2;
+                    }
+                }
+                fixture.put_piece(piece).await.unwrap();
+            }
+            outcome_counts[outcome] += 1;
+            fixture.store.delete_pieces([build_id(12)]);
+            fixture.store.clear_lost_pieces();
+            for number in 100..140 {
+                run_overwrite(&mut fixture, number, 100).await;
+            }
+            wait_for_cleaner().await;
+            fixture.verify_pieces().await;
+        });
+    }
+    assert!(outcome_counts.iter().all(|&count| count >= 10), "{outcome_counts:?}");
+}
