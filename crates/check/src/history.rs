@@ -132,6 +132,12 @@ pub enum Call {
         target: String,
     },
     Remove,
+    /// Renames a file that is not in the history over `path`. No later call looks `path` up.
+    RenameOver,
+    /// Selects `tag` in `PATH.~1~`, after the `RenameOver` of `path` was acknowledged.
+    LookupBackup {
+        tag: String,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -231,6 +237,8 @@ impl Call {
             Self::Lookup => "lookup",
             Self::Rename { .. } => "rename",
             Self::Remove => "remove",
+            Self::RenameOver => "rename_over",
+            Self::LookupBackup { .. } => "lookup_backup",
         }
     }
 }

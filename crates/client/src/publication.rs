@@ -1,6 +1,7 @@
 //! Publishing and inspecting versions: tags, waits, history, clones and restores.
 
 mod history;
+mod path_watch;
 mod tags;
 mod wait;
 

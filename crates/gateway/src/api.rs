@@ -144,7 +144,10 @@ pub(crate) async fn stream_events(
     let last_event_id = headers.get("last-event-id").and_then(|id| id.to_str().ok()?.parse().ok());
     let min_version =
         Version(last_event_id.or(after).map_or(0, |version| version.saturating_add(1)));
-    let watch = request.open_file(&state.client).await?.watch(request.selector, min_version);
+    let watch = match request.key {
+        Some(_) => request.open_file(&state.client).await?.watch(request.selector, min_version),
+        None => state.client.watch_path(&request.path, Some(request.selector), min_version).await?,
+    };
     let events = watch.map(|result| match result.map(VersionEvent::from) {
         Ok(event) => Event::default().id(event.version.to_string()).json_data(event),
         Err(error) => Event::default().event("failure").json_data(error),

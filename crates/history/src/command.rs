@@ -9,7 +9,9 @@ use piecelog_proto::log::{
     AcquirePin, Commit, CommitImage, CommitResult, LeaseHandle, LeaseSecret, PinnedVersion,
     SettledSequences,
 };
-use piecelog_proto::publication::{AddTag, JoinCollectiveTag, RemoveTag, SetRetention};
+use piecelog_proto::publication::{
+    AddTag, JoinCollectiveTag, RemoveTag, SetRetention, UntaggedFile,
+};
 use piecelog_proto::{FileId, LeaseId, Version};
 use serde::{Deserialize, Serialize};
 
@@ -101,6 +103,8 @@ pub enum Command {
     SetIndexLimit {
         max_index_bytes: u64,
     },
+    /// Needs feature level 2.
+    CloseTags(UntaggedFile),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

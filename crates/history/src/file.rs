@@ -22,6 +22,7 @@ use serde::{Deserialize, Serialize};
 use self::collective::CollectiveTag;
 use self::locks::LockTable;
 pub(crate) use self::locks::describe_lock_conflict;
+pub(crate) use self::tags::CLOSED_TAG_REVISION;
 use self::tags::TagTable;
 pub(crate) use self::timed_pins::TimedPin;
 use crate::context::{Budget, Context};

@@ -11,6 +11,7 @@ mod requests;
 mod snapshot;
 mod space;
 mod statistics;
+mod untagged_files;
 mod validation;
 
 use std::ops::RangeInclusive;
@@ -93,6 +94,7 @@ impl LogState {
                 self.context.feature_level = self.context.feature_level.max(level);
             }
             Command::RecoverFromMinority => self.recover_from_minority(),
+            Command::CloseTags(request) => self.close_tags(request)?,
             Command::OpenLease { client } => {
                 return Ok(Output::Lease(self.context.leases.open_lease(&client, None)));
             }

@@ -3,6 +3,7 @@
 //! It is not on the data path: open files stay usable while it is unavailable.
 
 mod administration;
+mod backups;
 mod controller;
 mod gateway_requests;
 mod idle_timers;
@@ -118,6 +119,7 @@ impl RootService {
                 announce_leader(&service.context),
                 raise_feature_level(&service.context, replica, term),
                 intents::drive_intents(&service.context, replica),
+                service.remove_untagged_backups(),
                 service.remove_abandoned_files()
             );
         });

@@ -1,6 +1,7 @@
 //! Checks that paths and tags appear and disappear in real-time order.
 //!
 //! In a history, each name is added at most once, so it is absent, then present, then absent.
+//! A rename over a file removes its path, but none of its tags.
 
 use std::collections::BTreeMap;
 
@@ -58,7 +59,7 @@ fn collect_lifecycles<'a>(operations: &[&'a Operation]) -> BTreeMap<Name<'a>, Li
             }
             let is_removal = matches!(
                 operation.call,
-                Call::Remove | Call::Rename { .. } | Call::RemoveTag { .. }
+                Call::Remove | Call::Rename { .. } | Call::RenameOver | Call::RemoveTag { .. }
             );
             lifecycle
                 .removals
@@ -75,9 +76,8 @@ fn get_names(operation: &Operation) -> (Option<Name<'_>>, Option<Name<'_>>) {
         (Call::Create | Call::Clone { .. }, _) => (None, Some((path, None))),
         (Call::Rename { target }, _) => (Some((path, None)), Some((target, None))),
         (Call::AddTag { name, .. }, _) => (Some((path, None)), Some((path, Some(name)))),
-        (Call::RemoveTag { name }, _) | (_, Some(Selector::Tag(name))) => {
-            (Some((path, Some(name))), None)
-        }
+        (Call::RemoveTag { name } | Call::LookupBackup { tag: name }, _)
+        | (_, Some(Selector::Tag(name))) => (Some((path, Some(name))), None),
         (_, Some(Selector::Pinned { .. })) if operation.reply().is_some() => (None, None),
         _ => (Some((path, None)), None),
     }

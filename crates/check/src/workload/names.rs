@@ -1,10 +1,13 @@
 //! The actions on the namespace. They use empty files whose paths are never reused.
 
+use futures::future::join;
+use piecelog_client::VersionSelector;
 use piecelog_proto::Result;
+use piecelog_proto::publication::NewTag;
 use rand::Rng;
 
-use super::{Actor, SEARCH_DEPTH, generate_id};
-use crate::{Call, Reply};
+use super::{Actor, Handle, SEARCH_DEPTH, generate_id};
+use crate::{Call, Reply, Selector};
 
 impl Actor<'_> {
     pub(super) fn generate_path(&mut self) -> String {
@@ -38,6 +41,35 @@ impl Actor<'_> {
         }
         self.own_path = Some(new_path);
         Ok(())
+    }
+
+    /// Tags a file during a rename over it, and then looks for the tag in the file's backup.
+    pub(super) async fn rename_over_file(&mut self) -> Result<()> {
+        let (client, [source, path]) =
+            (self.session.client, [(); 2].map(|()| self.generate_path()));
+        client.create(&source, false).await?;
+        let handle =
+            Handle { file: client.create(&path, false).await?, target: path.clone().into() };
+        let tag = NewTag { name: "keep".into(), ..NewTag::default() };
+        let (name, delay) = (
+            tag.name.clone(),
+            self.session.options.mean_pause.mul_f64(self.rng.random::<f64>().powi(3)),
+        );
+        let add_tag = async {
+            tokio::time::sleep(delay).await;
+            let call =
+                Call::AddTag { name: name.clone(), selector: Selector::Latest, ttl_us: None };
+            let future = handle.file.add_tag(tag, VersionSelector::Latest);
+            self.session.record_version(&handle, call, future).await
+        };
+        let rename =
+            self.record_path_call(&path, Call::RenameOver, client.rename(&source, &path, true));
+        join(rename, add_tag).await.0?;
+        let (call, backup) =
+            (Call::LookupBackup { tag: name.clone() }, format!("{path}.~1~@{name}"));
+        self.record_path_call(&path, call, client.pin(&backup)).await?;
+        let call = Call::RemoveTag { name: name.clone() };
+        self.session.record_version(&handle, call, handle.file.remove_tag(&name)).await
     }
 
     /// Opens a path that any client has just changed, or is changing.

@@ -260,6 +260,21 @@ fn tag_keeps_its_version_until_it_is_removed() {
 }
 
 #[test]
+fn backup_has_exactly_the_tags_that_were_added() {
+    let add_tag = Call::AddTag { name: "keep".into(), selector: Selector::Latest, ttl_us: None };
+    let lookup = Call::LookupBackup { tag: "keep".into() };
+    let tagged =
+        History::default().with_success(add_tag.clone(), 0).with_success(Call::RenameOver, 0);
+    tagged.clone().with_success(lookup.clone(), 0).assert_violations(&[]);
+    tagged.with_error(lookup.clone(), ErrorKind::NotFound).assert_violations(&[Promise::Naming]);
+    let refused = History::default()
+        .with_success(Call::RenameOver, 0)
+        .with_error(add_tag, ErrorKind::NotFound);
+    refused.clone().with_error(lookup.clone(), ErrorKind::NotFound).assert_violations(&[]);
+    refused.with_success(lookup, 0).assert_violations(&[Promise::Naming]);
+}
+
+#[test]
 fn edited_file_parses_and_a_bad_line_is_named() {
     let history = create_history().0;
     let text = format!("\u{feff}{}", format_history(&history).replace('\n', " \r\n\r\n"));

@@ -86,7 +86,7 @@ pub struct MoveCommand {
     source: String,
     /// Its new path or, with a final slash, its new directory; missing directories are created
     target: String,
-    /// Replace an existing target, which removes all of its versions
+    /// Replace an existing target, which is deleted, or kept as TARGET.~N~ if it has tags
     #[arg(long, short = 'f', visible_alias = "force")]
     replace: bool,
 }

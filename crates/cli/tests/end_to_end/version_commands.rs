@@ -123,3 +123,27 @@ fn retention_applies_to_one_file() {
     });
     assert_eq!(cli.run("read /long@1"), "x");
 }
+
+#[test]
+fn a_rerun_keeps_old_tags_and_wakes_waiters_on_the_path() {
+    let cluster = TestCluster::start();
+    let cli = &cluster.cli;
+    cli.run_with_input("put - /grid", "incomplete");
+    cli.run_with_input("put - /grid", "first run");
+    cli.run("tag add /grid step-1");
+    let waiter = cli.spawn("wait /grid@step-2");
+    let mut watcher = cli.spawn("watch /grid@step-*");
+    let mut lines = BufReader::new(watcher.0.stdout.take().unwrap()).lines();
+    assert_eq!(lines.next().unwrap().unwrap(), "2");
+
+    cli.run_with_input("put - /new", "second run");
+    cli.run("mv /new /grid --replace");
+    assert_eq!(cli.run("read /grid.~1~@step-1"), "first run");
+    cli.assert_failure("read /grid@step-1", 1, "step-1");
+    cli.run("tag add /grid.~1~ step-2");
+    cli.run("rm /grid");
+    cli.run_with_input("put - /grid", "third run");
+    cli.run("tag add /grid step-2");
+    assert_eq!(read_output(waiter), "1\n");
+    assert_eq!(lines.next().unwrap().unwrap(), "1");
+}

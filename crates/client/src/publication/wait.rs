@@ -44,9 +44,19 @@ impl File {
         min_version: Version,
         timeout: Option<Duration>,
     ) -> Result<ReachedVersion> {
-        let session = &self.session;
         let timeout = timeout.unwrap_or(MAX_TIMEOUT).min(MAX_TIMEOUT);
-        let end_time = Instant::now() + timeout;
+        self.wait_until(selector, min_version, Instant::now() + timeout, timeout).await
+    }
+
+    /// Fails with `WaitTimeout` at `end_time`. That error names `timeout`.
+    pub(super) async fn wait_until(
+        &self,
+        selector: VersionSelector,
+        min_version: Version,
+        end_time: Instant,
+        timeout: Duration,
+    ) -> Result<ReachedVersion> {
+        let session = &self.session;
         let poll_timeout = session.get_poll_timeout();
         let mut request = WaitForVersion { file: self.key, selector, min_version, poll_timeout };
         loop {

@@ -16,6 +16,9 @@ use wildmatch::WildMatchPattern;
 use super::{File, Timer};
 use crate::context::{Context, compute_deadline};
 
+/// The final tag revision of a file that has no tags and refuses new ones.
+pub(crate) const CLOSED_TAG_REVISION: u64 = u64::MAX;
+
 /// Names cannot contain NUL, so `*` is the only wildcard.
 type TagPattern = WildMatchPattern<'*', '\0'>;
 
@@ -38,6 +41,10 @@ pub(crate) struct TagTable {
 }
 
 impl TagTable {
+    pub fn is_empty(&self) -> bool {
+        self.by_name.is_empty()
+    }
+
     /// Returns the highest version of at least `min_version` with a tag that matches `pattern`.
     pub fn find_version(&self, pattern: &str, min_version: Version) -> Result<Option<Version>> {
         validate_tag_pattern(pattern)?;
@@ -87,8 +94,16 @@ impl File {
         self.insert_tag(&request.tag, version)
     }
 
+    pub fn close_tags(&mut self, context: &mut Context) {
+        self.fail_collective_tags(&format_error!(NotFound, "the file was replaced"), context);
+        self.tags.revision = CLOSED_TAG_REVISION;
+    }
+
     pub(super) fn check_new_tag(&self, name: &str) -> Result<()> {
         validate_tag_name(name)?;
+        if self.tags.revision == CLOSED_TAG_REVISION {
+            return Err(format_error!(NotFound, "cannot add tag {name:?}: the file was replaced"));
+        }
         let tag_count = self.tags.by_name.len() + self.collective_tags.len();
         if tag_count >= MAX_TAGS_PER_FILE && !self.tags.by_name.contains_key(name) {
             return Err(format_error!(

@@ -11,7 +11,7 @@ use piecelog_proto::log::{
     DeleteHistories, LeaseHandle, LeaseSecret, OpenLease, OpenProtectedLease, PinnedVersion,
     RenewLease,
 };
-use piecelog_proto::publication::{AddTag, RemoveTag, SetRetention};
+use piecelog_proto::publication::{AddTag, CloseTags, RemoveTag, SetRetention};
 use piecelog_proto::{LeaseId, Request, RpcError, Version, format_error};
 use piecelog_rpc::Responder;
 
@@ -78,6 +78,7 @@ impl GroupRoutes<'_> {
         self.add_handler(add_timed_pin, |request| request.file.group);
         self.add_handler(create_history, |request| request.file.group);
         self.add_handler(delete_histories, |request| request.group);
+        self.add_async_handler(close_tags, |request| request.0.file.group);
         self.add_handler(clone_history, |request| request.source.group);
     }
 }
@@ -171,6 +172,13 @@ fn delete_histories(
     responder: Responder<DeleteHistories>,
 ) {
     group.propose_command(Command::DeleteFiles { files: request.files }, responder);
+}
+
+async fn close_tags(group: Arc<LogGroup>, CloseTags(request): CloseTags) -> Result<(), RpcError> {
+    group.replica.wait_for_read_barrier().await?;
+    group.replica.read_state().check_untagged(request)?;
+    require_feature_level(&group.replica, 2)?;
+    group.replica.execute(Command::CloseTags(request)).await?.map(drop)
 }
 
 fn clone_history(group: Arc<LogGroup>, request: CloneHistory, responder: Responder<CloneHistory>) {

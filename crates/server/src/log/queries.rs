@@ -23,6 +23,7 @@ impl GroupRoutes<'_> {
         self.add_handler(get_file_status, |request| request.file.group);
         self.add_handler(resolve_read, |request| request.file.group);
         self.add_linearizable(LogState::list_tags, |request| request.file.group);
+        self.add_linearizable(LogState::find_untagged_files, |request| request.group);
         self.add_linearizable(LogState::list_versions, |request| request.file.group);
         self.add_linearizable(LogState::diff_versions, |request| request.file.group);
         self.add_linearizable::<GetRetention>(

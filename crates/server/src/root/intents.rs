@@ -6,7 +6,8 @@ use std::time::Duration;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use piecelog_proto::log::{CloneHistory, CreateHistory, DeleteHistories};
-use piecelog_proto::{FileKey, RpcError};
+use piecelog_proto::publication::{CloseTags, FindUntaggedFiles, UntaggedFile};
+use piecelog_proto::{ErrorKind, FileKey, RpcError};
 use piecelog_raft::Replica;
 
 use super::RootMachine;
@@ -78,8 +79,32 @@ async fn execute_intent(
             context.call_group(file.group, &request).await?;
             NamespaceCommand::FinishDeletion { file }
         }
+        Intent::CloseTags { tag_revision } => {
+            close_tags(context, UntaggedFile { file, tag_revision }).await?
+        }
     };
     replica.execute(RootCommand::Namespace(command)).await?.map(drop)
+}
+
+async fn close_tags(
+    context: &NodeContext,
+    attempt: UntaggedFile,
+) -> Result<NamespaceCommand, RpcError> {
+    let FileKey { group, id } = attempt.file;
+    let is_closed = match context.call_group(group, &CloseTags(attempt)).await {
+        Err(RpcError::Failed(error)) if error.kind == ErrorKind::Conflict => false,
+        result => result.map(|()| true)?,
+    };
+    if !is_closed {
+        // The tags that caused the conflict may have ended, in which case no backup is needed.
+        let files =
+            context.call_group(group, &FindUntaggedFiles { group, files: vec![id] }).await?;
+        if files.iter().any(|file| file.tag_revision > attempt.tag_revision) {
+            return Ok(NamespaceCommand::BeginClosing { files });
+        }
+    }
+    let unix_ms = context.environment.get_unix_ms();
+    Ok(NamespaceCommand::FinishClosing { attempt, is_closed, unix_ms })
 }
 
 async fn create_history(

@@ -7,13 +7,13 @@ use piecelog_proto::gateway::{RecordServedVersion, VersionKey};
 use piecelog_proto::membership::TokenInfo;
 use piecelog_proto::namespace::Inode;
 use piecelog_proto::repair::StorageCommand;
-use piecelog_proto::{Epoch, GroupId, RpcError};
+use piecelog_proto::{Epoch, FileKey, GroupId, RpcError};
 use piecelog_raft::{SnapshotChunks, StateMachine};
 use serde::{Deserialize, Serialize};
 
 use super::RootOptions;
 use super::membership::{Membership, MembershipCommand};
-use super::namespace::{ChangeProgress, EntryKey, Namespace, NamespaceCommand};
+use super::namespace::{ChangeProgress, EntryKey, Namespace, NamespaceCommand, UndecidedFile};
 use super::served_urls::ServedUrls;
 use super::tokens::TokenRegistry;
 use crate::feature_level::FeatureLevels;
@@ -70,6 +70,8 @@ enum SnapshotChunk {
     UrlVersions(Vec<(u128, VersionKey)>),
     /// Absent at level 0, when a host may be unable to decode it.
     FeatureLevel(u32),
+    UndecidedFiles(Vec<(FileKey, UndecidedFile)>),
+    Backups(Vec<(FileKey, EntryKey)>),
 }
 
 fn split_map<M: Clone + IntoIterator>(
@@ -115,7 +117,7 @@ impl RootMachine {
 impl FeatureLevels for RootMachine {
     type Query = GetRootFeatureLevel;
     const QUERY: GetRootFeatureLevel = GetRootFeatureLevel;
-    const MAX_LEVEL: u32 = 1;
+    const MAX_LEVEL: u32 = 2;
 
     fn get_level(&self) -> u32 {
         self.feature_level
@@ -133,7 +135,8 @@ impl StateMachine for RootMachine {
     fn apply(&mut self, command: RootCommand) -> Self::Output {
         Ok(match command {
             RootCommand::Namespace(command) => {
-                let progress = self.namespace.apply(command, &self.membership.map)?;
+                let progress =
+                    self.namespace.apply(command, &self.membership.map, self.feature_level)?;
                 progress.map_or(RootOutput::Done, RootOutput::Progress)
             }
             RootCommand::Membership(command) => {
@@ -174,6 +177,11 @@ impl StateMachine for RootMachine {
                 (self.feature_level > 0).then_some(SnapshotChunk::FeatureLevel(self.feature_level)),
             )
             .chain(split_map(&self.namespace.tree.inodes, SnapshotChunk::Inodes))
+            .chain(split_map(
+                &self.namespace.replaced_files.undecided,
+                SnapshotChunk::UndecidedFiles,
+            ))
+            .chain(split_map(&self.namespace.replaced_files.backups, SnapshotChunk::Backups))
             .chain(split_map(&self.served_urls.filter_words, SnapshotChunk::UrlFilterWords))
             .chain(split_map(&self.served_urls.only_versions, SnapshotChunk::UrlVersions));
         Box::new(chunks.map(|chunk| codec::encode(&chunk)))
@@ -182,7 +190,11 @@ impl StateMachine for RootMachine {
     fn restore_chunk(&mut self, chunk: &[u8]) -> Result<(), DecodeError> {
         match codec::decode(chunk)? {
             SnapshotChunk::State(state) => *self = *state,
-            SnapshotChunk::Inodes(inodes) => self.namespace.tree.inodes.extend(inodes),
+            SnapshotChunk::Inodes(inodes) => self.namespace.tree.store_inodes(inodes),
+            SnapshotChunk::UndecidedFiles(files) => {
+                self.namespace.replaced_files.undecided.extend(files)
+            }
+            SnapshotChunk::Backups(files) => self.namespace.replaced_files.backups.extend(files),
             SnapshotChunk::UrlFilterWords(words) => self.served_urls.filter_words.extend(words),
             SnapshotChunk::UrlVersions(urls) => self.served_urls.only_versions.extend(urls),
             SnapshotChunk::FeatureLevel(level) => self.feature_level = level,

@@ -8,12 +8,14 @@
 
 mod holds;
 mod preconditions;
+mod replaced_files;
 mod results;
 #[cfg(test)]
 mod tests;
 mod tree;
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 use imbl::OrdMap;
 use piecelog_proto::cluster::{ClusterMap, QUORUM_COUNT};
@@ -21,14 +23,17 @@ use piecelog_proto::namespace::{
     ChangeNamespace, ChangeOptions, Entry, EntryKind, HoldFiles, NamespaceChange,
 };
 use piecelog_proto::path::StorePath;
+use piecelog_proto::publication::UntaggedFile;
 use piecelog_proto::{FileId, FileKey, GroupId, Result, RpcError, Version};
 use serde::{Deserialize, Serialize};
 
 use self::holds::Holds;
+use self::replaced_files::ReplacedFiles;
+pub(crate) use self::replaced_files::UndecidedFile;
 use self::results::RecentResults;
 pub(crate) use self::tree::EntryKey;
 use self::tree::{
-    DirectoryTree, describe_existing_path, describe_unexpected_directory, validate_mode,
+    DirectoryTree, Location, describe_existing_path, describe_unexpected_directory, validate_mode,
 };
 use crate::config::require;
 
@@ -61,6 +66,16 @@ pub(crate) enum NamespaceCommand {
         options: ChangeOptions,
         unix_ms: u64,
     },
+    /// Records an [`Intent::CloseTags`] for each of `files` that is undecided or a backup.
+    BeginClosing {
+        files: Vec<UntaggedFile>,
+    },
+    /// Reports the outcome of an [`Intent::CloseTags`]. Unless `is_closed`, the file had a tag.
+    FinishClosing {
+        attempt: UntaggedFile,
+        is_closed: bool,
+        unix_ms: u64,
+    },
 }
 
 /// How far a [`ChangeNamespace`] request has got.
@@ -70,7 +85,7 @@ pub(crate) enum ChangeProgress {
         entry: Entry,
         unlinked_file: Option<FileKey>,
     },
-    /// This request or another one is creating `file` at the same path. Once that intent is
+    /// This request or another one has an intent for `file` that decides the result. Once that is
     /// finished, the request either has a result or can be applied again.
     Pending {
         file: FileKey,
@@ -87,6 +102,10 @@ pub(crate) enum Intent {
     },
     /// A creation whose options are not the default. Needs feature level 1.
     CreateIf(Creation, ChangeOptions),
+    /// Closes the tags of a replaced file, unless it was tagged since `tag_revision`.
+    CloseTags {
+        tag_revision: u64,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -102,6 +121,9 @@ pub(crate) struct Namespace {
     pub(crate) tree: DirectoryTree,
     pub(crate) results: RecentResults,
     pub(crate) holds: Holds,
+    /// A snapshot stores these separately, in chunks.
+    #[serde(skip)]
+    pub(crate) replaced_files: ReplacedFiles,
     #[serde(deserialize_with = "piecelog_proto::codec::deserialize_map")]
     intents: OrdMap<FileKey, Intent>,
     /// The paths of the creations in `intents`.
@@ -117,6 +139,7 @@ impl Namespace {
             tree: DirectoryTree::new(unix_ms),
             results: RecentResults::new(max_result_count),
             holds: Holds::default(),
+            replaced_files: ReplacedFiles::default(),
             intents: OrdMap::new(),
             pending_paths: OrdMap::new(),
             allocated_file_counts: BTreeMap::new(),
@@ -128,13 +151,13 @@ impl Namespace {
         self.intents.contains_key(&file)
     }
 
-    pub(crate) fn is_creating(&self, file: FileKey) -> bool {
-        matches!(self.intents.get(&file), Some(Intent::Create(_) | Intent::CreateIf(..)))
+    /// Returns whether an intent has yet to decide if `file` has a path.
+    pub(crate) fn is_pending(&self, file: FileKey) -> bool {
+        !matches!(self.intents.get(&file), None | Some(Intent::Delete { .. }))
     }
 
     pub(crate) fn list_intents(&self, group: GroupId) -> impl Iterator<Item = (&FileKey, &Intent)> {
-        self.intents
-            .range(FileKey { group, id: FileId(0) }..=FileKey { group, id: FileId(u64::MAX) })
+        self.intents.range(get_key_range(group))
     }
 
     /// Acts as if `count` changes had been applied whose results are no longer known, and deletes
@@ -153,18 +176,27 @@ impl Namespace {
         &mut self,
         command: NamespaceCommand,
         map: &ClusterMap,
+        feature_level: u32,
     ) -> Result<Option<ChangeProgress>, RpcError> {
         match command {
             NamespaceCommand::Change { request, unix_ms } => {
-                return self.apply_request(request, Default::default(), map, unix_ms).map(Some);
+                return self
+                    .apply_request(request, Default::default(), map, feature_level, unix_ms)
+                    .map(Some);
             }
             NamespaceCommand::ChangeIf { request, options, unix_ms } => {
-                return self.apply_request(request, options, map, unix_ms).map(Some);
+                return self.apply_request(request, options, map, feature_level, unix_ms).map(Some);
             }
             NamespaceCommand::FinishCreation { file, result, unix_ms } => {
                 self.finish_creation(file, result, unix_ms);
             }
             NamespaceCommand::FinishDeletion { file } => drop(self.intents.remove(&file)),
+            NamespaceCommand::BeginClosing { files } => {
+                files.into_iter().for_each(|file| self.begin_closing(file));
+            }
+            NamespaceCommand::FinishClosing { attempt, is_closed, unix_ms } => {
+                self.finish_closing(attempt, is_closed, unix_ms);
+            }
             NamespaceCommand::HoldFiles(request) => {
                 self.holds.check_capacity(&request)?;
                 let released_files = self.holds.set_files(request);
@@ -183,13 +215,16 @@ impl Namespace {
         request: ChangeNamespace,
         options: ChangeOptions,
         map: &ClusterMap,
+        feature_level: u32,
         unix_ms: u64,
     ) -> Result<ChangeProgress, RpcError> {
         let request_id = request.request_id;
         if let Some(result) = self.results.find_result(&request)? {
-            return Ok(ChangeProgress::Applied { entry: result?, unlinked_file: None });
+            let unlinked_file =
+                self.replaced_files.find_undecided(|file| file.request_id == request_id);
+            return Ok(ChangeProgress::Applied { entry: result?, unlinked_file });
         }
-        let progress = self.apply_change(request, options, map, unix_ms);
+        let progress = self.apply_change(request, options, map, feature_level, unix_ms);
         match &progress {
             Ok(ChangeProgress::Pending { .. }) => {}
             Ok(ChangeProgress::Applied { entry, .. }) => {
@@ -205,6 +240,7 @@ impl Namespace {
         ChangeNamespace { request_id, change, .. }: ChangeNamespace,
         options: ChangeOptions,
         map: &ClusterMap,
+        feature_level: u32,
         unix_ms: u64,
     ) -> Result<ChangeProgress> {
         // This comes first, because the pending creation may be an earlier attempt of this request,
@@ -217,7 +253,10 @@ impl Namespace {
         }
         validate_mode(options.creation_mode)?;
         self.check_preconditions(&options.preconditions)?;
-        let (entry, unlinked_entry) = match change {
+        if let Some(file) = self.find_blocking_file(&change) {
+            return Ok(ChangeProgress::Pending { file });
+        }
+        let (entry, unlinked_file) = match change {
             NamespaceChange::CreateFile { path, exist_ok } => {
                 let creation = Creation { request_id, path, exist_ok, clone_source: None };
                 return self.begin_creation(creation, options, map);
@@ -231,17 +270,30 @@ impl Namespace {
                 (self.create_directory(&path, exist_ok, options.creation_mode, unix_ms)?, None)
             }
             NamespaceChange::Rename { source, target, replace } => {
-                self.tree.rename_entry(&source, &target, replace, unix_ms)?
+                if feature_level >= 2 {
+                    self.tree.check_moved_paths(&source, &target)?;
+                }
+                let (entry, replaced) =
+                    self.tree.rename_entry(&source, &target, replace, unix_ms)?;
+                if source != target {
+                    self.forget_backup(entry);
+                }
+                let unlinked_file =
+                    replaced.and_then(|Location { key, inode }| match feature_level {
+                        0 | 1 => self.release_entry(inode.entry),
+                        _ => self.begin_replacement(UndecidedFile { request_id, key, inode }),
+                    });
+                (entry, unlinked_file)
             }
             NamespaceChange::Remove { path } => {
                 let entry = self.tree.remove_entry(&path, unix_ms)?;
-                (entry, Some(entry))
+                self.forget_backup(entry);
+                (entry, self.release_entry(entry))
             }
             NamespaceChange::SetAttributes { path, mode, modified } => {
                 (self.tree.set_attributes(&path, mode, modified)?, None)
             }
         };
-        let unlinked_file = unlinked_entry.and_then(|entry| self.release_entry(entry));
         Ok(ChangeProgress::Applied { entry, unlinked_file })
     }
 
@@ -319,7 +371,7 @@ impl Namespace {
         let (creation, options) = match self.intents.get(&file).cloned() {
             Some(Intent::Create(creation)) => (creation, ChangeOptions::default()),
             Some(Intent::CreateIf(creation, options)) => (creation, options),
-            Some(Intent::Delete { .. }) | None => return,
+            Some(Intent::Delete { .. } | Intent::CloseTags { .. }) | None => return,
         };
         self.pending_paths.remove(&creation.path);
         // A rename may have taken the path, or moved a parent, since the creation began.
@@ -341,14 +393,22 @@ impl Namespace {
     /// Returns the file of an entry that has lost its path, and deletes it unless it is held.
     fn release_entry(&mut self, entry: Entry) -> Option<FileKey> {
         let EntryKind::File(file) = entry.kind else { return None };
+        self.release_file(file);
+        Some(file)
+    }
+
+    fn release_file(&mut self, file: FileKey) {
         if !self.holds.retain_file(file) {
             self.delete_files([file]);
         }
-        Some(file)
     }
 
     fn delete_files(&mut self, files: impl IntoIterator<Item = FileKey>) {
         self.intents
             .extend(files.into_iter().map(|file| (file, Intent::Delete { last_id: file.id })));
     }
+}
+
+pub(super) fn get_key_range(group: GroupId) -> RangeInclusive<FileKey> {
+    FileKey { group, id: FileId(0) }..=FileKey { group, id: FileId(u64::MAX) }
 }

@@ -7,7 +7,8 @@ use piecelog_proto::limits::MAX_NAME_BYTES;
 use piecelog_proto::namespace::{
     ChangeNamespace, ChangeNamespaceIf, ChangeOptions, DirectoryPage, Entry, FindPaths,
     GetNamespaceRevision, HoldFiles, Inode, ListDirectory, ListDirectoryIf, LookupChild,
-    LookupInode, LookupPath, MAX_FIND_FILES, MAX_HELD_FILES, MAX_PRECONDITIONS, Precondition,
+    LookupInode, LookupPath, MAX_FIND_FILES, MAX_HELD_FILES, MAX_PRECONDITIONS, NamespaceChange,
+    Precondition,
 };
 use piecelog_proto::path::StorePath;
 use piecelog_proto::{FileKey, Result, RpcError};
@@ -109,8 +110,11 @@ impl RootService {
         loop {
             match self.propose_change(request.clone(), options.clone()).await? {
                 ChangeProgress::Applied { entry, unlinked_file } => {
-                    // The change stands in any case. Waiting makes open handles fail from now on.
                     if let Some(file) = unlinked_file {
+                        // A rename is acknowledged only once the replaced file has its backup name.
+                        let decision = self.wait_until(|namespace| !namespace.is_pending(file));
+                        decision.await.map_err(|error| RpcError::Interrupted(error.to_string()))?;
+                        // The change stands in any case. Waiting makes open handles fail from now on.
                         let _ = self.wait_until(|namespace| !namespace.has_intent(file)).await;
                     }
                     return Ok(entry);
@@ -132,6 +136,12 @@ impl RootService {
         request: ChangeNamespace,
         options: ChangeOptions,
     ) -> Result<ChangeProgress, RpcError> {
+        // A leader raises the level shortly after the format version. Until then, tags would be lost.
+        if matches!(request.change, NamespaceChange::Rename { .. })
+            && self.context.cluster_router.get_map().has_format_version(2)
+        {
+            require_feature_level(&self.get_leading_replica()?, 2)?;
+        }
         let unix_ms = self.context.environment.get_unix_ms();
         let command = if options == ChangeOptions::default() {
             NamespaceCommand::Change { request, unix_ms }
@@ -145,13 +155,13 @@ impl RootService {
         }
     }
 
-    /// Waits for the creation of `file`. Returns `None` if it belonged to another request.
+    /// Waits for the intent of `file`. Returns `None` if it belonged to another request.
     async fn wait_for_result(
         &self,
         request: &ChangeNamespace,
         file: FileKey,
     ) -> Result<Option<Result<Entry>>, RpcError> {
-        self.wait_until(|namespace| !namespace.is_creating(file)).await?;
+        self.wait_until(|namespace| !namespace.is_pending(file)).await?;
         self.read_namespace(|namespace| namespace.results.find_result(request))?
     }
 

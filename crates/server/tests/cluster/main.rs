@@ -11,5 +11,6 @@ mod monitoring;
 mod namespace;
 mod permissions;
 mod recovery;
+mod replaced_files;
 mod scale;
 mod security;

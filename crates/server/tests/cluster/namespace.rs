@@ -25,7 +25,7 @@ pub async fn wait_for_history_count(cluster: &TestCluster, client: &Client, expe
     .await;
 }
 
-async fn fail_root_leaders(cluster: &mut TestCluster, client: &Client) {
+pub async fn fail_root_leaders(cluster: &mut TestCluster, client: &Client) {
     for delay_ms in 20..28 {
         client.lookup("/").await.unwrap();
         let leader = client.router().get_presumed_leader(GroupId::ROOT).unwrap();

@@ -1,3 +1,5 @@
+mod replaced_files;
+
 use piecelog_proto::namespace::{ExpectedEntry, Precondition};
 use piecelog_proto::{ErrorKind, format_error};
 
@@ -7,6 +9,7 @@ use crate::root::placement::tests::create_map;
 struct Fixture {
     namespace: Namespace,
     map: ClusterMap,
+    feature_level: u32,
     last_request_id: u128,
     /// Sent with every request.
     options: ChangeOptions,
@@ -17,6 +20,7 @@ impl Fixture {
         Self {
             namespace: Namespace::new(8, 0),
             map: create_map(3, 3),
+            feature_level: 2,
             last_request_id: 0,
             options: ChangeOptions::default(),
         }
@@ -29,11 +33,17 @@ impl Fixture {
     }
 
     fn apply_command(&mut self, command: NamespaceCommand) {
-        self.namespace.apply(command, &self.map).unwrap();
+        self.namespace.apply(command, &self.map, self.feature_level).unwrap();
     }
 
     fn send_request(&mut self, request: &ChangeNamespace) -> Result<ChangeProgress, RpcError> {
-        self.namespace.apply_request(request.clone(), self.options.clone(), &self.map, 1)
+        self.namespace.apply_request(
+            request.clone(),
+            self.options.clone(),
+            &self.map,
+            self.feature_level,
+            1,
+        )
     }
 
     fn begin_creation(&mut self, request: &ChangeNamespace) -> FileKey {
@@ -49,7 +59,8 @@ impl Fixture {
             match self.send_request(request) {
                 Ok(ChangeProgress::Applied { entry, .. }) => return Ok(entry.kind),
                 Ok(ChangeProgress::Pending { file }) => {
-                    self.namespace.finish_creation(file, Ok(()), 1)
+                    self.namespace.finish_creation(file, Ok(()), 1);
+                    self.finish_closing(file, 0, true);
                 }
                 Err(RpcError::Failed(error)) => return Err(error.kind),
                 Err(error) => panic!("unexpected error {error:?}"),
@@ -217,6 +228,8 @@ fn a_rename_moves_a_subtree_and_deletes_a_replaced_file() {
     fixture.apply_change(build_rename("/replaced", "/replaced", true)).unwrap();
     assert_eq!(fixture.get_kind("/a"), Err(ErrorKind::NotFound));
     assert_eq!(fixture.get_kind("/replaced"), Ok(EntryKind::File(moved)));
+    assert_eq!(fixture.list_deletions(), []);
+    fixture.finish_closing(replaced, 0, true);
     assert_eq!(fixture.list_deletions(), [replaced]);
 }
 

@@ -4,6 +4,8 @@
 //! range scan, renaming a directory moves one entry, and a copy for a snapshot takes constant time.
 //! An operation that fails changes nothing.
 
+mod backup_names;
+
 use std::iter::successors;
 use std::ops::Bound;
 
@@ -23,18 +25,42 @@ const MAX_MODE: u16 = 0o7777;
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct EntryKey(u64, String);
 
+impl EntryKey {
+    pub(super) fn get_directory_id(&self) -> u64 {
+        self.0
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct DirectoryTree {
     /// A snapshot stores these separately, in chunks.
     #[serde(skip)]
     pub(crate) inodes: OrdMap<EntryKey, Inode>,
+    /// The key of each directory in `inodes`, by inode ID.
+    #[serde(skip)]
+    directory_keys: OrdMap<u64, EntryKey>,
     last_inode_id: u64,
 }
 
 impl DirectoryTree {
     pub(crate) fn new(unix_ms: u64) -> Self {
         let root = Inode::new_root(unix_ms);
-        Self { inodes: OrdMap::unit(EntryKey::default(), root), last_inode_id: root.id }
+        Self {
+            inodes: OrdMap::unit(EntryKey::default(), root),
+            directory_keys: OrdMap::unit(root.id, EntryKey::default()),
+            last_inode_id: root.id,
+        }
+    }
+
+    pub(crate) fn store_inodes(&mut self, inodes: impl IntoIterator<Item = (EntryKey, Inode)>) {
+        for (key, inode) in inodes {
+            if inode.is_directory() {
+                self.directory_keys.insert(inode.id, key.clone());
+            }
+            if let Some(replaced) = self.inodes.insert(key, inode) {
+                self.directory_keys.remove(&replaced.id);
+            }
+        }
     }
 
     /// Returns `None` if `path` or one of its parents is missing.
@@ -73,11 +99,12 @@ impl DirectoryTree {
     ) -> Result<DirectoryPage> {
         let directory = self.get_directory(path)?;
         let mut children = self.list_children(directory, start_after.unwrap_or_default());
-        let entries = children.by_ref().take(max_count).collect();
+        let page = children.by_ref().take(max_count);
+        let entries = page.map(|(key, inode)| (key.1.clone(), inode.entry)).collect();
         Ok(DirectoryPage { entries, has_more: children.next().is_some() })
     }
 
-    /// Scans all inodes. A path that a rename has made too long to use is `None`.
+    /// Scans all inodes. A path that is too long to use is `None`.
     pub(crate) fn find_paths(&self, files: &[FileId]) -> Vec<Option<StorePath>> {
         let ids = FxHashSet::from_iter(files);
         let matches = self.scan_files(|file, _| ids.contains(&file.id));
@@ -104,16 +131,16 @@ impl DirectoryTree {
         inode.entry
     }
 
-    /// Returns the moved entry, and the entry that it replaced.
+    /// Returns the moved entry, and the key and inode that it replaced.
     pub(crate) fn rename_entry(
         &mut self,
         source: &StorePath,
         target: &StorePath,
         replace: bool,
         unix_ms: u64,
-    ) -> Result<(Entry, Option<Entry>)> {
+    ) -> Result<(Entry, Option<Location>)> {
         let moved = self.get_location(source)?;
-        let replaced = self.find_location(target)?.map(|location| location.inode);
+        let replaced = self.find_location(target)?;
         if replaced.is_some() && !replace {
             return Err(describe_existing_path(target));
         }
@@ -127,19 +154,33 @@ impl DirectoryTree {
             source.as_str(),
             target.as_str()
         );
-        if let Some(replaced) = replaced {
-            self.check_replacement(moved.inode, replaced, target)?;
+        if let Some(replaced) = &replaced {
+            self.check_replacement(moved.inode, replaced.inode, target)?;
         }
-        self.unlink_inode(&moved, unix_ms);
+        self.unlink_inode(&moved.key, unix_ms);
         self.link_inode(target, moved.inode, unix_ms);
-        Ok((moved.inode.entry, replaced.map(|inode| inode.entry)))
+        Ok((moved.inode.entry, replaced))
+    }
+
+    /// Fails if moving `source` to `target` would make the path of an entry in it too long.
+    pub(super) fn check_moved_paths(&self, source: &StorePath, target: &StorePath) -> Result<()> {
+        let (inode, source, target) = (self.get_inode(source)?, source.as_str(), target.as_str());
+        if target.len() > source.len() {
+            let length = target.len() + self.measure_longest_subpath(inode);
+            require!(
+                length <= MAX_PATH_BYTES,
+                "path length {length} would exceed the limit of {MAX_PATH_BYTES} bytes for an \
+                 entry in {source:?}"
+            );
+        }
+        Ok(())
     }
 
     pub(crate) fn remove_entry(&mut self, path: &StorePath, unix_ms: u64) -> Result<Entry> {
         let location = self.get_location(path)?;
         require!(location.key != EntryKey::default(), "cannot remove the root directory");
         self.check_empty(location.inode, path)?;
-        self.unlink_inode(&location, unix_ms);
+        self.unlink_inode(&location.key, unix_ms);
         Ok(location.inode.entry)
     }
 
@@ -159,27 +200,25 @@ impl DirectoryTree {
 
     /// Returns the files whose key and name satisfy `is_match`, unless their path is too long.
     fn scan_files(&self, is_match: impl Fn(FileKey, &str) -> bool) -> Vec<(FileKey, StorePath)> {
-        let mut matches = Vec::new();
-        let mut directory_keys = FxHashMap::default();
-        for (key, inode) in &self.inodes {
-            match inode.entry.kind {
-                EntryKind::Directory => _ = directory_keys.insert(inode.id, key),
-                EntryKind::File(file) if is_match(file, &key.1) => matches.push((file, key)),
-                EntryKind::File(_) => {}
+        let matches = self.inodes.iter().filter_map(|(key, inode)| match inode.entry.kind {
+            EntryKind::File(file) if is_match(file, &key.1) => {
+                Some((file, StorePath::parse(&self.build_path(key)).ok()?))
             }
-        }
-        let build_path = |key: &EntryKey| {
-            let keys = successors(Some(key), |key| directory_keys.get(&key.0).copied());
-            let mut names: Vec<_> = keys.take(MAX_PATH_BYTES).map(|key| key.1.as_str()).collect();
-            names.reverse();
-            StorePath::parse(&names.join("/")).ok()
-        };
-        matches.into_iter().filter_map(|(file, key)| Some((file, build_path(key)?))).collect()
+            _ => None,
+        });
+        matches.collect()
+    }
+
+    fn build_path(&self, key: &EntryKey) -> String {
+        let keys = successors(Some(key), |key| self.directory_keys.get(&key.0));
+        let mut names: Vec<_> = keys.take(MAX_PATH_BYTES).map(|key| key.1.as_str()).collect();
+        names.reverse();
+        names.join("/")
     }
 
     fn get_root_location(&self) -> Location {
         let key = EntryKey::default();
-        Location { inode: self.inodes[&key], parent_key: key.clone(), key }
+        Location { inode: self.inodes[&key], key }
     }
 
     fn find_location(&self, path: &StorePath) -> Result<Option<Location>> {
@@ -191,7 +230,7 @@ impl DirectoryTree {
             }
             let key = EntryKey(location.inode.id, name.into());
             let Some(&inode) = self.inodes.get(&key) else { return Ok(None) };
-            location = Location { parent_key: location.key, key, inode };
+            location = Location { key, inode };
         }
         Ok(Some(location))
     }
@@ -205,10 +244,24 @@ impl DirectoryTree {
         &self,
         directory: Inode,
         start_after: String,
-    ) -> impl Iterator<Item = (String, Entry)> {
+    ) -> impl Iterator<Item = (&EntryKey, &Inode)> {
         let start = Bound::Excluded(EntryKey(directory.id, start_after));
         let end = Bound::Excluded(EntryKey(directory.id + 1, String::new()));
-        self.inodes.range((start, end)).map(|(key, inode)| (key.1.clone(), inode.entry))
+        self.inodes.range((start, end))
+    }
+
+    /// Returns the most bytes that the path of an entry in `directory` has beyond that of
+    /// `directory`. The time grows with the size of the subtree.
+    fn measure_longest_subpath(&self, directory: Inode) -> usize {
+        let (mut directories, mut max_bytes) = (vec![(directory, 0)], 0);
+        while let Some((directory, parent_bytes)) = directories.pop() {
+            for (key, &inode) in self.list_children(directory, String::new()) {
+                let path_bytes = parent_bytes + 1 + key.1.len();
+                max_bytes = path_bytes.max(max_bytes);
+                directories.extend(inode.is_directory().then_some((inode, path_bytes)));
+            }
+        }
+        max_bytes
     }
 
     fn check_empty(&self, inode: Inode, path: &StorePath) -> Result<()> {
@@ -235,38 +288,37 @@ impl DirectoryTree {
     }
 
     fn link_inode(&mut self, path: &StorePath, inode: Inode, unix_ms: u64) {
-        let mut parent_key = EntryKey::default();
-        let mut names = path.components().peekable();
-        while let Some(name) = names.next() {
-            let key = EntryKey(self.inodes[&parent_key].id, name.into());
-            let is_last = names.peek().is_none();
-            if is_last || !self.inodes.contains_key(&key) {
-                let child = if is_last {
-                    inode
-                } else {
-                    self.allocate_inode(EntryKind::Directory, unix_ms)
-                };
-                self.inodes.insert(key.clone(), child);
-                self.record_modification(&parent_key, unix_ms);
+        let mut key = EntryKey::default();
+        for name in path.components() {
+            if !self.inodes.contains_key(&key) {
+                let parent = self.allocate_inode(EntryKind::Directory, unix_ms);
+                self.insert_inode(key.clone(), parent, unix_ms);
             }
-            parent_key = key;
+            key = EntryKey(self.inodes[&key].id, name.into());
         }
+        self.insert_inode(key, inode, unix_ms);
     }
 
-    fn unlink_inode(&mut self, location: &Location, unix_ms: u64) {
-        self.inodes.remove(&location.key);
-        self.record_modification(&location.parent_key, unix_ms);
+    fn insert_inode(&mut self, key: EntryKey, inode: Inode, unix_ms: u64) {
+        self.record_modification(key.0, unix_ms);
+        self.store_inodes([(key, inode)]);
     }
 
-    fn record_modification(&mut self, key: &EntryKey, unix_ms: u64) {
+    pub(super) fn unlink_inode(&mut self, key: &EntryKey, unix_ms: u64) {
+        let inode = self.inodes.remove(key).expect("the key names an entry");
+        self.directory_keys.remove(&inode.id);
+        self.record_modification(key.0, unix_ms);
+    }
+
+    fn record_modification(&mut self, directory_id: u64, unix_ms: u64) {
+        let key = &self.directory_keys[&directory_id];
         self.inodes[key].entry.modified = ModificationTime::from_unix_ms(unix_ms);
     }
 }
 
-struct Location {
-    parent_key: EntryKey,
-    key: EntryKey,
-    inode: Inode,
+pub(crate) struct Location {
+    pub(super) key: EntryKey,
+    pub(super) inode: Inode,
 }
 
 pub(super) fn describe_existing_path(path: &StorePath) -> Error {

@@ -1,0 +1,42 @@
+//! Names the backup of a replaced file `NAME.~N~`, like `cp --backup=numbered`.
+
+use piecelog_proto::limits::{MAX_NAME_BYTES, MAX_PATH_BYTES};
+use piecelog_proto::namespace::Inode;
+
+use super::{DirectoryTree, EntryKey};
+
+impl DirectoryTree {
+    /// Links `inode` beside the entry `key`, and returns its new key. If no backup name fits into
+    /// the path limit there, it uses the nearest ancestor directory in which one does.
+    pub(crate) fn link_backup(
+        &mut self,
+        mut key: EntryKey,
+        inode: Inode,
+        unix_ms: u64,
+    ) -> EntryKey {
+        loop {
+            if let Some(backup_key) = self.find_backup_key(&key) {
+                self.insert_inode(backup_key.clone(), inode, unix_ms);
+                return backup_key;
+            }
+            key.0 = self.directory_keys[&key.0].0;
+        }
+    }
+
+    /// N exceeds that of every backup of the name. NAME is truncated to fit the length limits.
+    fn find_backup_key(&self, EntryKey(directory_id, name): &EntryKey) -> Option<EntryKey> {
+        let prefix = format!("{name}.~");
+        let suffixes = (self.inodes.range(EntryKey(*directory_id, prefix.clone())..))
+            .map_while(|(key, _)| key.1.strip_prefix(&prefix).filter(|_| key.0 == *directory_id));
+        let numbers = suffixes.filter_map(|suffix| suffix.strip_suffix('~')?.parse::<u32>().ok());
+        let first_number = u64::from(numbers.max().unwrap_or(0)) + 1;
+        let parent_bytes = self.build_path(&EntryKey(*directory_id, String::new())).len();
+        let max_name_bytes = MAX_PATH_BYTES.saturating_sub(parent_bytes).min(MAX_NAME_BYTES);
+        let mut candidates = (first_number..).map_while(|number| {
+            let suffix = format!(".~{number}~");
+            let stem = &name[..name.floor_char_boundary(max_name_bytes.checked_sub(suffix.len())?)];
+            Some(EntryKey(*directory_id, format!("{stem}{suffix}")))
+        });
+        candidates.find(|key| !self.inodes.contains_key(key))
+    }
+}
