@@ -22,8 +22,6 @@ const RECONNECT_DELAY: Duration = Duration::from_millis(100);
 /// A client's delay grows to about this while an address keeps failing, which spreads the
 /// handshakes of all clients when the node returns.
 const MAX_RECONNECT_DELAY: Duration = Duration::from_millis(600);
-/// The limit for the TCP handshake. It is short so that a healed partition is noticed soon.
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// The limit for TLS and authentication, during which a node may be serving thousands of others.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// A pool exceeds this count only with connections in recent use, such as those of a scan.
@@ -281,10 +279,7 @@ impl Connector {
     }
 
     async fn open_stream(&self, address: &str) -> Result<Box<dyn Stream>, HandshakeError> {
-        let connect = self.environment.network().connect(address);
-        let stream = tokio::time::timeout(CONNECT_TIMEOUT, connect)
-            .await
-            .map_err(std::io::Error::from)??;
+        let stream = self.environment.network().connect(address).await?;
         let transport = self.transport.lock().clone();
         let handshake = async {
             let mut stream = transport.wrap_stream(stream).await?;

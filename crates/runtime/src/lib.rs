@@ -8,7 +8,7 @@ pub mod control_file;
 mod environment;
 mod file_range;
 mod file_system;
-mod network;
+pub mod network;
 mod system;
 mod task;
 pub mod watch;

@@ -28,11 +28,17 @@ pub(crate) struct SystemPlatform {
     /// Without one, tasks run on `runtime`.
     scheduler: Option<Arc<Scheduler>>,
     file_system: LocalFileSystem,
+    network: network::TcpNetwork,
 }
 
 impl SystemPlatform {
     pub(crate) fn new(runtime: Handle) -> Self {
-        Self { runtime, scheduler: None, file_system: LocalFileSystem { ring: None } }
+        Self {
+            runtime,
+            scheduler: None,
+            file_system: LocalFileSystem { ring: None },
+            network: Default::default(),
+        }
     }
 
     fn with_scheduler(runtime: Handle, scheduler: Arc<Scheduler>) -> Self {
@@ -46,7 +52,12 @@ impl SystemPlatform {
                 None
             }
         };
-        Self { runtime, scheduler: Some(scheduler), file_system: LocalFileSystem { ring } }
+        Self {
+            runtime,
+            scheduler: Some(scheduler),
+            file_system: LocalFileSystem { ring },
+            network: Default::default(),
+        }
     }
 }
 
@@ -72,7 +83,7 @@ impl Platform for SystemPlatform {
     }
 
     fn network(&self) -> &dyn Network {
-        &network::TcpNetwork
+        &self.network
     }
 
     fn file_system(&self) -> &dyn FileSystem {

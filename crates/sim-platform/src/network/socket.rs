@@ -48,10 +48,13 @@ impl Network for NetworkInterface {
         let target: Arc<str> = parse_host(address).into();
         let links = [(self.host.clone(), target.clone()), (target, self.host.clone())];
         let latency = network.state.lock().sample_latency(&network.random, &links[0]);
-        sleep(2 * latency).await;
-        while links.iter().any(|link| network.state.lock().blocked_links.contains(link)) {
-            sleep(SYN_RETRANSMISSION_DELAY).await;
-        }
+        let handshake = async {
+            sleep(2 * latency).await;
+            while links.iter().any(|link| network.state.lock().blocked_links.contains(link)) {
+                sleep(SYN_RETRANSMISSION_DELAY).await;
+            }
+        };
+        tokio::time::timeout(piecelog_runtime::network::CONNECT_TIMEOUT, handshake).await?;
         let listener = network.state.lock().listeners.get(address).cloned();
         let listener = listener
             .filter(|listener| !listener.is_closed())
