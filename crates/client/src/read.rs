@@ -5,6 +5,7 @@
 
 mod extent_cache;
 mod fetch;
+mod fragment_count;
 mod image;
 mod layout;
 mod overlay;

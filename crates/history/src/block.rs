@@ -21,7 +21,7 @@ use piecelog_proto::Version;
 use serde::{Deserialize, Serialize};
 
 use self::archive::{Archive, Verdict};
-pub(crate) use self::entry::{Entry, get_block_range, merge_rows, split_run};
+pub(crate) use self::entry::{Entry, MAX_EXACT_ROWS, get_block_range, merge_rows, split_run};
 use self::entry_list::EntryList;
 use self::image::RecentImage;
 use self::pruned_writes::PrunedWrites;
@@ -208,6 +208,11 @@ impl Block {
     /// Returns an upper bound of the number of entries hidden after `version`.
     pub fn count_hidden_after(&self, version: Version) -> usize {
         self.archive.count_hidden_after(version)
+    }
+
+    /// Returns an upper bound of the entries that a query about `version` or later ones examines.
+    pub fn count_examined_entries(&self, version: Version) -> usize {
+        self.entries.len() + self.count_hidden_after(version)
     }
 
     /// Returns the version of the last write up to the retained `version`, which an image follows.

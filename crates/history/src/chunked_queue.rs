@@ -34,6 +34,11 @@ impl<T: Copy> ChunkedQueue<T> {
         })
     }
 
+    pub fn iter_from(&self, min_index: u64) -> impl Iterator<Item = T> {
+        let indexes = min_index.max(self.indexes.start)..self.indexes.end;
+        indexes.map(|index| self.get(index).expect("the index is within the queue"))
+    }
+
     pub fn first(&self) -> Option<T> {
         self.get(self.indexes.start)
     }
@@ -85,6 +90,12 @@ impl<T: Copy> ChunkedQueue<T> {
 
     pub fn restore_chunk(&mut self, chunk: Arc<Vec<T>>) {
         self.chunks.push_back(chunk);
+    }
+}
+
+impl<T: Copy> Extend<T> for ChunkedQueue<T> {
+    fn extend<I: IntoIterator<Item = T>>(&mut self, items: I) {
+        items.into_iter().for_each(|item| self.push(item));
     }
 }
 

@@ -15,7 +15,7 @@ use piecelog_proto::publication::{
 use piecelog_proto::{FileId, LeaseId, Version};
 use serde::{Deserialize, Serialize};
 
-use crate::PinId;
+use crate::{CommitStep, PinId};
 
 /// The highest feature level that this build supports. Commands that were logged at one level must
 /// have the same effect in every later build, because replicas and restarts replay them.
@@ -57,7 +57,8 @@ pub enum Command {
     EndLeases {
         leases: Vec<LeaseHandle>,
     },
-    /// Gives [`Output::Committed`].
+    /// Gives [`Output::Committed`], or [`Output::Pending`] without any effect if its condition is
+    /// too expensive. The leader then repeats it in steps.
     Commit(Commit),
     /// Gives [`Output::Pinned`].
     AcquirePin(AcquirePin),
@@ -105,6 +106,12 @@ pub enum Command {
     },
     /// Needs feature level 2.
     CloseTags(UntaggedFile),
+    /// Gives [`Output::Committed`] if the request is complete, and else [`Output::Pending`].
+    CommitStep(CommitStep),
+    /// Advances the pending copies of `file` by `HistoryOptions::max_command_units`.
+    AdvanceCopies {
+        file: FileId,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

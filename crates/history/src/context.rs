@@ -87,8 +87,8 @@ pub(crate) struct Context {
     pub budget: Budget,
     /// While a file with a pending clone is being changed, the `sources` of its `IndexView`.
     pub clone_sources: Vec<Arc<File>>,
-    /// Scratch memory, which is empty between analyses.
-    pub owner_map: OwnerMap,
+    /// Scratch memory, which is empty between analyses. The first one allocates it.
+    pub owner_map: Option<OwnerMap>,
 }
 
 impl Context {
@@ -108,13 +108,18 @@ impl Context {
             deaths: DeathQueues::default(),
             budget: Budget::default(),
             clone_sources: Vec::new(),
-            owner_map: OwnerMap::new(options.block_bytes),
+            owner_map: None,
             options,
         }
     }
 
     pub fn has_feature_level(&self, level: u32) -> bool {
         self.feature_level >= level
+    }
+
+    /// Returns the most optional work that one command may do.
+    pub fn get_command_budget(&self) -> Budget {
+        Budget(if self.has_feature_level(2) { self.options.max_command_units } else { usize::MAX })
     }
 
     /// Returns whether blocks that are rarely written should be packed.

@@ -2,6 +2,7 @@
 
 mod collective;
 mod locks;
+mod steps;
 mod tags;
 mod timed_pins;
 
@@ -22,11 +23,12 @@ use serde::{Deserialize, Serialize};
 use self::collective::CollectiveTag;
 use self::locks::LockTable;
 pub(crate) use self::locks::describe_lock_conflict;
-pub(crate) use self::tags::CLOSED_TAG_REVISION;
+pub use self::steps::CommitStep;
 use self::tags::TagTable;
+pub(crate) use self::tags::{CLOSED_TAG_REVISION, TAG_REMOVAL_UNITS};
 pub(crate) use self::timed_pins::TimedPin;
 use crate::context::{Budget, Context};
-use crate::index::{BlockIndex, CopySource, PendingCopy, PlacedRecord, PruningScope};
+use crate::index::{BlockIndex, CopySource, PendingCopy, PlacedRecord, PruningScope, Verdict};
 use crate::versions::VersionLog;
 
 /// The budget of a commit. It leaves larger work to `AdvanceClock`, which keeps bursts short.
@@ -34,6 +36,8 @@ const COMMIT_BUDGET: usize = 160;
 /// After this long a backlog, commits also do more work than they add, so that analysis and pruning
 /// keep up with any commit rate.
 const MAX_BACKLOG_MS: u64 = 1000;
+/// How often maintenance checks whether the request of a staged record has ended.
+const STAGING_CHECK_MS: u64 = 1000;
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 enum Timer {
@@ -89,7 +93,8 @@ impl File {
         let reserved_bytes = self.index.estimate_clone_bytes();
         context.check_index_space(reserved_bytes)?;
         let mut target = Self::new(retention, context);
-        let copy = PendingCopy::new(CopySource::Clone(id, version), Version(1), reserved_bytes);
+        let mut copy = PendingCopy::new(CopySource::Clone(id, version), Version(1));
+        copy.reserve_bytes(reserved_bytes, context);
         target.index.begin_copy(copy, source.size, context);
         target.versions.push_version(ChangeKind::Clone, source.size, 0, context);
         Ok(target)
@@ -117,6 +122,11 @@ impl File {
                 .ok_or_else(|| format_error!(VersionNotFound, "no tag matches {pattern:?}"))?,
         };
         Ok(PinnedVersion { version, size: self.versions.get_info(version)?.size })
+    }
+
+    /// Returns whether anything but tags holds `version`. A deleted file may still have tags.
+    pub fn is_pinned(&self, version: Version) -> bool {
+        self.versions.count_holds(version) > self.tags.iter_names(version).count() as u64
     }
 
     pub fn release_hold(&mut self, version: Version) {
@@ -162,16 +172,28 @@ impl File {
         ))
     }
 
-    /// Creates the next version. A failure leaves the file unchanged.
-    pub fn apply_commit(&mut self, commit: &Commit, context: &mut Context) -> Result<CommitResult> {
+    /// Creates the next version. A failure leaves the file unchanged, and so does `None`, which
+    /// means that checking the condition exceeds the budget of one command.
+    pub fn apply_commit(
+        &mut self,
+        commit: &Commit,
+        context: &mut Context,
+    ) -> Result<Option<CommitResult>> {
         self.check_fence(commit.fence_count)?;
         let (lease, version) = (commit.header.lease.id, self.versions.get_latest().next());
         let previous_size = self.versions.get_latest_info().size;
         let (kind, min_size, record) = match &commit.change {
             Change::Write { record, if_unchanged_since } => {
                 let record = self.place_record(record, lease, 0, context)?;
-                if let Some(since) = *if_unchanged_since {
-                    self.check_unchanged(record, since, context)?;
+                if let Some(since) = *if_unchanged_since
+                    && !self.check_unchanged(
+                        record,
+                        since,
+                        context.get_command_budget(),
+                        context,
+                    )?
+                {
+                    return Ok(None);
                 }
                 (ChangeKind::Write, previous_size, Some(record))
             }
@@ -200,8 +222,8 @@ impl File {
                 let reserved_bytes = self.index.estimate_restore_bytes(source.version);
                 context.check_index_space(reserved_bytes)?;
                 self.versions.acquire_hold(source.version)?;
-                let copy =
-                    PendingCopy::new(CopySource::Restore(source.version), version, reserved_bytes);
+                let mut copy = PendingCopy::new(CopySource::Restore(source.version), version);
+                copy.reserve_bytes(reserved_bytes, context);
                 self.index.begin_copy(copy, source.size, context);
                 self.advance_copies(context);
                 if *fence {
@@ -211,14 +233,12 @@ impl File {
             }
         };
         if let Some(record) = record {
-            context.budget = self.compute_commit_budget(record, context.clock.now_ms);
+            context.budget =
+                self.compute_commit_budget(|| record.estimate_deferred_work(), context);
             if record.needs_pending_copy(context) {
-                let source = if kind == ChangeKind::Replace {
-                    CopySource::Zeros
-                } else {
-                    CopySource::Previous
-                };
-                self.index.begin_record(source, record, version, context);
+                let mut copy = PendingCopy::new(get_record_source(kind), version);
+                self.index.extend_copy(&mut copy, record, context);
+                self.index.begin_record(copy, context);
                 self.advance_copies(context);
             } else {
                 self.index.insert_record(record, version, context);
@@ -230,7 +250,7 @@ impl File {
         let scope =
             if context.has_feature_level(1) { PruningScope::DueBlocks } else { PruningScope::All };
         self.index.prune_blocks(scope, &self.versions, context);
-        Ok(CommitResult { version, previous_size, fence_count: self.fence_count })
+        Ok(Some(CommitResult { version, previous_size, fence_count: self.fence_count }))
     }
 
     fn place_record<'a>(
@@ -248,10 +268,16 @@ impl File {
         Ok(record)
     }
 
-    fn compute_commit_budget(&self, record: PlacedRecord, now_ms: u64) -> Budget {
-        let is_behind =
-            self.backlog_start_ms.is_some_and(|start_ms| now_ms - start_ms >= MAX_BACKLOG_MS);
-        Budget(COMMIT_BUDGET + if is_behind { record.estimate_deferred_work() } else { 0 })
+    pub fn compute_commit_budget(
+        &self,
+        estimate_deferred_work: impl FnOnce() -> usize,
+        context: &Context,
+    ) -> Budget {
+        let now_ms = context.clock.now_ms;
+        if self.backlog_start_ms.is_none_or(|start_ms| now_ms - start_ms < MAX_BACKLOG_MS) {
+            return Budget(COMMIT_BUDGET);
+        }
+        Budget(COMMIT_BUDGET + estimate_deferred_work().min(context.get_command_budget().0))
     }
 
     pub fn raise_fence(&mut self, increment: u64, context: &mut Context) {
@@ -260,16 +286,20 @@ impl File {
         self.fail_collective_tags(&error, context);
     }
 
+    /// Fails if a version after `since` wrote bytes of `record`. Returns false if `budget` does not
+    /// suffice to tell.
     fn check_unchanged(
         &self,
         record: PlacedRecord,
         since: Version,
+        budget: Budget,
         context: &Context,
-    ) -> Result<()> {
+    ) -> Result<bool> {
         self.versions.get_info(since)?;
-        match self.index.find_conflict(record, since, &self.versions, &context.options) {
-            None => Ok(()),
-            Some(ByteRange { start, end }) => Err(format_error!(
+        match self.index.find_conflict(record, since, &self.versions, budget, context) {
+            Verdict::Unchanged => Ok(true),
+            Verdict::Undecided => Ok(false),
+            Verdict::Changed(ByteRange { start, end }) => Err(format_error!(
                 Conflict,
                 "bytes {start}..{end} were written after if_unchanged_since version {since}"
             )),
@@ -296,7 +326,7 @@ impl File {
     /// Ends the retention of every unpinned version, by adding an unreadable empty version.
     pub fn delete_content(&mut self, context: &mut Context) {
         self.is_deleted = true;
-        self.remove_all_tags();
+        self.remove_all_tags(&mut context.get_command_budget());
         let error = format_error!(NotFound, "the file was deleted");
         self.fail_collective_tags(&error, context);
         self.locks.fail_waits(&error.into(), &mut context.leases);
@@ -327,6 +357,7 @@ impl File {
         self.is_deleted
             && self.index.blocks.is_empty()
             && self.index.pending_copies.is_empty()
+            && self.index.staged_copies.is_empty()
             && !self.versions.has_holds()
     }
 
@@ -349,7 +380,9 @@ impl File {
         if !self.is_deleted || !context.has_feature_level(2) || self.cancel_copies(context) {
             self.advance_copies(context);
         }
-        if !self.index.pending_copies.is_empty()
+        if !self.index.discard_abandoned_copies(self.is_deleted, context)
+            || (self.is_deleted && !self.remove_all_tags(&mut context.budget))
+            || !self.index.pending_copies.is_empty()
             || (self.is_deleted && !self.index.clear_incrementally(latest, context))
             || self.index.has_due_work(self.versions.get_floor())
         {
@@ -358,6 +391,12 @@ impl File {
         }
         self.backlog_start_ms = None;
         let next_timer_ms = self.timers.get_min().map(|&(deadline_ms, _)| deadline_ms.max(now_ms));
-        next_timer_ms.into_iter().chain(self.versions.get_next_expiry_ms(now_ms)).min()
+        let staging_check_ms = self.index.staged_copies.first().map(|_| now_ms + STAGING_CHECK_MS);
+        let expiry_ms = self.versions.get_next_expiry_ms(now_ms);
+        [next_timer_ms, staging_check_ms, expiry_ms].into_iter().flatten().min()
     }
+}
+
+fn get_record_source(kind: ChangeKind) -> CopySource {
+    if kind == ChangeKind::Replace { CopySource::Zeros } else { CopySource::Previous }
 }

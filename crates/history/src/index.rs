@@ -4,10 +4,13 @@
 //! current. Pruning therefore visits only blocks that have work.
 
 mod changes;
+mod conflicts;
 mod copy;
 mod insertion;
+mod pending_copy;
 mod reservation;
 mod resolution;
+mod staging;
 mod view;
 
 use std::collections::VecDeque;
@@ -18,17 +21,21 @@ use piecelog_proto::codec::DecodeError;
 use serde::{Deserialize, Serialize};
 use triomphe::Arc;
 
-pub(crate) use self::copy::{CopySource, PendingCopy};
-pub(crate) use self::insertion::PlacedRecord;
+pub(crate) use self::conflicts::Verdict;
+pub(crate) use self::insertion::{PlacedRecord, estimate_deferred_work, estimate_entry_count};
+pub(crate) use self::pending_copy::{CopySource, PendingCopy};
 pub(crate) use self::resolution::PlanBuilder;
 pub(crate) use self::view::IndexView;
 use crate::block::Block;
 use crate::context::Context;
 use crate::paged_map::PagedMap;
+use crate::pieces::SequenceKey;
 use crate::versions::VersionLog;
 
 /// The cost of finding and rescheduling a block, in budget units.
-const VISIT_UNITS: usize = 24;
+pub(crate) const VISIT_UNITS: usize = 24;
+/// The cost of copying an entry and counting its piece reference.
+pub(crate) const ENTRY_UNITS: usize = 8;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum PruningScope {
@@ -77,6 +84,9 @@ pub(crate) struct BlockIndex {
     /// Oldest first.
     #[serde(skip)]
     pub pending_copies: VecDeque<PendingCopy>,
+    /// The records of requests that are committed in steps. Only the last may still become a version.
+    #[serde(skip)]
+    pub staged_copies: Vec<(SequenceKey, PendingCopy)>,
     /// For each hold below the floor, the blocks that keep entries for it.
     pub held_blocks: OrdSet<(Version, u64)>,
     /// Released holds whose blocks have not all been pruned.
@@ -155,6 +165,14 @@ impl BlockIndex {
         } else if before.is_fragmented && !after.is_fragmented {
             self.fragmented_blocks.remove(&block_index);
         }
+    }
+
+    /// Estimates the budget units for examining a block at `version` or later ones.
+    pub fn estimate_visit_units(&self, block_index: u64, version: Version) -> usize {
+        let block = self.blocks.get(block_index);
+        VISIT_UNITS
+            + self.pending_copies.len() * ENTRY_UNITS
+            + block.map_or(0, |block| block.count_examined_entries(version))
     }
 
     /// Schedules the pruning of what was kept for `version`, which is no longer retained.

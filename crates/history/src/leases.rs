@@ -128,12 +128,15 @@ impl Lease {
 pub(crate) struct LeaseTable {
     pub last_id: LeaseId,
     pub by_id: PagedMap<Lease>,
+    /// The number of active leases. Restoring the leases counts it again.
+    pub active_count: u64,
 }
 
 impl LeaseTable {
     pub fn open_lease(&mut self, client: &str, secret: Option<LeaseSecret>) -> LeaseId {
         let client = client[..client.floor_char_boundary(MAX_NAME_BYTES)].into();
         self.last_id = self.last_id.next();
+        self.active_count += 1;
         self.by_id.insert(self.last_id.0, Lease { client, secret, ..Lease::default() });
         self.last_id
     }
@@ -157,6 +160,14 @@ impl LeaseTable {
         {
             self.by_id
                 .insert(id.0, Lease { phase: Phase::ResultsExpired, pieces, ..Lease::default() });
+        }
+    }
+
+    /// Returns the response to a repetition of a request, or `None` if it would be executed.
+    pub fn find_response(&self, (id, sequence): SequenceKey) -> Option<Result<Output, RpcError>> {
+        match self.get(id) {
+            Some(lease) => lease.find_response(sequence),
+            None => Some(Err(self.describe_absent_lease(id))),
         }
     }
 

@@ -23,6 +23,7 @@ mod state;
 mod versions;
 
 pub use command::{Command, MAX_FEATURE_LEVEL, Output};
+pub use file::CommitStep;
 pub use options::HistoryOptions;
 pub use state::{
     BlockStatistics, FileStatistics, HeldBlockStatistics, LogState, PinId, PinScanner,

@@ -26,6 +26,10 @@ pub struct HistoryOptions {
     pub death_queue_length: u64,
     /// The work of one `AdvanceClock` command, in units of about 25 ns. More than 32.
     pub maintenance_budget: usize,
+    /// The most optional work of any other command, in the same units.
+    pub max_command_units: usize,
+    /// The leader commits a record with more index entries in steps of this many.
+    pub max_step_entries: usize,
     /// The most rows that one overlap analysis replays. Beyond it, runs count as visible until a
     /// write or an image covers their whole block.
     pub max_analysis_rows: u32,
@@ -48,6 +52,8 @@ impl Default for HistoryOptions {
             max_unpacked_entries: 1 << 23,
             death_queue_length: 1 << 20,
             maintenance_budget: 8192,
+            max_command_units: 200_000,
+            max_step_entries: 8192,
             max_analysis_rows: 65_536,
             max_rewind_entries: 16_384,
             max_plan_runs: 8192,

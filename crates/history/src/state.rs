@@ -1,6 +1,7 @@
 //! The replicated state of a log group, and the dispatch of commands.
 
 mod clones;
+mod costs;
 mod held_blocks;
 mod maintenance;
 mod pins;
@@ -38,6 +39,8 @@ const MAX_LOST_COUNT: u64 = 1 << 32;
 pub struct LogState {
     group: GroupId,
     files: OrdMap<FileId, Arc<File>>,
+    /// The number of `files` that have not been deleted.
+    file_count: u64,
     /// The IDs of deleted files, which a delayed command must not create again.
     tombstones: Arc<RangeInclusiveSet<u64>>,
     /// By deadline.
@@ -52,6 +55,7 @@ impl LogState {
         Self {
             group,
             files: OrdMap::new(),
+            file_count: 0,
             tombstones: Arc::default(),
             timers: OrdSet::new(),
             has_maintenance_backlog: false,
@@ -102,6 +106,8 @@ impl LogState {
                 return Ok(Output::Lease(self.context.leases.open_lease(&client, Some(secret))));
             }
             Command::Commit(request) => return self.apply_commit(&request),
+            Command::CommitStep(step) => return self.apply_commit_step(step),
+            Command::AdvanceCopies { file } => self.advance_copies(file),
             Command::AcquirePin(request) => return self.acquire_pin(&request),
             Command::CommitImage(request) => return self.apply_image(request),
             Command::AddTag(request) => return self.add_tag(&request),
@@ -116,7 +122,20 @@ impl LogState {
 
     fn create_file(&mut self, id: FileId, retention: RetentionPolicy) {
         if !self.is_allocated(id) {
-            self.files.insert(id, Arc::new(File::new(retention, &mut self.context)));
+            let file = File::new(retention, &mut self.context);
+            self.insert_file(id, Arc::new(file));
+        }
+    }
+
+    fn insert_file(&mut self, id: FileId, file: Arc<File>) {
+        self.file_count += u64::from(!file.is_deleted);
+        self.files.insert(id, file);
+    }
+
+    fn advance_copies(&mut self, id: FileId) {
+        self.context.budget = self.context.get_command_budget();
+        if self.get_file(id).is_ok() {
+            self.update_stored_file(id, File::advance_copies);
         }
     }
 
@@ -128,6 +147,7 @@ impl LogState {
         let files = self.files.range(ids).filter(|(_, file)| !file.is_deleted);
         for id in files.map(|(&id, _)| id).collect::<Vec<_>>() {
             self.update_stored_file(id, File::delete_content);
+            self.file_count -= 1;
         }
     }
 
@@ -154,7 +174,7 @@ impl LogState {
     /// Also returns a deleted file if `selector` is the number of one of its pinned versions.
     fn get_readable_file(&self, id: FileId, selector: &VersionSelector) -> Result<&Arc<File>> {
         let file = self.files.get(&id).filter(|file| match selector {
-            VersionSelector::Number(version) if file.is_deleted => file.versions.is_held(*version),
+            VersionSelector::Number(version) if file.is_deleted => file.is_pinned(*version),
             _ => !file.is_deleted,
         });
         file.ok_or_else(|| describe_absent_file(id))

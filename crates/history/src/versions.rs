@@ -158,6 +158,10 @@ impl VersionLog {
         self.holds.contains_key(&version)
     }
 
+    pub fn count_holds(&self, version: Version) -> u64 {
+        self.holds.get(&version).map_or(0, |hold| hold.count)
+    }
+
     /// Returns the lowest held version in `versions`.
     pub fn find_hold(&self, versions: Range<Version>) -> Option<Version> {
         let (&version, _) = self.holds.get_next(&versions.start)?;

@@ -102,6 +102,22 @@ pub enum Change {
     Restore { selector: VersionSelector, fence: bool },
 }
 
+impl Change {
+    pub fn get_record(&self) -> Option<&Record> {
+        match self {
+            Self::Write { record, .. } | Self::Append { record } | Self::Replace { record, .. } => {
+                Some(record)
+            }
+            Self::Truncate { .. } | Self::Restore { .. } => None,
+        }
+    }
+
+    /// Returns whether another commit could change where the record applies, or whether it does.
+    pub fn depends_on_latest(&self) -> bool {
+        matches!(self, Self::Write { if_unchanged_since: Some(_), .. } | Self::Append { .. })
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CommitResult {
     pub version: Version,

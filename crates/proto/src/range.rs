@@ -1,5 +1,6 @@
 //! Contiguous and strided ranges of a file.
 
+use num_integer::Integer;
 use serde::{Deserialize, Serialize};
 
 use crate::limits::MAX_FILE_BYTES;
@@ -126,6 +127,21 @@ impl StridedRange {
         let end = (range.end - self.offset).div_ceil(self.stride);
         first as u32..end as u32
     }
+
+    /// Returns bytes that lie in a row of both ranges, and adds the rows that it examines to
+    /// `step_count`. Those are at most about the square root of the length of the common bounds.
+    pub fn find_overlap(&self, other: &Self, step_count: &mut usize) -> Option<ByteRange> {
+        let (sparse, dense) =
+            if self.stride < other.stride { (other, self) } else { (self, other) };
+        // The rows of `sparse` repeat their offsets within the stride of `dense` after this many.
+        let period = dense.stride / sparse.stride.gcd(&dense.stride);
+        // The first row may begin before `dense`, so it does not count toward the period.
+        sparse.find_rows(dense.get_bounds()).take(period as usize + 1).find_map(|row_index| {
+            *step_count += 1;
+            let row = sparse.get_row(row_index);
+            Some(dense.get_row(dense.find_rows(row).next()?).intersect(row))
+        })
+    }
 }
 
 impl From<ByteRange> for StridedRange {
@@ -148,6 +164,30 @@ mod tests {
                     .filter(|&index| !rows.get_row(index).intersect(range).is_empty())
                     .collect();
                 assert_eq!(rows.find_rows(range).collect::<Vec<_>>(), expected, "{range:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn find_overlap_matches_a_comparison_of_all_bytes() {
+        let shapes =
+            (1..8).flat_map(|stride| (1..=stride.min(3)).map(move |length| (length, stride)));
+        let ranges = Vec::from_iter(shapes.flat_map(|(length, stride)| {
+            let create_rows = move |offset, count| StridedRange { offset, length, stride, count };
+            (0..9).flat_map(move |offset| [1, 2, 12].map(|count| create_rows(offset, count)))
+        }));
+        let to_bits = |range: ByteRange| (1_u128 << range.end) - (1 << range.start);
+        let sum_bits = |rows: &StridedRange| -> u128 {
+            (0..rows.count).map(|index| to_bits(rows.get_row(index))).sum()
+        };
+        for left in &ranges {
+            for right in &ranges {
+                let expected = sum_bits(left) & sum_bits(right);
+                let actual = left.find_overlap(right, &mut 0).map_or(0, to_bits);
+                assert!(
+                    actual & !expected == 0 && (actual == 0) == (expected == 0),
+                    "{left:?} {right:?}"
+                );
             }
         }
     }

@@ -12,10 +12,10 @@ use tokio::time::Instant;
 use crate::driver::Event;
 use crate::log::LogPosition;
 use crate::replica::SharedReplica;
-use crate::requests::{Completion, complete_all};
+use crate::requests::Completion;
 use crate::{Leadership, SnapshotChunks, StateMachine};
 
-/// Other tasks answer the commands of a large entry, because that costs more than applying them.
+/// Other tasks answer a large batch of commands or reads, which would delay the next entry.
 const COMPLETIONS_PER_TASK: usize = 32;
 const COMMANDS_PER_PREFETCH: usize = 32;
 
@@ -48,9 +48,12 @@ pub(crate) async fn run_applier<S: StateMachine>(
                 }
                 replica.unapplied_bytes.fetch_sub(commands.len(), Ordering::Relaxed);
                 publish_position(&replica, position);
-                complete_commands(&replica.host.environment, completions.into_iter().zip(outputs));
+                complete_requests(&replica.host.environment, completions.into_iter().zip(outputs));
             }
-            ApplierJob::CompleteReads(completions) => complete_all(completions, || Ok(())),
+            ApplierJob::CompleteReads(completions) => {
+                let results = completions.into_iter().map(|completion| (completion, ()));
+                complete_requests(&replica.host.environment, results);
+            }
             ApplierJob::CaptureSnapshot(sender) => {
                 let chunks = replica.state.write().create_snapshot();
                 replica.replay_nanoseconds.store(0, Ordering::Relaxed);
@@ -65,7 +68,7 @@ pub(crate) async fn run_applier<S: StateMachine>(
     }
 }
 
-fn complete_commands<T: Send + 'static>(
+fn complete_requests<T: Send + 'static>(
     environment: &Environment,
     mut results: impl ExactSizeIterator<Item = (Completion<T>, T)> + Send + 'static,
 ) {

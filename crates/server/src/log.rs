@@ -2,9 +2,11 @@
 //!
 //! A request that changes state becomes a command, and is answered by a callback once the command
 //! is applied. A query reads the applied state, after a quorum check where I3 requires one. Only
-//! long polls have a task of their own.
+//! long polls and costly requests have a task of their own.
 
+mod admission;
 mod commands;
+mod commits;
 mod group;
 mod leader;
 mod long_polls;
@@ -23,22 +25,28 @@ use piecelog_proto::{GroupId, Request, RpcError};
 use piecelog_raft::Replica;
 use piecelog_rpc::{Responder, Router};
 use piecelog_runtime::Task;
+use tokio::sync::Semaphore;
 
 use self::group::LogGroup;
 pub use self::machine::LogMachine;
 use crate::NodeContext;
 use crate::protocol::GetFeatureLevel;
 
+/// The most costly queries that a node runs at a time.
+const MAX_QUERY_THREAD_COUNT: usize = 4;
+
 pub struct LogService {
     context: NodeContext,
     scheduler_options: SchedulerOptions,
+    query_threads: Arc<Semaphore>,
     /// Each attached group, and the task that runs its background work.
     groups: RwLock<BTreeMap<GroupId, (Arc<LogGroup>, Task)>>,
 }
 
 impl LogService {
     pub fn new(context: NodeContext, scheduler_options: SchedulerOptions) -> Arc<Self> {
-        Arc::new(Self { context, scheduler_options, groups: RwLock::default() })
+        let query_threads = Arc::new(Semaphore::new(MAX_QUERY_THREAD_COUNT));
+        Arc::new(Self { context, scheduler_options, query_threads, groups: RwLock::default() })
     }
 
     pub fn register(self: &Arc<Self>, router: &mut Router) {
@@ -57,8 +65,12 @@ impl LogService {
 
     /// Starts to serve `group`.
     pub fn attach_replica(&self, group: GroupId, replica: Replica<LogMachine>) {
-        let log_group =
-            Arc::new(LogGroup::new(self.context.clone(), replica, self.scheduler_options.clone()));
+        let log_group = Arc::new(LogGroup::new(
+            self.context.clone(),
+            replica,
+            self.scheduler_options.clone(),
+            self.query_threads.clone(),
+        ));
         let task = self.context.environment.spawn(log_group.clone().run_background_work());
         self.groups.write().insert(group, (log_group, task));
     }

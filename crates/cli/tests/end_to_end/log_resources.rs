@@ -1,8 +1,9 @@
-//! `pin`, and the limit of the index.
+//! `pin`, the limit of the index, and calls that cost a log group much work.
 
 use std::time::Duration;
 
-use piecelog_client::{Client, ErrorKind, VersionSelector};
+use futures::future::try_join_all;
+use piecelog_client::{Client, ErrorKind, Version, VersionSelector};
 
 use crate::support::{TestCluster, wait_until};
 
@@ -49,4 +50,34 @@ fn clones_are_refused_at_the_configured_index_limit() {
     cli.assert_failure("clone /source /second", 1, "max_index_bytes 10000000");
     cli.run("rm /first");
     wait_until("a clone fits again", || cli.build_command("clone /source /second").ok().is_ok());
+}
+
+#[test]
+fn wide_writes_are_complete_after_admission_and_steps() {
+    let cluster = TestCluster::start();
+    let write_and_read = async |client: &Client| {
+        let file = client.create("/wide", false).await?;
+        // The first two need steps, and the others exceed the admitted number of pending copies.
+        let block_counts = [20_000; 2].into_iter().chain([400; 398]);
+        let writes = block_counts.zip(0..).map(|(block_count, rank)| {
+            file.write_strided(rank, 1, 1 << 20, vec![rank as u8; block_count].into())
+        });
+        try_join_all(writes).await?;
+        futures::try_join!(file.read(399 << 20, 400), file.read(19_999 << 20, 400))
+    };
+    let (shared_block, last_block) = cluster.connect().run_operation(write_and_read).unwrap();
+    assert_eq!(shared_block.data, Vec::from_iter((0..400).map(|rank| rank as u8)));
+    assert_eq!((last_block.version, &last_block.data[..]), (Version(400), &[0, 1][..]));
+}
+
+#[test]
+fn counting_fragments_skips_holes() {
+    let cluster = TestCluster::start();
+    let file = cluster.connect().create("/sparse", false).unwrap();
+    for offset in [5, 1 << 30, 1 << 49] {
+        file.write(offset, vec![1; 100_000].into()).unwrap();
+    }
+    let snapshot = file.pin(VersionSelector::Latest).unwrap();
+    assert_eq!(snapshot.count_fragments(0, u64::MAX), Ok(3));
+    assert_eq!(snapshot.count_fragments(200_000, 1 << 48), Ok(1));
 }

@@ -13,7 +13,6 @@ use piecelog_runtime::Task;
 use tokio::time::Instant;
 
 use super::extent_cache::{CacheLookup, ExtentCache, clip_extents};
-use super::layout::FragmentLayout;
 use super::window::{Window, split_windows};
 use super::{Resolution, clamp_range};
 use crate::File;
@@ -117,20 +116,6 @@ impl Snapshot {
     /// Returns the number of bytes of `rows` that lie within the file.
     pub fn count_row_bytes(&self, rows: StridedRange) -> Result<u64> {
         Ok(self.list_rows(rows)?.map(ByteRange::len).sum())
-    }
-
-    /// Returns the number of piece spans that a read of the range fetches.
-    pub async fn count_fragments(&self, offset: u64, length: u64) -> Result<u64> {
-        let options = &self.file.session.options;
-        let range = clamp_range(offset, length, self.size)?;
-        let counts =
-            split_windows(iter::once(range), options.read_window_bytes).map(async |ranges| {
-                let resolution =
-                    self.resolve_window(&ranges, self.file.session.compute_deadline()).await?;
-                Ok(FragmentLayout::new(resolution.extents, options.max_gap_bytes).fragments.len())
-            });
-        let counts = stream::iter(counts).buffer_unordered(options.max_concurrent_windows).boxed();
-        counts.try_fold(0, |total, count| std::future::ready(Ok(total + count as u64))).await
     }
 
     /// Streams a range, fetching up to `max_concurrent_windows` windows ahead of the consumer.
@@ -254,7 +239,11 @@ impl Snapshot {
         Ok(window)
     }
 
-    async fn resolve_window(&self, ranges: &[ByteRange], deadline: Instant) -> Result<Resolution> {
+    pub(super) async fn resolve_window(
+        &self,
+        ranges: &[ByteRange],
+        deadline: Instant,
+    ) -> Result<Resolution> {
         self.file
             .resolve_ranges(ranges, VersionSelector::Number(self.version), false, deadline)
             .await

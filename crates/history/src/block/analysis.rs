@@ -32,7 +32,8 @@ impl Block {
         let (archived_count, image_run_count) =
             (self.archive.entry_count, self.usage.image_run_count);
         if row_count.is_some_and(|count| count > entries[step.start].row_count as usize) {
-            self.replay_entries(step.clone(), is_near, &mut context.owner_map);
+            let owner_map = context.owner_map.get_or_insert_with(|| OwnerMap::new(block_bytes));
+            self.replay_entries(step.clone(), is_near, owner_map);
         }
         self.hide_beneath_full_block(step.clone(), block_bytes);
         context.budget.consume_units(row_count.unwrap_or(max_rows / 16) + step.end / 8 + 1);

@@ -9,7 +9,7 @@ use crate::pieces::PieceAddress;
 pub(super) const FIRST_IMAGE_RANK: u32 = 1 << 31;
 
 /// The most rows that [`merge_rows`] takes one by one. Further runs count with their gaps.
-const MAX_EXACT_ROWS: u64 = 1 << 18;
+pub(crate) const MAX_EXACT_ROWS: u64 = 1 << 18;
 
 /// Entries apply in the order of `(version, rank)`. Offsets are relative to the block.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -3,6 +3,8 @@
 //! Invariants: no two held locks conflict; the locks of one owner are disjoint, and merged where
 //! they are adjacent and have the same mode; every waiting request conflicts with a held lock.
 
+mod grants;
+
 use piecelog_proto::log::locks::{Lock, LockMode, MAX_LOCKS_PER_FILE, SetLock};
 use piecelog_proto::{ByteRange, Error, LeaseId, Result, format_error};
 use serde::{Deserialize, Serialize};
@@ -22,15 +24,13 @@ pub(crate) struct LockTable {
 }
 
 impl LockTable {
+    /// Returns the number of held locks and waiting requests.
+    pub fn count_locks(&self) -> usize {
+        self.held.len() + self.waiting.len()
+    }
+
     pub fn find_conflict(&self, lease: LeaseId, lock: &Lock) -> Option<Lock> {
-        use LockMode::{Exclusive, Shared};
-        let conflict = self.held.iter().find(|(held_lease, held)| {
-            !held.range.intersect(lock.range).is_empty()
-                && held.kind == lock.kind
-                && (*held_lease, held.owner) != (lease, lock.owner)
-                && matches!((held.mode, lock.mode), (_, Exclusive) | (Exclusive, Shared))
-        });
-        conflict.map(|&(_, held)| held)
+        self.held.iter().find(|held| is_conflict(held, lease, lock)).map(|&(_, held)| held)
     }
 
     pub fn set_lock(&mut self, request: &SetLock, leases: &mut LeaseTable) -> Result<StoredResult> {
@@ -65,7 +65,7 @@ impl LockTable {
                 && held.1.range.start < start
                 && end < held.1.range.end
         };
-        if self.held.len() + self.waiting.len() >= MAX_LOCKS_PER_FILE
+        if self.count_locks() >= MAX_LOCKS_PER_FILE
             && (lock.mode != LockMode::Unlocked || self.held.iter().any(is_split))
         {
             return Err(format_error!(NoSpace, "the file has reached {MAX_LOCKS_PER_FILE} locks"));
@@ -99,19 +99,6 @@ impl LockTable {
         }
     }
 
-    /// Grants the requests that have lost their conflicts through changes within `changed`.
-    fn grant_waiting(&mut self, mut changed: ByteRange, leases: &mut LeaseTable) {
-        while let Some(index) = self.waiting.iter().position(|((lease, _), lock)| {
-            !lock.range.intersect(changed).is_empty() && self.find_conflict(*lease, lock).is_none()
-        }) {
-            let (key, lock) = Arc::make_mut(&mut self.waiting).remove(index);
-            self.replace_range(key.0, lock);
-            // A shared lock may have replaced an exclusive one of its owner.
-            changed = changed.span(lock.range);
-            leases.replace_result(key, &GRANTED);
-        }
-    }
-
     fn replace_range(&mut self, lease: LeaseId, lock: Lock) {
         let ByteRange { start, end } = lock.range;
         let is_affected = |held: &mut (LeaseId, Lock)| {
@@ -133,6 +120,14 @@ impl LockTable {
         }
         held.extend((lock.mode != LockMode::Unlocked).then_some((lease, merged)));
     }
+}
+
+fn is_conflict(&(held_lease, held): &(LeaseId, Lock), lease: LeaseId, lock: &Lock) -> bool {
+    use LockMode::{Exclusive, Shared};
+    !held.range.intersect(lock.range).is_empty()
+        && held.kind == lock.kind
+        && (held_lease, held.owner) != (lease, lock.owner)
+        && matches!((held.mode, lock.mode), (_, Exclusive) | (Exclusive, Shared))
 }
 
 fn has_same_owner(&(held_lease, held): &(LeaseId, Lock), lease: LeaseId, lock: &Lock) -> bool {

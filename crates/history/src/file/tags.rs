@@ -1,5 +1,8 @@
 //! Tags: names that hold versions of a file, optionally for a limited time.
 
+mod search;
+
+use std::collections::VecDeque;
 use std::ops::Bound;
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,20 +10,18 @@ use std::time::Duration;
 use imbl::{OrdMap, OrdSet};
 use piecelog_proto::publication::{
     AddTag, MAX_PAGE_ITEMS, MAX_TAGS_PER_FILE, NewTag, Tag, TagPage, validate_tag_name,
-    validate_tag_pattern,
 };
 use piecelog_proto::{Result, Version, format_error};
 use serde::{Deserialize, Serialize};
-use wildmatch::WildMatchPattern;
 
 use super::{File, Timer};
-use crate::context::{Context, compute_deadline};
+use crate::context::{Budget, Context, compute_deadline};
 
 /// The final tag revision of a file that has no tags and refuses new ones.
 pub(crate) const CLOSED_TAG_REVISION: u64 = u64::MAX;
 
-/// Names cannot contain NUL, so `*` is the only wildcard.
-type TagPattern = WildMatchPattern<'*', '\0'>;
+/// The cost of removing a tag, in budget units.
+pub(crate) const TAG_REMOVAL_UNITS: usize = 64;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 struct StoredTag {
@@ -38,23 +39,14 @@ pub(crate) struct TagTable {
     #[serde(deserialize_with = "piecelog_proto::codec::deserialize_map")]
     by_name: OrdMap<Arc<str>, StoredTag>,
     by_version: OrdSet<(Version, Arc<str>)>,
+    /// The last tags that this replica has seen added, each with the revision that it caused.
+    #[serde(skip)]
+    recent_names: VecDeque<(u64, Arc<str>)>,
 }
 
 impl TagTable {
     pub fn is_empty(&self) -> bool {
         self.by_name.is_empty()
-    }
-
-    /// Returns the highest version of at least `min_version` with a tag that matches `pattern`.
-    pub fn find_version(&self, pattern: &str, min_version: Version) -> Result<Option<Version>> {
-        validate_tag_pattern(pattern)?;
-        if !pattern.contains('*') {
-            let version = self.by_name.get(pattern).map(|tag| tag.version);
-            return Ok(version.filter(|&version| version >= min_version));
-        }
-        let pattern = TagPattern::new(pattern);
-        let mut tags = self.by_version.iter().rev().take_while(|tag| tag.0 >= min_version);
-        Ok(tags.find(|(_, name)| pattern.matches(name)).map(|&(version, _)| version))
     }
 
     pub(super) fn iter_versions(&self) -> impl Iterator<Item = Version> {
@@ -65,10 +57,14 @@ impl TagTable {
         self.by_name.get(name).is_some_and(|tag| tag.timer_ms == Some(deadline_ms))
     }
 
-    pub fn list_names(&self, version: Version) -> Vec<String> {
+    pub(super) fn iter_names(&self, version: Version) -> impl Iterator<Item = &str> {
         let tags =
             self.by_version.range((version, Arc::default())..(version.next(), Arc::default()));
-        tags.map(|(_, name)| name.to_string()).collect()
+        tags.map(|(_, name)| name.as_ref())
+    }
+
+    pub fn list_names(&self, version: Version) -> Vec<String> {
+        self.iter_names(version).map(String::from).collect()
     }
 
     pub fn list_tags(&self, start_after: Option<&str>, now_ms: u64) -> TagPage {
@@ -97,6 +93,8 @@ impl File {
     pub fn close_tags(&mut self, context: &mut Context) {
         self.fail_collective_tags(&format_error!(NotFound, "the file was replaced"), context);
         self.tags.revision = CLOSED_TAG_REVISION;
+        // Without it, a waiter would only look for new tags.
+        self.tags.recent_names.clear();
     }
 
     pub(super) fn check_new_tag(&self, name: &str) -> Result<()> {
@@ -128,7 +126,7 @@ impl File {
         self.remove_tag(&name);
         let timer_ms = tag.ttl.map(|_| 0);
         self.timers.extend(timer_ms.map(|timer_ms| (timer_ms, Timer::Tag(name.clone()))));
-        self.tags.revision += 1;
+        self.tags.record_addition(name.clone());
         self.tags.by_version.insert((version, name.clone()));
         self.tags.by_name.insert(name, StoredTag { version, pending_ttl: tag.ttl, timer_ms });
         Ok(version)
@@ -145,10 +143,16 @@ impl File {
         Some(tag.version)
     }
 
-    pub(super) fn remove_all_tags(&mut self) {
-        for name in self.tags.by_name.clone().keys() {
-            self.remove_tag(name);
+    /// Removes at least one tag, and more within `budget`. Returns whether none is left.
+    pub(super) fn remove_all_tags(&mut self, budget: &mut Budget) -> bool {
+        while let Some((name, _)) = self.tags.by_name.get_min().cloned() {
+            self.remove_tag(&name);
+            budget.consume_units(TAG_REMOVAL_UNITS);
+            if budget.is_exhausted() {
+                break;
+            }
         }
+        self.tags.by_name.is_empty()
     }
 
     /// Starts the TTL of the tag, or removes the tag if its TTL has elapsed.

@@ -3,48 +3,17 @@
 //! The entries visible at the newer version show what was written, unless one is an image. The
 //! writes beneath an image are then found in the archive and in the record of pruned writes.
 
-use std::collections::BTreeMap;
-
 use piecelog_proto::publication::DiffPage;
 use piecelog_proto::{ByteRange, StridedRange, Version};
 use rangemap::RangeSet;
 
-use super::{BlockIndex, IndexView, PlacedRecord};
+use super::{BlockIndex, IndexView};
 use crate::HistoryOptions;
 use crate::block::{Block, get_block_range, merge_rows};
 use crate::versions::VersionLog;
 
 /// Beyond this many archived entries, an image counts as a write of all of its bytes.
 const MAX_SCANNED_ENTRIES: usize = 1 << 17;
-
-impl BlockIndex {
-    /// Returns a range of `record` that a version after the retained version `since` wrote.
-    pub fn find_conflict(
-        &self,
-        record: PlacedRecord,
-        since: Version,
-        versions: &VersionLog,
-        options: &HistoryOptions,
-    ) -> Option<ByteRange> {
-        let interval = Interval { old: since, new: versions.get_latest(), versions, options };
-        let mut written_rows = BTreeMap::<u64, Vec<StridedRange>>::new();
-        for (block_index, entry) in record.iter_entries() {
-            if self.get_last_version(block_index) > since || !self.pending_copies.is_empty() {
-                let block_start = get_block_range(block_index, options.block_bytes).start;
-                written_rows.entry(block_index).or_default().push(entry.get_rows(block_start));
-            }
-        }
-        written_rows.into_iter().find_map(|(block_index, rows)| {
-            let written = merge_rows(rows);
-            let changes = interval.list_changes(self, block_index);
-            changes.into_iter().find_map(|change| {
-                let next =
-                    written.get(written.partition_point(|range| range.end <= change.start))?;
-                Some(next.intersect(change)).filter(|overlap| !overlap.is_empty())
-            })
-        })
-    }
-}
 
 impl IndexView<'_> {
     /// Lists the bytes of a prefix of `range` that were written after `old` and up to `new`.
@@ -63,7 +32,7 @@ impl IndexView<'_> {
                 next_start = Some(block_start).filter(|&start| start < range.end);
                 break;
             }
-            for row in interval.list_changes(self.index, index) {
+            for row in merge_rows(interval.list_changes(self.index, index)) {
                 let row = row.intersect(range);
                 changed.extend((!row.is_empty()).then_some(row.start..row.end));
                 cost += 1;
@@ -77,15 +46,15 @@ impl IndexView<'_> {
 }
 
 /// The versions after `old` and up to `new`, both of which are retained.
-struct Interval<'a> {
-    old: Version,
-    new: Version,
-    versions: &'a VersionLog,
-    options: &'a HistoryOptions,
+pub(super) struct Interval<'a> {
+    pub old: Version,
+    pub new: Version,
+    pub versions: &'a VersionLog,
+    pub options: &'a HistoryOptions,
 }
 
 impl Interval<'_> {
-    fn list_changes(&self, index: &BlockIndex, block_index: u64) -> Vec<ByteRange> {
+    pub fn list_changes(&self, index: &BlockIndex, block_index: u64) -> Vec<StridedRange> {
         let block_bytes = self.options.block_bytes;
         let block_start = get_block_range(block_index, block_bytes).start;
         let block = index.blocks.get(block_index).filter(|block| block.last_version > self.old);
@@ -93,7 +62,7 @@ impl Interval<'_> {
             block.into_iter().flat_map(|block| self.iter_written_rows(block, block_start));
         let pending =
             index.list_pending_writes(block_index, self.old.next()..self.new.next(), block_bytes);
-        merge_rows(stored_rows.chain(pending.iter().map(|entry| entry.get_rows(block_start))))
+        stored_rows.chain(pending.iter().map(|entry| entry.get_rows(block_start))).collect()
     }
 
     fn iter_written_rows(

@@ -9,78 +9,19 @@ use std::ops::Range;
 
 use piecelog_proto::limits::MAX_FILE_BYTES;
 use piecelog_proto::{FileId, Version};
-use serde::{Deserialize, Serialize};
 use triomphe::Arc;
 
-use super::{BlockIndex, IndexView, PlacedRecord, VISIT_UNITS};
+use super::{
+    BlockIndex, CopySource, ENTRY_UNITS, IndexView, PendingCopy, PlacedRecord, VISIT_UNITS,
+};
 use crate::block::{Entry, get_block_range};
 use crate::context::{Context, EMPTY_BLOCK_BYTES, ENTRY_BYTES};
 
-/// Bounds the copies that a read examines for each block. One more completes the oldest at once.
+/// Bounds the copies that a read examines for each block. One more completes the oldest at once,
+/// which the leader avoids from feature level 2.
 const MAX_PENDING_COPY_COUNT: usize = 1024;
-/// Likewise bounds the entries of the records that wait behind the oldest copy.
-const MAX_WAITING_ENTRY_COUNT: usize = 1 << 22;
-/// The cost of copying an entry and counting its piece reference, in budget units.
-const ENTRY_UNITS: usize = 8;
-
-/// What lies beneath the record of a copy.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum CopySource {
-    Zeros,
-    /// A version of the same file.
-    Restore(Version),
-    Clone(FileId, Version),
-    /// The previous version, so only the record is copied.
-    Previous,
-}
-
-/// Gives `version` the content of `source`, overlaid with `record`.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct PendingCopy {
-    pub source: CopySource,
-    pub version: Version,
-    /// The blocks that maintenance has yet to visit. Those with a write from `version` are complete.
-    pub(super) blocks: Range<u64>,
-    /// `(block index, entry)`, sorted by block index. Their piece references have been counted.
-    record: Arc<Vec<(u64, Entry)>>,
-    /// The index memory that is charged for the remaining blocks. A snapshot encodes it separately.
-    #[serde(skip)]
-    pub reserved_bytes: u64,
-}
-
-impl PendingCopy {
-    /// Returns a copy of all blocks, without a record.
-    pub fn new(source: CopySource, version: Version, reserved_bytes: u64) -> Self {
-        Self { source, version, blocks: 0..u64::MAX, record: Arc::default(), reserved_bytes }
-    }
-
-    /// Returns whether `source` has yet to replace a block whose last write is `last_version`.
-    fn replaces_block(&self, block_index: u64, last_version: Version) -> bool {
-        let first_replaced = match self.source {
-            CopySource::Zeros => Version(1),
-            CopySource::Restore(source) => source.next(),
-            CopySource::Clone(..) => Version(0),
-            CopySource::Previous => return false,
-        };
-        self.blocks.contains(&block_index) && (first_replaced..self.version).contains(&last_version)
-    }
-
-    pub fn get_record_from(&self, min_index: u64) -> &[(u64, Entry)] {
-        let min_index = min_index.max(self.blocks.start);
-        &self.record[self.record.partition_point(|&(index, _)| index < min_index)..]
-    }
-
-    /// Returns the first unvisited block from `min_index` that the record writes.
-    pub(super) fn find_record_block(&self, min_index: u64) -> Option<u64> {
-        Some(self.get_record_from(min_index).first()?.0)
-    }
-
-    /// Iterates over the entries of the record in a block, unless maintenance has visited it.
-    pub(super) fn iter_record_entries(&self, block_index: u64) -> impl Iterator<Item = Entry> {
-        let entries = self.get_record_from(block_index).iter();
-        entries.map_while(move |&(index, entry)| (index == block_index).then_some(entry))
-    }
-}
+/// Before feature level 2 charges them, this likewise bounds the entries behind the oldest copy.
+const MAX_WAITING_ENTRY_COUNT: u64 = 1 << 22;
 
 impl BlockIndex {
     pub fn get_clone_source(&self) -> Option<(FileId, Version)> {
@@ -91,14 +32,10 @@ impl BlockIndex {
     }
 
     /// Queues `copy`, which has only zeros from the offset `data_end`.
-    pub fn begin_copy(&mut self, mut copy: PendingCopy, data_end: u64, context: &mut Context) {
+    pub fn begin_copy(&mut self, copy: PendingCopy, data_end: u64, context: &mut Context) {
         if context.has_feature_level(1) {
             self.data_end = self.data_end.max(data_end);
         }
-        if !context.has_feature_level(2) {
-            copy.reserved_bytes = 0;
-        }
-        context.reserved_index_bytes += copy.reserved_bytes;
         self.pending_copies.push_back(copy);
     }
 
@@ -112,32 +49,36 @@ impl BlockIndex {
         self.apply_copies(blocks.start - 1, context);
         self.clear_block(blocks.start - 1, offset, version, context);
         if !blocks.is_empty() {
-            let reserved_bytes = self.estimate_zeros_bytes(blocks.start);
-            let copy = PendingCopy::new(CopySource::Zeros, version, reserved_bytes);
+            let mut copy = PendingCopy::new(CopySource::Zeros, version);
+            copy.reserve_bytes(self.estimate_zeros_bytes(blocks.start), context);
             self.begin_copy(PendingCopy { blocks, ..copy }, 0, context);
         }
         self.data_end = offset;
     }
 
-    /// Queues the copy of `record`. `source` is `Previous` or `Zeros`.
-    pub fn begin_record(
-        &mut self,
-        source: CopySource,
-        record: PlacedRecord,
-        version: Version,
-        context: &mut Context,
-    ) {
+    /// Adds `record` to `copy`, whose entries must not be in later blocks.
+    pub fn extend_copy(&self, copy: &mut PendingCopy, record: PlacedRecord, context: &mut Context) {
         let mut entries = Vec::with_capacity(record.entry_count);
         record.count_references(context, |block_index, entry| {
             entries.push((block_index, entry));
             true
         });
         entries.sort_by_key(|&(block_index, _)| block_index);
-        let zeros_bytes =
-            if source == CopySource::Zeros { self.estimate_zeros_bytes(0) } else { 0 };
-        let reserved_bytes = zeros_bytes + self.estimate_entry_bytes(entries.iter().copied());
-        let copy = PendingCopy::new(source, version, reserved_bytes);
-        self.begin_copy(PendingCopy { record: Arc::new(entries), ..copy }, record.end, context);
+        copy.reserve_bytes(self.estimate_entry_bytes(entries.iter().copied()), context);
+        Arc::make_mut(&mut copy.record).extend(entries);
+    }
+
+    /// Queues `copy`, whose source is `Previous` or `Zeros`.
+    pub fn begin_record(&mut self, mut copy: PendingCopy, context: &mut Context) {
+        if copy.source == CopySource::Zeros {
+            copy.reserve_bytes(self.estimate_zeros_bytes(0), context);
+        }
+        let last_index = copy.record.last().map_or(0, |(block_index, _)| block_index);
+        let block_start = get_block_range(last_index, context.options.block_bytes).start;
+        let last_rows =
+            copy.iter_record_entries(last_index).map(|entry| entry.get_rows(block_start));
+        let data_end = last_rows.map(|rows| rows.get_bounds().end).max().unwrap_or(0);
+        self.begin_copy(copy, data_end, context);
     }
 
     /// Discards the newest copy within the budget, and returns its source if nothing of it is left.
@@ -146,6 +87,15 @@ impl BlockIndex {
         let mut copy = self.pending_copies.pop_back()?;
         // Any block may keep data, because the copy may have been a truncation.
         self.data_end = MAX_FILE_BYTES;
+        if self.discard_copy(&mut copy, context) {
+            return Some(copy.source);
+        }
+        self.pending_copies.push_back(copy);
+        None
+    }
+
+    /// Releases what `copy` has not applied, within the budget. Returns whether nothing is left.
+    pub(super) fn discard_copy(&self, copy: &mut PendingCopy, context: &mut Context) -> bool {
         while let Some(block_index) = copy.find_record_block(0) {
             if self.get_last_version(block_index) < copy.version {
                 for entry in copy.iter_record_entries(block_index) {
@@ -153,22 +103,23 @@ impl BlockIndex {
                     context.budget.consume_units(ENTRY_UNITS);
                 }
             }
-            copy.blocks.start = block_index + 1;
+            copy.skip_blocks(block_index);
             context.budget.consume_units(ENTRY_UNITS);
             if context.budget.is_exhausted() {
-                self.pending_copies.push_back(copy);
-                return None;
+                return false;
             }
         }
-        context.reserved_index_bytes -= copy.reserved_bytes;
-        Some(copy.source)
+        copy.release_bytes(u64::MAX, context);
+        true
     }
 
     /// Advances the oldest copy by at least one block, and returns its source if it is complete.
     pub fn advance_copy(&mut self, context: &mut Context) -> Option<CopySource> {
-        let waiting_counts = self.pending_copies.iter().skip(1).map(|copy| copy.record.len());
+        let waiting_counts =
+            self.pending_copies.iter().skip(1).map(|copy| copy.record.get_indexes().end);
         let may_stay_pending = self.pending_copies.len() <= MAX_PENDING_COPY_COUNT
-            && waiting_counts.sum::<usize>() <= MAX_WAITING_ENTRY_COUNT;
+            && (context.has_feature_level(2)
+                || waiting_counts.sum::<u64>() <= MAX_WAITING_ENTRY_COUNT);
         loop {
             let copy @ PendingCopy { blocks, .. } = self.pending_copies.front()?;
             let view = IndexView { index: self, sources: &context.clone_sources };
@@ -177,11 +128,11 @@ impl BlockIndex {
                 _ => view.find_next_block(blocks.start),
             };
             let Some(block_index) = next_index.filter(|index| blocks.contains(index)) else {
-                context.reserved_index_bytes -= copy.reserved_bytes;
+                self.pending_copies[0].release_bytes(u64::MAX, context);
                 return self.pending_copies.pop_front().map(|copy| copy.source);
             };
             let entry_count = self.apply_copy(0, block_index, context);
-            self.pending_copies[0].blocks.start = block_index + 1;
+            self.pending_copies[0].skip_blocks(block_index);
             self.remove_block_if_empty(block_index, context);
             if context.has_feature_level(1) {
                 context.budget.consume_units(VISIT_UNITS + entry_count * ENTRY_UNITS);
@@ -259,10 +210,7 @@ impl BlockIndex {
         let is_new_block = entry_count > 0 && last_version == Version(0);
         let added_bytes =
             entry_count as u64 * ENTRY_BYTES + u64::from(is_new_block) * EMPTY_BLOCK_BYTES;
-        let reserved_bytes = &mut self.pending_copies[copy_index].reserved_bytes;
-        let used_bytes = added_bytes.min(*reserved_bytes);
-        *reserved_bytes -= used_bytes;
-        context.reserved_index_bytes -= used_bytes;
+        self.pending_copies[copy_index].release_bytes(added_bytes, context);
         entry_count
     }
 

@@ -47,6 +47,16 @@ impl<'a> PlacedRecord<'a> {
                 piece.sequence
             ));
         }
+        Self::from_valid_record(record, lease, base_offset, context)
+    }
+
+    /// Like [`Self::new`], but the caller has validated `record` and its pieces may be settled.
+    pub fn from_valid_record(
+        record: &'a Record,
+        lease: LeaseId,
+        base_offset: u64,
+        context: &Context,
+    ) -> Result<Self> {
         let length = record.runs.iter().map(|run| run.rows.get_bounds().end).max().unwrap_or(0);
         let mut placed = Self {
             record,
@@ -82,15 +92,27 @@ impl<'a> PlacedRecord<'a> {
             && context.has_feature_level(1)
     }
 
-    /// Returns a high estimate of the budget units for analyzing and pruning the record.
     pub fn estimate_deferred_work(self) -> usize {
-        let row_count: usize = self.record.runs.iter().map(|run| run.rows.count as usize).sum();
-        128 * self.entry_count + 8 * row_count.min(MAX_ENTRIES_PER_RECORD)
+        estimate_deferred_work(self.record, self.entry_count)
     }
 
     /// Iterates over `(block index, entry)` in the order in which the entries apply.
     pub fn iter_entries(self) -> impl Iterator<Item = (u64, Entry)> {
         self.record.runs.iter().flat_map(move |run| self.split_run(run))
+    }
+
+    /// Returns one run for each entry, with file offsets, in a stable order by block.
+    pub fn sort_runs(self) -> Vec<Run> {
+        let mut runs = Vec::with_capacity(self.entry_count);
+        for run in &self.record.runs {
+            runs.extend(self.split_run(run).map(|(block_index, entry)| Run {
+                rows: entry.get_rows(get_block_range(block_index, self.block_bytes).start),
+                piece_index: run.piece_index,
+                piece_offset: entry.piece_offset,
+            }));
+        }
+        runs.sort_by_key(|run| run.rows.offset >> self.block_bytes.ilog2());
+        runs
     }
 
     fn split_run(self, run: &Run) -> impl Iterator<Item = (u64, Entry)> + use<> {
@@ -217,6 +239,23 @@ impl BlockIndex {
             }
         }
     }
+}
+
+/// Returns a high estimate of the budget units for analyzing and pruning a record.
+pub(crate) fn estimate_deferred_work(record: &Record, entry_count: usize) -> usize {
+    let row_count: usize = record.runs.iter().map(|run| run.rows.count as usize).sum();
+    128 * entry_count + 8 * row_count.min(MAX_ENTRIES_PER_RECORD)
+}
+
+/// Estimates the entries of a record, which may be invalid, without splitting its runs.
+pub(crate) fn estimate_entry_count(record: &Record, block_bytes: u32) -> usize {
+    let counts = record.runs.iter().map(|&Run { rows, .. }| {
+        let count_blocks = |byte_count: u64| 1 + (byte_count >> block_bytes.ilog2());
+        let row_count = u64::from(rows.count);
+        let spanned_count = count_blocks(rows.stride.saturating_mul(row_count));
+        spanned_count.min(row_count.saturating_mul(count_blocks(rows.length)))
+    });
+    counts.fold(0, u64::saturating_add).min(MAX_ENTRIES_PER_RECORD as u64) as usize
 }
 
 fn iter_blocks_in(

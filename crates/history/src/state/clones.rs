@@ -24,7 +24,7 @@ impl LogState {
             .and_then(|file| file.clone_version(source, version, retention, &mut self.context))
             .inspect_err(|_| self.delete_files(target..=target))?;
         self.get_stored_file_mut(source).versions.acquire_hold(version)?;
-        self.files.insert(target, Arc::new(file));
+        self.insert_file(target, Arc::new(file));
         self.update_stored_file(target, File::advance_copies);
         Ok(())
     }

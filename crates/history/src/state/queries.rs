@@ -18,6 +18,20 @@ use super::LogState;
 use crate::index::{IndexView, PlanBuilder};
 
 impl LogState {
+    /// Returns a copy-on-write clone with only the file `id` and the sources of its pending clone.
+    /// It answers the queries of this module without the state lock, and must not apply commands.
+    pub fn isolate_file(&self, id: FileId) -> Self {
+        let mut state = Self::new(self.group, self.context.options.clone());
+        state.context.clock = self.context.clock;
+        state.context.feature_level = self.context.feature_level;
+        let mut next_id = Some(id);
+        while let Some((&id, file)) = next_id.and_then(|id| self.files.get_key_value(&id)) {
+            state.insert_file(id, file.clone());
+            next_id = file.index.get_clone_source().map(|(source, _)| source);
+        }
+        state
+    }
+
     pub fn get_file_status(&self, file: FileId) -> Result<FileStatus> {
         Ok(self.get_file(file)?.get_status())
     }
@@ -54,6 +68,16 @@ impl LogState {
         let reached =
             version.filter(|version| (request.min_version..=status.version).contains(version));
         Ok(reached.map(|version| ReachedVersion { version, status }))
+    }
+
+    /// Returns false only if `request`, which had to wait at the tag `revision`, must go on waiting.
+    pub fn may_end_wait(&self, request: &WaitForVersion, revision: u64) -> bool {
+        match (&request.selector, self.get_file(request.file.id)) {
+            (VersionSelector::Tag(pattern), Ok(file)) => {
+                file.tags.may_have_new_match(pattern, revision)
+            }
+            _ => true,
+        }
     }
 
     /// Returns a number that rises whenever a tag is added or a collective tag ends.

@@ -35,7 +35,11 @@ impl LogState {
             None => cursor.file..=FileId(u64::MAX),
         };
         let mut page = LivePieces { pieces: Vec::new(), next_cursor: None };
-        'files: for (&id, file) in self.files.range(file_ids) {
+        'files: for (visited_count, (&id, file)) in self.files.range(file_ids).enumerate() {
+            if visited_count >= self.context.options.max_plan_runs {
+                page.next_cursor = Some(LivePieceCursor { file: id, block_index: 0 });
+                break;
+            }
             let view = IndexView { index: &file.index, sources: &self.list_clone_sources(file) };
             for block_index in
                 view.iter_blocks(if id == cursor.file { cursor.block_index } else { 0 })

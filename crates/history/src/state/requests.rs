@@ -11,10 +11,10 @@ use piecelog_proto::publication::{
 use piecelog_proto::{FileKey, LeaseId, Result, RpcError, Sequence, format_error};
 
 use super::{LogState, Timer};
-use crate::Output;
 use crate::context::Context;
 use crate::file::{File, describe_lock_conflict};
 use crate::leases::{Resource, StoredResult};
+use crate::{CommitStep, Output};
 
 type Response = Result<Output, RpcError>;
 
@@ -26,10 +26,7 @@ impl LogState {
 
     /// Returns the response to a repetition of a request, or `None` if it would be executed.
     pub fn find_response(&self, lease: LeaseId, sequence: Sequence) -> Option<Response> {
-        match self.context.leases.get(lease) {
-            Some(lease) => lease.find_response(sequence),
-            None => Some(Err(self.context.leases.describe_absent_lease(lease))),
-        }
+        self.context.leases.find_response((lease, sequence))
     }
 
     fn get_max_settled_ranges(&self) -> usize {
@@ -72,6 +69,7 @@ impl LogState {
         if let Some(lease) = self.context.leases.get_mut(id).filter(|lease| lease.is_active()) {
             let resources = lease.end_lease();
             let locked_files = std::mem::take(&mut lease.locked_files);
+            self.context.leases.active_count -= 1;
             self.release_resources(id, resources);
             for file in locked_files {
                 self.update_stored_file(file, |file, context| {
@@ -107,7 +105,8 @@ impl LogState {
         }
     }
 
-    /// Runs `execute` unless the request has run before or can no longer run.
+    /// Runs `execute` unless the request has run before or can no longer run. If it succeeds with
+    /// [`Output::Pending`], the request is unfinished and may run again.
     fn execute_once(
         &mut self,
         header: &RequestHeader,
@@ -134,6 +133,9 @@ impl LogState {
         }
         let result = execute(self).unwrap_or_else(StoredResult::from);
         let response = result.to_response();
+        if matches!(result, StoredResult::Succeeded(Output::Pending)) {
+            return response;
+        }
         let lease =
             self.context.leases.get_mut(header.lease.id).expect("a request removes no lease");
         lease.results.insert(header.sequence, result);
@@ -153,7 +155,14 @@ impl LogState {
 
     pub(super) fn apply_commit(&mut self, request: &Commit) -> Response {
         self.update_file_once(&request.header, request.file, |file, context| {
-            file.apply_commit(request, context).map(Output::Committed)
+            Ok(file.apply_commit(request, context)?.map_or(Output::Pending, Output::Committed))
+        })
+    }
+
+    pub(super) fn apply_commit_step(&mut self, step: CommitStep) -> Response {
+        let request = (step.header.lease.id, step.header.sequence);
+        self.update_file_once(&step.header, step.file, |file, context| {
+            file.apply_step(request, step.action, context)
         })
     }
 

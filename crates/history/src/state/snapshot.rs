@@ -42,6 +42,8 @@ enum Item {
     IndexLimit(u64),
     /// The `reserved_bytes` of the preceding copy.
     Reservation(FileId, u64),
+    /// States that the preceding copy is only staged, by this request.
+    Staging(FileId, SequenceKey),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -117,10 +119,13 @@ impl LogState {
             Item::Lease((id, _)) if context.leases.by_id.get(id).is_some() => {
                 return Err(DecodeError::DeserializeBadEncoding);
             }
-            Item::Lease((id, lease)) => _ = context.leases.by_id.insert(id, lease),
+            Item::Lease((id, lease)) => {
+                context.leases.active_count += u64::from(lease.is_active());
+                context.leases.by_id.insert(id, lease);
+            }
             Item::Piece(piece) => context.pieces.extend([piece]),
             Item::DeathQueue(queue) => context.deaths.queues.extend([queue]),
-            Item::File(id, file) => self.files.extend([(id, file)]),
+            Item::File(id, file) => self.insert_file(id, file),
             Item::Versions(id, chunk) => {
                 self.get_restored_file(id)?.versions.infos.restore_chunk(chunk)
             }
@@ -139,6 +144,13 @@ impl LogState {
                     .ok_or(DecodeError::DeserializeBadEncoding)?;
                 let copy = self.get_restored_file(id)?.index.pending_copies.back_mut();
                 copy.ok_or(DecodeError::DeserializeBadEncoding)?.reserved_bytes += byte_count;
+            }
+            Item::Staging(id, request) => {
+                let index = &mut self.get_restored_file(id)?.index;
+                let copy = index.pending_copies.pop_back();
+                index
+                    .staged_copies
+                    .push((request, copy.ok_or(DecodeError::DeserializeBadEncoding)?));
             }
             Item::Block(id, index, block) => {
                 context.image_run_count += u64::from(block.usage.image_run_count);
@@ -163,6 +175,7 @@ fn split_file(id: FileId, file: Arc<File>, is_packed: bool) -> impl Iterator<Ite
     let mut file = Arc::unwrap_or_clone(file);
     let versions = file.versions.infos.take_chunks().into_iter();
     let copies = std::mem::take(&mut file.index.pending_copies).into_iter();
+    let staged_copies = std::mem::take(&mut file.index.staged_copies).into_iter();
     let blocks = file.index.blocks.iter_cloned().map(move |(index, mut block)| {
         if is_packed {
             Arc::make_mut(&mut block).pack_all_entries();
@@ -171,12 +184,17 @@ fn split_file(id: FileId, file: Arc<File>, is_packed: bool) -> impl Iterator<Ite
     });
     once(Item::File(id, Arc::new(file)))
         .chain(versions.map(move |chunk| Item::Versions(id, chunk)))
-        .chain(copies.flat_map(move |copy| {
-            let reservation =
-                (copy.reserved_bytes > 0).then_some(Item::Reservation(id, copy.reserved_bytes));
-            once(Item::PendingCopy(id, copy)).chain(reservation)
+        .chain(copies.flat_map(move |copy| split_copy(id, copy)))
+        .chain(staged_copies.flat_map(move |(request, copy)| {
+            split_copy(id, copy).chain([Item::Staging(id, request)])
         }))
         .chain(blocks)
+}
+
+fn split_copy(id: FileId, copy: PendingCopy) -> impl Iterator<Item = Item> {
+    let reservation =
+        (copy.reserved_bytes > 0).then_some(Item::Reservation(id, copy.reserved_bytes));
+    once(Item::PendingCopy(id, copy)).chain(reservation)
 }
 
 /// Iterates over a clone of `collection`. Its `into_iter` takes linear time, so it is deferred.

@@ -87,8 +87,8 @@ impl LogState {
         });
         LogGroupStatus {
             group: self.group,
-            file_count: self.iter_files(Bound::Unbounded).count() as u64,
-            lease_count: self.list_active_leases().len() as u64,
+            file_count: self.file_count,
+            lease_count: self.context.leases.active_count,
             pin_count: self.context.totals.pin_count,
             live_piece_count: self.context.totals.piece_count,
             live_piece_bytes: self.context.totals.piece_bytes,

@@ -153,15 +153,20 @@ impl LogState {
         let (latest, max_index) =
             (file.versions.get_latest(), MAX_FILE_BYTES / u64::from(block_bytes));
         counts.version_count += latest.0 - file.versions.get_floor().0 + 1;
-        for copy in &file.index.pending_copies {
-            let is_valid = copy.get_record_from(0).iter().all(|(index, entry)| {
-                if file.index.get_last_version(*index) < copy.version {
-                    counts.add_entry(entry);
-                }
-                *index <= max_index && entry.is_within_block(block_bytes)
-            });
+        let pending = file.index.pending_copies.iter().map(|copy| (copy, false));
+        let staged = file.index.staged_copies.iter().map(|(_, copy)| (copy, true));
+        for (copy, is_staged) in pending.chain(staged) {
             let version = copy.version;
-            ensure!(is_valid && version <= latest, "the copy of version {version} is malformed");
+            let is_valid = copy.iter_record_from(0).all(|(index, entry)| {
+                if file.index.get_last_version(index) < version {
+                    counts.add_entry(&entry);
+                }
+                index <= max_index && entry.is_within_block(block_bytes)
+            });
+            ensure!(
+                is_valid && is_staged == (version > latest),
+                "the copy of version {version} is malformed"
+            );
         }
         Ok(())
     }

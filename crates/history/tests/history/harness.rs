@@ -119,16 +119,31 @@ impl Harness {
         Commit { header: self.create_header(), file, fence_count: self.fence_count, change }
     }
 
+    /// Like a leader, applies `commit` in steps if it is too costly for one command.
+    pub fn execute_commit(&mut self, commit: Commit) -> Response {
+        let mut output = Output::Pending;
+        if !self.state.needs_commit_steps(&commit) {
+            output = self.apply(Command::Commit(commit.clone()))?;
+        }
+        if output == Output::Pending {
+            for step in self.state.isolate_file(commit.file.id).plan_commit_steps(commit) {
+                output = self.apply(Command::CommitStep(step))?;
+            }
+        }
+        Ok(output)
+    }
+
     /// Commits `change`, and settles the request and its pieces.
     pub fn commit_change(
         &mut self,
         file: FileKey,
         change: Change,
     ) -> Result<CommitResult, RpcError> {
-        let record = get_record(&change).cloned().unwrap_or_default();
+        let record = change.get_record().cloned().unwrap_or_default();
         let commit = self.create_commit(file, change);
-        let response =
-            self.apply_and_settle(commit.header.sequence, &record, Command::Commit(commit));
+        let sequence = commit.header.sequence;
+        let response = self.execute_commit(commit);
+        self.settle_request(sequence, &record);
         let Output::Committed(result) = response? else { unreachable!() };
         Ok(result)
     }
@@ -150,20 +165,16 @@ impl Harness {
     ) -> Response {
         let (header, image) = (self.create_header(), record.clone());
         let image = CommitImage { header, file, version, cleared, record: image };
-        self.apply_and_settle(image.header.sequence, record, Command::CommitImage(image))
+        let sequence = image.header.sequence;
+        let response = self.apply(Command::CommitImage(image));
+        self.settle_request(sequence, record);
+        response
     }
 
-    fn apply_and_settle(
-        &mut self,
-        request: Sequence,
-        record: &Record,
-        command: Command,
-    ) -> Response {
-        let response = self.apply(command);
+    pub fn settle_request(&mut self, request: Sequence, record: &Record) {
         let sequences = record.pieces.iter().map(|piece| piece.sequence).chain([request]);
         let settled = sequences.map(|sequence| sequence..sequence.next()).collect();
         self.apply(Command::SettleLease { lease: self.lease.into(), settled }).unwrap();
-        response
     }
 
     /// Returns the sequence whose settling releases the pin.
@@ -234,15 +245,6 @@ pub fn create_write(record: Record) -> Change {
 
 pub fn create_tag(name: &str) -> NewTag {
     NewTag { name: name.into(), ..NewTag::default() }
-}
-
-pub fn get_record(change: &Change) -> Option<&Record> {
-    match change {
-        Change::Write { record, .. }
-        | Change::Append { record }
-        | Change::Replace { record, .. } => Some(record),
-        Change::Truncate { .. } | Change::Restore { .. } => None,
-    }
 }
 
 #[track_caller]

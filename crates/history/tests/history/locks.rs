@@ -127,3 +127,26 @@ fn deleting_the_file_ends_a_wait() {
     harness.delete_file(FILE.id);
     assert_eq!(get_error_kind(harness.apply(waiter)), ErrorKind::NotFound);
 }
+
+#[test]
+fn one_unlock_grants_hundreds_of_waits_like_the_model() {
+    for seed in 0..20 {
+        let (mut harness, mut model) = (Harness::default(), Model::default());
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let (first_lease, mut holder) = (harness.lease, generate_request(&mut harness, &mut rng));
+        (holder.lock.range, holder.lock.mode) = (ByteRange::new(0, 200), LockMode::Exclusive);
+        model.check_request(&mut harness, holder);
+        harness.open_lease();
+        for _ in 0..200 {
+            let mut waiter = generate_request(&mut harness, &mut rng);
+            let start = rng.random_range(0..190);
+            waiter.lock.range = ByteRange::new(start, start + waiter.lock.range.len().min(3));
+            waiter.lock.owner = rng.random_range(0..2 + seed * seed);
+            waiter.poll_timeout = Some(Duration::ZERO);
+            model.check_request(&mut harness, waiter);
+        }
+        harness.end_lease(first_lease);
+        model.modes.retain(|key, _| key.2 != first_lease);
+        model.check_waiting(&harness);
+    }
+}

@@ -2,6 +2,7 @@
 
 #![allow(clippy::unwrap_used)]
 
+mod bounded_work;
 mod copies;
 mod feature_levels;
 mod harness;

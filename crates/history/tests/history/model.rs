@@ -7,7 +7,7 @@ use piecelog_proto::plan::{ReadPlan, RunSource};
 use piecelog_proto::record::Record;
 use piecelog_proto::{LeaseId, StridedRange, Version};
 
-use crate::harness::{PieceKey, get_record};
+use crate::harness::PieceKey;
 
 /// A byte is identified by the piece and piece offset at which a writer supplied it, so that no two
 /// written bytes are equal. `None` is a zero.
@@ -62,7 +62,7 @@ impl ModelFile {
             }
         }
         let (mut written_offsets, mut pieces) = (BTreeSet::new(), BTreeSet::new());
-        let records = get_record(change).into_iter();
+        let records = change.get_record().into_iter();
         for (offset, byte) in records.flat_map(|record| iter_record_bytes(record, lease)) {
             let offset = base_offset + offset;
             bytes.resize(bytes.len().max(offset + 1), None);

@@ -56,6 +56,8 @@ impl Scenario {
             block_bytes: 1 << rng.random_range(3..10),
             maintenance_budget: *[33, 200, 16_384].choose(&mut rng).unwrap(),
             max_plan_runs: *[1, 6, 8192].choose(&mut rng).unwrap(),
+            max_command_units: [40, 200_000][seed as usize % 5 % 2],
+            max_step_entries: [2, 8192][seed as usize % 7 % 2],
             max_unpacked_entries: seed % 3 * 100,
             ..HistoryOptions::default()
         };

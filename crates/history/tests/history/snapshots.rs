@@ -86,7 +86,12 @@ fn a_snapshot_that_several_threads_validate_is_accepted() {
 /// on whether the replica's entries are packed, as those from a snapshot are.
 #[test]
 fn a_restored_replica_refuses_the_same_conditional_writes() {
-    let mut harness = Harness::default();
+    assert_eq!([1, 2].map(count_agreed_conflicts), [3, 0]);
+}
+
+fn count_agreed_conflicts(feature_level: u32) -> usize {
+    let mut harness = Harness::at_first_feature_level(HistoryOptions::default());
+    harness.apply(Command::RaiseFeatureLevel { level: feature_level }).unwrap();
     let first_bytes = ByteRange::new(0, 10);
     harness.write_range(0, first_bytes.end);
     let image = harness.create_record(&[first_bytes.into()]);
@@ -109,5 +114,5 @@ fn a_restored_replica_refuses_the_same_conditional_writes() {
         assert_eq!(restored.apply(command), response, "offset {offset}");
         conflict_count += usize::from(response.is_err());
     }
-    assert_eq!(conflict_count, 3);
+    conflict_count
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use piecelog_history::{Command, Output};
 use piecelog_proto::gateway::AddTimedPin;
 use piecelog_proto::log::{
-    AcquirePin, CloneHistory, CloseLease, Commit, CommitImage, CommitResult, CreateHistory,
+    AcquirePin, CloneHistory, CloseLease, CommitImage, CommitResult, CreateHistory,
     DeleteHistories, LeaseHandle, LeaseSecret, OpenLease, OpenProtectedLease, PinnedVersion,
     RenewLease,
 };
@@ -15,6 +15,7 @@ use piecelog_proto::publication::{AddTag, CloseTags, RemoveTag, SetRetention};
 use piecelog_proto::{LeaseId, Request, RpcError, Version, format_error};
 use piecelog_rpc::Responder;
 
+use super::commits::handle_commit;
 use super::{GroupRoutes, LogGroup};
 use crate::feature_level::require_feature_level;
 
@@ -67,7 +68,8 @@ macro_rules! add_lease_requests {
 
 impl GroupRoutes<'_> {
     pub(super) fn add_commands(&mut self) {
-        add_lease_requests!(self, Commit, AcquirePin, CommitImage, AddTag, RemoveTag, SetRetention);
+        self.add_handler(handle_commit, |request| request.file.group);
+        add_lease_requests!(self, AcquirePin, CommitImage, AddTag, RemoveTag, SetRetention);
         self.add_handler(
             |group, request: OpenLease, responder| open_lease(group, request, None, responder),
             |request| request.group,
@@ -77,18 +79,25 @@ impl GroupRoutes<'_> {
         self.add_handler(close_lease, |request| request.group);
         self.add_handler(add_timed_pin, |request| request.file.group);
         self.add_handler(create_history, |request| request.file.group);
-        self.add_handler(delete_histories, |request| request.group);
         self.add_async_handler(close_tags, |request| request.0.file.group);
+        self.add_async_handler(delete_histories, |request| request.group);
         self.add_handler(clone_history, |request| request.source.group);
     }
 }
 
 impl LogGroup {
-    fn propose_command<R: Request<Response: FromOutput>>(
-        &self,
+    pub(super) fn propose_command<R: Request<Response: FromOutput>>(
+        self: Arc<Self>,
         command: Command,
         responder: Responder<R>,
     ) {
+        if command.find_costly_file().is_some() {
+            let task = self.context.environment.clone().spawn(async move {
+                responder
+                    .respond(self.execute_command(command).await.and_then(FromOutput::from_output));
+            });
+            return task.detach();
+        }
         self.refresh_clock();
         self.replica.propose(command, |result| {
             responder.respond(result.flatten().and_then(FromOutput::from_output));
@@ -166,12 +175,16 @@ fn create_history(
     group.propose_command(Command::CreateFile { file: request.file.id, retention }, responder);
 }
 
-fn delete_histories(
-    group: Arc<LogGroup>,
-    request: DeleteHistories,
-    responder: Responder<DeleteHistories>,
-) {
-    group.propose_command(Command::DeleteFiles { files: request.files }, responder);
+async fn delete_histories(group: Arc<LogGroup>, request: DeleteHistories) -> Result<(), RpcError> {
+    let (mut first_id, last_id) = request.files.into_inner();
+    loop {
+        let end_id = group.replica.read_state().find_deletion_end(first_id..=last_id);
+        group.execute_command(Command::DeleteFiles { files: first_id..=end_id }).await?;
+        if end_id == last_id {
+            return Ok(());
+        }
+        first_id = end_id.next();
+    }
 }
 
 async fn close_tags(group: Arc<LogGroup>, CloseTags(request): CloseTags) -> Result<(), RpcError> {

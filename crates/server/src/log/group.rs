@@ -7,8 +7,11 @@ use piecelog_compactor::{Scheduler, SchedulerOptions};
 use piecelog_proto::cluster::ClusterSettings;
 use piecelog_proto::log::LogGroupStatus;
 use piecelog_raft::Replica;
+use tokio::sync::Semaphore;
 
 use super::LogMachine;
+use super::admission::Admission;
+use super::commits::SteppedCommits;
 use super::leader::LeaderState;
 use super::long_polls::Subscriptions;
 use crate::NodeContext;
@@ -19,6 +22,10 @@ pub(super) struct LogGroup {
     /// `Some` while this node leads, but it follows a change of leadership with a short delay.
     pub leader_state: Mutex<Option<LeaderState>>,
     pub subscriptions: Subscriptions,
+    pub admission: Admission,
+    pub stepped_commits: SteppedCommits,
+    /// Limits the threads that run costly queries. All groups of the node share it.
+    pub query_threads: Arc<Semaphore>,
     pub scheduler: Scheduler,
     /// Lets one scan for a space report or for pins run at a time.
     pub space_scan: tokio::sync::Mutex<()>,
@@ -29,12 +36,16 @@ impl LogGroup {
         context: NodeContext,
         replica: Replica<LogMachine>,
         scheduler: SchedulerOptions,
+        query_threads: Arc<Semaphore>,
     ) -> Self {
         Self {
             context,
             replica,
             leader_state: Mutex::default(),
             subscriptions: Subscriptions::default(),
+            admission: Admission::default(),
+            stepped_commits: SteppedCommits::default(),
+            query_threads,
             scheduler: Scheduler::new(scheduler),
             space_scan: tokio::sync::Mutex::default(),
         }

@@ -22,8 +22,6 @@ const MAX_CLOCK_AGE_FOR_COMMANDS: Duration = Duration::from_millis(100);
 /// The most time that a failover loses while any timeout is running.
 const MAX_CLOCK_AGE: Duration = Duration::from_secs(10);
 const MAX_LEASE_SCAN_INTERVAL: Duration = Duration::from_secs(1);
-/// Bounds the time for which one `EndLeases` command delays commits.
-const MAX_LEASES_PER_COMMAND: usize = 1024;
 
 pub(super) struct LeaderState {
     term: u64,
@@ -183,7 +181,11 @@ impl LogGroup {
             let timeout = self.context.cluster_router.get_enforced_lease_timeout();
             let interval = (timeout / 8).clamp(CLOCK_POLL_INTERVAL, MAX_LEASE_SCAN_INTERVAL);
             let expired = self.update_leader_state(|leader| leader.scan_leases(timeout, interval));
-            for leases in expired.unwrap_or_default().chunks(MAX_LEASES_PER_COMMAND) {
+            let mut remaining = expired.as_deref().unwrap_or_default();
+            while !remaining.is_empty() {
+                let lease_count = self.replica.read_state().count_endable_leases(remaining);
+                let leases =
+                    remaining.split_off(..lease_count).expect("the count is within bounds");
                 let command = Command::EndLeases { leases: leases.to_vec() };
                 if self.replica.execute_in_term(term, command).await.is_ok() {
                     leases.iter().for_each(|&lease| self.untrack_lease(lease));

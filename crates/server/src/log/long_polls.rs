@@ -18,6 +18,7 @@ use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, watch};
 
 use super::commands::FromOutput;
+use super::queries::MAX_LOCKED_QUERY_UNITS;
 use super::{GroupRoutes, LogGroup};
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -105,29 +106,54 @@ impl LogGroup {
         Option<T>: FromOutput,
     {
         self.renew_lease(lease)?;
-        if let Some(result) = Option::<T>::from_output(self.replica.execute(command).await??)? {
+        if let Some(result) = Option::<T>::from_output(self.execute_command(command).await?)? {
             return Ok(Some(result));
         }
-        let find_result = |state: &LogState| {
-            state
-                .find_response(lease.id, sequence)
-                .transpose()?
-                .map_or(Ok(None), FromOutput::from_output)
+        let find_result = || async {
+            let response = self.replica.read_state().find_response(lease.id, sequence);
+            response.transpose()?.map_or(Ok(None), FromOutput::from_output)
         };
         self.poll_topic(topic, timeout, find_result).await
     }
 
+    /// `checked_revision` is the tag revision of the previous call, if any. Only the tags that were
+    /// added since then are compared, unless one of them matches.
+    async fn find_reached_version(
+        &self,
+        request: &WaitForVersion,
+        checked_revision: &Mutex<Revision>,
+    ) -> Result<Option<ReachedVersion>, RpcError> {
+        let WaitForVersion { file, selector, min_version, .. } = request;
+        {
+            let state = self.replica.read_state();
+            let revision = Topic::Tags(file.id).get_revision(&state);
+            let previous = std::mem::replace(&mut *checked_revision.lock(), revision);
+            if previous.is_some_and(|previous| !state.may_end_wait(request, previous)) {
+                return Ok(None);
+            }
+            if state.estimate_selector_units(file.id, selector, *min_version)
+                <= MAX_LOCKED_QUERY_UNITS
+            {
+                return Ok(state.find_reached_version(request)?);
+            }
+        }
+        let request = request.clone();
+        Ok(self
+            .query_isolated_file(file.id, move |state| state.find_reached_version(&request))
+            .await?)
+    }
+
     /// Waits until `find_result` returns a result or an error. Returns `None` after `timeout`.
-    async fn poll_topic<T>(
+    async fn poll_topic<T, F: Future<Output = Result<Option<T>, RpcError>>>(
         &self,
         topic: Topic,
         timeout: Duration,
-        find_result: impl Fn(&LogState) -> Result<Option<T>, RpcError>,
+        find_result: impl Fn() -> F,
     ) -> Result<Option<T>, RpcError> {
         let deadline = tokio::time::Instant::now() + timeout.min(MAX_POLL_TIMEOUT);
         let mut revisions = self.subscribe_topic(topic);
         loop {
-            if let Some(result) = find_result(&self.replica.read_state())? {
+            if let Some(result) = find_result().await? {
                 return Ok(Some(result));
             }
             if tokio::time::timeout_at(deadline, revisions.changed()).await.is_err() {
@@ -148,13 +174,14 @@ async fn wait_for_version(
         VersionSelector::Number(version) => Topic::Version(request.file.id, version),
         VersionSelector::Tag(_) => Topic::Tags(request.file.id),
     };
-    let find_version = |state: &LogState| Ok(state.find_reached_version(&request)?);
+    let checked_revision = Mutex::new(None);
+    let find_version = || group.find_reached_version(&request, &checked_revision);
     group.replica.wait_for_read_barrier().await?;
     if let Some(reached) = group.poll_topic(topic, request.poll_timeout, find_version).await? {
         return Ok(Some(reached));
     }
     group.replica.wait_for_read_barrier().await?;
-    find_version(&group.replica.read_state())
+    find_version().await
 }
 
 async fn join_collective_tag(

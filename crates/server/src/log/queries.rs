@@ -6,7 +6,7 @@ use piecelog_history::LogState;
 use piecelog_proto::compaction::TakeCompactionTasks;
 use piecelog_proto::log::space::{GetSpaceReport, SpaceReport};
 use piecelog_proto::log::{Consistency, GetFileStatus, ResolveRead, VersionSelector};
-use piecelog_proto::publication::GetRetention;
+use piecelog_proto::publication::{DiffVersions, GetRetention, ListVersions};
 use piecelog_proto::reclamation::{GetPieceStates, ListDeadPieces, PieceState};
 use piecelog_proto::{FileId, GroupId, Request, Result, Role, RpcError};
 use piecelog_rpc::Responder;
@@ -16,7 +16,22 @@ use super::{GroupRoutes, LogGroup};
 /// Bounds the time for which a query about piece states delays commits.
 const PIECES_PER_STATE_LOCK: usize = 512;
 
-type Query<R> = fn(&LogState, &R) -> Result<<R as Request>::Response>;
+/// A query that may cost more budget units, of about 25 ns, runs without the state lock.
+pub(super) const MAX_LOCKED_QUERY_UNITS: usize = 1024;
+
+type Evaluation<R> = fn(&LogState, &R) -> Result<<R as Request>::Response>;
+
+struct Query<R: Request> {
+    evaluate: Evaluation<R>,
+    /// Returns the file of a request that is too costly to evaluate under the state lock.
+    find_costly_file: fn(&LogState, &R) -> Option<FileId>,
+}
+
+impl<R: Request> Query<R> {
+    fn from_cheap(evaluate: Evaluation<R>) -> Self {
+        Self { evaluate, find_costly_file: |_, _| None }
+    }
+}
 
 impl GroupRoutes<'_> {
     pub(super) fn add_queries(&mut self) {
@@ -24,8 +39,8 @@ impl GroupRoutes<'_> {
         self.add_handler(resolve_read, |request| request.file.group);
         self.add_linearizable(LogState::list_tags, |request| request.file.group);
         self.add_linearizable(LogState::find_untagged_files, |request| request.group);
-        self.add_linearizable(LogState::list_versions, |request| request.file.group);
-        self.add_linearizable(LogState::diff_versions, |request| request.file.group);
+        self.add_handler(list_versions, |request| request.file.group);
+        self.add_handler(diff_versions, |request| request.file.group);
         self.add_linearizable::<GetRetention>(
             |state, request| state.get_retention(request.file.id),
             |request| request.file.group,
@@ -38,9 +53,13 @@ impl GroupRoutes<'_> {
         self.add_handler(list_dead_pieces, |request| request.group);
     }
 
-    fn add_linearizable<R: Request>(&mut self, query: Query<R>, get_group_id: fn(&R) -> GroupId) {
+    fn add_linearizable<R: Request>(
+        &mut self,
+        evaluate: Evaluation<R>,
+        get_group_id: fn(&R) -> GroupId,
+    ) {
         let handler = move |group: Arc<LogGroup>, request, responder| {
-            group.answer_after_quorum_check(request, query, responder);
+            group.answer_after_quorum_check(request, Query::from_cheap(evaluate), responder);
         };
         self.add_handler(handler, get_group_id);
     }
@@ -53,10 +72,46 @@ impl LogGroup {
         query: Query<R>,
         responder: Responder<R>,
     ) {
-        self.replica.clone().request_read_barrier(move |result| {
-            let result = result.and_then(|()| Ok(query(&self.replica.read_state(), &request)?));
-            responder.respond(result);
+        self.replica.clone().request_read_barrier(move |result| match result {
+            Ok(()) => self.evaluate_query(request, query, |_, _, _, result| {
+                responder.respond(result.map_err(RpcError::from));
+            }),
+            Err(error) => responder.respond(Err(error)),
         });
+    }
+
+    /// Evaluates `query` on the applied state, and passes the arguments on with the result.
+    fn evaluate_query<R: Request>(
+        self: Arc<Self>,
+        request: R,
+        query: Query<R>,
+        on_result: impl FnOnce(Arc<Self>, R, Query<R>, Result<R::Response>) + Send + 'static,
+    ) {
+        let state = self.replica.read_state();
+        let Some(file) = (query.find_costly_file)(&state, &request) else {
+            let result = (query.evaluate)(&state, &request);
+            drop(state);
+            return on_result(self, request, query, result);
+        };
+        drop(state);
+        let (group, environment) = (self.clone(), self.context.environment.clone());
+        let evaluate = move |state: LogState| {
+            let result = (query.evaluate)(&state, &request);
+            drop(state);
+            on_result(group, request, query, result);
+        };
+        environment.spawn(async move { self.query_isolated_file(file, evaluate).await }).detach();
+    }
+
+    /// Runs `evaluate` on another thread, with a clone of the state that has only `file`.
+    pub(super) async fn query_isolated_file<T: Send + 'static>(
+        &self,
+        file: FileId,
+        evaluate: impl FnOnce(LogState) -> T + Send + 'static,
+    ) -> T {
+        let _permit = self.query_threads.acquire().await;
+        let state = self.replica.read_state().isolate_file(file);
+        self.context.environment.run_blocking(|| evaluate(state)).await
     }
 
     /// Answers without a quorum check if the local state `is_sufficient` and the query succeeds.
@@ -67,10 +122,13 @@ impl LogGroup {
         query: Query<R>,
         responder: Responder<R>,
     ) {
-        match is_sufficient.then(|| query(&self.replica.read_state(), &request)) {
-            Some(Ok(response)) => responder.respond(Ok(response)),
-            _ => self.answer_after_quorum_check(request, query, responder),
+        if !is_sufficient {
+            return self.answer_after_quorum_check(request, query, responder);
         }
+        self.evaluate_query(request, query, |group, request, query, result| match result {
+            Ok(response) => responder.respond(Ok(response)),
+            Err(_) => group.answer_after_quorum_check(request, query, responder),
+        });
     }
 
     fn permits_stale_answer(&self, file: FileId, consistency: Consistency) -> bool {
@@ -86,7 +144,8 @@ fn get_file_status(
     responder: Responder<GetFileStatus>,
 ) {
     let is_sufficient = group.permits_stale_answer(request.file.id, request.consistency);
-    let query: Query<GetFileStatus> = |state, request| state.get_file_status(request.file.id);
+    let query =
+        Query::<GetFileStatus>::from_cheap(|state, request| state.get_file_status(request.file.id));
     group.answer_locally_if(is_sufficient, request, query, responder);
 }
 
@@ -96,9 +155,31 @@ fn resolve_read(group: Arc<LogGroup>, request: ResolveRead, responder: Responder
     }
     let is_sufficient = matches!(request.selector, VersionSelector::Number(_))
         || group.permits_stale_answer(request.file.id, request.consistency);
-    let query: Query<ResolveRead> =
-        |state, request| state.resolve_read(request.file.id, &request.selector, &request.ranges);
+    let query = Query::<ResolveRead> {
+        evaluate: |state, request| {
+            state.resolve_read(request.file.id, &request.selector, &request.ranges)
+        },
+        find_costly_file: |state, request| {
+            state.is_costly_read(request, MAX_LOCKED_QUERY_UNITS).then_some(request.file.id)
+        },
+    };
     group.answer_locally_if(is_sufficient, request, query, responder);
+}
+
+fn list_versions(group: Arc<LogGroup>, request: ListVersions, responder: Responder<ListVersions>) {
+    let query = Query {
+        evaluate: LogState::list_versions,
+        find_costly_file: |_, request| Some(request.file.id),
+    };
+    group.answer_after_quorum_check(request, query, responder);
+}
+
+fn diff_versions(group: Arc<LogGroup>, request: DiffVersions, responder: Responder<DiffVersions>) {
+    let query = Query {
+        evaluate: LogState::diff_versions,
+        find_costly_file: |_, request| Some(request.file.id),
+    };
+    group.answer_after_quorum_check(request, query, responder);
 }
 
 async fn get_piece_states(

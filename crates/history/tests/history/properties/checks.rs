@@ -52,7 +52,12 @@ impl Scenario {
         let mut fetched_pieces = BTreeSet::new();
         while !ranges.is_empty() {
             let selector = VersionSelector::Number(version);
-            let plan = self.harness.state.resolve_read(file.id, &selector, &ranges).unwrap();
+            let plan = self
+                .harness
+                .state
+                .isolate_file(file.id)
+                .resolve_read(file.id, &selector, &ranges)
+                .unwrap();
             assert_eq!((plan.version, plan.size), (version, expected.len() as u64));
             assert!(plan.resolved_end > ranges[0].start);
             assert!(plan.runs.len() <= 2 * self.options.max_plan_runs);

@@ -1,0 +1,92 @@
+//! Commits. A cheap one is proposed at once, a costly one after its admission, and one that is too
+//! costly for a single command in steps.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
+use piecelog_history::{Command, Output};
+use piecelog_proto::log::Commit;
+use piecelog_proto::{FileId, RpcError};
+use piecelog_rpc::Responder;
+
+use super::LogGroup;
+use super::commands::FromOutput;
+
+/// No file has this ID.
+const NO_FILE: u64 = u64::MAX;
+
+pub(super) struct SteppedCommits {
+    /// Lets one commit at a time run its steps, which also bounds the memory of their plans.
+    turn: tokio::sync::Mutex<()>,
+    /// The file whose other commits are refused as overload, because they would make the running
+    /// steps obsolete. The state machine detects that, so this only ensures progress.
+    reserved_file: AtomicU64,
+}
+
+impl Default for SteppedCommits {
+    fn default() -> Self {
+        Self { turn: tokio::sync::Mutex::default(), reserved_file: NO_FILE.into() }
+    }
+}
+
+pub(super) fn handle_commit(group: Arc<LogGroup>, commit: Commit, responder: Responder<Commit>) {
+    let renewal = group.renew_lease(commit.header.lease);
+    if let Err(error) = renewal.and_then(|_| group.check_reservation(commit.file.id)) {
+        return responder.respond(Err(error));
+    }
+    let command = Command::Commit(commit);
+    if command.find_costly_file().is_none() {
+        return group.propose_command(command, responder);
+    }
+    let environment = group.context.environment.clone();
+    let task = environment.spawn(async move {
+        responder.respond(group.execute_commit(command).await.and_then(FromOutput::from_output));
+    });
+    task.detach();
+}
+
+impl LogGroup {
+    fn check_reservation(&self, file: FileId) -> Result<(), RpcError> {
+        let is_reserved = self.stepped_commits.reserved_file.load(Relaxed) == file.0;
+        if is_reserved { Err(RpcError::Overloaded) } else { Ok(()) }
+    }
+
+    async fn execute_commit(&self, command: Command) -> Result<Output, RpcError> {
+        let Command::Commit(commit) = &command else { unreachable!("{command:?} is no commit") };
+        if !self.replica.read_state().needs_commit_steps(commit) {
+            let _permit = self.admit_command(&command).await?;
+            self.check_reservation(commit.file.id)?;
+            self.refresh_clock();
+            let output = self.replica.execute(command.clone()).await??;
+            if output != Output::Pending {
+                return Ok(output);
+            }
+        }
+        let SteppedCommits { turn, reserved_file } = &self.stepped_commits;
+        let _turn = turn.lock().await;
+        if commit.change.depends_on_latest() {
+            reserved_file.store(commit.file.id.0, Relaxed);
+        }
+        let result = self.execute_steps(commit.clone()).await;
+        reserved_file.store(NO_FILE, Relaxed);
+        result
+    }
+
+    async fn execute_steps(&self, commit: Commit) -> Result<Output, RpcError> {
+        let (term, file) = (self.replica.get_leadership().term, commit.file.id);
+        // This command follows all proposed commits, so the plan sees them.
+        self.execute_command(Command::AdvanceCopies { file }).await?;
+        let state = self.replica.read_state().isolate_file(file);
+        let plan = self.context.environment.run_blocking(move || state.plan_commit_steps(commit));
+        for command in plan.await.into_iter().map(Command::CommitStep) {
+            let _permit = self.admit_command(&command).await?;
+            self.refresh_clock();
+            let output = self.replica.execute_in_term(term, command).await??;
+            if output != Output::Pending {
+                return Ok(output);
+            }
+        }
+        Err(RpcError::Overloaded)
+    }
+}
