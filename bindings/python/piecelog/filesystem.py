@@ -24,7 +24,7 @@ import piecelog
 from piecelog._native import is_temporary_name
 from piecelog.bulk_operations import BulkOperations
 from piecelog.reader import SnapshotReader, describe_file, describe_snapshot
-from piecelog.writer import EncodingWriter, TransactionWriter
+from piecelog.writer import EncodingWriter, TextWriter, TransactionWriter
 
 if TYPE_CHECKING:
     from typing_extensions import Buffer
@@ -217,7 +217,7 @@ class PiecelogFileSystem(BulkOperations):
             if "b" not in mode:
                 stream = io.TextIOWrapper(stream, **text_options)
             layers.pop_all()
-        return EncodingWriter(stream, writer)
+        return (EncodingWriter if "b" in mode else TextWriter)(stream, writer)
 
     def _open(self, path: str, mode: str = "rb", **options: Any) -> AbstractBufferedFile:
         if mode == "rb":

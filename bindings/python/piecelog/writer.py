@@ -181,7 +181,7 @@ class EncodingWriter:
 
     @property  # type: ignore[misc]
     def __class__(self) -> type:
-        """Libraries such as pandas tell text from binary streams with `isinstance`."""
+        """Libraries tell text from binary streams with `isinstance`."""
         return type(self._stream)
 
     def __enter__(self) -> Self:
@@ -195,3 +195,8 @@ class EncodingWriter:
         with suppress(piecelog.Error):
             self._stream.close()
         self._writer.__exit__(exception_type)
+
+
+@io.TextIOBase.register
+class TextWriter(EncodingWriter):
+    """pandas recognizes a text stream by its `type`, which ignores `__class__`."""

@@ -8,6 +8,7 @@ import sys
 import fsspec
 import h5py
 import numpy as np
+import pandas as pd
 import pytest
 import xarray as xr
 
@@ -88,6 +89,12 @@ def test_appended_text_has_no_second_byte_order_mark(fs, file):
         with fs.open(file.path, "a", encoding="utf-16") as writer:
             writer.write(text)
     assert file.read().data == "onetwo".encode("utf-16")
+
+
+def test_pandas_writes_to_a_text_file(fs, file):
+    with fs.open(file.path, "w") as writer:
+        pd.DataFrame({"step": [1]}).to_csv(writer, index=False)
+    assert file.read() == (1, b"step\n1\n")
 
 
 def test_info_has_the_commit_time_of_its_version(fs, file, directory):
