@@ -1,120 +1,81 @@
-//! Rates a block by what its compaction saves per byte written.
+//! The rule of compaction: an image is written when its benefit reaches its cost.
+//!
+//! Both are in bytes written. The benefit has three parts: the fetches that readers would save, the
+//! memory of the replaced pieces, and their hidden bytes that share a chunk with visible ones, which
+//! reclamation cannot release.
 
 use std::time::Duration;
 
-use piecelog_history::{BlockStatistics, FileStatistics, HeldBlockStatistics};
+use piecelog_history::{ImageInputs, ImageKey, ImageVersion};
+use piecelog_proto::checksum::CHUNK_BYTES;
 
-use crate::{ImageKey, SchedulerOptions};
+use crate::SchedulerOptions;
 
-const MAX_SPACE_RATIO: f64 = 1.1;
 /// The fixed cost of rewriting a block, in fetches.
-const REWRITE_FETCH_COUNT: u64 = 8;
+const REWRITE_FETCH_COUNT: u64 = 16;
+/// The share of `stabilization_time` after which the writes to a file count as ended.
+const ENDED_WRITES_STABILITY: f64 = 0.25;
 
-/// A block that is due for compaction.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Candidate {
-    pub block: ImageKey,
+pub(crate) struct Rating {
+    pub key: ImageKey,
+    /// The benefit divided by the cost.
     pub score: f64,
     pub cost_bytes: u64,
-    /// The blocks of an idle file are compacted without a budget.
-    pub is_idle: bool,
+    pub is_due: bool,
+    /// Whether the image is due, or becomes so if nothing more is read or written.
+    pub becomes_due: bool,
+    pub have_writes_ended: bool,
 }
 
-/// What is known of a block besides its statistics.
-pub(crate) struct BlockContext<'a> {
-    pub file: &'a FileStatistics,
-    /// `None` if the block has no recent image.
-    pub image_age: Option<Duration>,
-    pub read_count: u32,
-    pub is_idle: bool,
-    /// The bytes that an image of the oldest version that an idle file retains would replace.
-    pub replaceable_base_bytes: u64,
+impl Rating {
+    /// `fetch_count` is what recent reads fetched from the additional pieces of `inputs`.
+    pub fn new(
+        inputs: &ImageInputs,
+        fetch_count: f64,
+        has_credit: bool,
+        options: &SchedulerOptions,
+    ) -> Self {
+        let cost_bytes = inputs.visible_bytes + REWRITE_FETCH_COUNT * options.fetch_cost_bytes;
+        let additional_count = f64::from(inputs.piece_count.saturating_sub(1));
+        // Much data is read exactly once, so the first read predicts no other.
+        let read_bytes =
+            (fetch_count - additional_count).max(0.0) * options.fetch_cost_bytes as f64;
+        // Each end of a visible row keeps half a chunk on average.
+        let unreleased_bytes = inputs.hidden_bytes.min(inputs.row_count * CHUNK_BYTES as u64);
+        let kept_bytes =
+            additional_count * options.piece_cost_bytes as f64 + unreleased_bytes as f64;
+        let compute_score = |weight| (read_bytes + kept_bytes * weight) / cost_bytes as f64;
+
+        let compute_stability = |idle_ms| {
+            Duration::from_millis(idle_ms).div_duration_f64(options.stabilization_time).min(1.0)
+        };
+        let is_latest = inputs.key.version == ImageVersion::Latest;
+        let stability =
+            compute_stability(if is_latest { inputs.block_idle_ms } else { inputs.file_idle_ms });
+        let (initial_weight, final_weight) = get_weights(inputs.key.version);
+        let score = compute_score(initial_weight + (final_weight - initial_weight) * stability);
+        let may_use_credit = has_credit && is_latest && inputs.piece_count > 1;
+        let have_writes_ended = compute_stability(inputs.file_idle_ms) >= ENDED_WRITES_STABILITY;
+        Self {
+            key: inputs.key,
+            score,
+            cost_bytes,
+            is_due: score >= 1.0 || (may_use_credit && have_writes_ended),
+            becomes_due: compute_score(final_weight) >= 1.0 || may_use_credit,
+            have_writes_ended,
+        }
+    }
 }
 
-/// Returns `None` if the block is not worth compacting.
-pub(crate) fn rate_block(
-    block: &BlockStatistics,
-    context: BlockContext,
-    options: &SchedulerOptions,
-) -> Option<Candidate> {
-    let BlockContext { file, is_idle, .. } = context;
-    let cost_bytes = compute_cost(block.visible_bytes, options);
-    let age = file.version.0.saturating_sub(block.first_version.0);
-    let space_benefit = compute_space_benefit(block.stored_bytes, block.visible_bytes, age, file);
-    let benefit =
-        compute_read_benefit(block, &context, options).max(space_benefit * options.space_weight);
-    let score = benefit / cost_bytes as f64;
-    let lacks_base_image = wastes_space(context.replaceable_base_bytes, block.visible_bytes);
-    let is_due =
-        if is_idle { lacks_base_image || !is_fully_compacted(block) } else { score >= 1.0 };
-    let block = ImageKey { file: block.file, held_version: None, block_index: block.block_index };
-    is_due.then_some(Candidate { block, score, cost_bytes, is_idle })
-}
-
-/// Returns `None` unless an image frees enough of the overwritten parts of the hold's pieces.
-pub(crate) fn rate_held_block(
-    block: &HeldBlockStatistics,
-    file: &FileStatistics,
-    is_idle: bool,
-    options: &SchedulerOptions,
-) -> Option<Candidate> {
-    let HeldBlockStatistics { version, block_index, exclusive_bytes, visible_bytes, .. } = *block;
-    let cost_bytes = compute_cost(visible_bytes, options);
-    let age = file.oldest_contiguous_version.0.saturating_sub(version.0);
-    let benefit = compute_space_benefit(exclusive_bytes, visible_bytes, age, file);
-    let score = benefit * options.space_weight / cost_bytes as f64;
-    let is_due = wastes_space(exclusive_bytes, visible_bytes) && (is_idle || score >= 1.0);
-    let block = ImageKey { file: block.file, held_version: Some(version), block_index };
-    is_due.then_some(Candidate { block, score, cost_bytes, is_idle })
-}
-
-fn compute_cost(visible_bytes: u64, options: &SchedulerOptions) -> u64 {
-    visible_bytes + REWRITE_FETCH_COUNT * options.fetch_cost_bytes
-}
-
-fn wastes_space(stored_bytes: u64, visible_bytes: u64) -> bool {
-    stored_bytes as f64 > visible_bytes as f64 * MAX_SPACE_RATIO
-}
-
-fn compute_read_benefit(
-    block: &BlockStatistics,
-    context: &BlockContext,
-    options: &SchedulerOptions,
-) -> f64 {
-    let saved_bytes = u64::from(block.piece_count.saturating_sub(1)) * options.fetch_cost_bytes;
-    // For a fixed budget, the mean read cost is lowest if a block is rewritten at a frequency
-    // proportional to the square root of its read rate.
-    let read_weight = (1.0 + f64::from(context.read_count)).sqrt();
-    // A block that became fragmented again quickly will also lose its next image quickly.
-    let lifetime_share =
-        context.image_age.map_or(1.0, |age| age.div_duration_f64(options.image_lifetime).min(1.0));
-    saved_bytes as f64 * read_weight * lifetime_share
-}
-
-/// Returns the hidden bytes of the block, times how long an image would keep their space free.
-///
-/// That is about as long as they have existed: `age` versions. Its unit is the time in which the file
-/// receives as many bytes as it retains, so the result does not depend on the rate of writes or the
-/// size of the file.
-fn compute_space_benefit(
-    stored_bytes: u64,
-    visible_bytes: u64,
-    age: u64,
-    file: &FileStatistics,
-) -> f64 {
-    let bytes_per_version = file.ingested_bytes as f64 / file.version.0.max(1) as f64;
-    let retained_count = file.version.0.saturating_sub(file.oldest_contiguous_version.0);
-    let retained_bytes =
-        (file.block_count * visible_bytes + 1) as f64 + retained_count as f64 * bytes_per_version;
-    stored_bytes.saturating_sub(visible_bytes) as f64 * (age as f64 * bytes_per_version)
-        / retained_bytes
-}
-
-fn is_fully_compacted(block: &BlockStatistics) -> bool {
-    match block.piece_count {
-        0 | 1 => !wastes_space(block.stored_bytes, block.visible_bytes),
-        // Unaligned sequential writes give two adjacent pieces, but an overlap can give three spans.
-        2 => block.stored_bytes <= block.visible_bytes,
-        _ => false,
+/// Returns the bytes that are worth writing to free one byte, just after a write and from
+/// `stabilization_time` on. Data that has been unchanged for longer tends to stay so for longer.
+fn get_weights(version: ImageVersion) -> (f64, f64) {
+    match version {
+        ImageVersion::Latest => (1.0, 4.0),
+        // Further writes expire this version.
+        ImageVersion::Base => (0.0, 4.0),
+        // Most pins of a busy file are short, and no write can fragment this image again.
+        ImageVersion::Held(_) => (0.5, 10.0),
     }
 }

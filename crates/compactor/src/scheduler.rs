@@ -1,50 +1,33 @@
-//! Assigns the most rewarding blocks of one log group to workers, within a byte budget.
-//!
-//! A fixed fragment threshold would rewrite a block of small writes dozens of times per byte
-//! written. The budget instead follows ingest, which bounds write amplification for any workload.
+//! Assigns the due images of one log group to workers, the most rewarding first.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use piecelog_history::{BlockStatistics, FileStatistics, HeldBlockStatistics, LogState};
-use piecelog_proto::compaction::{
-    BLOCK_BYTES, CompactionBacklog, CompactionTask, TakeCompactionTasks,
-};
-use piecelog_proto::{ByteRange, FileId, FileKey, GroupId, NodeId, Version};
+use piecelog_history::{ImageInputs, ImageKey, ImageVersion, LogState};
+use piecelog_proto::compaction::{CompactionBacklog, CompactionTask, TakeCompactionTasks};
+use piecelog_proto::plan::ReadPlan;
+use piecelog_proto::{ByteRange, FileId, FileKey, GroupId, NodeId};
 use tokio::time::Instant;
 
-use crate::ImageKey;
-use crate::activity::Activity;
-use crate::ranking::{BlockContext, Candidate, rate_block, rate_held_block};
+use crate::credits::Credits;
+use crate::ranking::Rating;
+use crate::read_costs::ReadCosts;
 use crate::survey::Survey;
 
 const MAX_CANDIDATE_COUNT: usize = 1024;
 /// Limits the share of the leader's time that the survey takes, however many workers ask.
 const MIN_SURVEY_INTERVAL: Duration = Duration::from_millis(40);
-/// While no block is due, the budget is limited to this many blocks.
-const MAX_SAVED_BLOCK_COUNT: u64 = 16;
-const MAX_RECORDED_BLOCKS_PER_READ: usize = 64;
 
 #[derive(Clone, Debug)]
 pub struct SchedulerOptions {
-    /// The block size of the index.
-    pub block_bytes: u64,
-    /// The bytes that compaction may write per byte committed.
-    pub budget_ratio: f64,
-    /// The additional bytes that it may write per commit, because small writes fragment the most.
-    pub budget_bytes_per_commit: u64,
-    /// The most budget that is kept for due blocks that the workers have not reached.
-    pub max_budget_bytes: u64,
-    /// Fetching from one more piece costs a reader as much as transferring this many bytes.
+    /// The bytes that are worth writing to save readers one fetch.
     pub fetch_cost_bytes: u64,
-    /// The bytes that are worth writing to free one byte for as long as its file takes to receive
-    /// as many bytes as it retains.
-    pub space_weight: f64,
-    /// The benefit to readers is reduced in proportion while its image is younger than this.
-    pub image_lifetime: Duration,
-    /// A file without a commit for this long is compacted fully.
-    pub idle_delay: Duration,
+    /// The bytes of disk space that are worth as much as the index memory of one piece.
+    pub piece_cost_bytes: u64,
+    /// The value of the memory and space that an image frees rises for this long after a write. The
+    /// clock of an idle log group may stop after 120 s.
+    pub stabilization_time: Duration,
     /// The blocks of a failed or unreported task are assigned again after this time.
     pub task_timeout: Duration,
 }
@@ -52,14 +35,9 @@ pub struct SchedulerOptions {
 impl Default for SchedulerOptions {
     fn default() -> Self {
         Self {
-            block_bytes: BLOCK_BYTES,
-            budget_ratio: 0.2,
-            budget_bytes_per_commit: 5 << 10,
-            max_budget_bytes: 512 << 20,
-            fetch_cost_bytes: 8 << 10,
-            space_weight: 1.5,
-            image_lifetime: Duration::from_secs(10),
-            idle_delay: Duration::from_secs(10),
+            fetch_cost_bytes: 4 << 10,
+            piece_cost_bytes: 1 << 10,
+            stabilization_time: Duration::from_secs(120),
             task_timeout: Duration::from_secs(15),
         }
     }
@@ -74,195 +52,149 @@ struct Assignment {
 #[derive(Default)]
 struct SchedulerState {
     survey: Survey,
+    credits: Credits,
     last_survey_time: Option<Instant>,
-    /// The best blocks that the survey has found, in ascending order of their last known score.
-    candidates: Vec<Candidate>,
+    /// The best images that the survey has found, in ascending order of their last known score.
+    candidates: Vec<Rating>,
+    /// By the result of [`get_task_key`].
     assignments: BTreeMap<ImageKey, Assignment>,
-    budget_bytes: u64,
-    /// The budget for all commits of the group, when it was last credited.
-    credited_bytes: Option<u64>,
 }
 
 pub struct Scheduler {
     options: SchedulerOptions,
-    state: Mutex<SchedulerState>,
-    activity: Mutex<Activity>,
+    /// `Some` while this node leads.
+    state: Mutex<Option<SchedulerState>>,
+    /// Likewise, with the files whose costs have risen since the last step of the survey. It has its
+    /// own lock, so that no read waits for a step.
+    reads: Mutex<Option<(ReadCosts, BTreeSet<FileId>)>>,
 }
 
 impl Scheduler {
+    /// The scheduler starts disabled.
     pub fn new(options: SchedulerOptions) -> Self {
-        Self { options, state: Mutex::default(), activity: Mutex::new(Activity::new()) }
+        Self { options, state: Mutex::default(), reads: Mutex::default() }
     }
 
-    /// Raises the priority of the blocks that the ascending `ranges` touch.
-    pub fn record_read(&self, file: FileId, ranges: &[ByteRange]) {
-        let block_bytes = self.options.block_bytes;
-        let list_indexes =
-            |range: &ByteRange| range.start / block_bytes..range.end.div_ceil(block_bytes);
-        let mut activity = self.activity.lock();
-        let mut previous_index = None;
-        for index in ranges.iter().flat_map(list_indexes).take(MAX_RECORDED_BLOCKS_PER_READ) {
-            if previous_index.replace(index) != Some(index) {
-                activity.record_read((file, index));
-            }
+    /// Discards all state. While it is enabled, the caller must report every changed file.
+    pub fn set_enabled(&self, is_enabled: bool) {
+        *self.state.lock() = is_enabled.then(SchedulerState::default);
+        *self.reads.lock() = is_enabled.then(|| (ReadCosts::new(), BTreeSet::new()));
+    }
+
+    pub fn record_changes(&self, files: &[FileId]) {
+        let files = BTreeSet::from_iter(files);
+        if let Some(state) = &mut *self.state.lock() {
+            files.into_iter().for_each(|&file| state.survey.add_file(file));
+        }
+    }
+
+    /// Counts the fetches of `plan` toward the images of its blocks.
+    pub fn record_read(&self, log: &LogState, file: FileId, plan: &ReadPlan) {
+        if plan.pieces.len() > 1
+            && let Some((costs, files)) = &mut *self.reads.lock()
+            && costs.record_plan(log, file, plan)
+        {
+            files.insert(file);
         }
     }
 
     pub fn get_backlog(&self) -> CompactionBacklog {
-        self.state.lock().survey.backlog
+        self.state.lock().as_ref().map(|state| state.survey.get_backlog()).unwrap_or_default()
     }
 
     pub fn take_tasks(&self, log: &LogState, request: &TakeCompactionTasks) -> Vec<CompactionTask> {
-        let state = &mut *self.state.lock();
+        let Some(state) = &mut *self.state.lock() else { return Vec::new() };
         state.release_assignments(request);
-        self.credit_budget(state, log);
         if state.last_survey_time.is_none_or(|time| time.elapsed() >= MIN_SURVEY_INTERVAL) {
             state.last_survey_time = Some(Instant::now());
-            self.activity.lock().decay_counts();
-            let mut candidates =
-                state.survey.find_candidates(log, |blocks| self.rate_blocks(log, blocks));
-            let held_blocks = state.survey.list_next_held_blocks(log);
-            candidates
-                .extend(held_blocks.iter().filter_map(|block| self.rate_held_block(log, block)));
-            state.merge_candidates(candidates);
+            let read_files = self.reads.lock().as_mut().map(|(_, files)| std::mem::take(files));
+            read_files.into_iter().flatten().for_each(|file| state.survey.add_file(file));
+            state.credits.remove_expired();
+            let rate_inputs = |inputs: &_| self.rate_inputs(log, inputs, &state.credits);
+            let images = state.survey.find_due_images(log, rate_inputs);
+            state.merge_candidates(images);
         }
-        let mut blocks = self.select_blocks(state, log, request.max_block_count as usize);
-        if state.candidates.is_empty() {
-            // Blocks that are written uniformly become due together. Savings would let them all be
-            // compacted at once, in a burst of writes and space that repeats periodically.
-            state.budget_bytes =
-                state.budget_bytes.min(MAX_SAVED_BLOCK_COUNT * self.options.block_bytes);
-        }
-        let expiry_time = Instant::now() + self.options.task_timeout;
-        for &block in &blocks {
-            let assignment = Assignment { worker: Some(request.worker), expiry_time };
-            state.assignments.insert(block, assignment);
-        }
-        blocks.sort_unstable();
-        let tasks = blocks.chunk_by(|left, right| {
-            (left.file, left.held_version) == (right.file, right.held_version)
-        });
-        tasks.map(|blocks| self.build_task(log, request.group, blocks)).collect()
+        let mut keys = self.assign_images(state, log, request);
+        keys.sort_unstable();
+        let tasks =
+            keys.chunk_by(|left, right| (left.file, left.version) == (right.file, right.version));
+        tasks.map(|keys| build_task(log, request.group, keys)).collect()
     }
 
-    fn credit_budget(&self, state: &mut SchedulerState, log: &LogState) {
-        let total_bytes = (log.get_ingested_bytes() as f64 * self.options.budget_ratio) as u64
-            + log.get_commit_count() * self.options.budget_bytes_per_commit;
-        let previous_bytes = state.credited_bytes.replace(total_bytes).unwrap_or(total_bytes);
-        state.budget_bytes += total_bytes.saturating_sub(previous_bytes);
-        state.budget_bytes = state.budget_bytes.min(self.options.max_budget_bytes);
-    }
-
-    fn is_idle(&self, idle_ms: u64) -> bool {
-        Duration::from_millis(idle_ms) >= self.options.idle_delay
-    }
-
-    /// Returns those of `blocks` that are due.
-    fn rate_blocks(&self, log: &LogState, blocks: &[BlockStatistics]) -> Vec<Candidate> {
-        let mut candidates = Vec::new();
-        for blocks in blocks.chunk_by(|left, right| left.file == right.file) {
-            let file = log.get_file_statistics(blocks[0].file).expect("a block has a file");
-            candidates.extend(blocks.iter().filter_map(|block| self.rate_block(log, &file, block)));
-        }
-        candidates
-    }
-
-    fn rate_block(
-        &self,
-        log: &LogState,
-        file: &FileStatistics,
-        block: &BlockStatistics,
-    ) -> Option<Candidate> {
-        let is_idle = self.is_idle(file.idle_ms);
-        let replaceable_base_bytes = find_base_version(file, block)
-            .filter(|_| is_idle)
-            .and_then(|base| log.count_replaceable_bytes(block.file, block.block_index, base));
-        let (key, activity) = ((block.file, block.block_index), self.activity.lock());
-        let context = BlockContext {
-            file,
-            image_age: activity.get_image_age(key),
-            read_count: activity.get_read_count(key),
-            is_idle,
-            replaceable_base_bytes: replaceable_base_bytes.unwrap_or(0),
-        };
-        rate_block(block, context, &self.options)
-    }
-
-    fn rate_held_block(&self, log: &LogState, block: &HeldBlockStatistics) -> Option<Candidate> {
-        let file = log.get_file_statistics(block.file)?;
-        rate_held_block(block, &file, self.is_idle(file.idle_ms), &self.options)
-    }
-
-    fn update_rating(&self, log: &LogState, key: ImageKey) -> Option<Candidate> {
-        match key.held_version {
-            Some(version) => {
-                self.rate_held_block(log, &log.get_held_block(key.file, version, key.block_index)?)
+    fn rate_inputs(&self, log: &LogState, inputs: &ImageInputs, credits: &Credits) -> Rating {
+        let ImageKey { file, version, block_index } = inputs.key;
+        let fetch_count = match (version, &*self.reads.lock()) {
+            (ImageVersion::Latest, Some((costs, _))) => {
+                costs.count_fetches(log, (file, block_index))
             }
-            None => self.rate_blocks(log, get_statistics(log, key).as_slice()).pop(),
-        }
+            _ => 0.0,
+        };
+        Rating::new(inputs, fetch_count.into(), credits.has_credit(file), &self.options)
     }
 
-    /// Takes the best candidates that are still due, and charges them to the budget.
-    fn select_blocks(
+    /// Takes the best candidates that are still due.
+    fn assign_images(
         &self,
         state: &mut SchedulerState,
         log: &LogState,
-        max_count: usize,
+        request: &TakeCompactionTasks,
     ) -> Vec<ImageKey> {
-        let (mut blocks, mut deferred) = (Vec::new(), Vec::new());
-        // Images that are uploaded together delay the writes behind them, so a worker takes one
-        // block at a time unless the budget has accumulated.
-        let saved_bytes = MAX_SAVED_BLOCK_COUNT * self.options.block_bytes;
-        let mut quota_bytes = self.options.block_bytes * (state.budget_bytes / saved_bytes).max(1);
-        while blocks.len() < max_count
-            && let Some(known) = state.candidates.pop()
+        let expiry_time = Instant::now() + self.options.task_timeout;
+        // Images that are uploaded together delay the writes behind them, so a worker takes only as
+        // many whole blocks as their score.
+        let (mut keys, mut quota_bytes) = (Vec::new(), f64::from(log.options().block_bytes));
+        while keys.len() < request.max_block_count as usize
+            && let Some(known) = (state.candidates).pop_if(|known| {
+                keys.is_empty() || known.cost_bytes as f64 / known.score <= quota_bytes
+            })
         {
-            // Cheaper blocks must not spend the budget for which a better one waits.
-            let is_affordable = quota_bytes > 0 && known.cost_bytes <= state.budget_bytes;
-            if !known.is_idle && (!deferred.is_empty() || !is_affordable) {
-                deferred.push(known);
+            let task_key = get_task_key(known.key);
+            let current = (log.get_image_inputs(known.key))
+                .map(|inputs| self.rate_inputs(log, &inputs, &state.credits))
+                .filter(|current| current.is_due && !state.assignments.contains_key(&task_key));
+            let Some(current) = current else {
                 continue;
-            }
-            if let Some(current) = self.update_rating(log, known.block)
-                && (current.is_idle || !known.is_idle)
-            {
-                let cost_bytes = if current.is_idle { 0 } else { current.cost_bytes };
-                state.budget_bytes = state.budget_bytes.saturating_sub(cost_bytes);
-                quota_bytes = quota_bytes.saturating_sub(cost_bytes);
-                if let ImageKey { file, held_version: None, block_index } = current.block {
-                    self.activity.lock().record_image((file, block_index));
-                }
-                blocks.push(current.block);
-            }
+            };
+            quota_bytes -= current.cost_bytes as f64 / current.score;
+            state
+                .assignments
+                .insert(task_key, Assignment { worker: Some(request.worker), expiry_time });
+            let earned_bytes =
+                current.cost_bytes as i64 * if current.score >= 1.0 { 1 } else { -1 };
+            let credit_expiry_time = Instant::now() + self.options.stabilization_time;
+            state.credits.add_bytes(current.key.file, earned_bytes, credit_expiry_time);
+            // A base image shares its unchanged bytes with this one, and frees the inputs of both.
+            let base_key = ImageKey { version: ImageVersion::Base, ..current.key };
+            let includes_base = current.key.version == ImageVersion::Latest
+                && current.have_writes_ended
+                && log.get_image_inputs(base_key).is_some_and(|base| base.piece_count > 0);
+            keys.push(if includes_base { base_key } else { current.key });
         }
-        state.candidates.extend(deferred.into_iter().rev());
-        blocks
-    }
-
-    /// Returns one task for `blocks`, which are ascending and belong to one version of one file.
-    fn build_task(&self, log: &LogState, group: GroupId, blocks: &[ImageKey]) -> CompactionTask {
-        let (id, block_bytes) = (blocks[0].file, self.options.block_bytes);
-        let get_range = |&ImageKey { block_index, .. }| {
-            ByteRange::new(block_index * block_bytes, (block_index + 1) * block_bytes)
-        };
-        let idle_file = log.get_file_statistics(id).filter(|file| self.is_idle(file.idle_ms));
-        let find_base = |&block| find_base_version(&idle_file?, &get_statistics(log, block)?);
-        let base_version = blocks[0].held_version.or_else(|| blocks.iter().find_map(find_base));
-        CompactionTask {
-            file: FileKey { group, id },
-            ranges: blocks.iter().map(get_range).collect(),
-            base_version,
-        }
+        keys
     }
 }
 
-/// Returns the oldest version that an idle file will retain, if it differs in `block`.
-fn find_base_version(file: &FileStatistics, block: &BlockStatistics) -> Option<Version> {
-    (Version(1)..block.last_version).contains(&file.history_floor).then_some(file.history_floor)
+/// The task of a base image also writes the image of the latest version.
+fn get_task_key(key: ImageKey) -> ImageKey {
+    match key.version {
+        ImageVersion::Base => ImageKey { version: ImageVersion::Latest, ..key },
+        _ => key,
+    }
 }
 
-fn get_statistics(log: &LogState, key: ImageKey) -> Option<BlockStatistics> {
-    log.list_blocks(key.file, key.block_index..key.block_index + 1, 1).pop()
+/// `keys` are ascending and belong to one version of one file.
+fn build_task(log: &LogState, group: GroupId, keys: &[ImageKey]) -> CompactionTask {
+    let (id, block_bytes) = (keys[0].file, u64::from(log.options().block_bytes));
+    let get_range = |&ImageKey { block_index, .. }| {
+        ByteRange::new(block_index * block_bytes, (block_index + 1) * block_bytes)
+    };
+    let base_version = match keys[0].version {
+        ImageVersion::Latest => None,
+        ImageVersion::Base => log.get_file_statistics(id).map(|file| file.history_floor),
+        ImageVersion::Held(version) => Some(version),
+    };
+    let ranges = keys.iter().map(get_range).collect();
+    CompactionTask { file: FileKey { group, id }, ranges, base_version }
 }
 
 impl SchedulerState {
@@ -274,19 +206,14 @@ impl SchedulerState {
         });
     }
 
-    /// Keeps the best blocks of busy files and, separately, of idle files, which need no budget.
-    fn merge_candidates(&mut self, mut candidates: Vec<Candidate>) {
-        candidates.retain(|candidate| !self.assignments.contains_key(&candidate.block));
+    fn merge_candidates(&mut self, mut candidates: Vec<Rating>) {
+        candidates.retain(|rating| !self.assignments.contains_key(&get_task_key(rating.key)));
         candidates.append(&mut self.candidates);
-        // The sort is stable, so the newest rating of each block remains.
-        candidates.sort_by_key(|candidate| candidate.block);
-        candidates.dedup_by_key(|candidate| candidate.block);
+        // The sort is stable, so the newest rating of each image remains.
+        candidates.sort_by_key(|rating| rating.key);
+        candidates.dedup_by_key(|rating| rating.key);
         candidates.sort_by(|left, right| right.score.total_cmp(&left.score));
-        let mut counts = [0; 2];
-        candidates.retain(|candidate| {
-            counts[usize::from(candidate.is_idle)] += 1;
-            counts[usize::from(candidate.is_idle)] <= MAX_CANDIDATE_COUNT
-        });
+        candidates.truncate(MAX_CANDIDATE_COUNT);
         candidates.reverse();
         self.candidates = candidates;
     }

@@ -1,84 +1,118 @@
-//! Visits the blocks of a log group in small steps, so that no step delays a commit noticeably.
+//! Visits blocks in small steps, so that no step delays a commit noticeably.
 //!
-//! One cursor cycles through the fragmented blocks. A slower one cycles through all blocks, to find
-//! those that keep a large piece alive although most of it was overwritten in other blocks. A third
-//! cycles through the blocks that pins and tags keep.
+//! Each kind of image has a cursor, which cycles through the files that were changed or read. A file
+//! leaves the cycle once none of its images can become due, so an idle file costs nothing. A new
+//! leader adds all files once, a few in each step.
 
-use piecelog_history::{BlockStatistics, HeldBlockStatistics, LogState};
+use std::collections::BTreeSet;
+use std::ops::Bound;
+
+use piecelog_history::{ImageInputs, ImageKey, ImageVersion, LogState};
 use piecelog_proto::compaction::CompactionBacklog;
+use piecelog_proto::{FileId, Version};
 
-use crate::BlockKey;
-use crate::ranking::Candidate;
+use crate::ranking::Rating;
 
-const FRAGMENTED_BLOCKS_PER_STEP: usize = 1024;
-const OTHER_BLOCKS_PER_STEP: usize = 256;
-/// A step visits held blocks until it has seen this many runs.
-const HELD_RUNS_PER_STEP: usize = 2048;
-const MIN_RUNS_PER_HELD_BLOCK: usize = 16;
-const MAX_FILES_PER_STEP: usize = 64;
+/// A step of one cursor ends once it has examined this many index entries.
+const ENTRIES_PER_STEP: usize = 8192;
+/// The cost of finding a file, in entries.
+const ENTRIES_PER_FILE: usize = 16;
+const INITIAL_FILES_PER_STEP: usize = 256;
 
-#[derive(Default)]
 pub(crate) struct Survey {
-    last_fragmented_block: Option<BlockKey>,
-    next_other_block: BlockKey,
-    last_held_block: Option<HeldBlockStatistics>,
-    partial_backlog: CompactionBacklog,
-    /// The result of the last complete cycle through the fragmented blocks.
-    pub backlog: CompactionBacklog,
+    cursors: [Cursor; 3],
+    /// While not all files have been added once, the last that has been.
+    initial_listing: Option<Option<FileId>>,
+}
+
+impl Default for Survey {
+    fn default() -> Self {
+        let versions = [ImageVersion::Latest, ImageVersion::Base, ImageVersion::Held(Version(0))];
+        let cursors = versions.map(|first_version| Cursor { first_version, ..Cursor::default() });
+        Self { cursors, initial_listing: Some(None) }
+    }
 }
 
 impl Survey {
-    /// Visits the next blocks, and returns those that `rate_blocks` accepts.
-    pub fn find_candidates(
+    pub fn add_file(&mut self, file: FileId) {
+        self.cursors.iter_mut().for_each(|cursor| _ = cursor.waiting_files.insert(file));
+    }
+
+    pub fn get_backlog(&self) -> CompactionBacklog {
+        let backlogs = self.cursors.each_ref().map(|cursor| cursor.backlog);
+        CompactionBacklog {
+            block_count: backlogs.iter().map(|backlog| backlog.block_count).sum(),
+            byte_count: backlogs.iter().map(|backlog| backlog.byte_count).sum(),
+        }
+    }
+
+    /// Visits the next blocks, and returns the images that are due.
+    pub fn find_due_images(
         &mut self,
         log: &LogState,
-        rate_blocks: impl Fn(&[BlockStatistics]) -> Vec<Candidate>,
-    ) -> Vec<Candidate> {
-        let blocks =
-            log.list_fragmented_blocks(self.last_fragmented_block, FRAGMENTED_BLOCKS_PER_STEP);
-        let mut candidates = rate_blocks(&blocks);
-        for candidate in &candidates {
-            self.partial_backlog.block_count += 1;
-            self.partial_backlog.byte_count += candidate.cost_bytes;
+        rate_image: impl Fn(&ImageInputs) -> Rating,
+    ) -> Vec<Rating> {
+        if let Some(last_file) = self.initial_listing {
+            let files = log.list_file_statistics(last_file, INITIAL_FILES_PER_STEP);
+            files.iter().for_each(|file| self.add_file(file.file));
+            self.initial_listing =
+                files.get(INITIAL_FILES_PER_STEP - 1).map(|last| Some(last.file));
         }
-        let last_block = blocks.get(FRAGMENTED_BLOCKS_PER_STEP - 1);
-        self.last_fragmented_block = last_block.map(|block| (block.file, block.block_index));
-        if last_block.is_none() {
+        self.cursors.iter_mut().flat_map(|cursor| cursor.run_step(log, &rate_image)).collect()
+    }
+}
+
+#[derive(Default)]
+struct Cursor {
+    first_version: ImageVersion,
+    waiting_files: BTreeSet<FileId>,
+    /// The last file that this cycle has started.
+    last_file: Option<FileId>,
+    /// The next block of that file, unless all have been visited.
+    next_key: Option<ImageKey>,
+    partial_backlog: CompactionBacklog,
+    /// The result of the last complete cycle.
+    backlog: CompactionBacklog,
+}
+
+impl Cursor {
+    fn run_step(
+        &mut self,
+        log: &LogState,
+        rate_image: impl Fn(&ImageInputs) -> Rating,
+    ) -> Vec<Rating> {
+        let (mut due_images, mut entry_count) = (Vec::new(), 0);
+        while entry_count < ENTRIES_PER_STEP
+            && let Some(start) = self.next_key.take().or_else(|| self.start_next_file())
+        {
+            entry_count += ENTRIES_PER_FILE;
+            for inputs in log.iter_image_inputs(start) {
+                let rating @ Rating { key, .. } = rate_image(&inputs);
+                if rating.becomes_due {
+                    self.waiting_files.insert(key.file);
+                }
+                if rating.is_due {
+                    self.partial_backlog.block_count += 1;
+                    self.partial_backlog.byte_count += rating.cost_bytes;
+                    due_images.push(rating);
+                }
+                entry_count += inputs.examined_count;
+                if entry_count >= ENTRIES_PER_STEP {
+                    self.next_key = Some(ImageKey { block_index: key.block_index + 1, ..key });
+                    break;
+                }
+            }
+        }
+        due_images
+    }
+
+    /// Returns `None` at the end of a cycle.
+    fn start_next_file(&mut self) -> Option<ImageKey> {
+        let start = self.last_file.map_or(Bound::Unbounded, Bound::Excluded);
+        self.last_file = self.waiting_files.extract_if((start, Bound::Unbounded), |_| true).next();
+        if self.last_file.is_none() {
             self.backlog = std::mem::take(&mut self.partial_backlog);
         }
-        candidates.extend(rate_blocks(&self.list_next_blocks(log)));
-        candidates
-    }
-
-    pub fn list_next_held_blocks(&mut self, log: &LogState) -> Vec<HeldBlockStatistics> {
-        let (mut blocks, mut run_count) = (Vec::new(), 0);
-        for block in log.iter_held_blocks(self.last_held_block.take()) {
-            blocks.push(block);
-            run_count += block.run_count.max(MIN_RUNS_PER_HELD_BLOCK);
-            if run_count >= HELD_RUNS_PER_STEP {
-                self.last_held_block = Some(block);
-                break;
-            }
-        }
-        blocks
-    }
-
-    fn list_next_blocks(&mut self, log: &LogState) -> Vec<BlockStatistics> {
-        let mut blocks = Vec::new();
-        for _ in 0..MAX_FILES_PER_STEP {
-            let (file, first_index) = self.next_other_block;
-            let max_count = OTHER_BLOCKS_PER_STEP - blocks.len();
-            blocks.extend(log.list_blocks(file, first_index..u64::MAX, max_count));
-            if let Some(last_block) = blocks.get(OTHER_BLOCKS_PER_STEP - 1) {
-                self.next_other_block = (file, last_block.block_index + 1);
-                break;
-            }
-            let next_file = log.list_file_statistics(Some(file), 1).pop();
-            self.next_other_block = next_file.map(|next| (next.file, 0)).unwrap_or_default();
-            if next_file.is_none() {
-                break;
-            }
-        }
-        blocks
+        Some(ImageKey { file: self.last_file?, version: self.first_version, block_index: 0 })
     }
 }

@@ -7,7 +7,7 @@ use piecelog_compactor::{Scheduler, SchedulerOptions};
 use piecelog_history::{Command, HistoryOptions, LogState, Output};
 use piecelog_proto::cluster::RetentionPolicy;
 use piecelog_proto::compaction::{BLOCK_BYTES, TakeCompactionTasks};
-use piecelog_proto::log::{Change, Commit, CommitImage, RequestHeader};
+use piecelog_proto::log::{Change, Commit, CommitImage, RequestHeader, VersionSelector};
 use piecelog_proto::record::{Record, Run, UploadedPiece};
 use piecelog_proto::{
     ByteRange, FileId, FileKey, GroupId, LeaseId, NodeId, Sequence, StorageGroupId, Version,
@@ -36,7 +36,9 @@ impl Fixture {
             panic!("no lease")
         };
         let scheduler = Scheduler::new(SchedulerOptions::default());
-        let fixture = Self { log, scheduler, lease, last_sequence: Sequence(0) };
+        scheduler.set_enabled(true);
+        log.set_change_recording(true);
+        let mut fixture = Self { log, scheduler, lease, last_sequence: Sequence(0) };
         assert_eq!(fixture.take_blocks(1, 100).await, []);
         fixture
     }
@@ -62,7 +64,7 @@ impl Fixture {
         self.log.apply(Command::Commit(commit)).unwrap();
     }
 
-    /// Fills the block with an image, which earns no budget, and then overwrites parts of it.
+    /// Fills the block with an image, and then overwrites parts of it.
     fn fragment_block(&mut self, block_index: u64, write_count: u64) {
         self.write_range(get_block_range(block_index).end - 100, 100);
         self.commit_image(block_index, &[get_block_range(block_index)]);
@@ -84,7 +86,12 @@ impl Fixture {
     }
 
     fn become_idle(&mut self) {
-        self.advance_clock(20);
+        self.advance_clock(SchedulerOptions::default().stabilization_time.as_secs());
+    }
+
+    fn read_range(&self, range: ByteRange) {
+        let plan = self.log.resolve_read(FILE.id, &VersionSelector::Latest, &[range]).unwrap();
+        self.scheduler.record_read(&self.log, FILE.id, &plan);
     }
 
     fn advance_clock(&mut self, second_count: u64) {
@@ -96,17 +103,18 @@ impl Fixture {
         }
     }
 
-    async fn take_blocks(&self, worker: u64, max_block_count: u32) -> Vec<u64> {
+    async fn take_blocks(&mut self, worker: u64, max_block_count: u32) -> Vec<u64> {
         self.report_and_take_blocks(worker, max_block_count, false).await
     }
 
     async fn report_and_take_blocks(
-        &self,
+        &mut self,
         worker: u64,
         max_block_count: u32,
         has_failed: bool,
     ) -> Vec<u64> {
         tokio::time::sleep(Duration::from_millis(100)).await;
+        self.scheduler.record_changes(&self.log.take_changes().files);
         let (group, worker) = (FILE.group, NodeId(worker));
         let request = TakeCompactionTasks { group, worker, max_block_count, has_failed };
         let tasks = self.scheduler.take_tasks(&self.log, &request);
@@ -121,10 +129,10 @@ fn get_block_range(block_index: u64) -> ByteRange {
 #[tokio::test(start_paused = true)]
 async fn blocks_are_ranked_by_fragments_and_reads() {
     let mut fixture = Fixture::create().await;
-    for (block_index, write_count) in [(0, 500), (1, 2000), (2, 5), (3, 400)] {
+    for (block_index, write_count) in [(0, 1200), (1, 2000), (2, 500), (3, 100)] {
         fixture.fragment_block(block_index, write_count);
     }
-    (0..100).for_each(|_| fixture.scheduler.record_read(FILE.id, &[get_block_range(3)]));
+    (0..100).for_each(|_| fixture.read_range(get_block_range(3)));
     assert_eq!(fixture.take_blocks(1, 0).await, []);
     assert_eq!(fixture.scheduler.get_backlog().block_count, 3);
     for (worker, expected) in [(1, vec![3]), (2, vec![1]), (3, vec![0]), (4, vec![])] {
@@ -133,32 +141,63 @@ async fn blocks_are_ranked_by_fragments_and_reads() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn the_budget_limits_a_busy_file_but_not_an_idle_one() {
+async fn blocks_that_barely_pay_are_assigned_one_at_a_time() {
     let mut fixture = Fixture::create().await;
-    for block_index in 0..100 {
-        fixture.fragment_block(block_index, 60);
-        (0..50)
-            .for_each(|_| fixture.scheduler.record_read(FILE.id, &[get_block_range(block_index)]));
-    }
-    let budget_bytes = 100 * 60 * SchedulerOptions::default().budget_bytes_per_commit;
-    let mut busy_count = 0;
-    for worker in 10..60 {
-        let blocks = fixture.take_blocks(worker, 100).await;
-        assert!(blocks.len() <= 1, "the images of {blocks:?} would be uploaded together");
-        busy_count += blocks.len();
-    }
-    let spent_share = (busy_count as u64 * BLOCK_BYTES) as f64 / budget_bytes as f64;
-    assert!((0.8..1.05).contains(&spent_share), "{busy_count} blocks were assigned");
-
+    (0..6).for_each(|block_index| fixture.fragment_block(block_index, 1200));
+    assert_eq!(fixture.take_blocks(1, 100).await.len(), 1);
     fixture.become_idle();
-    assert_eq!(fixture.take_blocks(2, 100).await.len(), 100 - busy_count);
+    assert_eq!(fixture.take_blocks(2, 100).await.len(), 4);
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_sparse_block_is_compacted_only_once() {
+async fn idleness_alone_rewrites_no_block_with_few_pieces() {
+    let mut fixture = Fixture::create_with_history(BLOCK_BYTES).await;
+    fixture.write_range(0, 4 * BLOCK_BYTES);
+    fixture.write_range(0, 3 * BLOCK_BYTES + 500_000);
+    (0..20).for_each(|index| fixture.write_range(index * 50_000, 4096));
+    (0..1000).for_each(|index| fixture.write_range(4 * BLOCK_BYTES + index * 4096, 4096));
+    fixture.read_range(ByteRange::new(0, 8 * BLOCK_BYTES));
+    fixture.advance_clock(3600);
+    assert_eq!(fixture.take_blocks(1, 10).await, []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn reads_count_only_for_the_pieces_that_they_fetch_and_that_survive() {
     let mut fixture = Fixture::create().await;
-    let ranges: Vec<_> = (1..10).map(|index| ByteRange::new(index * 100, index * 101)).collect();
+    for _ in 0..50 {
+        (0..32).for_each(|index| fixture.write_range(index << 15, 1 << 15));
+        (0..4).for_each(|_| fixture.read_range(get_block_range(0)));
+        (0..100).for_each(|_| fixture.read_range(ByteRange::new(0, 4096)));
+        assert_eq!(fixture.take_blocks(1, 10).await, []);
+    }
+    (0..8).for_each(|_| fixture.read_range(get_block_range(0)));
+    assert_eq!(fixture.take_blocks(1, 10).await, [0]);
+
+    fixture.fragment_block(0, 100);
+    assert_eq!(fixture.take_blocks(1, 10).await, []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn hidden_bytes_count_only_if_they_share_chunks_with_visible_ones() {
+    let mut fixture = Fixture::create().await;
+    // Both blocks store 4 times their visible bytes.
+    for index in 0..4 {
+        fixture.write_range(index * 10_000, BLOCK_BYTES - index * 10_000);
+        let starts = (BLOCK_BYTES..2 * BLOCK_BYTES).step_by(8192);
+        starts.for_each(|start| fixture.write_range(start + index * 100, 8192 - index * 100));
+    }
+    fixture.advance_clock(3);
+    assert_eq!(fixture.take_blocks(1, 10).await, [1]);
+    assert_eq!(fixture.take_blocks(2, 10).await, []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sparse_block_is_compacted_once_it_is_stable_and_only_once() {
+    let mut fixture = Fixture::create_with_history(BLOCK_BYTES).await;
+    let ranges: Vec<_> = (1..30).map(|index| ByteRange::new(index * 100, index * 101)).collect();
     ranges.iter().for_each(|range| fixture.write_range(range.start, range.len()));
+    fixture.advance_clock(3);
+    assert_eq!(fixture.take_blocks(1, 10).await, []);
     fixture.become_idle();
     assert_eq!(fixture.take_blocks(1, 10).await, [0]);
     fixture.commit_image(0, &ranges);
@@ -166,46 +205,26 @@ async fn a_sparse_block_is_compacted_only_once() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn the_remainder_of_a_large_piece_is_compacted() {
-    let mut fixture = Fixture::create().await;
-    fixture.write_range(0, 4 * BLOCK_BYTES);
-    fixture.write_range(0, 3 * BLOCK_BYTES);
-    fixture.become_idle();
-    assert_eq!(fixture.take_blocks(1, 10).await, [3]);
-}
-
-#[tokio::test(start_paused = true)]
 async fn failed_and_abandoned_blocks_are_assigned_again_after_the_timeout() {
     let mut fixture = Fixture::create().await;
-    fixture.fragment_block(0, 20);
-    fixture.fragment_block(1, 10);
-    fixture.become_idle();
+    fixture.fragment_block(0, 2000);
+    fixture.fragment_block(1, 1500);
     assert_eq!(fixture.take_blocks(1, 1).await, [0]);
     assert_eq!(fixture.report_and_take_blocks(1, 1, true).await, [1]);
     assert_eq!(fixture.take_blocks(2, 10).await, []);
     tokio::time::sleep(SchedulerOptions::default().task_timeout).await;
-    assert_eq!(fixture.take_blocks(2, 10).await, [0, 1]);
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_block_that_fragments_at_once_is_not_rewritten_at_once() {
-    let mut fixture = Fixture::create().await;
-    fixture.fragment_block(0, 500);
-    assert_eq!(fixture.take_blocks(1, 1).await, [0]);
-    fixture.fragment_block(0, 500);
-    assert_eq!(fixture.take_blocks(1, 1).await, []);
-    tokio::time::sleep(SchedulerOptions::default().image_lifetime).await;
-    assert_eq!(fixture.take_blocks(1, 1).await, [0]);
+    assert_eq!(fixture.take_blocks(2, 1).await, [0]);
+    assert_eq!(fixture.take_blocks(3, 1).await, [1]);
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_new_leader_finds_a_compacted_block_without_a_base_image() {
     let mut fixture = Fixture::create_with_history(BLOCK_BYTES).await;
-    fixture.write_range(0, BLOCK_BYTES);
-    (0..20).for_each(|index| fixture.write_range(index * 1000, BLOCK_BYTES / 2));
+    fixture.fragment_block(0, 1000);
     fixture.commit_image(0, &[get_block_range(0)]);
     fixture.become_idle();
-    fixture.scheduler = Scheduler::new(SchedulerOptions::default());
+    fixture.log.take_changes();
+    fixture.scheduler.set_enabled(true);
     assert_eq!(fixture.take_blocks(1, 10).await, [0]);
 
     let base_version = fixture.log.get_file_statistics(FILE.id).unwrap().history_floor;
@@ -214,31 +233,31 @@ async fn a_new_leader_finds_a_compacted_block_without_a_base_image() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn space_is_recovered_from_a_block_that_rarely_changes() {
+async fn idle_files_do_not_delay_the_survey() {
     let mut fixture = Fixture::create().await;
-    (2..8).for_each(|index| fixture.write_range(index * BLOCK_BYTES, BLOCK_BYTES));
-    // Both blocks store 2.5 times their visible bytes, but only block 1 is still being written.
-    for block_index in [0, 1, 1, 1, 1] {
-        for index in 0..4 {
-            fixture.write_range(block_index * BLOCK_BYTES + index * (128 << 10), 640 << 10);
-        }
+    for file in (100..20_000).map(FileId) {
+        let retention = RetentionPolicy::default();
+        fixture.log.apply(Command::CreateFile { file, retention }).unwrap();
     }
-    fixture.advance_clock(3);
-    assert_eq!(fixture.take_blocks(1, 10).await, [0]);
-    assert_eq!(fixture.take_blocks(2, 10).await, []);
+    fixture.scheduler.set_enabled(true);
+    for _ in 0..100 {
+        assert_eq!(fixture.take_blocks(1, 10).await, []);
+    }
+    for block_index in 0..3 {
+        fixture.fragment_block(block_index, 2000);
+        assert_eq!(fixture.take_blocks(block_index, 10).await, [block_index]);
+    }
 }
 
 #[tokio::test(start_paused = true)]
-async fn little_budget_is_saved_while_no_block_is_due() {
+async fn each_image_that_pays_earns_one_that_does_not_once_the_writes_have_ended() {
     let mut fixture = Fixture::create().await;
-    (0..100).for_each(|block_index| fixture.fragment_block(block_index, 100));
-    assert_eq!(fixture.take_blocks(1, 100).await, []);
-    for block_index in (0..100).cycle().take(1000) {
-        fixture.scheduler.record_read(FILE.id, &[get_block_range(block_index)]);
+    for (block_index, write_count) in [(0, 2000), (1, 20), (2, 10)] {
+        fixture.fragment_block(block_index, write_count);
     }
-    let mut block_count = 0;
-    for worker in 0..50 {
-        block_count += fixture.take_blocks(worker, 100).await.len();
+    for (idle_seconds, expected) in [(0, vec![0]), (20, vec![]), (10, vec![1]), (100, vec![])] {
+        fixture.advance_clock(idle_seconds);
+        assert_eq!(fixture.take_blocks(1, 10).await, expected);
+        expected.iter().for_each(|&index| fixture.commit_image(index, &[get_block_range(index)]));
     }
-    assert_eq!(block_count, 15);
 }

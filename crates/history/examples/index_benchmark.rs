@@ -9,7 +9,8 @@ use std::time::{Duration, Instant};
 
 use bytesize::ByteSize;
 use clap::Parser;
-use piecelog_history::{Command, HistoryOptions, LogState, MAX_FEATURE_LEVEL};
+use piecelog_history::{Command, DeadChunkFinder, HistoryOptions, LogState, MAX_FEATURE_LEVEL};
+use piecelog_proto::checksum::CHUNK_BYTES;
 use piecelog_proto::cluster::RetentionPolicy;
 use piecelog_proto::compaction::BLOCK_BYTES;
 use piecelog_proto::log::{
@@ -151,7 +152,16 @@ impl Benchmark {
         let batch_length = self.arguments.rate * CLOCK_INTERVAL_MS / 1000;
         let mut commit_duration = Duration::ZERO;
         let batch_count = self.arguments.commit_count / batch_length;
+        let mut finder = DeadChunkFinder::new(BLOCK_BYTES as u32, CHUNK_BYTES as u32);
+        let mut round_durations = Vec::new();
+        self.state.set_change_recording(true);
         for batch_index in 0..batch_count {
+            if (batch_index * CLOCK_INTERVAL_MS).is_multiple_of(1000) {
+                let (changes, snapshot) =
+                    (self.state.take_changes(), self.state.create_index_snapshot());
+                round_durations
+                    .push(measure_time(|| finder.find_dead_chunks(&snapshot, [changes])).1);
+            }
             if let Some(image_interval) = self.arguments.image_interval {
                 if batch_index == batch_count / 2 {
                     self.pin_latest_version();
@@ -164,6 +174,8 @@ impl Benchmark {
             commit_duration += self.time_writes(batch_length);
             self.advance_clock(CLOCK_INTERVAL_MS);
         }
+        self.state.set_change_recording(false);
+        print_distribution("dead chunks of one second", round_durations);
         let commit_count = self.get_status().version.0 as u32;
         let pruning = self.clock_durations.iter().sum::<Duration>() / commit_count;
         println!("commit: {:.2?} plus {pruning:.2?} of pruning", commit_duration / commit_count);

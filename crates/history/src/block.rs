@@ -11,6 +11,7 @@ mod archive;
 mod entry;
 mod entry_list;
 mod image;
+mod overwrites;
 mod pruned_writes;
 mod visibility_check;
 
@@ -24,6 +25,7 @@ use self::archive::{Archive, Verdict};
 pub(crate) use self::entry::{Entry, MAX_EXACT_ROWS, get_block_range, merge_rows, split_run};
 use self::entry_list::EntryList;
 use self::image::RecentImage;
+pub(crate) use self::overwrites::{DeadRange, Overwrites};
 use self::pruned_writes::PrunedWrites;
 use crate::context::Context;
 use crate::versions::VersionLog;
@@ -133,9 +135,18 @@ impl Block {
             && entry_count == self.entries.len() + self.archive.entry_count
     }
 
-    /// Returns the version of the oldest entry that may be visible at the latest version.
-    pub fn get_first_version(&self) -> Version {
-        self.entries.first().map_or(self.last_version, |entry| entry.version)
+    /// Returns whether `usage` still counts the entries that a new image or large write hides.
+    pub fn is_usage_outdated(&self) -> bool {
+        self.is_analysis_forced
+    }
+
+    /// Counts the data entries after `version` that may be visible at the latest version.
+    pub fn count_runs_after(&self, version: Version) -> u32 {
+        if self.last_version <= version {
+            return 0;
+        }
+        let entries = self.entries.iter_suffix(|entry| entry.version > version);
+        entries.filter(|entry| entry.get_piece().is_some()).count() as u32
     }
 
     pub fn is_fragmented(&self) -> bool {

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use triomphe::Arc;
 
 use crate::HistoryOptions;
+use crate::change_log::ChangeLog;
 use crate::deaths::DeathQueues;
 use crate::file::File;
 use crate::leases::LeaseTable;
@@ -83,6 +84,7 @@ pub(crate) struct Context {
     pub leases: LeaseTable,
     pub pieces: PieceTable,
     pub deaths: DeathQueues,
+    pub changes: ChangeLog,
     /// Set by each command, so it is not part of a snapshot.
     pub budget: Budget,
     /// While a file with a pending clone is being changed, the `sources` of its `IndexView`.
@@ -106,6 +108,7 @@ impl Context {
             leases: LeaseTable::default(),
             pieces: PieceTable::default(),
             deaths: DeathQueues::default(),
+            changes: ChangeLog::default(),
             budget: Budget::default(),
             clone_sources: Vec::new(),
             owner_map: None,

@@ -124,7 +124,11 @@ impl BlockIndex {
             }
         });
         let before = BlockSummary::from(&*block);
+        let previous_version = block.last_version;
         update(block, context);
+        if block.last_version != previous_version {
+            context.changes.record_block(block_index, block.last_version);
+        }
         while block.needs_analysis() && !context.budget.is_exhausted() {
             block.analyze_entries(context);
         }

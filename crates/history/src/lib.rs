@@ -7,9 +7,11 @@
 //! [`Command::AdvanceClock`].
 
 mod block;
+mod change_log;
 mod chunked_queue;
 mod command;
 mod context;
+mod dead_chunks;
 mod deaths;
 mod file;
 mod index;
@@ -22,9 +24,9 @@ mod prefetch;
 mod state;
 mod versions;
 
+pub use change_log::IndexChanges;
 pub use command::{Command, MAX_FEATURE_LEVEL, Output};
+pub use dead_chunks::{DeadChunkFinder, IndexSnapshot};
 pub use file::CommitStep;
 pub use options::HistoryOptions;
-pub use state::{
-    BlockStatistics, FileStatistics, HeldBlockStatistics, LogState, PinId, PinScanner,
-};
+pub use state::{FileStatistics, ImageInputs, ImageKey, ImageVersion, LogState, PinId, PinScanner};

@@ -57,6 +57,11 @@ impl OwnerMap {
         self.owners[start] = owner as u32 + 1;
     }
 
+    pub fn assign_all(&mut self, owner: usize) {
+        self.clear();
+        self.owners[0] = owner as u32 + 1;
+    }
+
     pub fn clear(&mut self) {
         self.clear_subtree(LEVEL_COUNT - 1, 0);
         self.insert_boundary(0);

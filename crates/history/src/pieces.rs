@@ -36,11 +36,11 @@ impl PieceAddress {
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct LivePiece {
-    length: u32,
+    /// The length that the first record stated. Another record may state a different one.
+    pub length: u32,
     /// The reference count: the number of index entries that refer to the piece.
     pub entry_count: u64,
-    /// The total length of those entries. Like `length`, it only serves statistics, because two
-    /// records may state different lengths for one piece.
+    /// The total length of those entries.
     referenced_bytes: u64,
 }
 
@@ -102,6 +102,7 @@ impl Context {
         let liveness = lease.pieces.replace_liveness(sequence, Liveness::Unreferenced);
         assert_ne!(liveness, Liveness::Unreferenced, "piece {:?} is referenced", piece.key);
         if liveness == Liveness::Counted {
+            self.changes.record_piece(piece.key);
             let counted = &mut self.pieces[&piece.key];
             counted.entry_count -= 1;
             counted.referenced_bytes = counted.referenced_bytes.saturating_sub(length.into());
@@ -123,16 +124,5 @@ impl Context {
         if lease.is_removable() {
             self.leases.by_id.remove(id.0);
         }
-    }
-
-    /// Divides the piece of `entry` among the entries that refer to it, and returns this one's share.
-    pub fn compute_piece_share(&self, entry: &Entry) -> u64 {
-        let (Some(piece), entry_bytes) = (entry.get_piece(), u64::from(entry.count_bytes())) else {
-            return 0;
-        };
-        let counted = self.pieces.get(&piece.key);
-        counted.map_or(entry_bytes, |piece| {
-            entry_bytes * u64::from(piece.length) / piece.referenced_bytes.max(entry_bytes)
-        })
     }
 }

@@ -2,7 +2,7 @@
 
 mod clones;
 mod costs;
-mod held_blocks;
+mod image_inputs;
 mod maintenance;
 mod pins;
 mod prefetch;
@@ -24,11 +24,11 @@ use piecelog_proto::{FileId, GroupId, Result, RpcError, format_error};
 use rangemap::RangeInclusiveSet;
 use triomphe::Arc;
 
-pub use self::held_blocks::HeldBlockStatistics;
+pub use self::image_inputs::{ImageInputs, ImageKey, ImageVersion};
 use self::maintenance::Timer;
 pub use self::pins::{PinId, PinScanner};
 use self::statistics::BusyFiles;
-pub use self::statistics::{BlockStatistics, FileStatistics};
+pub use self::statistics::FileStatistics;
 use crate::context::{Budget, Clock, Context};
 use crate::file::File;
 use crate::{Command, HistoryOptions, Output};
@@ -200,6 +200,7 @@ impl LogState {
         update: impl FnOnce(&mut File, &mut Context) -> T,
     ) -> Option<T> {
         let file = Arc::make_mut(self.files.get_mut(&id)?);
+        self.context.changes.select_file(id);
         let now_ms = self.context.clock.now_ms;
         if file.maintenance_ms.is_none_or(|maintenance_ms| maintenance_ms > now_ms) {
             if let Some(maintenance_ms) = file.maintenance_ms.replace(now_ms) {

@@ -1,10 +1,11 @@
-//! Requests with which storage nodes learn from a log group which pieces are dead.
+//! Requests with which storage nodes learn from a log group which pieces and chunks are dead.
 //!
-//! Death is permanent, so any replica may answer, however far it lags.
+//! Death is permanent, so the answer of any replica is safe, however far it lags.
 
 use serde::{Deserialize, Serialize};
 
 use crate::plan::PieceLocation;
+use crate::shard::ChunkRanges;
 use crate::{
     FileId, GroupId, LeaseId, Result, Sequence, StorageGroupId, define_methods, format_error,
 };
@@ -13,6 +14,7 @@ define_methods! {
     500, Reader: GetPieceStates => Vec<PieceState>;
     501, Node: ListDeadPieces => Vec<DeadPieces>;
     502, Reader: ListLivePieces => LivePieces;
+    503, Node: ListDeadChunks => DeadChunkPage;
 }
 
 /// The most pieces in one [`GetPieceStates`] request or one [`DeadPieces`] page.
@@ -66,6 +68,38 @@ pub struct DeadPieces {
     /// The bounded queue has dropped entries after the cursor, so the caller must ask for the
     /// state of every piece that it holds for this log group and storage group.
     pub has_gap: bool,
+}
+
+/// Reads the leader's queue of partly dead pieces from `cursor`, for the ascending `storage_groups`.
+/// If the queue has dropped entries after the cursor, the leader finds and queues them again.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListDeadChunks {
+    pub group: GroupId,
+    pub storage_groups: Vec<StorageGroupId>,
+    pub cursor: DeadChunkCursor,
+}
+
+/// The queue is not replicated, so a cursor of another Raft term means its start.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DeadChunkCursor {
+    pub term: u64,
+    pub batch_index: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DeadChunkPage {
+    pub pieces: Vec<DeadChunks>,
+    pub next_cursor: DeadChunkCursor,
+    pub has_more: bool,
+}
+
+/// The chunks of a settled piece of which no retained version shows a byte.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DeadChunks {
+    pub storage_group: StorageGroupId,
+    pub piece: (LeaseId, Sequence),
+    /// Includes the chunks that were reported before.
+    pub chunks: ChunkRanges,
 }
 
 /// Lists the pieces that the retained versions of `file`, or of all files, refer to.

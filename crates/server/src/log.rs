@@ -7,7 +7,9 @@
 mod admission;
 mod commands;
 mod commits;
+mod dead_chunk_queue;
 mod group;
+mod index_changes;
 mod leader;
 mod long_polls;
 mod machine;

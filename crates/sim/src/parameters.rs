@@ -54,10 +54,10 @@ pub(crate) fn generate_node_options(random: &Random) -> NodeOptions {
     history.max_plan_runs = random.choose_value(&[8, 8192]);
 
     let scheduler = &mut options.scheduler;
-    scheduler.block_bytes = history.block_bytes.into();
     scheduler.fetch_cost_bytes = random.choose_value(&[256, 8 << 10]);
-    scheduler.idle_delay = choose_seconds(random, &[1, 10]);
-    options.compactor.block_bytes = scheduler.block_bytes;
+    scheduler.piece_cost_bytes = scheduler.fetch_cost_bytes * random.choose_value(&[1, 4]);
+    scheduler.stabilization_time = choose_seconds(random, &[1, 10]);
+    options.compactor.block_bytes = history.block_bytes.into();
 
     options.root.max_page_length = random.choose_value(&[2, 2048]);
     options.root.max_result_count = random.choose_value(&[8, 1000]);

@@ -170,6 +170,25 @@ impl Archive {
             .filter(move |entry| entry.version > version)
     }
 
+    /// Iterates, in no particular order, over the entries of versions up to `version`.
+    pub fn iter_up_to(&self, version: Version) -> impl Iterator<Item = HiddenEntry> {
+        (self.batches.iter().filter(move |batch| batch.bounds.min_version <= version))
+            .flat_map(|batch| batch.entries.iter())
+            .filter(move |hidden| hidden.entry.version <= version)
+    }
+
+    /// Returns the lowest version of an entry that is above `version`.
+    pub fn find_version_after(&self, version: Version) -> Option<Version> {
+        let find_in_batch = |batch: &Batch| {
+            if batch.bounds.min_version > version {
+                return Some(batch.bounds.min_version);
+            }
+            let versions = batch.entries.iter().map(|hidden| hidden.entry.version);
+            versions.filter(|&other| other > version).min()
+        };
+        self.iter_batches_hidden_after(version).filter_map(find_in_batch).min()
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = HiddenEntry> {
         self.batches.iter().flat_map(|batch| batch.entries.iter())
     }

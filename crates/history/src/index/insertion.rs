@@ -233,6 +233,7 @@ impl BlockIndex {
         self.data_end = self.data_end.max(record.end);
         for (block_index, image) in images {
             if let Some((last_write, entries)) = image {
+                context.changes.record_block(block_index, last_write);
                 self.update_block(block_index, context, |block, context| {
                     block.insert_image(last_write, &entries, versions, context);
                 });

@@ -41,6 +41,7 @@ impl LogState {
         id: FileId,
         update: impl FnOnce(&mut File, &mut Context) -> T,
     ) -> T {
+        self.context.changes.select_file(id);
         self.context.clone_sources = self.list_clone_sources(&self.files[&id]);
         let file = Arc::make_mut(&mut self.files[&id]);
         let source = file.index.get_clone_source();

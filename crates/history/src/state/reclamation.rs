@@ -9,8 +9,25 @@ use piecelog_proto::{FileId, Result};
 use super::LogState;
 use crate::context::Context;
 use crate::index::IndexView;
+use crate::{IndexChanges, IndexSnapshot};
 
 impl LogState {
+    /// Starts or stops the recording of changes. Either discards those that have been recorded.
+    pub fn set_change_recording(&mut self, is_enabled: bool) {
+        self.context.changes.recorded = is_enabled.then(IndexChanges::default);
+    }
+
+    /// Returns the changes since the last call.
+    pub fn take_changes(&mut self) -> IndexChanges {
+        self.context.changes.recorded.as_mut().map(std::mem::take).unwrap_or_default()
+    }
+
+    /// Takes constant time.
+    pub fn create_index_snapshot(&self) -> IndexSnapshot {
+        let Context { leases, pieces, .. } = &self.context;
+        IndexSnapshot { files: self.files.clone(), leases: leases.clone(), pieces: pieces.clone() }
+    }
+
     pub fn get_piece_states(&self, request: &GetPieceStates) -> Result<Vec<PieceState>> {
         request.validate()?;
         let Context { leases, deaths, .. } = &self.context;

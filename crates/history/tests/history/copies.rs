@@ -1,6 +1,6 @@
 //! Clones, restores and truncations that are too large for one command.
 
-use piecelog_history::Command;
+use piecelog_history::{Command, ImageKey, ImageVersion};
 use piecelog_proto::compaction::BLOCK_BYTES;
 use piecelog_proto::log::{Change, VersionSelector};
 use piecelog_proto::plan::RunSource;
@@ -25,8 +25,10 @@ fn find_last_piece(harness: &Harness, file: FileKey, version: Version) -> Option
 }
 
 fn count_blocks_of(harness: &Harness, file: FileKey, version: Version) -> u64 {
-    let blocks = harness.state.list_blocks(file.id, 0..BLOCK_COUNT, usize::MAX);
-    blocks.iter().filter(|block| block.last_version == version).count() as u64
+    let start = ImageKey { file: file.id, version: ImageVersion::Base, block_index: 0 };
+    let blocks = harness.state.iter_image_inputs(start);
+    let blocks = blocks.take_while(|block| block.key.block_index < BLOCK_COUNT);
+    blocks.filter(|block| block.last_version == version).count() as u64
 }
 
 #[test]

@@ -2,7 +2,10 @@
 
 use std::time::Duration;
 
-use piecelog_history::{Command, HistoryOptions, LogState, MAX_FEATURE_LEVEL, Output};
+use piecelog_history::{
+    Command, HistoryOptions, ImageInputs, ImageKey, ImageVersion, LogState, MAX_FEATURE_LEVEL,
+    Output,
+};
 use piecelog_proto::cluster::RetentionPolicy;
 use piecelog_proto::log::{
     AcquirePin, Change, Commit, CommitImage, CommitResult, RequestHeader, VersionSelector,
@@ -237,6 +240,13 @@ impl Harness {
     ) -> piecelog_proto::Result<ReadPlan> {
         self.state.resolve_read(file.id, &VersionSelector::Number(version), &[range])
     }
+}
+
+/// Lists the fragmented blocks of all files.
+pub fn list_fragmented_blocks(state: &LogState) -> Vec<ImageInputs> {
+    let files = state.list_file_statistics(None, usize::MAX).into_iter().map(|file| file.file);
+    let starts = files.map(|file| ImageKey { file, version: ImageVersion::Latest, block_index: 0 });
+    starts.flat_map(|start| state.iter_image_inputs(start)).collect()
 }
 
 pub fn create_write(record: Record) -> Change {

@@ -3,12 +3,14 @@
 //! `PIECELOG_HISTORY_SEED_COUNT` raises the number of seeds.
 
 mod checks;
+mod dead_chunks;
 mod operations;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use piecelog_history::{Command, HistoryOptions};
+use piecelog_history::{Command, DeadChunkFinder, HistoryOptions};
 use piecelog_proto::limits::MAX_FILE_BYTES;
+use piecelog_proto::record::UploadedPiece;
 use piecelog_proto::{FileKey, Version, codec};
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
@@ -17,7 +19,10 @@ use rand::{Rng, SeedableRng};
 use crate::harness::{FILE, Harness, PieceKey};
 use crate::model::{Byte, ModelFile};
 
-const STEP_COUNT: usize = 600;
+const STEP_COUNT: usize = 700;
+
+/// A piece and the index of one of its chunks.
+type ChunkKey = (PieceKey, u32);
 
 #[derive(Clone, Copy, PartialEq)]
 enum Profile {
@@ -42,7 +47,13 @@ struct Scenario {
     copy_sources: BTreeSet<(FileKey, Version)>,
     /// The written byte of which each byte of an image piece is a copy.
     image_bytes: BTreeMap<Byte, Byte>,
-    uploaded_pieces: BTreeSet<PieceKey>,
+    /// The length of each piece.
+    uploaded_pieces: BTreeMap<PieceKey, u32>,
+    /// An unsettled piece of the current lease, which several records name.
+    staged_piece: Option<UploadedPiece>,
+    chunk_bytes: u32,
+    finder: DeadChunkFinder,
+    released_chunks: BTreeSet<ChunkKey>,
     /// The pieces that were live at the last check.
     live_pieces: BTreeSet<PieceKey>,
     death_cursor: u64,
@@ -65,7 +76,12 @@ impl Scenario {
             options.max_analysis_rows = rng.random_range(1..40);
             options.max_rewind_entries = rng.random_range(0..20);
         }
-        Self {
+        let chunk_bytes = 1 << (seed % 5 / 2);
+        let mut scenario = Self {
+            chunk_bytes,
+            finder: DeadChunkFinder::new(options.block_bytes, chunk_bytes),
+            released_chunks: BTreeSet::new(),
+            staged_piece: None,
             max_offset: rng.random_range(8..400),
             max_clock_step_ms: 1 << rng.random_range(4..11),
             rng,
@@ -78,17 +94,19 @@ impl Scenario {
             files: BTreeMap::from([(FILE, ModelFile::new())]),
             copy_sources: BTreeSet::new(),
             image_bytes: BTreeMap::new(),
-            uploaded_pieces: BTreeSet::new(),
+            uploaded_pieces: BTreeMap::new(),
             live_pieces: BTreeSet::new(),
             death_cursor: 0,
             snapshot: None,
-        }
+        };
+        scenario.restart_finder();
+        scenario
     }
 
     fn run_step(&mut self) {
         let files = self.files.iter().filter(|(_, model)| !model.is_deleted);
         let file = *files.choose(&mut self.rng).unwrap().0;
-        match self.rng.random_range(0..204) {
+        match self.rng.random_range(0..238) {
             0..110 => self.commit_random_change(file),
             110..116 => self.write_conditionally(file),
             116..130 if self.profile != Profile::Exact => self.commit_random_image(file),
@@ -103,6 +121,11 @@ impl Scenario {
             176..182 => self.check_diff(file),
             182 => self.harness.raise_feature_level(),
             183..186 if self.profile != Profile::Exact => self.clone_or_delete(file),
+            204..226 => self.release_dead_chunks(),
+            226..234 if self.profile != Profile::Exact => self.write_from_staged_piece(file),
+            234..236 => self.settle_staged_piece(),
+            236 if self.rng.random_ratio(1, 3) => self.check_released_chunks(),
+            237 if self.rng.random_ratio(1, 3) => self.restart_finder(),
             _ => self.check_random_read(),
         }
     }
@@ -135,6 +158,7 @@ fn run_scenarios(profile: Profile) {
         let mut scenario = Scenario::new(seed, profile);
         (0..STEP_COUNT).for_each(|_| scenario.run_step());
         scenario.check_all_versions();
+        scenario.check_released_chunks();
         scenario.check_final_reclamation();
     }
 }
@@ -170,6 +194,8 @@ fn malformed_commands_leave_a_state_that_can_be_reclaimed() {
     for seed in 0..100 {
         let mut scenario = Scenario::new(seed, Profile::Images);
         let mut harness = Harness::new(scenario.options.clone());
+        let mut finder = DeadChunkFinder::new(scenario.options.block_bytes, 4);
+        harness.state.set_change_recording(true);
         for _ in 0..STEP_COUNT {
             (scenario.snapshot, scenario.harness.trace) = (None, Some(Vec::new()));
             scenario.run_step();
@@ -179,6 +205,10 @@ fn malformed_commands_leave_a_state_that_can_be_reclaimed() {
                 let is_settlement = matches!(command, Command::SettleLease { .. });
                 let mutant = mutant.filter(|_| !is_settlement || scenario.rng.random_ratio(1, 50));
                 let _ = harness.apply(mutant.unwrap_or(command));
+            }
+            if scenario.rng.random_ratio(1, 50) {
+                let changes = harness.state.take_changes();
+                finder.find_dead_chunks(&harness.state.create_index_snapshot(), [changes]);
             }
         }
         for file in harness.state.list_file_statistics(None, usize::MAX) {

@@ -128,20 +128,17 @@ fn image_removes_a_block_from_the_fragmented_list() {
     harness.write_range(0, 3 * BLOCK_BYTES);
     harness.write_range(100, 100);
     harness.write_range(BLOCK_BYTES + 100, 100);
-    let list_indexes = |harness: &Harness, start_after| -> Vec<_> {
-        let blocks = harness.state.list_fragmented_blocks(start_after, 10);
-        blocks.iter().map(|block| (block.block_index, block.piece_count)).collect()
+    let list_indexes = |harness: &Harness| -> Vec<_> {
+        let blocks = list_fragmented_blocks(&harness.state);
+        blocks.iter().map(|block| (block.key.block_index, block.piece_count)).collect()
     };
-    assert_eq!(list_indexes(&harness, None), [(0, 2), (1, 2)]);
-    assert_eq!(list_indexes(&harness, Some((FILE.id, 0))), [(1, 2)]);
+    assert_eq!(list_indexes(&harness), [(0, 2), (1, 2)]);
 
     let range = ByteRange::new(0, 2 * BLOCK_BYTES);
     let image = harness.create_record(&[range.into()]);
     harness.commit_image(FILE, Version(3), vec![range], &image).unwrap();
-    assert_eq!(list_indexes(&harness, None), []);
+    assert_eq!(list_indexes(&harness), []);
     harness.expire_history();
-    let last_block = harness.state.list_blocks(FILE.id, 2..3, 10)[0];
-    assert_eq!((last_block.visible_bytes, last_block.stored_bytes), (BLOCK_BYTES, 3 * BLOCK_BYTES));
     let expired = harness.commit_image(FILE, Version(2), vec![], &Record::default());
     assert_eq!(get_error_kind(expired), ErrorKind::VersionExpired);
 }

@@ -51,7 +51,7 @@ fn restore_and_replay(snapshot: &[u8], commands: &[Command]) -> bool {
     }
     for command in commands {
         _ = state.resolve_read(FILE.id, &VersionSelector::Latest, &[FILE_RANGE]);
-        _ = (state.get_status(), state.list_fragmented_blocks(None, 100));
+        _ = (state.get_status(), list_fragmented_blocks(&state));
         _ = state.apply(command.clone());
     }
     true

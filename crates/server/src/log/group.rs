@@ -12,6 +12,7 @@ use tokio::sync::Semaphore;
 use super::LogMachine;
 use super::admission::Admission;
 use super::commits::SteppedCommits;
+use super::dead_chunk_queue::DeadChunkQueue;
 use super::leader::LeaderState;
 use super::long_polls::Subscriptions;
 use crate::NodeContext;
@@ -27,6 +28,8 @@ pub(super) struct LogGroup {
     /// Limits the threads that run costly queries. All groups of the node share it.
     pub query_threads: Arc<Semaphore>,
     pub scheduler: Scheduler,
+    /// `Some` while this node leads.
+    pub dead_chunks: Mutex<Option<DeadChunkQueue>>,
     /// Lets one scan for a space report or for pins run at a time.
     pub space_scan: tokio::sync::Mutex<()>,
 }
@@ -47,12 +50,13 @@ impl LogGroup {
             stepped_commits: SteppedCommits::default(),
             query_threads,
             scheduler: Scheduler::new(scheduler),
+            dead_chunks: Mutex::default(),
             space_scan: tokio::sync::Mutex::default(),
         }
     }
 
     pub async fn run_background_work(self: Arc<Self>) {
-        futures::join!(self.run_leader_terms(), self.notify_subscribers());
+        futures::join!(self.run_leader_terms(), self.notify_subscribers(), self.watch_index());
     }
 
     pub fn get_settings(&self) -> ClusterSettings {

@@ -2,7 +2,9 @@
 
 use std::ops::Deref;
 
-use piecelog_history::{Command, HistoryOptions, LogState, MAX_FEATURE_LEVEL, Output};
+use piecelog_history::{
+    Command, HistoryOptions, IndexChanges, LogState, MAX_FEATURE_LEVEL, Output,
+};
 use piecelog_proto::codec::DecodeError;
 use piecelog_proto::{GroupId, RpcError};
 use piecelog_raft::{SnapshotChunks, StateMachine};
@@ -15,6 +17,14 @@ pub struct LogMachine(LogState);
 impl LogMachine {
     pub fn new(group: GroupId, options: HistoryOptions) -> Self {
         Self(LogState::new(group, options))
+    }
+
+    pub(super) fn set_change_recording(&mut self, is_enabled: bool) {
+        self.0.set_change_recording(is_enabled);
+    }
+
+    pub(super) fn take_changes(&mut self) -> IndexChanges {
+        self.0.take_changes()
     }
 }
 

@@ -11,6 +11,7 @@ use piecelog_proto::reclamation::{GetPieceStates, ListDeadPieces, PieceState};
 use piecelog_proto::{FileId, GroupId, Request, Result, Role, RpcError};
 use piecelog_rpc::Responder;
 
+use super::index_changes::list_dead_chunks;
 use super::{GroupRoutes, LogGroup};
 
 /// Bounds the time for which a query about piece states delays commits.
@@ -25,11 +26,23 @@ struct Query<R: Request> {
     evaluate: Evaluation<R>,
     /// Returns the file of a request that is too costly to evaluate under the state lock.
     find_costly_file: fn(&LogState, &R) -> Option<FileId>,
+    /// Sees a response together with the state that gave it.
+    on_success: fn(&LogGroup, &LogState, &R, &R::Response),
 }
 
 impl<R: Request> Query<R> {
     fn from_cheap(evaluate: Evaluation<R>) -> Self {
-        Self { evaluate, find_costly_file: |_, _| None }
+        Self { evaluate, find_costly_file: |_, _| None, on_success: |_, _, _, _| {} }
+    }
+
+    fn compute_response(
+        &self,
+        group: &LogGroup,
+        state: &LogState,
+        request: &R,
+    ) -> Result<R::Response> {
+        (self.evaluate)(state, request)
+            .inspect(|response| (self.on_success)(group, state, request, response))
     }
 }
 
@@ -51,6 +64,7 @@ impl GroupRoutes<'_> {
         self.add_async_handler(get_piece_states, |request| request.group);
         self.add_handler(take_compaction_tasks, |request| request.group);
         self.add_handler(list_dead_pieces, |request| request.group);
+        self.add_handler(list_dead_chunks, |request| request.group);
     }
 
     fn add_linearizable<R: Request>(
@@ -89,14 +103,14 @@ impl LogGroup {
     ) {
         let state = self.replica.read_state();
         let Some(file) = (query.find_costly_file)(&state, &request) else {
-            let result = (query.evaluate)(&state, &request);
+            let result = query.compute_response(&self, &state, &request);
             drop(state);
             return on_result(self, request, query, result);
         };
         drop(state);
         let (group, environment) = (self.clone(), self.context.environment.clone());
         let evaluate = move |state: LogState| {
-            let result = (query.evaluate)(&state, &request);
+            let result = query.compute_response(&group, &state, &request);
             drop(state);
             on_result(group, request, query, result);
         };
@@ -150,9 +164,6 @@ fn get_file_status(
 }
 
 fn resolve_read(group: Arc<LogGroup>, request: ResolveRead, responder: Responder<ResolveRead>) {
-    if responder.peer().grant.get_role() != Some(Role::Node) {
-        group.scheduler.record_read(request.file.id, &request.ranges);
-    }
     let is_sufficient = matches!(request.selector, VersionSelector::Number(_))
         || group.permits_stale_answer(request.file.id, request.consistency);
     let query = Query::<ResolveRead> {
@@ -162,22 +173,28 @@ fn resolve_read(group: Arc<LogGroup>, request: ResolveRead, responder: Responder
         find_costly_file: |state, request| {
             state.is_costly_read(request, MAX_LOCKED_QUERY_UNITS).then_some(request.file.id)
         },
+        on_success: match responder.peer().grant.get_role() {
+            Some(Role::Node) => |_, _, _, _| {},
+            _ => |group, state, request, plan| {
+                group.scheduler.record_read(state, request.file.id, plan)
+            },
+        },
     };
     group.answer_locally_if(is_sufficient, request, query, responder);
 }
 
 fn list_versions(group: Arc<LogGroup>, request: ListVersions, responder: Responder<ListVersions>) {
-    let query = Query {
-        evaluate: LogState::list_versions,
+    let query = Query::<ListVersions> {
         find_costly_file: |_, request| Some(request.file.id),
+        ..Query::from_cheap(LogState::list_versions)
     };
     group.answer_after_quorum_check(request, query, responder);
 }
 
 fn diff_versions(group: Arc<LogGroup>, request: DiffVersions, responder: Responder<DiffVersions>) {
-    let query = Query {
-        evaluate: LogState::diff_versions,
+    let query = Query::<DiffVersions> {
         find_costly_file: |_, request| Some(request.file.id),
+        ..Query::from_cheap(LogState::diff_versions)
     };
     group.answer_after_quorum_check(request, query, responder);
 }

@@ -136,7 +136,10 @@ fn an_upload_to_a_group_with_two_paused_members_is_hedged() {
 #[test]
 fn an_upload_is_hedged_during_first_handshakes_only_after_two_seconds() {
     run_split_cluster(9, async |cluster, _, _| {
-        let client = cluster.connect_client().await;
+        // A storage node that served as the seed would need no handshake.
+        let mut access = cluster.configs.client.clone();
+        access.seeds.truncate(LOG_NODE_COUNT);
+        let client = cluster.connect_with(access).await.unwrap();
         let file = client.open("/grid").await.unwrap();
         file.truncate(0).await.unwrap();
         let count_connections = || client.router().pool().list_connected_addresses().len();

@@ -160,7 +160,7 @@ fn a_pin_holds_only_its_own_version_while_the_file_is_overwritten() {
 fn a_pin_releases_the_overwritten_parts_of_its_pieces() {
     run_cluster(3, async |cluster, client| {
         let mut model = ModeledFile::create(client, 0).await;
-        model.write_randomly(200, 100_000).await;
+        model.write_randomly(3000, 4096).await;
         let pin = model.pin_latest().await;
         model.write_randomly(1, FILE_BYTES).await;
         sleep(IDLE_TIME).await;

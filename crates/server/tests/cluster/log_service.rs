@@ -217,6 +217,10 @@ fn tag_and_clone_stay_exact_through_compaction_reclamation_and_a_restart() {
         for file in [&clone, &tagged] {
             file.set_retention(Some(Duration::ZERO), Some(0)).await.unwrap();
         }
+        // Repeated reads make an image pay, however few pieces the source had when it was cloned.
+        for _ in 0..50 {
+            assert_eq!(clone.read(0, expected.len() as u64).await.unwrap().data, expected);
+        }
         sleep(Duration::from_secs(60)).await;
         (0..3).for_each(|index| cluster.cut_power(index));
         cluster.start_nodes(0..3).await;

@@ -10,8 +10,8 @@ use piecelog_proto::{ByteRange, FileKey, Version};
 use rand::Rng;
 use rand::seq::IteratorRandom;
 
-use super::{Profile, Scenario};
-use crate::harness::{GROUP, PieceKey, STORAGE_GROUP};
+use super::{ChunkKey, Profile, Scenario};
+use crate::harness::{GROUP, PieceKey, STORAGE_GROUP, list_fragmented_blocks};
 use crate::model::overlay_plan;
 
 const WHOLE_FILE: ByteRange = ByteRange { start: 0, end: 1 << 20 };
@@ -38,18 +38,26 @@ impl Scenario {
         }
     }
 
-    pub fn check_all_versions(&self) {
+    /// Returns the chunks that the reads fetch.
+    pub fn check_all_versions(&self) -> BTreeSet<ChunkKey> {
+        let mut fetched_chunks = BTreeSet::new();
         for &file in self.files.keys() {
             for version in self.list_retained(file) {
-                self.check_read(file, version, vec![WHOLE_FILE]);
+                fetched_chunks.extend(self.check_read(file, version, vec![WHOLE_FILE]));
             }
         }
+        fetched_chunks
     }
 
-    /// Checks that the plans give the model's bytes, and only fetch live pieces.
-    fn check_read(&self, file: FileKey, version: Version, mut ranges: Vec<ByteRange>) {
+    /// Checks that the plans give the model's bytes, and only fetch live chunks, which it returns.
+    fn check_read(
+        &self,
+        file: FileKey,
+        version: Version,
+        mut ranges: Vec<ByteRange>,
+    ) -> Vec<ChunkKey> {
         let expected = self.files[&file].get_bytes(version);
-        let mut fetched_pieces = BTreeSet::new();
+        let mut fetched_chunks = Vec::new();
         while !ranges.is_empty() {
             let selector = VersionSelector::Number(version);
             let plan = self
@@ -64,16 +72,24 @@ impl Scenario {
             let (sources, end) = (overlay_plan(&plan), plan.resolved_end.min(plan.size));
             for offset in ranges.iter().flat_map(|range| range.start..range.end.min(end)) {
                 let source = sources[offset as usize];
-                fetched_pieces.extend(source.map(|(piece, _)| piece));
+                fetched_chunks
+                    .extend(source.map(|(piece, offset)| (piece, offset / self.chunk_bytes)));
                 let byte = self.image_bytes.get(&source).unwrap_or(&source);
                 assert_eq!(*byte, expected[offset as usize], "version {version}, offset {offset}");
             }
             ranges.iter_mut().for_each(|range| range.start = range.start.max(plan.resolved_end));
             ranges.retain(|range| !range.is_empty());
         }
-        for piece in fetched_pieces {
-            assert_eq!(self.harness.get_piece_state(piece), PieceState::Live, "{piece:?}");
+        fetched_chunks.dedup();
+        for chunks in fetched_chunks.chunk_by(|left, right| left.0 == right.0) {
+            let piece = chunks[0].0;
+            let is_staged = self.get_staged_key() == Some(piece);
+            let expected = if is_staged { PieceState::Unsettled } else { PieceState::Live };
+            assert_eq!(self.harness.get_piece_state(piece), expected, "{piece:?}");
+            let released = chunks.iter().find(|chunk| self.released_chunks.contains(chunk));
+            assert_eq!(released, None, "version {version} shows a released chunk");
         }
+        fetched_chunks
     }
 
     pub fn check_diff(&mut self, file: FileKey) {
@@ -119,10 +135,12 @@ impl Scenario {
                 let request =
                     ListLivePieces { group: GROUP, file: None, cursor: Default::default() };
                 let pieces = state.list_live_pieces(&request);
-                format!("{:?}", (status, state.list_fragmented_blocks(None, 1000), pieces))
+                format!("{:?}", (status, list_fragmented_blocks(state), pieces))
             });
             assert_eq!(actual, expected);
+            self.release_dead_chunks();
             self.harness.state = restored;
+            self.harness.state.set_change_recording(true);
         }
         self.snapshot = Some(self.harness.state.create_snapshot());
         self.harness.trace = Some(Vec::new());
@@ -130,9 +148,10 @@ impl Scenario {
 
     /// Completes the pending pruning, then checks the live set and the death queue.
     pub fn check_pieces(&mut self) {
+        self.settle_staged_piece();
         self.harness.advance_clock(0);
         self.copy_sources.clear();
-        let uploaded = self.uploaded_pieces.iter().copied();
+        let uploaded = self.uploaded_pieces.keys().copied();
         let (live, dead): (BTreeSet<_>, BTreeSet<_>) =
             uploaded.partition(|&piece| self.harness.get_piece_state(piece) != PieceState::Dead);
         assert_eq!(live, self.list_indexed_pieces());

@@ -2,13 +2,13 @@
 
 use piecelog_history::Command;
 use piecelog_proto::log::{Change, VersionSelector};
-use piecelog_proto::record::Record;
+use piecelog_proto::record::{Record, Run};
 use piecelog_proto::{ByteRange, ErrorKind, FileId, FileKey, StridedRange, Version};
 use rand::Rng;
 use rand::seq::IteratorRandom;
 
 use super::{Profile, Scenario};
-use crate::harness::{FILE, RETENTION, create_tag, create_write, get_error_kind};
+use crate::harness::{FILE, PieceKey, RETENTION, create_tag, create_write, get_error_kind};
 use crate::model::{ModelFile, ModelVersion, iter_record_bytes};
 
 impl Scenario {
@@ -37,7 +37,8 @@ impl Scenario {
 
     fn register_pieces(&mut self, record: &Record) {
         let lease = self.harness.lease;
-        self.uploaded_pieces.extend(record.pieces.iter().map(|piece| (lease, piece.sequence)));
+        self.uploaded_pieces
+            .extend(record.pieces.iter().map(|piece| ((lease, piece.sequence), piece.length)));
     }
 
     fn get_model(&mut self, file: FileKey) -> &mut ModelFile {
@@ -63,6 +64,42 @@ impl Scenario {
         assert_eq!(result.previous_size, model.get_bytes(model.get_latest()).len() as u64);
         model.apply_change(&change, lease);
         assert_eq!(result.version, model.get_latest());
+    }
+
+    /// Commits the whole of a new piece, or any part of the staged one, and leaves it unsettled.
+    pub fn write_from_staged_piece(&mut self, file: FileKey) {
+        let rows = self.generate_rows(self.max_offset);
+        let length = rows.count_bytes() as u32;
+        let record = match self.staged_piece.filter(|piece| piece.length >= length) {
+            Some(piece) => {
+                let piece_offset = self.rng.random_range(0..=piece.length - length);
+                let run = Run { rows, piece_index: 0, piece_offset };
+                Record { pieces: [piece].into(), runs: [run].into() }
+            }
+            None => {
+                self.settle_staged_piece();
+                let mut record = self.harness.create_record(&[rows]);
+                record.pieces[0].length += 100 * self.rng.random_range(0..2);
+                self.register_pieces(&record);
+                self.staged_piece = Some(record.pieces[0]);
+                record
+            }
+        };
+        let (change, lease) = (create_write(record), self.harness.lease);
+        let commit = self.harness.create_commit(file, change.clone());
+        self.harness.apply(Command::Commit(commit)).unwrap();
+        self.get_model(file).apply_change(&change, lease);
+    }
+
+    pub fn get_staged_key(&self) -> Option<PieceKey> {
+        Some((self.harness.lease, self.staged_piece?.sequence))
+    }
+
+    pub fn settle_staged_piece(&mut self) {
+        if let Some(piece) = self.get_staged_key() {
+            self.harness.settle_sequence(piece);
+            self.staged_piece = None;
+        }
     }
 
     pub fn write_conditionally(&mut self, file: FileKey) {
@@ -162,6 +199,7 @@ impl Scenario {
     pub fn replace_lease(&mut self) {
         self.harness.end_lease(self.harness.lease);
         self.harness.open_lease();
+        self.staged_piece = None;
         self.files.values_mut().for_each(|model| model.pins.clear());
     }
 

@@ -1,0 +1,104 @@
+//! Finds the bytes of a block's entries that no retained version shows.
+//!
+//! Only entries up to the retention floor take part. An image above the floor may be removed
+//! again, which makes its inputs visible.
+
+use std::ops::Range;
+
+use piecelog_proto::Version;
+
+use super::{Block, Entry};
+use crate::owner_map::OwnerMap;
+use crate::versions::VersionLog;
+
+/// Describes the entries of one block up to the floor. It is reused to avoid allocations.
+#[derive(Default)]
+pub(crate) struct Overwrites {
+    /// The entries that a retained version may show, in order.
+    pub entries: Vec<Entry>,
+    /// The other entries, which await pruning.
+    pub dead_entries: Vec<Entry>,
+    /// Disjoint, and sorted by entry and offset.
+    pub dead_ranges: Vec<DeadRange>,
+    /// The holds whose release may end the retention of further bytes, with duplicates.
+    pub holds: Vec<Version>,
+}
+
+pub(crate) struct DeadRange {
+    /// An index into [`Overwrites::entries`].
+    pub entry_index: usize,
+    pub piece_offsets: Range<u32>,
+    pub overwritten_at: Version,
+}
+
+impl Block {
+    /// Returns the lowest version of an entry that is above `version`.
+    pub fn find_version_after(&self, version: Version) -> Option<Version> {
+        let mut versions = self.entries.iter().map(|entry| entry.version);
+        let visible = versions.find(|&other| other > version);
+        visible.into_iter().chain(self.archive.find_version_after(version)).min()
+    }
+}
+
+impl Overwrites {
+    pub fn analyze_block(
+        &mut self,
+        block: &Block,
+        versions: &VersionLog,
+        owner_map: &mut OwnerMap,
+    ) {
+        self.select_entries(block, versions);
+        let Self { entries, dead_ranges, holds, .. } = self;
+        dead_ranges.clear();
+        holds.clear();
+        // With an owner for every byte, the overwritten lengths of a row add up to offsets.
+        owner_map.assign_all(entries.len());
+        for (index, entry) in entries.iter().enumerate() {
+            for row_index in 0..entry.row_count {
+                let mut end = entry.start + row_index * entry.stride;
+                owner_map.assign_range(end, end + entry.length, index, |entry_index, length| {
+                    end += length;
+                    let owner = entries.get(entry_index);
+                    let Some(owner) = owner.filter(|owner| owner.get_piece().is_some()) else {
+                        return;
+                    };
+                    match versions.find_hold(owner.version..entry.version) {
+                        Some(hold) => holds.push(hold),
+                        None => {
+                            let start = compute_piece_offset(owner, end - length);
+                            dead_ranges.push(DeadRange {
+                                entry_index,
+                                piece_offsets: start..start + length,
+                                overwritten_at: entry.version,
+                            });
+                        }
+                    }
+                });
+            }
+        }
+        dead_ranges.sort_unstable_by_key(|range| (range.entry_index, range.piece_offsets.start));
+        holds.dedup();
+    }
+
+    fn select_entries(&mut self, block: &Block, versions: &VersionLog) {
+        let floor = versions.get_floor();
+        self.entries.clear();
+        self.dead_entries.clear();
+        self.entries.extend(block.entries.iter().take_while(|entry| entry.version <= floor));
+        for hidden in block.archive.iter_up_to(floor) {
+            let visible_versions = hidden.get_visible_versions();
+            if visible_versions.end > floor || versions.find_hold(visible_versions).is_some() {
+                self.entries.push(hidden.entry);
+            } else {
+                self.dead_entries.push(hidden.entry);
+            }
+        }
+        self.entries.sort_by_key(Entry::get_order);
+    }
+}
+
+/// `block_offset` must lie in a row of `entry`.
+fn compute_piece_offset(entry: &Entry, block_offset: u32) -> u32 {
+    let distance = block_offset - entry.start;
+    entry.piece_offset + distance / entry.stride * entry.length + distance % entry.stride
+}

@@ -1,0 +1,252 @@
+//! Finds the chunks of live pieces that no retained version shows (I6).
+//!
+//! The leader runs the finder in rounds, each on a copy-on-write snapshot and without the state
+//! lock. A round reports a piece only if it is settled, and the round has analyzed as many of its
+//! entries as its reference count states. That covers pieces that span blocks, clones, restores and
+//! pending copies, whose sources are held. What the finder remembers between rounds only decides
+//! where it looks, so its loss cannot make a report wrong.
+
+mod schedule;
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use imbl::OrdMap;
+use piecelog_proto::reclamation::{DeadChunks, PieceState};
+use piecelog_proto::shard::ChunkRanges;
+use piecelog_proto::{FileId, StorageGroupId, Version};
+use rustc_hash::{FxHashMap, FxHashSet};
+use smallvec::SmallVec;
+use triomphe::Arc;
+
+use self::schedule::Schedule;
+use crate::IndexChanges;
+use crate::block::{DeadRange, Entry, Overwrites};
+use crate::file::File;
+use crate::leases::LeaseTable;
+use crate::owner_map::OwnerMap;
+use crate::pieces::{PieceTable, SequenceKey};
+
+/// A file and the index of one of its blocks.
+type BlockKey = (FileId, u64);
+
+/// The index of a log group between two commands.
+pub struct IndexSnapshot {
+    pub(crate) files: OrdMap<FileId, Arc<File>>,
+    pub(crate) leases: LeaseTable,
+    pub(crate) pieces: PieceTable,
+}
+
+impl IndexSnapshot {
+    fn is_settled(&self, piece: SequenceKey) -> bool {
+        self.leases.get_piece_state(piece) != PieceState::Unsettled
+    }
+}
+
+pub struct DeadChunkFinder {
+    chunk_bytes: u32,
+    schedule: Schedule,
+    /// The blocks in which each piece with a reference count has been seen.
+    locations: FxHashMap<SequenceKey, BlockRanges>,
+    owner_map: OwnerMap,
+    overwrites: Overwrites,
+}
+
+/// What one round has seen in its snapshot.
+#[derive(Default)]
+struct Round {
+    visited_blocks: FxHashSet<BlockKey>,
+    references: FxHashMap<SequenceKey, References>,
+    /// The pieces that may have dead chunks which have not been reported.
+    candidates: Vec<SequenceKey>,
+}
+
+impl DeadChunkFinder {
+    /// The finder starts with a sweep.
+    pub fn new(block_bytes: u32, chunk_bytes: u32) -> Self {
+        let (schedule, locations, overwrites) = Default::default();
+        let owner_map = OwnerMap::new(block_bytes);
+        let mut finder = Self { chunk_bytes, schedule, locations, owner_map, overwrites };
+        finder.request_sweep();
+        finder
+    }
+
+    /// Makes later rounds report all dead chunks again.
+    pub fn request_sweep(&mut self) {
+        self.schedule.is_sweep_requested = true;
+    }
+
+    /// Returns whether a round without changes would find nothing.
+    pub fn is_idle(&self) -> bool {
+        self.schedule.is_idle()
+    }
+
+    /// Runs one round. `snapshot` must contain the effects of `changes`.
+    pub fn find_dead_chunks(
+        &mut self,
+        snapshot: &IndexSnapshot,
+        changes: impl IntoIterator<Item = IndexChanges>,
+    ) -> Vec<DeadChunks> {
+        let (mut round, mut changed_files) = (Round::default(), BTreeSet::new());
+        for IndexChanges { files, blocks, pieces } in changes {
+            changed_files.extend(files);
+            round.candidates.extend(pieces);
+            for (block, version) in blocks {
+                self.schedule.wait_for_floor(block, version);
+            }
+        }
+        for (block, min_version) in self.schedule.take_due_visits(snapshot, changed_files) {
+            self.visit_block(snapshot, block, min_version, &mut round);
+        }
+        let mut candidates = std::mem::take(&mut round.candidates);
+        candidates.sort_unstable();
+        candidates.dedup();
+        let examine_piece = |piece| self.examine_piece(snapshot, piece, &mut round);
+        candidates.into_iter().filter_map(examine_piece).collect()
+    }
+
+    fn examine_piece(
+        &mut self,
+        snapshot: &IndexSnapshot,
+        piece: SequenceKey,
+        round: &mut Round,
+    ) -> Option<DeadChunks> {
+        if let Some(BlockRanges(ranges)) = self.locations.get_mut(&piece) {
+            if snapshot.pieces.contains_key(&piece) {
+                ranges.retain(|(file, _)| snapshot.files.contains_key(file));
+                for (file, indexes) in ranges.clone() {
+                    for index in indexes {
+                        self.visit_block(snapshot, (file, index), Version(u64::MAX), round);
+                    }
+                }
+            } else {
+                self.locations.remove(&piece);
+            }
+        }
+        let references = round.references.get_mut(&piece)?;
+        if references.unseen_count > 0 {
+            return None;
+        }
+        let chunks = references.list_dead_chunks();
+        if chunks.is_empty() {
+            return None;
+        }
+        if !snapshot.is_settled(piece) {
+            self.schedule.wait_for_settlement(references.first_block, piece);
+            return None;
+        }
+        Some(DeadChunks { storage_group: references.storage_group, piece, chunks })
+    }
+
+    /// Counts the references of a block, once per round. Pieces that were written or overwritten
+    /// from `min_version` become candidates.
+    fn visit_block(
+        &mut self,
+        snapshot: &IndexSnapshot,
+        key: BlockKey,
+        min_version: Version,
+        round: &mut Round,
+    ) {
+        let Some(file) = snapshot.files.get(&key.0).filter(|_| round.visited_blocks.insert(key))
+        else {
+            return;
+        };
+        let Some(block) = file.index.blocks.get(key.1) else { return };
+        self.overwrites.analyze_block(block, &file.versions, &mut self.owner_map);
+        let Overwrites { entries, dead_entries, dead_ranges, holds } = &self.overwrites;
+        holds.iter().for_each(|&hold| self.schedule.wait_for_release(key, hold));
+        if let Some(version) = block.find_version_after(file.versions.get_floor()) {
+            self.schedule.wait_for_floor(key, version);
+        }
+        let mut later_ranges = dead_ranges.as_slice();
+        for (index, entry) in entries.iter().chain(dead_entries).enumerate() {
+            let count = later_ranges.iter().take_while(|range| range.entry_index == index).count();
+            let ranges;
+            (ranges, later_ranges) = later_ranges.split_at(count);
+            let Some(piece) = entry.get_piece() else { continue };
+            let counted = snapshot.pieces.get(&piece.key);
+            let (length, entry_count) =
+                counted.map_or((entry.count_bytes(), 1), |piece| (piece.length, piece.entry_count));
+            let is_overwritten = ranges.iter().any(|range| range.overwritten_at >= min_version);
+            if length <= self.chunk_bytes || (counted.is_none() && !is_overwritten) {
+                continue;
+            }
+            if counted.is_some() {
+                self.locations.entry(piece.key).or_default().insert_block(key);
+            }
+            if is_overwritten || entry.version >= min_version {
+                round.candidates.push(piece.key);
+            }
+            let references = round.references.entry(piece.key).or_insert_with(|| References {
+                storage_group: piece.storage_group,
+                first_block: key,
+                unseen_count: entry_count,
+                chunk_count: length.div_ceil(self.chunk_bytes),
+                live_chunks: SmallVec::new(),
+            });
+            references.unseen_count =
+                references.unseen_count.checked_sub(1).expect("every entry is a counted reference");
+            if index < entries.len() {
+                references.add_live_chunks(entry, ranges, self.chunk_bytes);
+            }
+        }
+    }
+}
+
+/// The entries of one piece that a round has seen.
+struct References {
+    storage_group: StorageGroupId,
+    first_block: BlockKey,
+    /// The entries in other blocks, in pending copies, or above the floor of their file.
+    unseen_count: u64,
+    chunk_count: u32,
+    /// In no particular order.
+    live_chunks: SmallVec<[Range<u32>; 2]>,
+}
+
+impl References {
+    fn add_live_chunks(&mut self, entry: &Entry, dead_ranges: &[DeadRange], chunk_bytes: u32) {
+        let (mut start, end) = (entry.piece_offset, entry.piece_offset + entry.count_bytes());
+        let dead_ranges = dead_ranges.iter().map(|range| range.piece_offsets.clone());
+        for dead in dead_ranges.chain(std::iter::once(end..end)) {
+            if start < dead.start {
+                let chunks = start / chunk_bytes..dead.start.div_ceil(chunk_bytes);
+                match self.live_chunks.last_mut() {
+                    Some(last) if (last.start..=last.end).contains(&chunks.start) => {
+                        last.end = last.end.max(chunks.end);
+                    }
+                    _ => self.live_chunks.push(chunks),
+                }
+            }
+            start = dead.end;
+        }
+    }
+
+    fn list_dead_chunks(&mut self) -> ChunkRanges {
+        self.live_chunks.push(self.chunk_count..self.chunk_count);
+        self.live_chunks.sort_unstable_by_key(|chunks| chunks.start);
+        let mut start = 0;
+        let gaps = self.live_chunks.iter().map(|live| {
+            let gap = start..live.start;
+            start = start.max(live.end);
+            gap
+        });
+        gaps.collect()
+    }
+}
+
+/// Ascending and disjoint ranges of block indexes.
+#[derive(Default)]
+struct BlockRanges(SmallVec<[(FileId, Range<u64>); 1]>);
+
+impl BlockRanges {
+    fn insert_block(&mut self, key @ (file, block_index): BlockKey) {
+        let position = self.0.partition_point(|(file, indexes)| (*file, indexes.start) <= key);
+        match self.0[..position].last_mut() {
+            Some((other, indexes)) if *other == file && indexes.end >= block_index => {
+                indexes.end = indexes.end.max(block_index + 1);
+            }
+            _ => self.0.insert(position, (file, block_index..block_index + 1)),
+        }
+    }
+}
