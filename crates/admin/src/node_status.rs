@@ -24,7 +24,7 @@ pub struct NodeStatus {
     pub roles: NodeRoles,
     pub failure_domain: String,
     pub state: NodeState,
-    /// Whether the node answered.
+    /// Whether the node answered, directly or through a relay.
     pub is_up: bool,
     /// Why the node did not answer.
     pub error: Option<String>,
@@ -65,24 +65,24 @@ impl NodeStatus {
     }
 
     async fn query_node(&mut self, client: &Client) -> Result<(), RpcError> {
-        let pool = client.router().pool();
+        let router = client.router();
         let endpoint = Endpoint { node: Some(self.id), address: self.address.as_str().into() };
         let deadline = Instant::now() + NODE_TIMEOUT.min(client.options().timeout);
         if self.roles.storage {
-            let storage = pool.call(&endpoint, &GetStorageStatus, deadline).await?;
+            let storage = router.call_node(&endpoint, &GetStorageStatus, deadline).await?;
             self.awaited_nodes.extend(&storage.awaited_nodes);
             self.storage = Some(storage);
         }
         if self.roles.log {
-            self.replicas = pool.call(&endpoint, &GetReplicaStatus, deadline).await?;
+            self.replicas = router.call_node(&endpoint, &GetReplicaStatus, deadline).await?;
             self.awaited_nodes
                 .extend(self.replicas.iter().flat_map(|replica| &replica.awaited_nodes));
-            self.logs = pool.call(&endpoint, &GetLogStatus, deadline).await?;
-            let methods = pool.call(&endpoint, &GetRequestStatistics, deadline).await?;
+            self.logs = router.call_node(&endpoint, &GetLogStatus, deadline).await?;
+            let methods = router.call_node(&endpoint, &GetRequestStatistics, deadline).await?;
             let commits = methods.into_iter().find(|method| method.method == Commit::METHOD);
             self.commits = commits.map(|method| method.sample).unwrap_or_default();
         }
-        client.router().fetch_map(endpoint.address, deadline).await
+        router.fetch_node_map(&endpoint, deadline).await
     }
 
     pub(crate) fn find_replica(&self, group: GroupId) -> Option<&ReplicaStatus> {

@@ -89,7 +89,7 @@ pub async fn fetch_settings(client: &Client) -> Result<ClusterSettings> {
     let router = client.router();
     let leader = router.get_presumed_leader(GroupId::ROOT).and_then(|id| router.get_endpoint(id));
     let leader = leader.ok_or_else(|| format_error!(Unavailable, "the root leader was removed"))?;
-    let result = router.fetch_map(leader.address, compute_deadline(client)).await;
+    let result = router.fetch_node_map(&leader, compute_deadline(client)).await;
     result.map_err(|error| format_error!(Unavailable, "cannot fetch the settings: {error}"))?;
     Ok(router.get_map().settings)
 }

@@ -16,6 +16,7 @@ use tokio::time::Instant;
 
 use crate::ConnectionPool;
 use crate::handshake::HandshakeError;
+use crate::relay::detour::Detours;
 use crate::relay::route::ChosenRelays;
 
 /// The delay after which the second seed is asked too, and after which a seed is asked again.
@@ -38,6 +39,7 @@ struct Shared {
     /// The time until which the leader of a group counts as overloaded.
     overload_end_times: RwLock<FxHashMap<GroupId, Instant>>,
     relays: ChosenRelays,
+    detours: Detours,
     last_refresh_time: Mutex<Option<Instant>>,
     last_poll_time: Mutex<Instant>,
     /// A longer lease timeout that has been replaced, and when.
@@ -54,6 +56,7 @@ impl ClusterRouter {
             leaders: RwLock::default(),
             overload_end_times: RwLock::default(),
             relays: ChosenRelays::default(),
+            detours: Detours::default(),
             last_refresh_time: Mutex::default(),
             last_poll_time: Mutex::new(Instant::now()),
             replaced_lease_timeout: Mutex::default(),
@@ -129,6 +132,10 @@ impl ClusterRouter {
 
     pub(crate) fn chosen_relays(&self) -> &ChosenRelays {
         &self.0.relays
+    }
+
+    pub(crate) fn detours(&self) -> &Detours {
+        &self.0.detours
     }
 
     pub(crate) fn set_presumed_leader(&self, group: GroupId, leader: NodeId) {
@@ -237,9 +244,17 @@ impl ClusterRouter {
 
     /// Asks `address` once for the changes to the current map, and adopts them.
     pub async fn fetch_map(&self, address: Arc<str>, deadline: Instant) -> Result<(), RpcError> {
+        self.fetch_node_map(&Endpoint { node: None, address }, deadline).await
+    }
+
+    /// Like [`Self::fetch_map`], but through [`Self::call_node`].
+    pub async fn fetch_node_map(
+        &self,
+        source: &Endpoint,
+        deadline: Instant,
+    ) -> Result<(), RpcError> {
         let request = GetMapUpdate { known_version: self.get_map().version };
-        let update =
-            self.0.pool.call(&Endpoint { node: None, address }, &request, deadline).await?;
+        let update = self.call_node(source, &request, deadline).await?;
         if let Some(map) = update.and_then(|update| self.get_map().apply_update(update)) {
             self.install_map(map);
         }

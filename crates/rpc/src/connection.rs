@@ -66,9 +66,10 @@ struct State {
     failure: Option<Failure>,
     /// When the handshake began, if it is in progress and is the first with the address.
     handshake_time: Option<Instant>,
+    has_received_frame: bool,
     /// When the first frame was queued after the last one arrived.
     unanswered_time: Option<Instant>,
-    /// When [`Connection::probe_state`] sent a keepalive, unless a frame has arrived since.
+    /// When a caller sent a keepalive, unless a frame has arrived since.
     keepalive_time: Option<Instant>,
     /// The ticks since `unanswered_time` last changed or a frame arrived.
     silent_tick_count: u32,
@@ -147,15 +148,35 @@ impl Connection {
             return ConnectionState::Other;
         }
         // The unanswered request may be a long poll, or wait for a disk.
-        if state.keepalive_time.is_none() {
-            state.keepalive_time = Some(Instant::now());
-            self.queue.push_frame(OutboundFrame::encode_keepalive());
-        }
+        self.queue_keepalive(&mut state);
         if has_expired(state.keepalive_time) {
             ConnectionState::Silent
         } else {
             ConnectionState::Other
         }
+    }
+
+    pub(crate) fn send_keepalive(&self) {
+        self.queue_keepalive(&mut self.state.lock());
+    }
+
+    fn queue_keepalive(&self, state: &mut State) {
+        if state.keepalive_time.is_none() && state.failure.is_none() {
+            state.keepalive_time = Some(Instant::now());
+            state.record_sent_frame();
+            self.queue.push_frame(OutboundFrame::encode_keepalive());
+        }
+    }
+
+    pub(crate) fn is_responsive(&self) -> bool {
+        let state = self.state.lock();
+        state.has_received_frame && state.failure.is_none() && state.keepalive_time.is_none()
+    }
+
+    pub(crate) fn is_unreachable(&self, timeout: Duration) -> bool {
+        let state = self.state.lock();
+        state.failure.is_some()
+            || state.keepalive_time.is_some_and(|time| time.elapsed() >= timeout)
     }
 
     pub(crate) fn get_failure(&self) -> Option<Failure> {
@@ -220,6 +241,7 @@ impl Connection {
     fn deliver_response(&self, frame: InboundFrame) {
         let mut state = self.state.lock();
         (state.unanswered_time, state.keepalive_time, state.silent_tick_count) = (None, None, 0);
+        state.has_received_frame = true;
         let sender = state.pending_calls.remove(&frame.header.call_id);
         drop(state);
         if let Some(sender) = sender {

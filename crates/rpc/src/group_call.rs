@@ -2,21 +2,28 @@
 //!
 //! A paused or cut-off leader gives no error, so an unanswered request is also sent to the other
 //! members. A follower refuses it, and a new leader answers. The first attempt stays open, so a
-//! leader that is merely slow never receives a duplicate.
+//! leader that is merely slow never receives a duplicate. If a follower names a leader that the
+//! client cannot reach, that follower relays the request.
 
 use std::future::poll_fn;
+use std::sync::Arc;
 use std::time::Duration;
 
+use piecelog_proto::cluster::Endpoint;
 use piecelog_proto::{Error, GroupId, NodeId, Request, RpcError, format_error};
 use smallvec::SmallVec;
 use tokio::time::Instant;
 
 use crate::backoff::{MAX_BACKOFF, compute_backoff};
+use crate::relay::detour::KEEPALIVE_TIMEOUT;
 use crate::relay::route::RelayRoute;
 use crate::{Call, ClusterRouter, Payload, poll_first_ready};
 
 /// The least delay before another member is asked while an attempt is unanswered.
 const MIN_PROBE_DELAY: Duration = Duration::from_millis(120);
+/// The longest such delay, and that of a long poll. With [`KEEPALIVE_TIMEOUT`], it lets a detour
+/// begin within 1 s.
+const MAX_PROBE_DELAY: Duration = Duration::from_millis(750);
 /// A leader that answers the first attempt this late is overloaded. Frequent probes would add to the
 /// load, so for as long again a call sends none before [`MAX_BACKOFF`].
 const OVERLOAD_LATENCY: Duration = Duration::from_millis(500);
@@ -57,14 +64,14 @@ impl ClusterRouter {
     }
 
     /// Like [`Self::call_group`], for a long poll: a request that the leader holds until an event.
-    /// The other members are asked only about once a second.
+    /// The other members are asked only every 750 ms.
     pub async fn poll_group<R: Request>(
         &self,
         group: GroupId,
         request: &R,
         deadline: Instant,
     ) -> Result<R::Response, CallError> {
-        self.run_group_call(group, request, deadline, MAX_BACKOFF).await
+        self.run_group_call(group, request, deadline, MAX_PROBE_DELAY).await
     }
 
     async fn run_group_call<R: Request>(
@@ -83,15 +90,31 @@ impl ClusterRouter {
             start_time: Instant::now(),
             deadline,
             attempts: SmallVec::new(),
+            planned_detour: None,
             last_chosen_member: None,
             is_leader_confirmed: false,
             was_interrupted: false,
         };
-        call.run_attempts().await.map_err(|error| {
-            call.abandon_attempts();
-            CallError { error, may_have_applied: call.was_interrupted }
-        })
+        let result = call.run_attempts().await;
+        call.abandon_attempts();
+        result.map_err(|error| CallError { error, may_have_applied: call.was_interrupted })
     }
+}
+
+/// How one attempt travels.
+struct Route {
+    node: NodeId,
+    /// The address of `node`, or of a relay.
+    address: Arc<str>,
+    is_detour: bool,
+    start_time: Instant,
+}
+
+/// An attempt through the follower at `address`, which starts if `leader` is unreachable at `time`.
+struct PlannedDetour {
+    leader: Endpoint,
+    address: Arc<str>,
+    time: Instant,
 }
 
 struct GroupCall<'a, R> {
@@ -102,8 +125,9 @@ struct GroupCall<'a, R> {
     deadline: Instant,
     min_probe_delay: Duration,
     relay: Option<RelayRoute>,
-    /// The unanswered attempts, at most one per node.
-    attempts: SmallVec<[(NodeId, Call<R>); 1]>,
+    /// The unanswered attempts, at most one per node and address.
+    attempts: SmallVec<[(Route, Call<R>); 1]>,
+    planned_detour: Option<PlannedDetour>,
     last_chosen_member: Option<NodeId>,
     /// Whether a member has named the recipient of an open attempt as the leader since the last
     /// probe. The leader is then merely slow, and a new map would not help.
@@ -116,10 +140,10 @@ impl<R: Request> GroupCall<'_, R> {
         let mut last_error = None;
         let mut is_redirected = false;
         self.try_presumed_leader();
-        let first_recipient = self.attempts.first().map(|&(node, _)| node);
+        let first_recipient = self.attempts.first().map(|(route, _)| route.node);
         loop {
             let wake_time = self.deadline.min(Instant::now() + self.compute_delay());
-            let Ok((node, result)) =
+            let Ok((route, result)) =
                 tokio::time::timeout_at(wake_time, self.wait_for_answer()).await
             else {
                 if wake_time == self.deadline {
@@ -139,12 +163,17 @@ impl<R: Request> GroupCall<'_, R> {
                 continue;
             };
             self.relay.iter_mut().for_each(RelayRoute::record_answer);
+            let node = route.node;
+            if route.is_detour {
+                self.router.record_detour_result(node, &route.address, &result);
+            }
             let error = match result {
                 Ok(response) => {
                     self.router.set_presumed_leader(self.group, node);
                     let latency = self.start_time.elapsed();
-                    let is_long_poll = self.min_probe_delay == MAX_BACKOFF;
-                    let is_first_attempt = first_recipient == Some(node) && !self.was_interrupted;
+                    let is_long_poll = self.min_probe_delay == MAX_PROBE_DELAY;
+                    let is_first_attempt =
+                        first_recipient == Some(node) && !route.is_detour && !self.was_interrupted;
                     if latency >= OVERLOAD_LATENCY && is_first_attempt && !is_long_poll {
                         self.router.record_overload(self.group, latency);
                     }
@@ -159,11 +188,13 @@ impl<R: Request> GroupCall<'_, R> {
                 RpcError::Interrupted(_) => self.was_interrupted = true,
                 // Members that name each other must not cause a loop without delay.
                 RpcError::NotLeader { leader: Some(leader) } if !is_redirected => {
-                    self.is_leader_confirmed = self.has_open_attempt(leader);
-                    is_redirected = self.start_attempt(leader);
+                    self.is_leader_confirmed =
+                        self.attempts.iter().any(|(route, _)| route.node == leader);
+                    is_redirected = self.start_attempt(leader) | self.plan_detour(leader, route);
                 }
                 RpcError::StaleMap => {
-                    self.router.request_map_refresh(self.router.get_endpoint(node).as_ref())
+                    let source = Endpoint { node: None, address: route.address };
+                    self.router.request_map_refresh(Some(&source));
                 }
                 RpcError::NotLeader { .. } | RpcError::Refused(_) | RpcError::Overloaded => {}
             }
@@ -203,8 +234,8 @@ impl<R: Request> GroupCall<'_, R> {
     fn compute_delay(&self) -> Duration {
         let probe_delay =
             self.relay.as_ref().map_or(self.min_probe_delay, |relay| relay.probe_delay);
-        let min_delay = if self.attempts.is_empty() { Duration::ZERO } else { probe_delay };
-        compute_backoff(self.start_time.elapsed()).max(min_delay)
+        let delay = compute_backoff(self.start_time.elapsed());
+        if self.attempts.is_empty() { delay } else { delay.clamp(probe_delay, MAX_PROBE_DELAY) }
     }
 
     /// Starts an attempt at the next member, in rotation, that has none open.
@@ -212,7 +243,7 @@ impl<R: Request> GroupCall<'_, R> {
         let map = self.router.get_map();
         let members = map.raft_groups.get(&self.group).map_or(&[][..], Vec::as_slice);
         // A node that cannot reach the root leader must learn from others that it counts as down.
-        let is_node = self.router.pool().options().sender.is_some();
+        let is_node = !self.router.pool().is_client();
         let may_be_outdated = (is_node || !self.is_leader_confirmed)
             && self.start_time.elapsed() >= MAP_REFRESH_DELAY;
         self.is_leader_confirmed = false;
@@ -227,31 +258,73 @@ impl<R: Request> GroupCall<'_, R> {
         self.last_chosen_member = candidates.find(|&member| self.start_attempt(member));
     }
 
-    fn has_open_attempt(&self, node: NodeId) -> bool {
-        self.attempts.iter().any(|(recipient, _)| *recipient == node)
-    }
-
-    /// Returns false if `node` has an open attempt or an unknown address.
+    /// Returns false if `node` has an unknown address, or an open attempt on its current route.
     fn start_attempt(&mut self, node: NodeId) -> bool {
-        if self.has_open_attempt(node) {
-            return false;
-        }
-        let Some(mut endpoint) = self.router.get_endpoint(node) else {
+        let Some(endpoint) = self.router.get_endpoint(node) else {
             self.router.request_map_refresh(None);
             return false;
         };
-        if let Some(relay) = &self.relay {
-            endpoint.address = relay.address.clone();
+        let address = match &self.relay {
+            Some(relay) => relay.address.clone(),
+            None => self.router.find_detour(&endpoint).unwrap_or_else(|| endpoint.address.clone()),
+        };
+        self.send_attempt(&endpoint, address)
+    }
+
+    /// Sends an attempt for `recipient` to `address`, unless one is open there.
+    fn send_attempt(&mut self, recipient: &Endpoint, address: Arc<str>) -> bool {
+        let node = recipient.node.expect("the endpoint of a member names it");
+        if self.attempts.iter().any(|(route, _)| route.node == node && route.address == address) {
+            return false;
         }
-        let pool = self.router.pool();
-        self.attempts.push((
-            node,
-            pool.call_with_payload(&endpoint, self.request, Payload::default(), self.deadline),
-        ));
+        let is_detour = self.relay.is_none() && address != recipient.address;
+        let (pool, endpoint) = (self.router.pool(), Endpoint { node: Some(node), address });
+        let call =
+            pool.call_with_payload(&endpoint, self.request, Payload::default(), self.deadline);
+        let route =
+            Route { node, address: endpoint.address, is_detour, start_time: Instant::now() };
+        self.attempts.push((route, call));
         true
     }
 
-    async fn wait_for_answer(&mut self) -> (NodeId, Result<R::Response, RpcError>) {
+    /// Checks that the client can reach the `leader` that `follower` has named. Returns whether a
+    /// detour has started at once.
+    fn plan_detour(&mut self, leader: NodeId, follower: Route) -> bool {
+        let may_detour = self.relay.is_none() && self.router.pool().is_client();
+        let Some(leader) = self.router.get_endpoint(leader).filter(|_| may_detour) else {
+            return false;
+        };
+        // The follower's latency allows for a distant or busy client.
+        let timeout = (KEEPALIVE_TIMEOUT + follower.start_time.elapsed()).min(MAX_PROBE_DELAY);
+        if self.router.is_unreachable(&leader, timeout) {
+            return self.send_attempt(&leader, follower.address);
+        }
+        self.router.pool().send_keepalive(&leader.address);
+        let time = Instant::now() + timeout;
+        self.planned_detour.get_or_insert(PlannedDetour {
+            leader,
+            address: follower.address,
+            time,
+        });
+        false
+    }
+
+    /// Starts the planned detour if its time comes first.
+    async fn wait_for_answer(&mut self) -> (Route, Result<R::Response, RpcError>) {
+        if let Some(time) = self.planned_detour.as_ref().map(|detour| detour.time)
+            && let Ok(answer) = Box::pin(tokio::time::timeout_at(time, self.poll_attempts())).await
+        {
+            return answer;
+        }
+        if let Some(PlannedDetour { leader, address, .. }) = self.planned_detour.take()
+            && self.router.is_unreachable(&leader, KEEPALIVE_TIMEOUT)
+        {
+            self.send_attempt(&leader, address);
+        }
+        self.poll_attempts().await
+    }
+
+    async fn poll_attempts(&mut self) -> (Route, Result<R::Response, RpcError>) {
         let (index, result) = poll_fn(|context| {
             poll_first_ready(self.attempts.iter_mut().map(|(_, call)| call).enumerate(), context)
         })

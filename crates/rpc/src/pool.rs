@@ -167,6 +167,31 @@ impl ConnectionPool {
         entry.map_or(ConnectionState::Other, |entry| entry.connection.probe_state(timeout))
     }
 
+    /// Connects to `address` if necessary. It does nothing while an earlier keepalive is unanswered.
+    pub(crate) fn send_keepalive(&self, address: &Arc<str>) {
+        self.acquire_connection(address).0.send_keepalive();
+    }
+
+    /// Returns whether the connection to `address` has answered, also since the last keepalive.
+    pub(crate) fn is_responsive(&self, address: &str) -> bool {
+        self.0
+            .state
+            .lock()
+            .entries
+            .get(address)
+            .is_some_and(|entry| entry.connection.is_responsive())
+    }
+
+    /// Returns whether the connection has failed, or has left a keepalive unanswered for `timeout`.
+    pub(crate) fn is_unreachable(&self, address: &str, timeout: Duration) -> bool {
+        let state = self.0.state.lock();
+        state.entries.get(address).is_some_and(|entry| entry.connection.is_unreachable(timeout))
+    }
+
+    pub(crate) fn is_client(&self) -> bool {
+        self.0.options.sender.is_none()
+    }
+
     pub(crate) fn options(&self) -> &PoolOptions {
         &self.0.options
     }
@@ -180,9 +205,10 @@ impl ConnectionPool {
     }
 
     fn compute_reconnect_delay(&self, failed_entry: Option<Entry>) -> Duration {
-        let is_client = self.0.options.sender.is_none();
         match failed_entry {
-            Some(entry) if is_client && entry.open_time.elapsed() < 2 * MAX_RECONNECT_DELAY => {
+            Some(entry)
+                if self.is_client() && entry.open_time.elapsed() < 2 * MAX_RECONNECT_DELAY =>
+            {
                 self.environment().add_jitter(MAX_RECONNECT_DELAY.min(2 * entry.reconnect_delay))
             }
             _ => RECONNECT_DELAY,

@@ -1,12 +1,14 @@
-//! Forwards the small requests of clients to members of Raft groups, in batches.
+//! Forwards the requests of clients to other nodes.
 //!
 //! A request is relayed when its frame names another node as the recipient. In a large cluster, a
 //! leader thus serves a few dozen connections instead of thousands, with several requests per
-//! packet, and a new leader needs no handshake with any client.
+//! packet, and a new leader needs no handshake with any client. In any cluster, a client
+//! thus reaches a leader from which only it is cut off.
 //!
 //! A relay checks the client's role, sends each attempt at most once, and returns its outcome
 //! unchanged. `Refused` therefore still proves that the attempt had no effect (I2).
 
+pub(crate) mod detour;
 pub(crate) mod route;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -21,12 +23,14 @@ use piecelog_proto::log::{
     AcquirePin, CloseLease, Commit, GetFileStatus, OpenLease, OpenProtectedLease, RenewLease,
 };
 use piecelog_proto::namespace::{LookupChild, LookupInode, LookupPath};
+use piecelog_proto::publication::MAX_POLL_TIMEOUT;
+use piecelog_proto::storage::GetStorageStatus;
 use piecelog_proto::{NodeId, Request, RpcError};
 use piecelog_runtime::Task;
-use tokio::sync::mpsc;
+use tokio::sync::{Semaphore, mpsc};
 use tokio::time::Instant;
 
-use crate::{ClusterRouter, Responder, Router};
+use crate::{ClusterRouter, Payload, Responder, Router};
 
 /// Requests accumulate while this many batches to their recipient are unanswered.
 const MAX_OPEN_BATCH_COUNT: usize = 2;
@@ -35,16 +39,25 @@ const MAX_BATCH_DELAY: Duration = Duration::from_millis(20);
 const MAX_QUEUED_REQUEST_COUNT: usize = 4096;
 /// Exceeds the time for which a client waits for a relayed attempt.
 const FORWARD_TIMEOUT: Duration = Duration::from_secs(5);
+/// The limit for unanswered requests outside batches. They count toward the recipient's limit for
+/// this node's connection, most of which must remain for the node's own requests.
+const MAX_SINGLE_REQUEST_COUNT: usize = 16_384;
 
-/// Every client sends these requests, and their handlers do not depend on the sender.
+/// Every client sends these requests, so every node relays them, in batches.
 macro_rules! define_relayed_requests {
     ($($request:ty),*) => {
-        const RELAYED_METHODS: &[u16] = &[$(<$request>::METHOD),*];
+        const BATCHED_METHODS: &[u16] = &[$(<$request>::METHOD),*];
 
-        /// Makes the node of `router` a relay, which uses the connections of `cluster_router`.
+        /// Makes the node of `router` a relay, which uses the connections of `cluster_router`. It
+        /// also relays every other request of clients for which it has a handler.
         pub fn register_relay(router: &mut Router, cluster_router: &ClusterRouter) {
-            let relay = Arc::new(Relay { router: cluster_router.clone(), queues: Mutex::default() });
-            $(router.add_relay_handler(&relay, Relay::forward_request::<$request>);)*
+            router.set_relay(Relay {
+                router: cluster_router.clone(),
+                queues: Mutex::default(),
+                single_requests: Arc::new(Semaphore::new(MAX_SINGLE_REQUEST_COUNT)),
+            });
+            router.add_relay_route::<GetStorageStatus>();
+            $(router.add_relay_route::<$request>();)*
         }
     };
 }
@@ -65,19 +78,41 @@ define_relayed_requests!(
 /// Sends one request when it is first polled, and then passes the response on.
 type Forwarding = BoxFuture<'static, ()>;
 
-struct Relay {
+pub(crate) struct Relay {
     router: ClusterRouter,
     queues: Mutex<BTreeMap<NodeId, (mpsc::Sender<Forwarding>, Task)>>,
+    single_requests: Arc<Semaphore>,
 }
 
 impl Relay {
-    fn forward_request<R: Request>(&self, recipient: NodeId, request: R, responder: Responder<R>) {
+    pub(crate) fn forward_request<R: Request>(
+        &self,
+        recipient: NodeId,
+        request: R,
+        responder: Responder<R>,
+    ) {
         let map = self.router.get_map();
         let Some(endpoint) = map.get_endpoint(recipient) else {
             let message = format!("the relay does not know node {recipient}");
             return responder.respond(Err(RpcError::Refused(message)));
         };
         let pool = self.router.pool().clone();
+        if !BATCHED_METHODS.contains(&R::METHOD) {
+            let Ok(permit) = self.single_requests.clone().try_acquire_owned() else {
+                return responder.respond(Err(RpcError::Overloaded));
+            };
+            let deadline = Instant::now() + MAX_POLL_TIMEOUT + FORWARD_TIMEOUT;
+            let call = pool.call_with_payload(&endpoint, &request, Payload::default(), deadline);
+            let forward_response = async move {
+                responder.respond(call.await.and_then(|(response, payload)| {
+                    let describe_error =
+                        || RpcError::Interrupted("a relay forwards no payload".into());
+                    payload.is_empty().then_some(response).ok_or_else(describe_error)
+                }));
+                drop(permit);
+            };
+            return pool.environment().spawn(forward_response).detach();
+        }
         let mut queues = self.queues.lock();
         if !queues.contains_key(&recipient) {
             queues.retain(|node, _| map.nodes.contains_key(node));

@@ -23,6 +23,7 @@ impl<R: Request> Responder<R> {
         Self { channel, timer, request_type: PhantomData }
     }
 
+    /// For a relayed request this is the relay, so it must not decide what a client may do.
     pub fn peer(&self) -> &Arc<Peer> {
         &self.channel.peer
     }

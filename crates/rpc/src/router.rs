@@ -1,13 +1,14 @@
 //! Dispatches each request to its handler, after checking the sender's role.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use piecelog_proto::{NodeId, Request, Role, RpcError, codec, format_error};
+use piecelog_proto::{Request, Role, RpcError, codec, format_error};
 use piecelog_runtime::Environment;
 use rustc_hash::FxHashMap;
 
 use crate::frame::InboundFrame;
+use crate::relay::Relay;
 use crate::responder::ResponseChannel;
 use crate::{RequestStatistics, Responder};
 
@@ -54,6 +55,7 @@ pub struct Router {
     environment: Environment,
     routes: FxHashMap<u16, Route>,
     relay_routes: FxHashMap<u16, Route>,
+    relay: Arc<OnceLock<Relay>>,
     statistics: Arc<RequestStatistics>,
 }
 
@@ -63,6 +65,7 @@ impl Router {
             environment,
             routes: FxHashMap::default(),
             relay_routes: FxHashMap::default(),
+            relay: Arc::default(),
             statistics: Arc::default(),
         }
     }
@@ -86,6 +89,9 @@ impl Router {
         });
         let previous = self.routes.insert(R::METHOD, route);
         assert!(previous.is_none(), "method {} ({}) is registered twice", R::METHOD, R::NAME);
+        if R::ROLE < Role::Node {
+            self.add_relay_route::<R>();
+        }
     }
 
     /// Registers `handler(service, request)`, whose future runs on a task of its own.
@@ -117,22 +123,26 @@ impl Router {
         }
     }
 
-    /// Registers `handler(service, recipient, request, responder)` for requests to other nodes.
-    pub(crate) fn add_relay_handler<R: Request, S: Send + Sync + 'static>(
-        &mut self,
-        service: &Arc<S>,
-        handler: fn(&S, NodeId, R, Responder<R>),
-    ) {
-        let service = service.clone();
-        let route = Route::new(move |request, frame, channel| {
+    pub(crate) fn set_relay(&mut self, relay: Relay) {
+        assert!(self.relay.set(relay).is_ok(), "the relay is registered twice");
+    }
+
+    /// Lets the relay, if there is one, forward requests of type `R` to other nodes.
+    pub(crate) fn add_relay_route<R: Request>(&mut self) {
+        let relay = self.relay.clone();
+        let route = Route::new(move |request: R, frame, channel| {
             let recipient = frame.header.recipient.expect("a relayed frame names its recipient");
-            handler(&service, recipient, request, Responder::new(channel, None));
+            let relay = relay.get().expect("only a router with a relay accepts relayed frames");
+            relay.forward_request(recipient, request, Responder::new(channel, None));
         });
         self.relay_routes.insert(R::METHOD, route);
     }
 
-    pub(crate) fn is_relayed(&self, method: u16) -> bool {
-        self.relay_routes.contains_key(&method)
+    /// Payloads are not relayed, because they would fill the relay's memory.
+    pub(crate) fn is_relayed(&self, frame: &InboundFrame) -> bool {
+        self.relay.get().is_some()
+            && frame.payload.is_empty()
+            && self.relay_routes.contains_key(&frame.header.method)
     }
 
     pub(crate) fn relay_request(&self, frame: InboundFrame, channel: ResponseChannel) {

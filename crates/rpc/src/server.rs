@@ -245,7 +245,7 @@ impl Shared {
                 channel.reject_request(RpcError::Overloaded);
             } else if let Some(recipient) = header.recipient.filter(|&node| node != self.node_id) {
                 // A relay has node credentials, so no request is relayed twice.
-                if peer.endpoint.is_none() && self.router.is_relayed(header.method) {
+                if peer.endpoint.is_none() && self.router.is_relayed(&frame) {
                     self.router.relay_request(frame, channel);
                 } else {
                     let message =

@@ -13,7 +13,7 @@ use piecelog_sim_platform::{DiskFaults, DiskImage};
 use tokio::time::{Instant, sleep};
 
 use crate::cluster::Cluster;
-use crate::inspector::Inspector;
+use crate::inspector::{INSPECTOR_HOST, Inspector};
 use crate::node::SimulatedNode;
 use crate::parameters::SCRUB_INTERVAL;
 
@@ -28,6 +28,8 @@ pub enum Episode {
     SingleFailure,
     /// One node and one client are separated from the rest, and must refuse writes.
     MinorityPartition,
+    /// No client reaches the leader of one group, but all nodes do. Writes and reads must succeed.
+    UnreachableLeader,
     /// All nodes lose power and all but one return. Writes and reads must succeed meanwhile.
     BareMajority,
     /// Under transient faults, a disk is wiped or restored from an earlier file-level copy.
@@ -58,6 +60,7 @@ impl Episode {
             Self::TransientFaults => cluster.inject_transient_faults(FAULT_DURATION).await,
             Self::SingleFailure => script.fail_single_node().await?,
             Self::MinorityPartition => script.isolate_minority().await,
+            Self::UnreachableLeader => script.separate_clients_from_leader().await?,
             Self::BareMajority => script.restart_bare_majority().await?,
             Self::DiskRollback => script.add_transient_faults(script.roll_back_disk()).await,
             Self::LostSecondCopy => script.lose_second_copy().await,
@@ -114,6 +117,26 @@ impl Script<'_> {
             start_time,
             Instant::now(),
         );
+    }
+
+    async fn separate_clients_from_leader(&self) -> Result<()> {
+        let Self { cluster, inspector, .. } = self;
+        let leader = inspector.find_leader_name(cluster.random().sample_bool(0.5)).await?;
+        let client_hosts = cluster.clients.clients.iter().map(|client| client.machine.host());
+        let set_blocked = |is_blocked| {
+            for host in client_hosts.clone().chain([INSPECTOR_HOST]) {
+                cluster.simulation.network.set_link_blocked(host, &leader, is_blocked);
+                cluster.simulation.network.set_link_blocked(&leader, host, is_blocked);
+            }
+        };
+        set_blocked(true);
+        for _ in 0..3 {
+            inspector.client.lookup("/").await.context("a leader is unreachable")?;
+            inspector.check_availability().await.context("a leader is unreachable")?;
+            cluster.wait_random_time().await;
+        }
+        set_blocked(false);
+        Ok(())
     }
 
     async fn restart_bare_majority(&self) -> Result<()> {

@@ -23,6 +23,7 @@ use crate::node::SimulatedNode;
 const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(120);
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
+pub(crate) const INSPECTOR_HOST: &str = "inspector";
 
 pub(crate) struct Inspector {
     pub(crate) environment: Environment,
@@ -34,7 +35,7 @@ pub(crate) struct Inspector {
 
 impl Inspector {
     pub(crate) async fn connect(cluster: &Cluster) -> Result<Self> {
-        let environment = cluster.simulation.add_machine("inspector").start_process();
+        let environment = cluster.simulation.add_machine(INSPECTOR_HOST).start_process();
         let access = cluster.clients.access.clone();
         let client = Client::connect(environment.clone(), access, ClientOptions::default()).await?;
         let probe_file = client.create("/probe", false).await?;
@@ -56,6 +57,15 @@ impl Inspector {
             "the probe read expected version and content {expected}, but got {result:?}"
         );
         Ok(())
+    }
+
+    /// Returns the leader of the root group, or else that of the probe file's log group.
+    pub(crate) async fn find_leader_name(&self, is_root: bool) -> Result<String> {
+        self.client.lookup("/").await?;
+        let group = if is_root { GroupId::ROOT } else { self.probe_file.key().group };
+        let router = self.client.router();
+        let leader = router.get_presumed_leader(group).context("no leader has answered")?;
+        Ok(router.get_map().nodes[&leader].name.clone())
     }
 
     /// Waits until every group has three intact members.

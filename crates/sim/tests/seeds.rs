@@ -38,6 +38,7 @@ define_tests! {
     promises_hold_through_transient_faults: Some(Episode::TransientFaults);
     one_failed_node_causes_no_error: Some(Episode::SingleFailure);
     a_minority_refuses_writes: Some(Episode::MinorityPartition);
+    followers_relay_to_a_leader_that_no_client_reaches: Some(Episode::UnreachableLeader);
     a_bare_majority_resumes_after_a_power_loss: Some(Episode::BareMajority);
     a_wiped_or_old_disk_catches_up: Some(Episode::DiskRollback);
     a_commit_survives_the_loss_of_its_second_copy: Some(Episode::LostSecondCopy);

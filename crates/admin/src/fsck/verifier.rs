@@ -131,7 +131,9 @@ impl Verifier {
         let sources = holders.iter().chain(&map.raft_groups[&GroupId::ROOT]);
         let endpoints = sources.filter_map(|&node| self.get_reachable_endpoint(node));
         let deadline = Instant::now() + NODE_TIMEOUT;
-        join_all(endpoints.map(|endpoint| self.router.fetch_map(endpoint.address, deadline))).await;
+        let fetch_map =
+            |endpoint| async move { self.router.fetch_node_map(&endpoint, deadline).await };
+        join_all(endpoints.map(fetch_map)).await;
     }
 
     fn list_holders(&self, storage_group: StorageGroupId) -> Vec<NodeId> {
@@ -145,8 +147,7 @@ impl Verifier {
 
     async fn call_node<R: Request>(&self, node: NodeId, request: &R) -> Option<R::Response> {
         let endpoint = self.get_reachable_endpoint(node)?;
-        let result =
-            self.router.pool().call(&endpoint, request, Instant::now() + NODE_TIMEOUT).await;
+        let result = self.router.call_node(&endpoint, request, Instant::now() + NODE_TIMEOUT).await;
         if result.is_err() {
             self.unreachable_nodes.lock().insert(node);
         }

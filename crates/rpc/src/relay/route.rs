@@ -15,7 +15,7 @@ use rand::{RngCore, SeedableRng};
 use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
-use super::RELAYED_METHODS;
+use super::BATCHED_METHODS;
 use crate::{ClusterRouter, PoolOptions};
 
 const RELAYS_PER_GROUP: usize = 32;
@@ -56,7 +56,7 @@ impl RelayRoute {
     ) -> Option<Self> {
         let PoolOptions { sender, min_relay_node_count, .. } = router.pool().options();
         if sender.is_some()
-            || !RELAYED_METHODS.contains(&method)
+            || !BATCHED_METHODS.contains(&method)
             || router.get_map().nodes.len() < *min_relay_node_count
         {
             return None;

@@ -59,10 +59,10 @@ pub async fn start_relay(
     environment: &Environment,
     address: &str,
     node_id: NodeId,
+    mut router: Router,
 ) -> (Server, NodeInfo, ClusterRouter) {
     let sender = Endpoint { node: None, address: "".into() };
     let peers = create_cluster_router(environment, "node", Some(sender));
-    let mut router = Router::new(environment.clone());
     register_relay(&mut router, &peers);
     let (server, info) = start_server(environment, address, node_id, router).await;
     (server, NodeInfo { roles: NodeRoles { storage: true, log: false }, ..info }, peers)

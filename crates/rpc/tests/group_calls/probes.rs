@@ -8,10 +8,10 @@ use piecelog_proto::cluster::ClusterMap;
 use piecelog_proto::log::OpenLease;
 use piecelog_proto::*;
 use piecelog_rpc::*;
-use piecelog_sim_platform::{Machine, Simulation};
+use piecelog_sim_platform::{Machine, SimulatedNetwork, Simulation};
 use tokio::time::{Instant, sleep};
 
-use crate::fixture::{GROUP, create_cluster_router, get_deadline, start_relay, start_server};
+use crate::fixture::{GROUP, create_cluster_router, get_deadline, start_relay};
 
 const MEMBER_COUNT: usize = 3;
 const MIN_RELAY_NODE_COUNT: usize = 64;
@@ -23,12 +23,15 @@ struct GroupState {
     leader: Option<NodeId>,
     response_delay: Duration,
     follower_request_count: usize,
+    /// Whether each request that the leader has received came from a relay.
+    leader_requests: Vec<bool>,
     /// The requests that passed through no relay.
     direct_request_count: usize,
 }
 
-/// The members of the group have the first node IDs, and all other nodes are relays.
+/// The members of the group have the first node IDs, and all nodes are relays.
 struct Cluster {
+    network: SimulatedNetwork,
     machines: Vec<Machine>,
     group: Arc<Mutex<GroupState>>,
     client: ClusterRouter,
@@ -45,6 +48,7 @@ async fn open_lease(group: Arc<Mutex<GroupState>>, node: NodeId, responder: Resp
         group.lock().follower_request_count += 1;
         return responder.respond(Err(RpcError::NotLeader { leader }));
     }
+    group.lock().leader_requests.push(responder.peer().endpoint.is_some());
     sleep(response_delay).await;
     responder.respond(Ok(LeaseId(1)));
 }
@@ -63,24 +67,21 @@ fn run_cluster(node_count: usize, scenario: impl AsyncFnOnce(&Cluster)) {
             machines.push(simulation.add_machine(&format!("node-{index}.test")));
             let environment = machines[index].start_process();
             let (node, address) = (get_node_id(index), format!("node-{index}.test:7000"));
-            let (server, info) = if index < MEMBER_COUNT {
-                let (mut router, process) = (Router::new(environment.clone()), environment.clone());
-                router.add_handler(&group, move |group, _: OpenLease, _, responder| {
-                    process.spawn(open_lease(group.clone(), node, responder)).detach();
-                });
-                start_server(&environment, &address, node, router).await
-            } else {
-                let (server, info, router) = start_relay(&environment, &address, node).await;
-                routers.push(router);
-                (server, info)
-            };
+            let (mut router, process) = (Router::new(environment.clone()), environment.clone());
+            router.add_handler(&group, move |group, _: OpenLease, _, responder| {
+                process.spawn(open_lease(group.clone(), node, responder)).detach();
+            });
+            let (server, mut info, router) =
+                start_relay(&environment, &address, node, router).await;
+            info.roles.log = index < MEMBER_COUNT;
+            routers.push(router);
             servers.push(server);
             map.nodes.insert(node, info);
         }
         for router in routers {
             router.install_map(Arc::new(map.clone()));
         }
-        let cluster = Cluster { machines, group, client };
+        let cluster = Cluster { network: simulation.network.clone(), machines, group, client };
         cluster.measure_call().await;
         scenario(&cluster).await;
     });
@@ -134,6 +135,35 @@ fn a_client_asks_no_other_node_for_the_map_while_followers_confirm_a_slow_leader
         cluster.measure_call().await;
         assert_eq!(cluster.list_connected_nodes(), [0, 1, 2]);
     });
+}
+
+#[test]
+fn a_slow_leader_that_answers_keepalives_receives_no_duplicate() {
+    run_cluster(MEMBER_COUNT, async |cluster| {
+        cluster.group.lock().response_delay = Duration::from_secs(30);
+        cluster.measure_call().await;
+        assert_eq!(cluster.group.lock().leader_requests, [false; 2]);
+    });
+}
+
+#[test]
+fn a_detour_survives_the_failure_of_either_follower_and_ends_with_the_partition() {
+    for follower_index in 1..MEMBER_COUNT {
+        run_cluster(MEMBER_COUNT, async |cluster| {
+            cluster.network.set_link_blocked("client", "node-0.test", true);
+            assert!(cluster.measure_call().await < MAX_FAILOVER_DURATION);
+            assert!(cluster.measure_call().await < MAX_FAILOVER_DURATION / 10);
+            cluster.machines[follower_index].pause_process();
+            assert!(cluster.measure_call().await < MAX_FAILOVER_DURATION);
+            assert_eq!(cluster.group.lock().leader_requests, [false, true, true, true]);
+
+            cluster.network.set_link_blocked("client", "node-0.test", false);
+            sleep(Duration::from_secs(2)).await;
+            cluster.group.lock().leader_requests.clear();
+            cluster.measure_call().await;
+            assert_eq!(cluster.group.lock().leader_requests, [false]);
+        });
+    }
 }
 
 #[test]

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use piecelog_proto::cluster::{ClusterMap, Endpoint};
 use piecelog_proto::log::{Change, Commit, OpenLease, RenewLease, RequestHeader};
+use piecelog_proto::membership::ListTokens;
 use piecelog_proto::*;
 use piecelog_rpc::*;
 use piecelog_runtime::Environment;
@@ -34,7 +35,10 @@ async fn start_fixture() -> Fixture {
         roles.lock().push(responder.peer().grant.get_role());
     });
     let (leader, leader_info) = start_server(&environment, "127.0.0.1:0", LEADER, router).await;
-    let (relay, relay_info, peers) = start_relay(&environment, "127.0.0.1:0", NodeId(2)).await;
+    let mut relay_router = Router::new(environment.clone());
+    relay_router.add_handler(&sender_roles, |_, _: ListTokens, _, _| unreachable!());
+    let (relay, relay_info, peers) =
+        start_relay(&environment, "127.0.0.1:0", NodeId(2), relay_router).await;
 
     let mut map = ClusterMap { version: 1, ..ClusterMap::default() };
     map.raft_groups.insert(GROUP, vec![LEADER]);
@@ -80,6 +84,13 @@ async fn a_relay_checks_the_role_of_the_client() {
         error.to_string(),
         "Commit requires the role writer, but the token has the role reader"
     );
+}
+
+#[tokio::test]
+async fn a_relay_checks_the_role_for_requests_that_it_does_not_batch() {
+    let error = call_through_relay(&start_fixture().await.client, ListTokens).await.unwrap_err();
+    let expected = "ListTokens requires the role admin, but the token has the role reader";
+    assert_eq!(error.to_string(), expected);
 }
 
 #[tokio::test]

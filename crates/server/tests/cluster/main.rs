@@ -3,6 +3,7 @@
 
 mod client;
 mod compaction;
+mod detours;
 mod fixture;
 mod formation;
 mod log_service;
