@@ -77,7 +77,7 @@ struct OpenRequest<'a> {
     timer: HedgeTimer,
     /// Whether the request replaces a slow one.
     is_hedge: bool,
-    /// Whether other requests have been sent to replace this one.
+    /// Whether this is an original request, and hedges have been sent to replace it.
     was_hedged: bool,
 }
 
@@ -174,15 +174,17 @@ impl Fetch<'_> {
     }
 
     fn handle_timeout(&mut self, request_index: usize, retry_time: Instant) -> Result<()> {
-        let OpenRequest { batch, timer, was_hedged, .. } = &mut self.requests[request_index];
+        let OpenRequest { batch, timer, is_hedge, was_hedged, .. } =
+            &mut self.requests[request_index];
         timer.postpone_expiry();
         let peers = self.session.peers.lock();
-        *was_hedged |= self.planner.hedge_batch(batch, &peers, || {
+        let has_hedges = self.planner.hedge_batch(batch, &peers, || {
             let mut policy = self.session.hedge_policy.lock();
             let is_suspected = peers.get_health(self.map, batch.node).is_suspected();
             (is_suspected || policy.hedged_fetch_bytes < MAX_HEDGED_BYTES)
                 && policy.try_charge_hedge()
         });
+        *was_hedged |= has_hedges && !*is_hedge;
         if Instant::now() >= retry_time {
             self.planner.check_missing_pieces(batch)?;
         }
