@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Checks that the simulation and the fault runner detect each bug in crates/*/planted-bugs.toml.
+"""Checks that the simulation, the fault runner or a test detects each bug in planted-bugs.toml.
 
 A bug counts as detected if a seed shows its symptom with the bug and passes without it. The bugs of
 the interfaces need /dev/fuse, and fsspec in the `python3` on PATH.
@@ -32,6 +32,7 @@ class Bug:
     planted: str
     episode: str | None = None
     interface: str | None = None
+    test: str | None = None
     symptom: str = "the history violates"
 
     def apply_to(self, source: str) -> str:
@@ -96,6 +97,16 @@ def check_correct_interface(interface: str) -> None:
         sys.exit(f"{interface} violates a promise without a planted bug: {violations[0]}")
 
 
+def run_test(test: str) -> str | None:
+    """Runs `test`, a package and a test name, and returns the line that reports its failure."""
+    command = ["cargo", "test", "--tests", "--package", *test.split()]
+    result = subprocess.run(command, cwd=SOURCE_COPY, capture_output=True, text=True, check=False)
+    failure = re.search(r"^test \S+ \.\.\. FAILED", result.stdout, re.MULTILINE)
+    if result.returncode != 0 and not failure:
+        sys.exit(result.stderr)
+    return failure[0] if failure else None
+
+
 @contextmanager
 def plant_bug(bug: Bug) -> Iterator[None]:
     path = SOURCE_COPY / bug.file
@@ -106,6 +117,11 @@ def plant_bug(bug: Bug) -> Iterator[None]:
 
 
 def find_symptom(bug: Bug, seed_count: int) -> str | None:
+    if bug.test:
+        if failure := run_test(bug.test):
+            sys.exit(f"without a planted bug: {failure}")
+        with plant_bug(bug):
+            return run_test(bug.test)
     if bug.interface:
         check_correct_interface(bug.interface)
         with plant_bug(bug):
