@@ -1,5 +1,6 @@
-//! Verifies every replica of the retained data below a path, and names the damaged files.
+//! Verifies every copy and shard of the retained data below a path, and names the damaged files.
 
+mod assessment;
 mod verifier;
 
 use std::collections::BTreeMap;
@@ -10,10 +11,11 @@ use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use piecelog_client::{Client, EntryKind, ErrorKind, FileKey, Result};
 use piecelog_proto::NodeId;
-use piecelog_proto::cluster::{ClusterMap, QUORUM_COUNT, REPLICA_COUNT};
+use piecelog_proto::cluster::ClusterMap;
 use piecelog_proto::repair::CopyStatus;
 use serde::Serialize;
 
+use self::assessment::{Condition, assess_piece};
 use self::verifier::{PieceCopies, Verifier};
 
 const CONCURRENT_FILE_COUNT: usize = 8;
@@ -24,9 +26,9 @@ const MAX_EXAMPLE_COUNT: usize = 5;
 pub struct FsckReport {
     pub file_count: u64,
     pub piece_count: u64,
-    /// The total length of the valid copies.
+    /// The total length of the valid copies and shards.
     pub verified_bytes: u64,
-    /// The pieces with two valid copies and no corrupt one. They are not damaged.
+    /// The pieces that lack one copy or shard and have no corrupt one. They are not damaged.
     pub pending_piece_count: u64,
     /// The names of the nodes that did not answer, and whose copies are thus unverified.
     pub unreachable_nodes: Vec<String>,
@@ -36,9 +38,9 @@ pub struct FsckReport {
 
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct FileDamage {
-    /// The pieces with a corrupt copy, or with fewer than two valid ones.
+    /// The pieces with a corrupt copy or shard, or that would not survive one more loss.
     pub damaged_piece_count: u64,
-    /// The damaged pieces without a valid copy on any node that answered.
+    /// The damaged pieces that the nodes that answered cannot supply.
     pub unreadable_piece_count: u64,
     /// The state of each copy of the first damaged pieces.
     pub examples: Vec<String>,
@@ -98,6 +100,7 @@ fn ignore_removal<T: Default>(result: Result<T>) -> Result<T> {
 fn list_valid_lengths(piece: &PieceCopies) -> impl Iterator<Item = u64> {
     piece.copies.iter().filter_map(|(_, status)| match status {
         Some(CopyStatus::Valid { length }) => Some(u64::from(*length)),
+        Some(CopyStatus::ValidShard(shard)) => Some(shard.get_length().into()),
         _ => None,
     })
 }
@@ -110,6 +113,7 @@ fn describe_piece(piece: &PieceCopies, map: &ClusterMap) -> String {
     let describe_copy = |&(node, status)| {
         let status = match status {
             Some(CopyStatus::Valid { .. }) => "valid",
+            Some(CopyStatus::ValidShard(shard)) => &format!("valid (shard {})", shard.slot),
             Some(CopyStatus::Missing) => "missing",
             Some(CopyStatus::Corrupt) => "corrupt",
             None => "unverified",
@@ -128,16 +132,14 @@ impl FsckReport {
     fn add_piece(&mut self, path: &str, piece: &PieceCopies, map: &ClusterMap) {
         self.piece_count += 1;
         self.verified_bytes += list_valid_lengths(piece).sum::<u64>();
-        let valid_count = list_valid_lengths(piece).count();
-        let is_corrupt =
-            piece.copies.iter().any(|(_, status)| *status == Some(CopyStatus::Corrupt));
-        if valid_count >= QUORUM_COUNT && !is_corrupt {
-            self.pending_piece_count += u64::from(valid_count < REPLICA_COUNT);
+        let condition = assess_piece(piece);
+        if condition >= Condition::Pending {
+            self.pending_piece_count += u64::from(condition == Condition::Pending);
             return;
         }
         let damage = self.damaged_files.entry(path.to_owned()).or_default();
         damage.damaged_piece_count += 1;
-        damage.unreadable_piece_count += u64::from(valid_count == 0);
+        damage.unreadable_piece_count += u64::from(condition == Condition::Unreadable);
         if damage.examples.len() < MAX_EXAMPLE_COUNT {
             damage.examples.push(describe_piece(piece, map));
         }
@@ -151,7 +153,7 @@ impl fmt::Display for FsckReport {
             writeln!(
                 formatter,
                 "{path:?}: {damaged_piece_count} damaged pieces, of which {unreadable_piece_count} \
-                 have no valid copy"
+                 are unreadable"
             )?;
             examples.iter().try_for_each(|example| writeln!(formatter, "  {example}"))?;
         }
@@ -161,7 +163,7 @@ impl fmt::Display for FsckReport {
         writeln!(formatter, "Files:                {}", self.file_count)?;
         writeln!(formatter, "Pieces:               {}", self.piece_count)?;
         writeln!(formatter, "Verified copies:      {}", ByteSize(self.verified_bytes))?;
-        writeln!(formatter, "Pending third copies: {}", self.pending_piece_count)?;
+        writeln!(formatter, "Pending pieces:       {}", self.pending_piece_count)?;
         write!(formatter, "Damaged files:        {}", self.damaged_files.len())
     }
 }

@@ -62,7 +62,9 @@ pub struct FileKey {
 }
 
 /// Identifies an immutable piece in the whole cluster.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub struct PieceId {
     pub group: GroupId,
     pub lease: LeaseId,

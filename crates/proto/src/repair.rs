@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::checksum::ChunkChecksums;
 use crate::cluster::{REPLICA_COUNT, RedundancyScheme};
+use crate::shard::{ChunkRanges, Shard};
 use crate::{Epoch, NodeId, PieceId, StorageGroupId, define_methods};
 
 define_methods! {
@@ -12,9 +13,10 @@ define_methods! {
     802, Node: ListRecentPieces => RecentPieces;
     803, Node: FetchPieces => Vec<PieceCopy>;
     804, Reader: VerifyPieces => Vec<CopyStatus>;
+    805, Node: FetchStoredParts => StoredParts;
 }
 
-/// The most pieces in one [`FetchPieces`] or [`VerifyPieces`] request.
+/// The most pieces in one request that reads whole pieces.
 pub const MAX_PIECES_PER_READ: usize = 256;
 
 /// Asks the root group to apply `commands`. It returns the number that it gave, or would have
@@ -53,6 +55,13 @@ pub enum StorageCommand {
         storage_group: StorageGroupId,
         scheme: RedundancyScheme,
         members: Vec<NodeId>,
+        subsets: Vec<StorageGroupId>,
+    },
+    /// Begins an epoch in which `members` hold copies of the pieces of a coded group.
+    ConvertToReplicated {
+        storage_group: StorageGroupId,
+        epoch: Epoch,
+        members: [NodeId; REPLICA_COUNT],
     },
 }
 
@@ -112,6 +121,37 @@ pub enum PieceCopy {
     Corrupt,
 }
 
+/// Like [`FetchPieces`], for format version 2: a part may be a shard, and the payload omits its
+/// released chunks.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FetchStoredParts {
+    pub epoch: Epoch,
+    pub pieces: Vec<PieceId>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StoredParts {
+    /// As in [`PiecePage`]. `None` if the recipient had not sealed the epochs before the requested one.
+    pub first_epoch: Option<Epoch>,
+    pub parts: Vec<StoredPart>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StoredPart {
+    /// Describes the shard if there is one.
+    pub copy: PieceCopy,
+    pub shard: Option<Shard>,
+    pub stripe_checksums: ChunkChecksums,
+    pub released: ChunkRanges,
+}
+
+impl From<PieceCopy> for StoredPart {
+    fn from(copy: PieceCopy) -> Self {
+        let (shard, stripe_checksums, released) = Default::default();
+        Self { copy, shard, stripe_checksums, released }
+    }
+}
+
 /// Reads pieces and checks their checksums. The response covers a prefix of `pieces` that is not
 /// empty. The recipient repairs the corrupt ones afterwards.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -124,4 +164,5 @@ pub enum CopyStatus {
     Valid { length: u32 },
     Missing,
     Corrupt,
+    ValidShard(Shard),
 }

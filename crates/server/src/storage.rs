@@ -1,19 +1,24 @@
-//! The storage role: serves pieces, keeps three copies of each, and deletes the dead ones.
+//! The storage role: serves pieces, keeps each one redundant, and deletes the dead ones.
 //!
 //! The role has no durable state besides the pieces. After every start, the node rejoins its groups
 //! under new epochs, compares its pieces with its peers', and asks which of them are dead.
 
 mod arrivals;
+mod backlog;
 mod commands;
+mod conversion;
 mod coverage;
+mod decoding;
 mod disk_health;
 mod epoch_gate;
 mod handlers;
 mod membership;
 mod node;
 mod options;
+mod piece_repair;
 mod placement;
 mod reclamation;
+mod repair;
 mod repair_handlers;
 mod scrub;
 mod synchronizer;

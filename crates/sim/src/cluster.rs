@@ -29,10 +29,10 @@ pub(crate) struct Cluster {
 
 impl Cluster {
     /// Starts the nodes of a new cluster. It has no TLS, whose keys cannot be seeded.
-    pub(crate) fn start(simulation: Simulation) -> Result<Self> {
+    pub(crate) fn start(simulation: Simulation, is_coded: bool) -> Result<Self> {
         let random = &simulation.random;
         let settings = generate_settings(random);
-        let roles = generate_node_roles(random).into_iter().enumerate();
+        let roles = generate_node_roles(random, is_coded).into_iter().enumerate();
         let nodes = roles.map(|(index, roles)| describe_node(index, roles)).collect();
         let spec = ClusterSpec { nodes, settings: settings.clone(), uses_tls: false };
         tracing::info!(?spec, "starting the cluster");

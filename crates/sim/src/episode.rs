@@ -1,7 +1,9 @@
 //! Episodes: periods of faults, each of which begins with a healthy cluster.
 //!
 //! The fault model allows one node at a time to lose durable data. An episode therefore damages at
-//! most one disk, while transient faults may strike every machine.
+//! most one disk, unless all data is fully redundant. Transient faults may strike every machine.
+
+mod coded;
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -49,6 +51,13 @@ pub enum Episode {
     EvacuationToFullDisks,
     /// Clients pause for longer than the lease timeout, so that their uploads are reclaimed.
     ExpiredLeases,
+    /// Under transient faults, nodes are drained in turn and return in other slots of coded groups.
+    /// The first is then restored from a copy that has the shards of its old slots.
+    SlotChanges,
+    /// Orphans have too few shards or a wrong one, while a node is drained under transient faults.
+    IncompletePieces,
+    /// Once every piece is fully redundant, two storage nodes lose their disks at the same time.
+    TwoLostDisks,
 }
 
 impl Episode {
@@ -70,6 +79,9 @@ impl Episode {
             Self::NodeReplacement => script.replace_node().await?,
             Self::EvacuationToFullDisks => script.evacuate_to_full_disks().await?,
             Self::ExpiredLeases => script.expire_leases().await,
+            Self::SlotChanges => script.change_slots().await?,
+            Self::IncompletePieces => script.upload_incomplete_pieces().await?,
+            Self::TwoLostDisks => script.lose_two_disks().await?,
         }
         tracing::info!(episode = ?self, "episode ends");
         Ok(())
@@ -271,6 +283,7 @@ impl Script<'_> {
             inspector.change_node(&node.config.name, NodeChange::Drain).await?;
         }
         sleep(FAULT_DURATION).await;
+        inspector.check_readability().await.context("the evacuation is suspended")?;
         targets.iter().for_each(|node| node.machine.disk().set_faults(DiskFaults::default()));
         for node in sources {
             inspector.change_node(&node.config.name, NodeChange::Activate).await?;

@@ -1,11 +1,13 @@
 //! An operator's client, which no fault strikes. It checks liveness, self-healing and reclamation.
 
-use std::cell::Cell;
+mod shards;
 
+use std::cell::{Cell, RefCell};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
 use piecelog_client::{Client, ClientOptions, EntryKind, File};
 use piecelog_proto::cluster::{ClusterMap, NodeState, REPLICA_COUNT};
 
@@ -31,6 +33,8 @@ pub(crate) struct Inspector {
     /// A file that holds the number of successful availability checks.
     probe_file: File,
     probe_count: Cell<u64>,
+    archive_file: File,
+    archive_content: RefCell<Vec<u8>>,
 }
 
 impl Inspector {
@@ -39,7 +43,9 @@ impl Inspector {
         let access = cluster.clients.access.clone();
         let client = Client::connect(environment.clone(), access, ClientOptions::default()).await?;
         let probe_file = client.create("/probe", false).await?;
-        Ok(Self { environment, client, probe_file, probe_count: Cell::default() })
+        let archive_file = client.create("/archive", false).await?;
+        let (probe_count, archive_content) = Default::default();
+        Ok(Self { environment, client, probe_file, probe_count, archive_file, archive_content })
     }
 
     pub(crate) async fn check_availability(&self) -> Result<()> {
@@ -56,6 +62,9 @@ impl Inspector {
             result.version.0 == expected && *result.data == expected.to_le_bytes(),
             "the probe read expected version and content {expected}, but got {result:?}"
         );
+        let length = self.archive_content.borrow().len() as u64;
+        let result = self.archive_file.read(0, length).await.context("the archive read failed")?;
+        ensure!(result.data == *self.archive_content.borrow(), "the archive has wrong content");
         Ok(())
     }
 
@@ -68,7 +77,7 @@ impl Inspector {
         Ok(router.get_map().nodes[&leader].name.clone())
     }
 
-    /// Waits until every group has three intact members.
+    /// Waits until every group has only intact members.
     pub(crate) async fn wait_until_healthy(&self, cluster: &Cluster) -> Result<()> {
         wait_until("the cluster is healthy", async || {
             let map = self.fetch_map(cluster).await?;
@@ -99,25 +108,41 @@ impl Inspector {
     }
 
     async fn call_node<R: Request>(&self, node: NodeId, request: R) -> Result<R::Response> {
-        let router = self.client.router();
+        Ok(self.call_with_payload(node, request, Bytes::new()).await?.0)
+    }
+
+    async fn call_with_payload<R: Request>(
+        &self,
+        node: NodeId,
+        request: R,
+        payload: Bytes,
+    ) -> Result<(R::Response, Bytes)> {
+        let (router, deadline) = (self.client.router(), Instant::now() + CALL_TIMEOUT);
         let endpoint = router.get_endpoint(node).context("the node has left the map")?;
-        Ok(router.pool().call(&endpoint, &request, Instant::now() + CALL_TIMEOUT).await?)
+        Ok(router.pool().call_with_payload(&endpoint, &request, payload, deadline).await?)
     }
 
     pub(crate) async fn change_node(&self, name: &str, change: NodeChange) -> Result<()> {
+        wait_until("the node change is accepted", async || self.try_change_node(name, change).await)
+            .await
+    }
+
+    pub(crate) async fn try_change_node(&self, name: &str, change: NodeChange) -> Result<()> {
         let (router, map) = (self.client.router(), self.client.router().get_map());
         let (&node, _) =
             map.nodes.iter().find(|(_, info)| info.name == name).context("unknown node")?;
-        wait_until("the node change is accepted", async || {
-            Ok(router
-                .call_group(
-                    GroupId::ROOT,
-                    &ChangeNode { node, change },
-                    Instant::now() + CALL_TIMEOUT,
-                )
-                .await?)
-        })
-        .await
+        let deadline = Instant::now() + CALL_TIMEOUT;
+        Ok(router.call_group(GroupId::ROOT, &ChangeNode { node, change }, deadline).await?)
+    }
+
+    /// Appends pieces that are large enough to be coded. Unlike the workload's, they never die.
+    pub(crate) async fn write_archive(&self) -> Result<()> {
+        for _ in 0..3 {
+            let data = self.environment.generate_random().to_le_bytes()[..7].repeat(5000);
+            self.archive_content.borrow_mut().extend(&data);
+            self.archive_file.append(data.into()).await.context("the archive write failed")?;
+        }
+        Ok(())
     }
 
     pub(crate) async fn wait_for_removal(&self, node: &SimulatedNode) -> Result<()> {
@@ -129,15 +154,15 @@ impl Inspector {
         .await
     }
 
-    /// Waits until every retained piece has three valid copies. No client may be writing.
+    /// Waits until every retained piece has all copies or shards. No client may be writing.
     pub(crate) async fn check_replication(&self) -> Result<()> {
-        wait_until("every piece has three copies", async || {
+        wait_until("every piece is fully redundant", async || {
             let report = piecelog_admin::verify_path(&self.client, "/", |_| {}).await?;
             ensure!(
                 report.pending_piece_count == 0 && report.damaged_files.is_empty(),
                 "{report:?}"
             );
-            Ok(())
+            self.check_shards().await
         })
         .await
     }
@@ -188,15 +213,16 @@ fn check_map(map: &ClusterMap, cluster: &Cluster) -> Result<()> {
         "the nodes are {:?}",
         map.nodes
     );
-    let is_complete = |members: &[NodeId]| {
-        members.len() == REPLICA_COUNT && members.iter().all(|node| map.nodes.contains_key(node))
+    let is_complete = |members: &[NodeId], member_count| {
+        members.len() == member_count && members.iter().all(|node| map.nodes.contains_key(node))
     };
     for (id, members) in &map.raft_groups {
-        ensure!(is_complete(members), "Raft group {id} has the members {members:?}");
+        ensure!(is_complete(members, REPLICA_COUNT), "Raft group {id} has the members {members:?}");
     }
     for (id, group) in &map.storage_groups {
         ensure!(
-            group.previous.is_empty() && is_complete(&group.current.members),
+            group.previous.is_empty()
+                && is_complete(&group.current.members, group.scheme.member_count()),
             "storage group {id} is {group:?}"
         );
     }

@@ -34,6 +34,9 @@ struct Arguments {
     /// Use only this kind of episode.
     #[arg(long)]
     episode: Option<Episode>,
+    /// Give every cluster coded groups from the start, and not only that of every third seed.
+    #[arg(long)]
+    coded: bool,
     /// The number of seeds that run at a time [default: the number of cores].
     #[arg(long)]
     threads: Option<NonZero<usize>>,
@@ -126,7 +129,7 @@ fn main() -> anyhow::Result<ExitCode> {
 fn run_worker(arguments: &Arguments, progress: &Mutex<Progress>) {
     for seed in std::iter::from_fn(|| progress.lock().take_seed(arguments)) {
         let result = match panic::catch_unwind(|| {
-            run_seed(seed, arguments.episode, arguments.history.as_deref())
+            run_seed(seed, arguments.episode, arguments.coded, arguments.history.as_deref())
         }) {
             Ok(result) => result.map_err(|error| format!("{error:#}")),
             Err(_) => Err(FIRST_PANIC.take().unwrap_or_default()),

@@ -14,10 +14,13 @@ use piecelog_sim_platform::Random;
 
 pub(crate) const SCRUB_INTERVAL: Duration = Duration::from_secs(10);
 
-pub(crate) fn generate_node_roles(random: &Random) -> Vec<NodeRoles> {
+pub(crate) fn generate_node_roles(random: &Random, is_coded: bool) -> Vec<NodeRoles> {
     let both = NodeRoles { storage: true, log: true };
     let (storage, log) = (NodeRoles { log: false, ..both }, NodeRoles { storage: false, ..both });
     match random.sample_range(0..10) {
+        0..3 if is_coded => vec![both; random.sample_range(6..=7)],
+        3..8 if is_coded => [vec![both; 3], vec![storage; random.sample_range(3..=5)]].concat(),
+        _ if is_coded => [vec![log; 3], vec![storage; random.sample_range(6..=7)]].concat(),
         0..6 => vec![both; 3],
         6..9 => vec![both; random.sample_range(4..=5)],
         _ => [vec![log; 3], vec![storage; random.sample_range(3..=4)]].concat(),
@@ -85,13 +88,18 @@ pub(crate) fn generate_client_options(random: &Random) -> ClientOptions {
         max_gap_bytes: random.choose_value(&[0, 4096]),
         min_zero_copy_bytes: random.choose_value(&[500, u32::MAX]),
         settlement_delay: Duration::from_millis(random.choose_value(&[100, 2000])),
+        min_coded_bytes: random.choose_value(&[1, 1, 2000, 16 << 10]),
         min_relay_node_count: random.choose_value(&[0, 64]),
         ..ClientOptions::default()
     }
 }
 
 pub(crate) fn generate_workload(random: &Random) -> WorkloadOptions {
+    // The larger writes fill more than one stripe of a coded piece.
+    let max_write_bytes = random.choose_value(&[8 << 10, 8 << 10, 24 << 10]);
     WorkloadOptions {
+        max_write_bytes,
+        max_file_bytes: 4 * max_write_bytes,
         duration: Duration::from_hours(24),
         concurrency: random.sample_range(1..=2),
         file_count: random.sample_range(1..=3),

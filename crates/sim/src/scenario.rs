@@ -25,14 +25,16 @@ pub struct Summary {
 }
 
 /// Runs the simulation of `seed`, with random episodes unless `episode` selects one kind, and
-/// writes the recorded history to `history_path` if that is given.
+/// writes the recorded history to `history_path` if that is given. With `is_coded`, and for every
+/// third seed, the cluster starts with enough nodes for coded groups.
 pub fn run_seed(
     seed: u64,
     episode: Option<Episode>,
+    is_coded: bool,
     history_path: Option<&Path>,
 ) -> Result<Summary> {
     Simulation::run(seed, async |simulation| {
-        let cluster = Cluster::start(simulation.clone())?;
+        let cluster = Cluster::start(simulation.clone(), is_coded || seed % 3 == 2)?;
         let result = tokio::select! {
             biased;
             result = Box::pin(run_episodes(&cluster, episode)) => result,
@@ -71,6 +73,7 @@ async fn run_episodes(cluster: &Cluster, episode: Option<Episode>) -> Result<()>
     let (random, clients) = (cluster.random(), &cluster.clients);
     let inspector = Inspector::connect(cluster).await.context("the cluster did not form")?;
     inspector.wait_until_healthy(cluster).await.context("before any fault")?;
+    inspector.write_archive().await?;
     clients.clients.iter().for_each(|client| clients.start_process(client));
     for _ in 0..EPISODE_COUNT {
         let episode = episode.unwrap_or_else(|| {

@@ -4,10 +4,14 @@
 use piecelog_sim::{Episode, run_seed};
 
 const SEED_COUNT: u64 = 20;
+/// The episodes for coded groups have more nodes, and take five times as long.
+const CODED_SEED_COUNT: u64 = 4;
 
 fn run_seeds(episode: Option<Episode>) {
-    for seed in 0..SEED_COUNT {
-        let summary = run_seed(seed, episode, None)
+    use Episode::{IncompletePieces, SlotChanges, TwoLostDisks};
+    let is_coded = matches!(episode, Some(SlotChanges | IncompletePieces | TwoLostDisks));
+    for seed in 0..if is_coded { CODED_SEED_COUNT } else { SEED_COUNT } {
+        let summary = run_seed(seed, episode, false, None)
             .unwrap_or_else(|error| panic!("seed {seed} failed: {error:#}"));
         assert!(
             summary.report.acknowledged_write_count > 0 && summary.report.verified_read_count > 0,
@@ -19,7 +23,8 @@ fn run_seeds(episode: Option<Episode>) {
 #[test]
 fn a_seed_reproduces_its_run() {
     for seed in 0..5 {
-        let [first, second] = [(); 2].map(|()| run_seed(seed, None, None).unwrap().fingerprint);
+        let [first, second] =
+            [(); 2].map(|()| run_seed(seed, None, false, None).unwrap().fingerprint);
         assert_eq!(first, second, "seed {seed}");
     }
 }
@@ -48,4 +53,7 @@ define_tests! {
     nodes_are_replaced_online: Some(Episode::NodeReplacement);
     drained_nodes_keep_their_pieces_until_they_are_copied: Some(Episode::EvacuationToFullDisks);
     a_paused_writer_cannot_commit_reclaimed_pieces: Some(Episode::ExpiredLeases);
+    a_node_in_another_slot_replaces_its_shards: Some(Episode::SlotChanges);
+    orphans_block_no_change_and_wrong_shards_do_not_spread: Some(Episode::IncompletePieces);
+    redundant_data_survives_two_lost_disks: Some(Episode::TwoLostDisks);
 }

@@ -1,15 +1,16 @@
-//! Has every holder verify its copy of each piece that a retained version refers to.
+//! Has every holder verify its part of each piece that a retained version refers to.
 //!
 //! It needs only a reader's token, and runs while the cluster serves writes. Pieces therefore die
 //! and move during the check, and a finding is reported only once both causes are excluded.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
-use piecelog_proto::cluster::Endpoint;
+use piecelog_proto::cluster::{Endpoint, StorageGroup};
 use piecelog_proto::plan::PieceLocation;
 use piecelog_proto::reclamation::{GetPieceStates, ListLivePieces, PieceState};
 use piecelog_proto::repair::{CopyStatus, MAX_PIECES_PER_READ, VerifyPieces};
@@ -23,6 +24,8 @@ const NODE_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub struct PieceCopies {
     pub piece: PieceId,
+    /// `None` if the cluster map lacks the group.
+    pub group: Option<Arc<StorageGroup>>,
     /// The status on each holder of the storage group, or `None` if it did not answer.
     pub copies: Vec<(NodeId, Option<CopyStatus>)>,
 }
@@ -75,16 +78,23 @@ impl Verifier {
         pieces: Vec<PieceId>,
     ) -> Vec<PieceCopies> {
         loop {
-            let holders = self.list_holders(storage_group);
+            let group = self.get_group(storage_group);
+            let holders = group.as_ref().map(|group| group.list_holders()).unwrap_or_default();
             let statuses =
                 join_all(holders.iter().map(|&node| self.verify_on_node(node, &pieces))).await;
             let collect_copies = |(index, &piece)| {
                 let column = statuses.iter().map(|statuses: &Vec<_>| statuses.get(index).copied());
-                PieceCopies { piece, copies: holders.iter().copied().zip(column).collect() }
+                let copies = holders.iter().copied().zip(column).collect();
+                PieceCopies { piece, group: group.clone(), copies }
             };
             let mut results: Vec<_> = pieces.iter().enumerate().map(collect_copies).collect();
             let is_intact = |statuses: &Vec<CopyStatus>| {
-                statuses.iter().filter(|status| matches!(status, CopyStatus::Valid { .. })).count()
+                statuses
+                    .iter()
+                    .filter(|status| {
+                        matches!(status, CopyStatus::Valid { .. } | CopyStatus::ValidShard(_))
+                    })
+                    .count()
                     == pieces.len()
             };
             if holders.is_empty() || !statuses.iter().all(is_intact) {
@@ -92,7 +102,7 @@ impl Verifier {
                 results.retain(|copies| !dead_pieces.contains(&copies.piece));
                 self.refresh_map(&holders).await;
             }
-            if holders == self.list_holders(storage_group) {
+            if group == self.get_group(storage_group) {
                 return results;
             }
         }
@@ -136,9 +146,8 @@ impl Verifier {
         join_all(endpoints.map(fetch_map)).await;
     }
 
-    fn list_holders(&self, storage_group: StorageGroupId) -> Vec<NodeId> {
-        let map = self.router.get_map();
-        map.storage_groups.get(&storage_group).map(|group| group.list_holders()).unwrap_or_default()
+    fn get_group(&self, storage_group: StorageGroupId) -> Option<Arc<StorageGroup>> {
+        self.router.get_map().storage_groups.get(&storage_group).cloned().map(Arc::new)
     }
 
     fn get_reachable_endpoint(&self, node: NodeId) -> Option<Endpoint> {

@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Epoch, NodeId};
+use crate::{Epoch, NodeId, StorageGroupId};
 
 /// How a group spreads a piece over its slots. Any `data_count` slots determine the piece.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -54,18 +54,26 @@ pub struct StorageMembership {
 /// replaced by those of another slot while an incomplete change depends on them.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct StorageGroup {
-    /// Never changes.
+    /// A coded group becomes replicated when the cluster has too few nodes for it. Its previous
+    /// epochs then have more members than the current one.
     pub scheme: RedundancyScheme,
     pub current: StorageMembership,
     /// While a change is incomplete, the epochs since the last complete one, oldest first.
     /// Their members may hold pieces that the current members lack.
     pub previous: Vec<StorageMembership>,
+    /// For a coded group, the replicated groups whose members follow its slots, three slots each.
+    pub subsets: Vec<StorageGroupId>,
 }
 
 impl StorageGroup {
     pub fn new(scheme: RedundancyScheme, epoch: Epoch, members: Vec<NodeId>) -> Self {
         assert_eq!(members.len(), scheme.member_count(), "each slot has one member");
-        Self { scheme, current: StorageMembership { epoch, members }, previous: Vec::new() }
+        Self {
+            scheme,
+            current: StorageMembership { epoch, members },
+            previous: Vec::new(),
+            subsets: Vec::new(),
+        }
     }
 
     /// Returns the current and the previous epochs, newest first.

@@ -30,13 +30,16 @@ fn apply_command(map: &mut ClusterMap, command: &StorageCommand, new_epoch: Epoc
             let group = StorageGroup::new(RedundancyScheme::REPLICATED, new_epoch, members.into());
             create_group(map, storage_group, group)?;
         }
-        StorageCommand::CreateCodedGroup { storage_group, scheme, ref members } => {
+        StorageCommand::CreateCodedGroup { storage_group, scheme, ref members, ref subsets } => {
             require(map.format_version >= 2 && members.len() == scheme.member_count())?;
-            create_group(
-                map,
-                storage_group,
-                StorageGroup::new(scheme, new_epoch, members.clone()),
-            )?;
+            let group = StorageGroup::new(scheme, new_epoch, members.clone());
+            create_group(map, storage_group, StorageGroup { subsets: subsets.clone(), ..group })?;
+        }
+        StorageCommand::ConvertToReplicated { storage_group, epoch, members } => {
+            members.iter().try_for_each(|&member| require_active(map, member))?;
+            let group = find_group(map, storage_group, epoch)?;
+            (group.scheme, group.subsets) = (RedundancyScheme::REPLICATED, Vec::new());
+            begin_epoch(group, new_epoch, members.into());
         }
         StorageCommand::ReplaceMember { storage_group, epoch, old_member, new_member } => {
             require_active(map, new_member)?;

@@ -4,21 +4,29 @@
 //! back while the process runs. A restart seals every epoch that began before it. Seals are thus
 //! permanent without being stored, and an old disk cannot undo them.
 
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
-use piecelog_proto::{Epoch, NodeId, RpcError, StorageGroupId};
+use piecelog_proto::{Epoch, NodeId, RpcError, StorageGroupId, format_error};
 use piecelog_rpc::ClusterRouter;
 use rustc_hash::FxHashMap;
 
+use super::piece_repair::Part;
 use super::placement::is_lost;
 
 pub struct EpochGate {
     node_id: NodeId,
     cluster_router: ClusterRouter,
     first_epoch: OnceLock<Epoch>,
-    /// The highest epoch under which each group has received pieces. It can be ahead of the map.
-    entered_epochs: Mutex<FxHashMap<StorageGroupId, Epoch>>,
+    entered_epochs: Mutex<FxHashMap<StorageGroupId, EnteredEpoch>>,
+}
+
+#[derive(Default)]
+struct EnteredEpoch {
+    /// The highest epoch under which the group has received pieces. It can be ahead of the map.
+    epoch: Epoch,
+    /// The part of the latest put. Each put in progress holds a reference.
+    part: Option<Arc<Part>>,
 }
 
 impl EpochGate {
@@ -54,11 +62,54 @@ impl EpochGate {
         Ok(())
     }
 
+    /// Returns the first epoch since the node started, if it has sealed all epochs before `epoch`.
+    pub fn confirm_seal(&self, epoch: Epoch) -> Option<Epoch> {
+        self.first_epoch.get().copied().filter(|_| self.cluster_router.get_map().version >= epoch.0)
+    }
+
     /// Cancels any drop of the group that a map before `epoch` justifies.
     pub fn enter_epoch(&self, storage_group: StorageGroupId, epoch: Epoch) {
         let mut entered_epochs = self.entered_epochs.lock();
-        let entered_epoch = entered_epochs.entry(storage_group).or_default();
-        *entered_epoch = epoch.max(*entered_epoch);
+        let entered = entered_epochs.entry(storage_group).or_default();
+        entered.epoch = epoch.max(entered.epoch);
+    }
+
+    /// Enters `epoch` for a put of `part`, which must keep the result until it has completed. A
+    /// delayed put for the node's earlier slot can therefore never replace a part of its later one.
+    pub fn admit_put(
+        &self,
+        storage_group: StorageGroupId,
+        epoch: Epoch,
+        part: Part,
+    ) -> Result<Arc<Part>, RpcError> {
+        self.check_epoch(storage_group, epoch)?;
+        let mut entered_epochs = self.entered_epochs.lock();
+        let entered = entered_epochs.entry(storage_group).or_default();
+        if entered.part.as_deref() != Some(&part) {
+            self.check_part(storage_group, epoch, part)?;
+            if epoch < entered.epoch {
+                return Err(RpcError::StaleMap);
+            }
+            if entered.part.as_ref().is_some_and(|other| Arc::strong_count(other) > 1) {
+                return Err(RpcError::Overloaded);
+            }
+            entered.part = None;
+        }
+        entered.epoch = epoch.max(entered.epoch);
+        Ok(entered.part.get_or_insert_with(|| part.into()).clone())
+    }
+
+    /// Fails if the map assigns another part to the node in `epoch`.
+    fn check_part(&self, id: StorageGroupId, epoch: Epoch, part: Part) -> Result<(), RpcError> {
+        let map = self.cluster_router.get_map();
+        let group = map.storage_groups.get(&id).filter(|group| group.current.epoch == epoch);
+        match group.and_then(|group| Part::find_expected(group, self.node_id)) {
+            Some(expected) if expected != part => Err(RpcError::Failed(format_error!(
+                InvalidArgument,
+                "the node stores {expected:?} in epoch {epoch} of storage group {id}, not {part:?}"
+            ))),
+            _ => Ok(()),
+        }
     }
 
     /// Calls `drop_pieces` if a complete change has removed the node from the group, and returns
@@ -69,13 +120,14 @@ impl EpochGate {
         drop_pieces: impl FnOnce() -> usize,
     ) -> usize {
         let entered_epochs = self.entered_epochs.lock();
+        let entered_epoch = entered_epochs.get(&storage_group).map(|entered| entered.epoch);
         let has_rejoined = self.first_epoch.get().is_some();
         let map = self.cluster_router.get_map();
         // A lost holder may be this node's earlier identity, whose pieces the group can still use.
         let is_other_node = |holder| holder != self.node_id && !is_lost(&map, holder);
         let is_removed = map.storage_groups.get(&storage_group).is_some_and(|group| {
             group.list_holders().into_iter().all(is_other_node)
-                && entered_epochs.get(&storage_group) <= Some(&group.current.epoch)
+                && entered_epoch <= Some(group.current.epoch)
         });
         if has_rejoined && is_removed { drop_pieces() } else { 0 }
     }

@@ -16,6 +16,7 @@ use piecelog_runtime::DataSource;
 use piecelog_storage::{Piece, PieceError, PutCause, VerifiedChunks};
 use tokio::sync::SemaphorePermit;
 
+use super::conversion::{find_shard_group, read_or_decode_fragments};
 use super::node::StorageNode;
 
 pub fn register_handlers(node: &Arc<StorageNode>, router: &mut Router) {
@@ -88,7 +89,7 @@ async fn fetch_parts(node: Arc<StorageNode>, request: FetchParts) -> FetchResult
     check_limit("fragment count", parts.len(), MAX_FETCH_FRAGMENTS)?;
     let byte_count = parts.iter().map(|(fragment, _)| fragment.length as usize).sum();
     check_limit("total fragment length", byte_count, MAX_FETCH_BYTES)?;
-    let _permit = acquire_read_permit(&node, byte_count).await;
+    let permit = acquire_read_permit(&node, byte_count).await;
 
     let (mut spans, mut stripe_reads) = (Vec::with_capacity(parts.len()), Vec::new());
     for &(fragment, kind) in &parts {
@@ -100,6 +101,14 @@ async fn fetch_parts(node: Arc<StorageNode>, request: FetchParts) -> FetchResult
     }
     let (mut response, stripes) =
         try_join(node.store.open_fragments(&spans, min_length), try_join_all(stripe_reads)).await?;
+    drop(permit);
+    if response.0.iter().zip(&spans).any(|(status, &(fragment, slot))| {
+        (status, slot) == (&FragmentStatus::NotFound, None)
+            && find_shard_group(&node, fragment.piece).is_some()
+    }) {
+        let (statuses, buffers) = Box::pin(read_or_decode_fragments(&node, &spans)).await?;
+        response = (statuses, buffers.into_iter().map(DataSource::Memory).collect());
+    }
     response.extend(stripes);
     Ok((response.0, response.1.into_iter().collect()))
 }

@@ -78,11 +78,12 @@ impl StorageNode {
     ) {
         let (arrivals, storage_group, id) = (self.arrivals.clone(), piece.storage_group, piece.id);
         let (put_outcomes, epoch_gate) = (self.put_outcomes.clone(), self.epoch_gate.clone());
-        if let Err(error) = epoch_gate.check_epoch(storage_group, epoch) {
-            return completion(Err(error));
-        }
-        epoch_gate.enter_epoch(storage_group, epoch);
+        let admission = match epoch_gate.admit_put(storage_group, epoch, piece.shard.into()) {
+            Ok(admission) => admission,
+            Err(error) => return completion(Err(error)),
+        };
         self.store.submit_put(piece, cause, move |result| {
+            drop(admission);
             put_outcomes.record_result(&result);
             completion(result.and_then(|()| {
                 arrivals.lock().record_piece(storage_group, id);

@@ -3,23 +3,22 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 
-use bytes::Bytes;
-use futures::future::join_all;
+use piecelog_proto::RpcError;
 use piecelog_proto::cluster::Endpoint;
 use piecelog_proto::repair::{
-    CopyStatus, FetchPieces, ListPieces, ListRecentPieces, MAX_PIECES_PER_READ, PieceCopy,
-    PiecePage, RecentPieces, VerifyPieces,
+    CopyStatus, ListPieces, ListRecentPieces, PiecePage, RecentPieces, VerifyPieces,
 };
 use piecelog_proto::storage::{GetStorageStatus, StorageStatus};
-use piecelog_proto::{PieceId, RpcError};
 use piecelog_rpc::Router;
 use piecelog_storage::{Piece, PieceError};
 
-use super::handlers::{acquire_read_permit, add_payload_handler, check_limit};
+use super::handlers::add_payload_handler;
 use super::node::StorageNode;
+use super::transfer::{read_batch, serve_copies, serve_stored_parts};
 
 pub fn register_handlers(node: &Arc<StorageNode>, router: &mut Router) {
-    add_payload_handler(router, node, fetch_pieces);
+    add_payload_handler(router, node, serve_copies);
+    add_payload_handler(router, node, serve_stored_parts);
     router.add_async_handler(node, verify_pieces);
     router.add_handler(node, |node, GetStorageStatus, _, responder| {
         responder.respond(Ok(get_status(node)));
@@ -33,55 +32,17 @@ pub fn register_handlers(node: &Arc<StorageNode>, router: &mut Router) {
     });
 }
 
-async fn fetch_pieces(
-    node: Arc<StorageNode>,
-    request: FetchPieces,
-) -> Result<(Vec<PieceCopy>, Vec<Bytes>), RpcError> {
-    let (mut copies, mut payload) = (Vec::new(), Vec::new());
-    for result in read_batch(&node, &request.pieces).await? {
-        copies.push(match result {
-            Ok(Piece { checksums, data, .. }) => {
-                let length = data.len() as u32;
-                payload.push(data);
-                PieceCopy::Valid { length, checksums }
-            }
-            Err(PieceError::NotFound) => PieceCopy::Missing,
-            Err(PieceError::Corrupt) => PieceCopy::Corrupt,
-            Err(PieceError::Overloaded) => return Err(RpcError::Overloaded),
-        });
-    }
-    Ok((copies, payload))
-}
-
 async fn verify_pieces(
     node: Arc<StorageNode>,
     request: VerifyPieces,
 ) -> Result<Vec<CopyStatus>, RpcError> {
-    let convert_result = |result: Result<Piece, _>| match result {
-        Ok(piece) => Ok(CopyStatus::Valid { length: piece.data.len() as u32 }),
-        Err(PieceError::NotFound) => Ok(CopyStatus::Missing),
-        Err(PieceError::Corrupt) => Ok(CopyStatus::Corrupt),
-        Err(PieceError::Overloaded) => Err(RpcError::Overloaded),
+    let convert_result = |result| match result {
+        Ok(Piece { shard: Some(shard), .. }) => CopyStatus::ValidShard(shard),
+        Ok(piece) => CopyStatus::Valid { length: piece.data.len() as u32 },
+        Err(PieceError::NotFound) => CopyStatus::Missing,
+        Err(_) => CopyStatus::Corrupt,
     };
-    read_batch(&node, &request.pieces).await?.into_iter().map(convert_result).collect()
-}
-
-/// Reads the prefix of `pieces` that fills one transfer batch.
-async fn read_batch(
-    node: &StorageNode,
-    pieces: &[PieceId],
-) -> Result<Vec<Result<Piece, PieceError>>, RpcError> {
-    check_limit("piece count", pieces.len(), MAX_PIECES_PER_READ)?;
-    let (mut reads, mut byte_count) = (Vec::new(), 0);
-    for &id in pieces {
-        reads.push(node.store.read_piece(id));
-        byte_count += node.store.get_piece_info(id).map_or(0, |info| info.length as usize);
-        if byte_count >= node.options.transfer_batch_bytes {
-            break;
-        }
-    }
-    let _permit = acquire_read_permit(node, byte_count).await;
-    Ok(join_all(reads).await)
+    Ok(read_batch(&node, &request.pieces).await?.into_iter().map(convert_result).collect())
 }
 
 async fn list_pieces(

@@ -1,14 +1,14 @@
-//! Finds corrupt pieces by reading all pieces slowly, and replaces them with a peer's copy (I7).
+//! Finds corrupt pieces by reading all pieces slowly, and repairs them from peers (I7).
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use piecelog_proto::StorageGroupId;
 use piecelog_proto::repair::MAX_PIECES_PER_READ;
-use piecelog_proto::{NodeId, RpcError, StorageGroupId};
 
 use super::node::StorageNode;
+use super::repair::repair_pieces;
 use super::throttle::Throttle;
-use super::transfer::copy_pieces;
 
 /// A read counts as at least this many bytes, which limits the rate of small reads.
 const MIN_READ_BYTES: usize = 16 << 10;
@@ -28,7 +28,7 @@ async fn scrub_group(node: &StorageNode, storage_group: StorageGroupId, throttle
     let mut page = Some(node.list_page(storage_group, None));
     while let Some((pieces, last_piece)) = page {
         for id in pieces {
-            if let Ok(piece) = node.store.read_piece(id).await {
+            if let Ok(piece) = node.store.scrub_piece(id).await {
                 throttle.consume_bytes(piece.data.len().max(MIN_READ_BYTES)).await;
             }
         }
@@ -36,37 +36,21 @@ async fn scrub_group(node: &StorageNode, storage_group: StorageGroupId, throttle
     }
 }
 
+/// A piece that fails a read is only ever replaced, because the error may be transient.
 pub async fn replace_corrupt_pieces(node: Arc<StorageNode>) {
     loop {
         node.sleep_with_jitter(node.options.comparison_interval).await;
-        let map = node.cluster_router.get_map();
-        let damaged_groups: BTreeSet<_> =
-            node.store.list_corrupt_pieces().iter().map(|info| info.storage_group).collect();
-        for (&storage_group, group) in
-            damaged_groups.iter().filter_map(|id| map.storage_groups.get_key_value(id))
-        {
-            for source in group.list_holders() {
-                if source != node.id
-                    && map.is_node_up(source)
-                    && let Err(error) = replace_from_source(&node, storage_group, source).await
-                {
-                    tracing::debug!(%storage_group, %source, %error, "repair failed");
+        let mut damaged_groups = BTreeMap::<_, Vec<_>>::new();
+        for info in node.store.list_corrupt_pieces() {
+            damaged_groups.entry(info.storage_group).or_default().push(info.id);
+        }
+        for (storage_group, pieces) in damaged_groups {
+            for batch in pieces.chunks(MAX_PIECES_PER_READ) {
+                if let Err(error) = repair_pieces(&node, storage_group, node.id, batch).await {
+                    tracing::debug!(%storage_group, %error, "repair failed");
+                    break;
                 }
             }
         }
     }
-}
-
-async fn replace_from_source(
-    node: &StorageNode,
-    storage_group: StorageGroupId,
-    source: NodeId,
-) -> Result<(), RpcError> {
-    let pieces: Vec<_> = (node.store.list_corrupt_pieces().into_iter())
-        .filter_map(|info| (info.storage_group == storage_group).then_some(info.id))
-        .collect();
-    for batch in pieces.chunks(MAX_PIECES_PER_READ) {
-        copy_pieces(node, source, storage_group, batch).await?;
-    }
-    Ok(())
 }

@@ -1,8 +1,8 @@
-//! Copies the pieces that the node lacks from the other holders of one group, during one epoch.
+//! Compares the pieces of the node with those of the other holders of one group, during one epoch.
 //!
 //! The node lists each peer in full once, and then follows its recent pieces. It is *synchronized*
-//! when the full listings cover the earlier epochs. Once all members are, the first member asks the
-//! root group to complete the change.
+//! when the full listings cover the earlier epochs and no listed piece is deferred. Once all members
+//! are, the first member asks the root group to complete the change.
 
 use std::collections::BTreeMap;
 use std::mem;
@@ -11,20 +11,17 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use piecelog_proto::cluster::{ClusterMap, StorageGroup, StorageMembership};
-use piecelog_proto::reclamation::PieceState;
-use piecelog_proto::repair::{ListPieces, ListRecentPieces, MAX_PIECES_PER_READ, StorageCommand};
+use piecelog_proto::repair::{ListPieces, ListRecentPieces, StorageCommand};
 use piecelog_proto::{Epoch, NodeId, PieceId, RpcError, StorageGroupId};
 use piecelog_runtime::Task;
-use rustc_hash::FxHashSet;
-use tokio::sync::Notify;
 use tokio::time::Instant;
 
-use super::coverage::{Listing, is_covered};
+use super::backlog::Backlog;
+use super::coverage::{Listing, is_covered, list_required_members};
 use super::membership::submit_command;
 use super::node::{StorageNode, TRANSFER_TIMEOUT};
+use super::piece_repair::Part;
 use super::placement::is_lost;
-use super::reclamation::query_piece_states;
-use super::transfer::copy_pieces;
 
 const FIRST_RETRY_DELAY: Duration = Duration::from_millis(50);
 
@@ -33,9 +30,7 @@ pub struct Synchronizer {
     storage_group: StorageGroupId,
     membership: StorageMembership,
     peers: BTreeMap<NodeId, Mutex<PeerState>>,
-    /// The pieces that are being copied. Peers take different ones, and so share the load.
-    claimed_pieces: Mutex<FxHashSet<PieceId>>,
-    claim_released: Notify,
+    backlog: Backlog,
 }
 
 #[derive(Default)]
@@ -50,7 +45,7 @@ struct PeerState {
 #[derive(Clone, Copy)]
 enum Position {
     Start,
-    Listing { last_piece: PieceId, recent_cursor: u64, corrupt_count: usize },
+    Listing { last_piece: PieceId, recent_cursor: u64 },
     Following { cursor: u64, end_time: Instant },
 }
 
@@ -66,34 +61,45 @@ impl Synchronizer {
         }
         node.epoch_gate.enter_epoch(storage_group, group.current.epoch);
         let peers = group.list_holders().into_iter().filter(|&holder| holder != node.id);
+        let target = Part::find_expected(group, node.id).expect("the node is a member");
         let synchronizer = Arc::new(Self {
             node: node.clone(),
             storage_group,
             membership: group.current.clone(),
             peers: peers.clone().map(|peer| (peer, Mutex::default())).collect(),
-            claimed_pieces: Mutex::default(),
-            claim_released: Notify::new(),
+            backlog: Backlog::new(node.clone(), storage_group, target),
         });
         node.synchronizers.lock().insert(storage_group, Arc::downgrade(&synchronizer));
-        peers.map(|peer| node.environment.spawn(synchronizer.clone().follow_peer(peer))).collect()
+        let follow_peer = |peer| node.environment.spawn(synchronizer.clone().follow_peer(peer));
+        let mut tasks = Vec::from_iter(peers.map(follow_peer));
+        let retry_pieces = async move { synchronizer.backlog.retry_deferred_pieces().await };
+        tasks.push(node.environment.spawn(retry_pieces));
+        tasks
     }
 
     /// Returns whether the node holds the pieces of all epochs before `epoch`.
     pub fn is_synchronized(&self, epoch: Epoch) -> bool {
         let map = self.node.cluster_router.get_map();
         let previous = &map.storage_groups[&self.storage_group].previous;
-        epoch == self.membership.epoch && is_covered(previous, |peer| self.get_listing(&map, peer))
+        // A listing defers its pieces before it counts, so the listings must be read first.
+        epoch == self.membership.epoch
+            && is_covered(previous, |peer| self.get_listing(&map, peer))
+            && self.backlog.count_deferred_pieces() == 0
     }
 
     pub fn count_missing_pieces(&self) -> usize {
-        self.peers.values().map(|state| state.lock().missing_count).max().unwrap_or(0)
+        let counts = self.peers.values().map(|state| state.lock().missing_count);
+        counts.fold(self.backlog.count_deferred_pieces(), usize::max)
     }
 
     pub fn list_awaited_nodes(&self) -> impl Iterator<Item = NodeId> {
         let is_waiting = !self.is_synchronized(self.membership.epoch);
         let map = self.node.cluster_router.get_map();
         let peers = self.peers.keys().copied();
-        peers.filter(move |&peer| is_waiting && self.get_listing(&map, peer) == Listing::Pending)
+        peers.filter(move |&peer| {
+            let is_down = !map.is_node_up(peer) && !is_lost(&map, peer);
+            is_waiting && (is_down || self.get_listing(&map, peer) == Listing::Pending)
+        })
     }
 
     fn get_listing(&self, map: &ClusterMap, holder: NodeId) -> Listing {
@@ -146,24 +152,21 @@ impl Synchronizer {
 
     /// Continues the full listing at `position`, or begins a new one.
     async fn compare_page(&self, peer: NodeId, position: Position) -> Result<Position, RpcError> {
-        let (start_after, recent_cursor, corrupt_count) = match position {
-            Position::Listing { last_piece, recent_cursor, corrupt_count } => {
-                (Some(last_piece), Some(recent_cursor), corrupt_count)
+        let (start_after, recent_cursor) = match position {
+            Position::Listing { last_piece, recent_cursor } => {
+                (Some(last_piece), Some(recent_cursor))
             }
-            Position::Start | Position::Following { .. } => (None, None, 0),
+            Position::Start | Position::Following { .. } => (None, None),
         };
         let (storage_group, epoch) = (self.storage_group, self.membership.epoch);
         let request = ListPieces { storage_group, epoch, start_after };
         let (page, _) = self.node.call_node(peer, &request, TRANSFER_TIMEOUT).await?;
         let recent_cursor = recent_cursor.unwrap_or(page.recent_cursor);
-        let corrupt_count = corrupt_count + self.copy_missing_pieces(peer, page.pieces).await?;
+        self.repair_listed_pieces(peer, page.pieces).await?;
         if let Some(last_piece) = page.next_start_after {
-            return Ok(Position::Listing { last_piece, recent_cursor, corrupt_count });
+            return Ok(Position::Listing { last_piece, recent_cursor });
         }
-        self.peers[&peer].lock().listing = match corrupt_count {
-            0 => Listing::Intact { first_epoch: page.first_epoch },
-            _ => Listing::Damaged,
-        };
+        self.peers[&peer].lock().listing = Listing::Intact { first_epoch: page.first_epoch };
         let duration = self.node.environment.add_jitter(self.node.options.full_comparison_interval);
         Ok(Position::Following { cursor: recent_cursor, end_time: Instant::now() + duration })
     }
@@ -181,90 +184,38 @@ impl Synchronizer {
         self.complete_change().await;
         let Some(pieces) = response.pieces else { return Ok(Position::Start) };
         let piece_count = pieces.len();
-        self.copy_missing_pieces(peer, pieces).await?;
+        self.repair_listed_pieces(peer, pieces).await?;
         if piece_count < self.node.options.page_piece_count {
             self.node.sleep_with_jitter(self.node.options.comparison_interval).await;
         }
         Ok(Position::Following { cursor: cursor + piece_count as u64, end_time })
     }
 
-    /// Completes the change if this node is the first member and all members are synchronized.
+    /// Completes the change if this node is the first required member, and all are synchronized.
     async fn complete_change(&self) {
-        let StorageMembership { epoch, ref members } = self.membership;
-        if members[0] == self.node.id
-            && self.is_changing()
+        let (storage_group, epoch) = (self.storage_group, self.membership.epoch);
+        let map = self.node.cluster_router.get_map();
+        let group = &map.storage_groups[&storage_group];
+        if group.current.epoch != epoch || group.previous.is_empty() {
+            return;
+        }
+        let mut members = list_required_members(group, |node| is_lost(&map, node));
+        if members.next() == Some(self.node.id)
             && self.is_synchronized(epoch)
-            && members[1..].iter().all(|member| self.peers[member].lock().is_synchronized)
+            && members.all(|member| self.peers[&member].lock().is_synchronized)
         {
-            let storage_group = self.storage_group;
             submit_command(&self.node, StorageCommand::CompleteChange { storage_group, epoch })
                 .await;
             tracing::info!(%storage_group, %epoch, "completed the change of a storage group");
         }
     }
 
-    /// Obtains all of `pieces` that are not dead, except those that `peer` no longer has or has only
-    /// a corrupt copy of. Returns the number of the latter.
-    async fn copy_missing_pieces(
+    async fn repair_listed_pieces(
         &self,
         peer: NodeId,
-        mut pieces: Vec<PieceId>,
-    ) -> Result<usize, RpcError> {
-        self.retain_missing_pieces(peer, &mut pieces).await;
-        let mut pieces = self.exclude_dead_pieces(pieces).await;
-        let mut corrupt_count = 0;
-        loop {
-            let release = self.claim_released.notified();
-            self.retain_missing_pieces(peer, &mut pieces).await;
-            if pieces.is_empty() {
-                return Ok(corrupt_count);
-            }
-            let batch = self.claim_pieces(&mut pieces);
-            if batch.is_empty() {
-                release.await;
-                continue;
-            }
-            let result = copy_pieces(&self.node, peer, self.storage_group, &batch).await;
-            self.release_pieces(&batch);
-            corrupt_count += result?;
-        }
-    }
-
-    async fn retain_missing_pieces(&self, peer: NodeId, pieces: &mut Vec<PieceId>) {
-        for piece in std::mem::take(pieces) {
-            pieces.extend(self.node.store.get_piece_info(piece).is_none().then_some(piece));
-            tokio::task::consume_budget().await;
-        }
-        self.peers[&peer].lock().missing_count = pieces.len();
-    }
-
-    /// Keeps the pieces of a log group that does not answer, because repair must not wait for it.
-    async fn exclude_dead_pieces(&self, mut pieces: Vec<PieceId>) -> Vec<PieceId> {
-        pieces.sort_unstable();
-        let mut remaining_pieces = Vec::new();
-        for pieces in pieces.chunk_by(|left, right| left.group == right.group) {
-            let states =
-                query_piece_states(&self.node, pieces, Vec::new()).await.unwrap_or_default();
-            let is_dead = |index| states.get(index) == Some(&PieceState::Dead);
-            remaining_pieces.extend(
-                (0..pieces.len()).filter(|&index| !is_dead(index)).map(|index| pieces[index]),
-            );
-        }
-        remaining_pieces
-    }
-
-    /// Removes one batch of unclaimed pieces from `pieces`.
-    fn claim_pieces(&self, pieces: &mut Vec<PieceId>) -> Vec<PieceId> {
-        let mut claimed_pieces = self.claimed_pieces.lock();
-        let unclaimed_pieces = pieces.extract_if(.., |piece| claimed_pieces.insert(*piece));
-        unclaimed_pieces.take(MAX_PIECES_PER_READ).collect()
-    }
-
-    fn release_pieces(&self, pieces: &[PieceId]) {
-        let mut claimed_pieces = self.claimed_pieces.lock();
-        for piece in pieces {
-            claimed_pieces.remove(piece);
-        }
-        self.claim_released.notify_waiters();
+        pieces: Vec<PieceId>,
+    ) -> Result<(), RpcError> {
+        let on_progress = |count| self.peers[&peer].lock().missing_count = count;
+        self.backlog.repair_missing_pieces(peer, pieces, on_progress).await
     }
 }

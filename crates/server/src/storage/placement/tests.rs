@@ -1,19 +1,21 @@
 //! Runs the planner against a map until it proposes nothing more.
 
-use piecelog_proto::cluster::NodeRoles;
+use piecelog_proto::cluster::{NodeRoles, Redundancy};
 
+use super::creation::GROUPS_PER_NODE;
 use super::*;
 use crate::storage::apply_storage_commands;
 
-/// Returns a settled cluster whose nodes are numbered from 1.
+/// Returns a settled cluster without coded groups, whose nodes are numbered from 1.
 pub fn create_cluster(node_count: u64, domain_count: u64) -> ClusterMap {
     let mut map = ClusterMap::default();
+    map.settings.redundancy = Redundancy::Replicated;
     (1..=node_count).for_each(|number| add_node(&mut map, number, number % domain_count));
     settle_map(&mut map, &[]);
     map
 }
 
-fn add_node(map: &mut ClusterMap, number: u64, domain: u64) {
+pub fn add_node(map: &mut ClusterMap, number: u64, domain: u64) {
     let info = NodeInfo {
         name: format!("server-{number}.test"),
         address: format!("server-{number}.test:7000").into(),
@@ -25,12 +27,12 @@ fn add_node(map: &mut ClusterMap, number: u64, domain: u64) {
     map.nodes.insert(NodeId(number), info);
 }
 
-fn get_node(map: &mut ClusterMap, number: u64) -> &mut NodeInfo {
+pub fn get_node(map: &mut ClusterMap, number: u64) -> &mut NodeInfo {
     map.nodes.get_mut(&NodeId(number)).unwrap()
 }
 
 /// Applies plans and completes their changes. Returns the number of planned commands.
-fn settle_map(map: &mut ClusterMap, expired_numbers: &[u64]) -> usize {
+pub fn settle_map(map: &mut ClusterMap, expired_numbers: &[u64]) -> usize {
     let expired_nodes = expired_numbers.iter().copied().map(NodeId).collect();
     let mut command_count = 0;
     for _ in 0..20 {

@@ -1,0 +1,155 @@
+//! The pieces that the node lacks in one group, which the listings of all peers feed.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use piecelog_proto::reclamation::PieceState;
+use piecelog_proto::repair::MAX_PIECES_PER_READ;
+use piecelog_proto::{NodeId, PieceId, RpcError, StorageGroupId};
+use rustc_hash::FxHashSet;
+use tokio::sync::Notify;
+
+use super::node::StorageNode;
+use super::piece_repair::Part;
+use super::reclamation::query_piece_states;
+use super::repair::repair_pieces;
+
+/// Unless the map changes, this limits the retries of deferred pieces to 100 a second.
+const RETRY_DELAY_PER_PIECE: Duration = Duration::from_millis(10);
+
+pub struct Backlog {
+    node: Arc<StorageNode>,
+    storage_group: StorageGroupId,
+    /// A stored piece counts only if it is this part.
+    target: Part,
+    /// The pieces that are being repaired. Peers take different ones, and so share the load.
+    claimed_pieces: Mutex<FxHashSet<PieceId>>,
+    claim_released: Notify,
+    /// The pieces that need a holder that did not answer. They delay no other piece.
+    deferred_pieces: Mutex<BTreeSet<PieceId>>,
+    piece_deferred: Notify,
+}
+
+impl Backlog {
+    pub fn new(node: Arc<StorageNode>, storage_group: StorageGroupId, target: Part) -> Self {
+        Self {
+            node,
+            storage_group,
+            target,
+            claimed_pieces: Mutex::default(),
+            claim_released: Notify::new(),
+            deferred_pieces: Mutex::default(),
+            piece_deferred: Notify::new(),
+        }
+    }
+
+    pub fn count_deferred_pieces(&self) -> usize {
+        self.deferred_pieces.lock().len()
+    }
+
+    /// Returns once each of `pieces` is stored, dead, skipped or deferred. `on_progress` receives
+    /// the number of those that remain.
+    pub async fn repair_missing_pieces(
+        &self,
+        first_source: NodeId,
+        mut pieces: Vec<PieceId>,
+        on_progress: impl Fn(usize),
+    ) -> Result<(), RpcError> {
+        self.retain_missing_pieces(&mut pieces).await;
+        on_progress(pieces.len());
+        let mut pieces = self.exclude_dead_pieces(pieces).await;
+        loop {
+            let release = self.claim_released.notified();
+            self.retain_missing_pieces(&mut pieces).await;
+            on_progress(pieces.len());
+            if pieces.is_empty() {
+                return Ok(());
+            }
+            let batch = self.claim_pieces(&mut pieces);
+            if batch.is_empty() {
+                release.await;
+                continue;
+            }
+            let result = repair_pieces(&self.node, self.storage_group, first_source, &batch).await;
+            let result = result.map(|deferred| self.update_deferred_pieces(&batch, deferred));
+            self.release_pieces(&batch);
+            result?;
+        }
+    }
+
+    pub async fn retry_deferred_pieces(&self) {
+        let mut maps = self.node.cluster_router.subscribe_map();
+        loop {
+            while self.count_deferred_pieces() == 0 {
+                self.piece_deferred.notified().await;
+            }
+            self.node.sleep_with_jitter(self.node.options.comparison_interval).await;
+            let delay = RETRY_DELAY_PER_PIECE * self.count_deferred_pieces() as u32;
+            let _ = tokio::time::timeout(delay, maps.changed()).await;
+            let pieces = Vec::from_iter(self.deferred_pieces.lock().iter().copied());
+            for page in pieces.chunks(self.node.options.page_piece_count) {
+                let repair = self.repair_missing_pieces(self.node.id, page.to_vec(), drop);
+                if let Err(error) = repair.await {
+                    tracing::debug!(group = %self.storage_group, %error, "repair failed");
+                }
+            }
+        }
+    }
+
+    async fn retain_missing_pieces(&self, pieces: &mut Vec<PieceId>) {
+        for piece in std::mem::take(pieces) {
+            let part = self.node.store.get_piece_info(piece).map(|info| info.shard.into());
+            if part == Some(self.target) {
+                self.deferred_pieces.lock().remove(&piece);
+            } else {
+                pieces.push(piece);
+            }
+            tokio::task::consume_budget().await;
+        }
+    }
+
+    /// Keeps the pieces of a log group that does not answer, because only its answer proves a
+    /// piece dead (I6), and repair must not wait for it.
+    async fn exclude_dead_pieces(&self, mut pieces: Vec<PieceId>) -> Vec<PieceId> {
+        pieces.sort_unstable();
+        let mut remaining_pieces = Vec::new();
+        for pieces in pieces.chunk_by(|left, right| left.group == right.group) {
+            let Ok(states) = query_piece_states(&self.node, pieces, Vec::new()).await else {
+                remaining_pieces.extend(pieces);
+                continue;
+            };
+            assert_eq!(states.len(), pieces.len(), "each piece has a state (I6)");
+            for (piece, state) in pieces.iter().zip(states) {
+                if state == PieceState::Dead {
+                    self.deferred_pieces.lock().remove(piece);
+                } else {
+                    remaining_pieces.push(*piece);
+                }
+            }
+        }
+        remaining_pieces
+    }
+
+    /// Removes one batch of unclaimed pieces from `pieces`.
+    fn claim_pieces(&self, pieces: &mut Vec<PieceId>) -> Vec<PieceId> {
+        let mut claimed_pieces = self.claimed_pieces.lock();
+        let unclaimed_pieces = pieces.extract_if(.., |piece| claimed_pieces.insert(*piece));
+        unclaimed_pieces.take(MAX_PIECES_PER_READ).collect()
+    }
+
+    /// One critical section, so that a piece that stays deferred is never absent from the set (I8).
+    fn update_deferred_pieces(&self, attempted: &[PieceId], deferred: Vec<PieceId>) {
+        let mut deferred_pieces = self.deferred_pieces.lock();
+        attempted.iter().for_each(|piece| _ = deferred_pieces.remove(piece));
+        deferred_pieces.extend(deferred);
+        self.piece_deferred.notify_one();
+    }
+
+    fn release_pieces(&self, pieces: &[PieceId]) {
+        let mut claimed_pieces = self.claimed_pieces.lock();
+        pieces.iter().for_each(|piece| _ = claimed_pieces.remove(piece));
+        self.claim_released.notify_waiters();
+    }
+}

@@ -1,0 +1,187 @@
+//! Runs the [`PieceRepair`] of many pieces together, with one request per holder and round.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::Ordering::Relaxed;
+
+use futures::future::join_all;
+use piecelog_proto::cluster::ClusterMap;
+use piecelog_proto::repair::FetchStoredParts;
+use piecelog_proto::{NodeId, PieceId, RpcError, StorageGroupId};
+use piecelog_storage::{Piece, PieceError, PutCause};
+use tokio::sync::oneshot;
+
+use super::coverage::Listing;
+use super::decoding::decode_part;
+use super::node::StorageNode;
+use super::piece_repair::{Answer, Part, PieceRepair, Step};
+use super::placement::is_lost;
+use super::transfer::fetch_from_holder;
+
+/// What the random read and the index updates of one piece count toward the repair rate.
+const PIECE_COST_BYTES: usize = 8 << 10;
+
+/// Durably stores the node's part of each of `pieces` that can be recovered, at the repair rate.
+/// Returns the deferred pieces, which need a holder that did not answer.
+pub async fn repair_pieces(
+    node: &StorageNode,
+    storage_group: StorageGroupId,
+    first_source: NodeId,
+    pieces: &[PieceId],
+) -> Result<Vec<PieceId>, RpcError> {
+    let map = node.cluster_router.get_map();
+    let group = map.storage_groups.get(&storage_group).ok_or(RpcError::StaleMap)?;
+    let target = Part::find_expected(group, node.id).ok_or(RpcError::StaleMap)?;
+    let mut holders = group.list_holders();
+    let start_index = holders.iter().position(|&holder| holder == first_source).unwrap_or(0);
+    holders.rotate_left(start_index);
+    let mut batch = Batch::new(&map, storage_group, target, &holders, pieces);
+    while !batch.pending.is_empty() {
+        let byte_count = batch.run_round(node).await;
+        let results = Vec::from_iter(batch.recovered.drain(..).map(|piece| {
+            assert_eq!(Part::from(piece.shard), target, "a node stores only its own slot (I8)");
+            let (sender, receiver) = oneshot::channel();
+            let completion = |result| drop(sender.send(result));
+            node.store_piece(piece, group.current.epoch, PutCause::Repair, completion);
+            receiver
+        }));
+        node.repair_throttle.consume_bytes(byte_count + results.len() * PIECE_COST_BYTES).await;
+        for result in results {
+            result
+                .await
+                .map_err(|_| RpcError::Interrupted("the piece store has stopped".into()))??;
+        }
+        node.repaired_bytes.fetch_add(byte_count as u64, Relaxed);
+    }
+    Ok(batch.deferred)
+}
+
+/// Returns a copy of a piece from the holders of its group, without storing it.
+pub async fn recover_copy(
+    node: &StorageNode,
+    storage_group: StorageGroupId,
+    piece: PieceId,
+) -> Option<Piece> {
+    let map = node.cluster_router.get_map();
+    let holders = map.storage_groups.get(&storage_group)?.list_holders();
+    let mut batch = Batch::new(&map, storage_group, Part::Copy, &holders, &[piece]);
+    while !batch.pending.is_empty() {
+        batch.run_round(node).await;
+    }
+    batch.recovered.pop()
+}
+
+struct Batch<'a> {
+    map: &'a ClusterMap,
+    storage_group: StorageGroupId,
+    pending: BTreeMap<PieceId, PendingPiece<'a>>,
+    /// The holders that are not asked again.
+    failed_holders: BTreeSet<NodeId>,
+    recovered: Vec<Piece>,
+    deferred: Vec<PieceId>,
+}
+
+struct PendingPiece<'a> {
+    repair: PieceRepair<'a>,
+    parts: BTreeMap<NodeId, Piece>,
+}
+
+impl<'a> Batch<'a> {
+    fn new(
+        map: &'a ClusterMap,
+        storage_group: StorageGroupId,
+        target: Part,
+        holders: &'a [NodeId],
+        pieces: &[PieceId],
+    ) -> Self {
+        let pending = pieces.iter().map(|&id| {
+            let repair = PieceRepair::new(&map.storage_groups[&storage_group], target, holders);
+            (id, PendingPiece { repair, parts: BTreeMap::new() })
+        });
+        let (failed_holders, recovered, deferred) = Default::default();
+        Self { map, storage_group, pending: pending.collect(), failed_holders, recovered, deferred }
+    }
+
+    /// Returns the number of fetched bytes. Each holder returns a bounded prefix of the same order,
+    /// so the parts in memory are those of a few rounds.
+    async fn run_round(&mut self, node: &StorageNode) -> usize {
+        let storage_group = self.storage_group;
+        let epoch = self.map.storage_groups[&storage_group].current.epoch;
+        let requests = self.plan_requests(node.id);
+        let calls = requests.iter().map(|(&holder, pieces)| {
+            let request = FetchStoredParts { epoch, pieces: pieces.clone() };
+            fetch_from_holder(node, holder, storage_group, request)
+        });
+        let mut byte_count = 0;
+        for (result, (holder, pieces)) in join_all(calls).await.into_iter().zip(requests) {
+            match result {
+                Ok(transfer) => {
+                    byte_count += transfer.byte_count;
+                    for (id, result) in pieces.iter().zip(transfer.results) {
+                        let pending = self.pending.get_mut(id).expect("the piece was requested");
+                        pending.record_result(holder, transfer.listing, result);
+                    }
+                }
+                Err(error) => {
+                    tracing::debug!(%storage_group, %holder, %error, "a holder did not answer");
+                    self.failed_holders.insert(holder);
+                }
+            }
+        }
+        self.finish_pieces();
+        byte_count
+    }
+
+    fn plan_requests(&mut self, own_id: NodeId) -> BTreeMap<NodeId, Vec<PieceId>> {
+        let mut requests = BTreeMap::<_, Vec<_>>::new();
+        for (&id, PendingPiece { repair, .. }) in &mut self.pending {
+            let is_silent = |&holder: &NodeId| {
+                (holder != own_id && !self.map.is_node_up(holder))
+                    || self.failed_holders.contains(&holder)
+            };
+            while let Step::Ask(holders) = repair.plan_step() {
+                let Some(holder) = holders.iter().copied().find(is_silent) else {
+                    holders.iter().for_each(|&holder| requests.entry(holder).or_default().push(id));
+                    break;
+                };
+                let is_lost = is_lost(self.map, holder);
+                let listing = if is_lost { Listing::Damaged } else { Listing::Pending };
+                repair.record_answer(holder, Answer { listing, ..Answer::default() });
+            }
+        }
+        requests
+    }
+
+    fn finish_pieces(&mut self) {
+        self.pending.retain(|&id, PendingPiece { repair, parts }| {
+            match repair.plan_step() {
+                Step::Ask(_) => return true,
+                Step::Copy(holder) => self.recovered.extend(parts.remove(&holder)),
+                Step::Decode => match decode_part(&Vec::from_iter(parts.values()), repair.target) {
+                    Ok(piece) => self.recovered.push(piece),
+                    Err(error) => {
+                        tracing::warn!(piece = %id, holders = ?parts.keys(), %error, "cannot decode");
+                        repair.record_decode_failure();
+                        return true;
+                    }
+                },
+                Step::Skip => {}
+                Step::Defer => self.deferred.push(id),
+            }
+            false
+        });
+    }
+}
+
+impl PendingPiece<'_> {
+    fn record_result(
+        &mut self,
+        holder: NodeId,
+        listing: Listing,
+        result: Result<Piece, PieceError>,
+    ) {
+        let is_corrupt = result == Err(PieceError::Corrupt);
+        let part = result.as_ref().ok().map(|piece| piece.shard.into());
+        self.repair.record_answer(holder, Answer { listing, part, is_corrupt });
+        self.parts.extend(result.map(|piece| (holder, piece)));
+    }
+}

@@ -1,0 +1,87 @@
+//! The episodes for coded groups. Each first grows the cluster until it has a spare node.
+
+use std::rc::Rc;
+
+use anyhow::Result;
+use piecelog_proto::cluster::{NodeRoles, RedundancyScheme};
+use piecelog_proto::membership::NodeChange;
+use piecelog_sim_platform::DiskImage;
+use tokio::time::sleep;
+
+use super::{FAULT_DURATION, Script};
+use crate::node::SimulatedNode;
+
+const STORAGE_ROLE: NodeRoles = NodeRoles { storage: true, log: false };
+
+impl Script<'_> {
+    /// Returns the storage nodes in random order, but with two that have no log role first.
+    async fn prepare_storage_nodes(&self) -> Result<Vec<Rc<SimulatedNode>>> {
+        loop {
+            let mut nodes = self.cluster.list_nodes();
+            nodes.retain(|node| node.config.roles.storage);
+            let random = self.cluster.random();
+            nodes.sort_by_cached_key(|node| (node.config.roles.log, random.generate_bits()));
+            if nodes.len() > RedundancyScheme::CODED.member_count() && !nodes[1].config.roles.log {
+                self.inspector.wait_until_healthy(self.cluster).await?;
+                self.inspector.write_archive().await?;
+                return Ok(nodes);
+            }
+            self.cluster.add_node(STORAGE_ROLE)?;
+        }
+    }
+
+    /// Drains and reactivates each of `nodes` in turn, under transient faults.
+    async fn drain_in_turn(&self, nodes: &[Rc<SimulatedNode>]) -> Result<()> {
+        let Self { cluster, inspector, .. } = self;
+        self.add_transient_faults(async {
+            for node in nodes {
+                for change in [NodeChange::Drain, NodeChange::Activate] {
+                    let _ = inspector.try_change_node(&node.config.name, change).await;
+                    cluster.wait_random_time().await;
+                }
+            }
+        })
+        .await;
+        // An attempt that timed out may still take effect, so the last change must follow it.
+        sleep(FAULT_DURATION).await;
+        for node in nodes {
+            inspector.change_node(&node.config.name, NodeChange::Activate).await?;
+        }
+        Ok(())
+    }
+
+    pub(super) async fn change_slots(&self) -> Result<()> {
+        let nodes = self.prepare_storage_nodes().await?;
+        let image = nodes[0].machine.disk().copy_files();
+        self.drain_in_turn(&nodes[..self.cluster.random().sample_range(2..=4)]).await?;
+        Script { victim: &nodes[0], ..*self }.restart_from_image(image);
+        Ok(())
+    }
+
+    pub(super) async fn upload_incomplete_pieces(&self) -> Result<()> {
+        let Self { cluster, inspector, .. } = self;
+        let nodes = self.prepare_storage_nodes().await?;
+        let pieces = inspector.upload_incomplete_pieces(cluster).await?;
+        self.drain_in_turn(&nodes[..1]).await?;
+        inspector.wait_until_healthy(cluster).await?;
+        inspector.check_incomplete_pieces(&pieces).await
+    }
+
+    pub(super) async fn lose_two_disks(&self) -> Result<()> {
+        let nodes = self.prepare_storage_nodes().await?;
+        let clients = &self.cluster.clients;
+        clients.clients.iter().for_each(|client| client.machine.kill_process());
+        sleep(FAULT_DURATION).await;
+        self.inspector.check_replication().await?;
+        for node in &nodes[..2] {
+            node.kill_process();
+            node.machine.disk().restore_files(DiskImage::default());
+        }
+        clients.clients.iter().for_each(|client| clients.start_process(client));
+        for node in &nodes[..2] {
+            self.cluster.wait_random_time().await;
+            node.start_process();
+        }
+        Ok(())
+    }
+}
