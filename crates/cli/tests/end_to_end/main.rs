@@ -5,6 +5,7 @@
 mod administration;
 mod bad_input;
 mod client_operations;
+mod coded_pieces;
 mod crashes;
 mod file_commands;
 mod large_files;

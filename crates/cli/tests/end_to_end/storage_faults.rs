@@ -11,7 +11,7 @@ use serde_json::{Value, json};
 use crate::support::{TestCluster, assert_bytes_equal, generate_data, wait_until};
 
 /// Nodes 0 to 2 have the log role, and the following ones the storage role.
-fn start_with_storage_nodes(storage_node_count: usize) -> TestCluster {
+pub fn start_with_storage_nodes(storage_node_count: usize) -> TestCluster {
     let (node_count, log_node_count) = (3 + storage_node_count, Some(3));
     TestCluster::start_with(&ClusterOptions { node_count, log_node_count, ..Default::default() })
 }
@@ -22,17 +22,22 @@ fn write_file(cluster: &TestCluster, path: &str, seed: u64, length: usize) -> By
     data
 }
 
-/// Changes the first byte of the node's copy of the piece that starts with `data`.
 fn corrupt_copy(cluster: &TestCluster, index: usize, data: &[u8]) {
+    assert!(try_corrupt_data(cluster, index, data), "node {index} does not store the data");
+}
+
+/// Changes the first byte of the chunk that starts with `data`, and returns whether the node has it.
+pub fn try_corrupt_data(cluster: &TestCluster, index: usize, data: &[u8]) -> bool {
     for entry in cluster.nodes()[index].data_directory.join("pieces").read_dir().unwrap() {
         let path = entry.unwrap().path();
         let content = fs::read(&path).unwrap_or_default();
         if let Some(offset) = content.windows(64).position(|window| window == &data[..64]) {
             let file = fs::File::options().write(true).open(path).unwrap();
-            return file.write_all_at(&[!data[0]], offset as u64).unwrap();
+            file.write_all_at(&[!data[0]], offset as u64).unwrap();
+            return true;
         }
     }
-    panic!("node {index} does not store the data");
+    false
 }
 
 /// Returns the report of `fsck`, after checking that the exit code agrees with it.
