@@ -15,8 +15,6 @@ use crate::cluster::{Cluster, ClusterArguments};
 use crate::fault::{Fault, Injection};
 use crate::load::Benchmark;
 
-/// The first three nodes have only the log role, and the others only the storage role.
-const CLUSTER_SIZE: usize = 2 * REPLICA_COUNT;
 const FAULT_DURATION: Duration = Duration::from_secs(3);
 const START_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -24,11 +22,17 @@ const START_TIMEOUT: Duration = Duration::from_secs(60);
 pub struct StallArguments {
     #[arg(long, value_enum, value_delimiter = ',', default_value = "kill,pause,slow,cut-off")]
     faults: Vec<Fault>,
-    /// Writes of 4 KiB per second
+    /// Writes per second
     #[arg(long, default_value_t = 20_000)]
     rate: u32,
     #[arg(long, default_value_t = 256)]
     clients: u32,
+    /// As for `piecelog bench forecast`
+    #[arg(long, default_value = "4KiB")]
+    write_size: String,
+    /// The number of nodes with only the storage role. They follow three with only the log role
+    #[arg(long, default_value_t = REPLICA_COUNT)]
+    storage_nodes: usize,
     #[command(flatten)]
     cluster: ClusterArguments,
 }
@@ -41,7 +45,7 @@ enum Target {
 
 pub fn measure_stalls(arguments: &StallArguments) -> anyhow::Result<()> {
     let options = ClusterOptions {
-        node_count: CLUSTER_SIZE,
+        node_count: REPLICA_COUNT + arguments.storage_nodes,
         log_node_count: Some(REPLICA_COUNT),
         ..Default::default()
     };
@@ -63,12 +67,12 @@ fn measure_stall(
     arguments: &StallArguments,
     case: Option<(Target, Fault)>,
 ) -> anyhow::Result<()> {
-    let StallArguments { rate, clients, .. } = *arguments;
+    let StallArguments { rate, clients, ref write_size, storage_nodes, .. } = *arguments;
     let benchmark = Benchmark::start(
         &cluster.cli,
         &format!(
             "--rate {rate} --clients {clients} --duration 8s --warmup 1s --files 1 --file-size 64MiB \
-             --write-size 4KiB --scan-rate 100MB --directory /stall"
+             --write-size {write_size} --scan-rate 100MB --directory /stall"
         ),
     )?;
     let group = wait_for_writes(cluster, 2 * u64::from(rate))?;
@@ -80,7 +84,8 @@ fn measure_stall(
                 find_leader(cluster, &status, group).context("the file has no log leader")?
             }
         };
-        let targets = (0..CLUSTER_SIZE).map(|offset| (index + offset) % CLUSTER_SIZE).collect();
+        let node_count = REPLICA_COUNT + storage_nodes;
+        let targets = (0..node_count).map(|offset| (index + offset) % node_count).collect();
         let rng = SmallRng::seed_from_u64(1);
         Injection { cluster, targets, recorder: None, duration: FAULT_DURATION, rng }.run(fault)?;
     }
