@@ -33,6 +33,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} will soon refuse writes. Remove files or tags, or add nodes."
 
+      - alert: PiecelogDiskFailed
+        expr: piecelog_failed_disks > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "A disk of {{ $labels.instance }} has failed. `piecelog status` names it."
+
       - alert: PiecelogSlowWrites
         expr: >
           histogram_quantile(0.99, sum by (instance, method, le)

@@ -6,6 +6,7 @@ use std::time::Duration;
 use piecelog_client::Client;
 use piecelog_proto::cluster::{Endpoint, NodeInfo, NodeRoles, NodeState};
 use piecelog_proto::consensus::{GetReplicaStatus, ReplicaStatus};
+use piecelog_proto::disks::ListDisks;
 use piecelog_proto::log::{Commit, GetLogStatus, LogGroupStatus};
 use piecelog_proto::statistics::{GetRequestStatistics, RequestSample};
 use piecelog_proto::storage::{GetStorageStatus, StorageStatus};
@@ -31,6 +32,8 @@ pub struct NodeStatus {
     /// The nodes that must answer, or be declared lost, before this one completes its recovery.
     pub awaited_nodes: BTreeSet<NodeId>,
     pub storage: Option<StorageStatus>,
+    /// The directory and the error of each disk that the node no longer uses.
+    pub failed_disks: Vec<(String, String)>,
     /// The durations of the commits that the node has served since it started.
     #[serde(skip)]
     pub commits: RequestSample,
@@ -53,6 +56,7 @@ impl NodeStatus {
             error: None,
             awaited_nodes: BTreeSet::new(),
             storage: None,
+            failed_disks: Vec::new(),
             commits: RequestSample::default(),
             replicas: Vec::new(),
             logs: Vec::new(),
@@ -73,6 +77,10 @@ impl NodeStatus {
             self.awaited_nodes.extend(&storage.awaited_nodes);
             self.storage = Some(storage);
         }
+        // A node of format version 1 does not serve this method.
+        let disks = router.call_node(&endpoint, &ListDisks, deadline).await.unwrap_or_default();
+        self.failed_disks =
+            disks.into_iter().filter_map(|disk| Some((disk.directory, disk.failure?))).collect();
         if self.roles.log {
             self.replicas = router.call_node(&endpoint, &GetReplicaStatus, deadline).await?;
             self.awaited_nodes

@@ -37,6 +37,9 @@ fn add_node_problems(problems: &mut Vec<String>, node: &NodeStatus, nodes: &[Nod
             peer = peer.name
         ));
     }
+    for (directory, error) in &node.failed_disks {
+        problems.push(format!("The disk of {directory:?} on {name} has failed ({error}). Replace it and restart the node."));
+    }
     let Some(storage) = &node.storage else { return };
     if !storage.has_rejoined {
         problems.push(format!("{name} has not rejoined its storage groups."));

@@ -2,6 +2,9 @@
 //!
 //! The Raft logs and the disk generation are in a directory that is named after the node ID. A new
 //! identity can therefore never vote with the log of an old one.
+//!
+//! A directory on a failed disk is left out. If it held the identity, the node takes a new one, and
+//! keeps the pieces on its other disks.
 
 use std::fmt;
 use std::io;
@@ -9,9 +12,11 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use piecelog_proto::cluster::{ClusterMap, NodeRoles};
+use piecelog_proto::disks::DiskStatus;
 use piecelog_proto::{ClusterId, FIRST_FORMAT_VERSION, NodeId};
 use piecelog_runtime::control_file::{ControlValue, read_control_file, write_control_file};
 use piecelog_runtime::{Environment, File, FileSystem, OpenMode};
+use piecelog_storage::{is_disk_failure, report_unusable_disk};
 use serde::{Deserialize, Serialize};
 
 use crate::protocol::FoundingRecord;
@@ -76,8 +81,10 @@ impl ControlValue for CachedMap {
 /// Holds the lock of every data directory until it is dropped.
 pub(crate) struct DataDirectories {
     environment: Environment,
-    first_directory: PathBuf,
+    /// The first directory that has an identity, or else the first that works.
+    main_directory: PathBuf,
     directories: Vec<LockedDirectory>,
+    pub(crate) failed_disks: Vec<DiskStatus>,
 }
 
 struct LockedDirectory {
@@ -93,17 +100,33 @@ impl DataDirectories {
         config: &NodeConfig,
     ) -> Result<Self, NodeError> {
         let file_system = environment.file_system();
-        let mut directories = Vec::new();
-        for (index, path) in config.data_directories.iter().cloned().enumerate() {
-            let lock = lock_directory(file_system, &path).await?;
-            let label = check_label(file_system, &path, config).await?;
-            if index > 0 && file_system.list_directory(&path).await?.contains(&IDENTITY_FILE.into())
-            {
-                return Err(NodeError::MisplacedIdentity(path));
+        let (mut directories, mut failed_disks, mut identity_paths) =
+            (Vec::new(), Vec::new(), Vec::new());
+        for path in &config.data_directories {
+            let opening = async {
+                let lock = lock_directory(file_system, path).await?;
+                let label = check_label(file_system, path, config).await?;
+                if file_system.list_directory(path).await?.contains(&IDENTITY_FILE.into()) {
+                    identity_paths.push(path);
+                }
+                Ok(LockedDirectory { path: path.clone(), label, _lock: lock })
+            };
+            let has_alternative = failed_disks.len() + 1 < config.data_directories.len();
+            match opening.await {
+                Ok(directory) => directories.push(directory),
+                Err(NodeError::Disk(error)) if has_alternative && is_disk_failure(&error) => {
+                    failed_disks.push(report_unusable_disk(path, &error));
+                }
+                Err(error) => return Err(error),
             }
-            directories.push(LockedDirectory { path, label, _lock: lock });
         }
-        Ok(Self { environment, first_directory: config.data_directories[0].clone(), directories })
+        let main_directory =
+            identity_paths.first().copied().unwrap_or(&directories[0].path).clone();
+        Ok(Self { environment, main_directory, directories, failed_disks })
+    }
+
+    pub(crate) fn list_paths(&self) -> Arc<[PathBuf]> {
+        self.directories.iter().map(|directory| directory.path.clone()).collect()
     }
 
     /// Returns a directory that belonged to a formed cluster when the node started.
@@ -144,8 +167,8 @@ impl DataDirectories {
     /// Makes the next start take a new identity.
     pub(crate) async fn discard_identity(&self) -> io::Result<()> {
         let file_system = self.environment.file_system();
-        file_system.remove_file(&self.first_directory.join(IDENTITY_FILE)).await?;
-        file_system.sync_directory(&self.first_directory).await
+        file_system.remove_file(&self.main_directory.join(IDENTITY_FILE)).await?;
+        file_system.sync_directory(&self.main_directory).await
     }
 
     pub(crate) async fn load_map(&self) -> io::Result<Option<Arc<ClusterMap>>> {
@@ -157,7 +180,7 @@ impl DataDirectories {
     }
 
     pub(crate) fn get_identity_directory(&self, node: NodeId) -> PathBuf {
-        self.first_directory.join(format!("{IDENTITY_DIRECTORY_PREFIX}{node}"))
+        self.main_directory.join(format!("{IDENTITY_DIRECTORY_PREFIX}{node}"))
     }
 
     /// Deletes the directories of the earlier identities of `node` that have left `map`.
@@ -170,21 +193,21 @@ impl DataDirectories {
             return Ok(());
         }
         let file_system = self.environment.file_system();
-        for name in file_system.list_directory(&self.first_directory).await? {
+        for name in file_system.list_directory(&self.main_directory).await? {
             let owner = name.strip_prefix(IDENTITY_DIRECTORY_PREFIX).and_then(|id| id.parse().ok());
             if owner.is_some_and(|owner| !map.nodes.contains_key(&NodeId(owner))) {
-                file_system.remove_directory(&self.first_directory.join(name)).await?;
+                file_system.remove_directory(&self.main_directory.join(name)).await?;
             }
         }
         Ok(())
     }
 
     async fn read_value<T: ControlValue>(&self, name: &str) -> io::Result<Option<T>> {
-        read_undamaged_value(self.environment.file_system(), &self.first_directory.join(name)).await
+        read_undamaged_value(self.environment.file_system(), &self.main_directory.join(name)).await
     }
 
     async fn write_value(&self, name: &str, value: &impl ControlValue) -> io::Result<()> {
-        let path = self.first_directory.join(name);
+        let path = self.main_directory.join(name);
         write_control_file(self.environment.file_system(), &path, value).await
     }
 }

@@ -19,10 +19,6 @@ pub enum NodeError {
         "data directory {directory:?} belongs to {actual}, but the configuration is of {expected}"
     )]
     OtherNode { directory: PathBuf, actual: String, expected: String },
-    #[error(
-        "data directory {0:?} holds the node's identity, so it must be first in data_directories"
-    )]
-    MisplacedIdentity(PathBuf),
     #[error("data directory {0:?} belongs to another cluster that was formed from the same files")]
     OtherFormation(PathBuf),
     #[error(transparent)]

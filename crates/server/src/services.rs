@@ -4,6 +4,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use futures::future::{OptionFuture, join};
+use piecelog_proto::disks::{DiskStatus, ListDisks};
 use piecelog_proto::statistics::GetRequestStatistics;
 use piecelog_rpc::Router;
 use piecelog_runtime::{Environment, Task};
@@ -43,7 +44,7 @@ impl Services {
         let context = NodeContext {
             environment: environment.clone(),
             node_id: identity.node_id,
-            data_directories: config.data_directories.as_slice().into(),
+            data_directories: directories.list_paths(),
             cluster_router: create_cluster_router(environment, config, identity.node_id)?,
         };
         if let Some(map) = directories.load_map().await? {
@@ -80,8 +81,16 @@ impl Services {
         }))
     }
 
-    pub(crate) fn create_router(&self) -> Router {
+    pub(crate) fn list_disks(&self) -> Vec<DiskStatus> {
+        let disks = self.storage.iter().flat_map(StorageService::list_disks);
+        disks.chain(self.directories.failed_disks.clone()).collect()
+    }
+
+    pub(crate) fn create_router(self: &Arc<Self>) -> Router {
         let mut router = Router::new(self.context.environment.clone());
+        router.add_handler(self, |services, ListDisks, _, responder| {
+            responder.respond(Ok(services.list_disks()))
+        });
         router.add_handler(
             &router.statistics().clone(),
             |statistics, GetRequestStatistics, _, responder| {

@@ -28,6 +28,7 @@ mod transfer;
 use std::io;
 use std::sync::Arc;
 
+use piecelog_proto::disks::DiskStatus;
 use piecelog_proto::storage::StorageStatus;
 use piecelog_rpc::Router;
 use piecelog_runtime::Task;
@@ -62,6 +63,10 @@ impl StorageService {
     pub fn register(&self, router: &mut Router) {
         handlers::register_handlers(&self.node, router);
         repair_handlers::register_handlers(&self.node, router);
+    }
+
+    pub fn list_disks(&self) -> Vec<DiskStatus> {
+        self.node.store.list_disks()
     }
 
     pub fn get_status(&self) -> StorageStatus {

@@ -4,10 +4,12 @@
 //! are still readable are served meanwhile. A disk that works again returns to service.
 
 use std::io;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use piecelog_proto::disks::DiskStatus;
 use piecelog_runtime::OpenMode;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
@@ -24,6 +26,22 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const FAILED_PROBE_COUNT: u32 = 3;
 /// While this many pieces wait for repair, further ones are marked slowly, which bounds the memory.
 const MAX_MARKED_PIECE_COUNT: usize = 1 << 16;
+
+/// Returns whether an error in opening a directory stems from its disk. The other errors stem from
+/// the configuration, the format version or the process, and must stop the node.
+pub fn is_disk_failure(error: &io::Error) -> bool {
+    use io::ErrorKind::{AlreadyExists, NotADirectory, PermissionDenied, Unsupported};
+    !matches!(error.kind(), AlreadyExists | NotADirectory | PermissionDenied | Unsupported)
+        && !is_out_of_resources(error)
+        && !is_out_of_space(error)
+}
+
+/// Logs that the node starts without `directory`, and returns the status of that disk.
+pub fn report_unusable_disk(directory: &Path, error: &io::Error) -> DiskStatus {
+    let directory = directory.display().to_string();
+    tracing::error!(directory, %error, "a disk has failed, and the node starts without it");
+    DiskStatus { directory, failure: Some(error.to_string()), written_bytes: Vec::new() }
+}
 
 #[derive(Default)]
 pub(crate) struct DiskHealth {

@@ -30,6 +30,7 @@ mod store;
 mod volume;
 mod writer;
 
+pub use health::{is_disk_failure, report_unusable_disk};
 pub use options::StoreOptions;
 pub use piece::{Piece, PieceError, PieceInfo, PutCause, VerifiedChunks};
 pub use store::{PieceStore, SlotFragment, StoreStatistics};

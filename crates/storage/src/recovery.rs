@@ -11,7 +11,8 @@ use piecelog_runtime::Environment;
 
 use crate::StoreOptions;
 use crate::catalog::{ContainerState, SharedCatalog, count_used_bytes};
-use crate::disk::{ContainerKind, ContainerName, Disk, is_out_of_resources};
+use crate::disk::{ContainerKind, ContainerName, Disk};
+use crate::health::{is_disk_failure, report_unusable_disk};
 use crate::index::{ContainerId, Location, StoredPiece};
 use crate::reader::read_pieces;
 use crate::segment::recovery::read_segment;
@@ -70,24 +71,13 @@ pub(crate) async fn recover_store(
         };
         match recovery.await {
             Ok(disk) => store.disks.push(disk),
-            Err(error)
-                if directories.len() == 1
-                    || is_out_of_resources(&error)
-                    || error.kind() == io::ErrorKind::Unsupported =>
-            {
-                return Err(error);
-            }
-            Err(error) => {
-                let directory = directories.remove(store.disks.len()).display().to_string();
-                tracing::error!(directory, %error, "a disk has failed, and is left out");
+            Err(error) if directories.len() > 1 && is_disk_failure(&error) => {
+                let directory = directories.remove(store.disks.len());
                 store =
                     RecoveredStore { unusable_disks: store.unusable_disks, ..Default::default() };
-                store.unusable_disks.push(DiskStatus {
-                    directory,
-                    failure: Some(error.to_string()),
-                    ..Default::default()
-                });
+                store.unusable_disks.push(report_unusable_disk(&directory, &error));
             }
+            Err(error) => return Err(error),
         }
     }
     Ok(store)

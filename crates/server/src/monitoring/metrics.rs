@@ -1,10 +1,12 @@
 //! Encodes the metrics of a node in the OpenMetrics text format.
 
+use std::collections::BTreeMap;
 use std::fmt;
 
 use piecelog_proto::GroupId;
 use piecelog_proto::cluster::NodeState;
 use piecelog_proto::consensus::ReplicaStatus;
+use piecelog_proto::disks::{DiskStatus, WriteCause};
 use piecelog_proto::log::LogGroupStatus;
 use piecelog_proto::statistics::{MethodStatistics, get_bucket_bound};
 use piecelog_proto::storage::StorageStatus;
@@ -22,6 +24,9 @@ type Metric<T> = (&'static str, &'static str, fn(&T) -> u64);
 
 const NODE_GAUGES: &[Metric<NodeReport>] = &[
     ("ready", "Whether /health/ready succeeds", |report| report.list_problems().is_empty().into()),
+    ("failed_disks", "Disks of the node that have failed", |report| {
+        report.disks.iter().filter(|disk| disk.failure.is_some()).count() as u64
+    }),
     ("map_version", "Version of the node's cluster map", |report| report.map.version),
     ("cluster_nodes", "Nodes in the map", |report| report.map.nodes.len() as u64),
     ("cluster_down_nodes", "Active nodes that send no heartbeats", |report| {
@@ -81,10 +86,13 @@ const STORAGE_GAUGES: &[Metric<StorageStatus>] = &[
     }),
 ];
 
-const STORAGE_COUNTERS: &[Metric<StorageStatus>] = &[
-    ("storage_repaired_bytes", "Pieces copied from peers", |status| status.repaired_bytes),
-    ("storage_written_bytes", "Writes to disk, including cleaning", |status| status.written_bytes),
-];
+const STORAGE_COUNTERS: &[Metric<StorageStatus>] =
+    &[("storage_repaired_bytes", "Pieces copied from peers", |status| status.repaired_bytes)];
+
+const WRITE_COUNTER: Metric<(WriteCause, u64)> =
+    ("storage_written_bytes", "Writes of the piece store to its disks", |&(_, byte_count)| {
+        byte_count
+    });
 
 const METHOD_COUNTERS: &[Metric<MethodStatistics>] = &[
     ("requests", "Received requests", |method| method.request_count),
@@ -128,11 +136,26 @@ impl Collector for Metrics {
         })?;
         encode_table(encoder, gauge, STORAGE_GAUGES, report.storage.as_slice(), |_| None)?;
         encode_table(encoder, counter, STORAGE_COUNTERS, report.storage.as_slice(), |_| None)?;
+        encode_table(
+            encoder,
+            counter,
+            &[WRITE_COUNTER],
+            &sum_written_bytes(&report.disks),
+            |(cause, _)| Some(("cause", cause.get_name().into())),
+        )?;
         encode_table(encoder, counter, METHOD_COUNTERS, &self.methods, |method| {
             Some(("method", method.name.clone()))
         })?;
         encode_method_durations(encoder, &self.methods)
     }
+}
+
+fn sum_written_bytes(disks: &[DiskStatus]) -> Vec<(WriteCause, u64)> {
+    let mut totals = BTreeMap::new();
+    for &(cause, byte_count) in disks.iter().flat_map(|disk| &disk.written_bytes) {
+        *totals.entry(cause).or_default() += byte_count;
+    }
+    totals.into_iter().collect()
 }
 
 fn label_group(group: GroupId) -> Option<(&'static str, String)> {

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use piecelog_proto::NodeId;
 use piecelog_proto::cluster::ClusterMap;
 use piecelog_proto::consensus::ReplicaStatus;
+use piecelog_proto::disks::DiskStatus;
 use piecelog_proto::log::LogGroupStatus;
 use piecelog_proto::storage::StorageStatus;
 
@@ -22,6 +23,7 @@ pub(crate) struct NodeReport {
     pub(super) replicas: Vec<ReplicaStatus>,
     pub(super) log_groups: Vec<LogGroupStatus>,
     pub(super) storage: Option<StorageStatus>,
+    pub(super) disks: Vec<DiskStatus>,
 }
 
 impl NodeReport {
@@ -34,6 +36,7 @@ impl NodeReport {
             replicas: log_role.map(|role| role.host.list_replica_statuses()).unwrap_or_default(),
             log_groups: log_role.map(|role| role.log_service.list_statuses()).unwrap_or_default(),
             storage: services.storage.as_ref().map(|storage| storage.get_status()),
+            disks: services.list_disks(),
         }
     }
 

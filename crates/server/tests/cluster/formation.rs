@@ -112,12 +112,11 @@ fn nodes_that_all_lack_their_first_disk_form_no_new_cluster() {
 fn a_foreign_data_directory_is_refused_and_left_intact() {
     run_cluster(3, async |cluster, _| {
         let original = cluster.configs.nodes[0].clone();
-        let mut configs = [(); 4].map(|()| original.clone());
+        let mut configs = [(); 3].map(|()| original.clone());
         configs[0].cluster.cluster_id.0 += 1;
         configs[1].name = "other".into();
         configs[2].roles.log = false;
-        configs[3].data_directories.insert(0, "/new".into());
-        let expected = ["belongs to cluster", "\"other\"", "roles.log = false", "must be first"];
+        let expected = ["belongs to cluster", "\"other\"", "roles.log = false"];
         let node_id = cluster.get_node_id(0);
         cluster.cut_power(0);
         for (config, expected) in configs.into_iter().zip(expected) {
@@ -126,6 +125,8 @@ fn a_foreign_data_directory_is_refused_and_left_intact() {
             assert!(message.contains(expected) && message.contains("/data"), "{message}");
         }
         cluster.configs.nodes[0] = original;
+        // The identity is found in any of the directories.
+        cluster.configs.nodes[0].data_directories.insert(0, "/new".into());
         cluster.start_nodes([0]).await;
         assert_eq!(cluster.get_node_id(0), node_id);
     });
