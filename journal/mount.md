@@ -119,7 +119,7 @@ The event comes after the clamp, and does not tell its result. What did not work
 |---|---|
 | Allow the copy, and restart it with `ptrace` if it returns 0 | A copy between two mounts restarted forever, because the pending stop interrupts it. The mount now denies the first attempt, and restarts that |
 | One group with four listeners | 200 threads made 2,200-2,600 reads/s. Each response wakes all waiters, whose arguments are unreadable while they run. Four groups that classify a batch before responding: 10,800-11,100 (shared machine) |
-| A child process that keeps the group open and denies reads after the mount's exit (7765512) | Calls with unanswered events hung, and it kept mount namespaces alive. Both can be mended, but killing the service's cgroup ends the child too, so it guarantees nothing. Removed |
+| A child process that keeps the group open and denies reads after the mount's exit (7765512) | Calls with unanswered events hung, and it kept mount namespaces alive. Both can be mended, but killing the service's cgroup ends the child too, so it guarantees nothing. Removed, and later [built again](#the-holder) |
 | Answer the permission check of `fanotify_mark` like any `getattr` | The listener then waited for the file's log group, and the response dropped the pages |
 
 The event costs five more thread wake-ups per read. Calls of 4 KiB per second by 1 and 16 processes, as the range of
@@ -158,8 +158,27 @@ the mount still runs for a moment, and an independent audit of the first version
 Awaiting the writes also ended two older faults: SIGTERM lost batched writes that had returned (9 of 20 runs), and shortened calls of 3 MiB
 (4 of 20). The exit now takes the operation timeout if a write cannot reach the cluster, and took 8.8 s with 4,000 descriptors on a busy machine.
 
-SIGKILL and crashes remain. Only a second process could act then, with the limits found for the child process above.
 On Linux 7.3, `MAP_POPULATE` of an uncached page spins until its process is killed once the mount has exited, also before this change.
+
+### The holder
+
+After SIGKILL, Linux closes the groups and allows every read. Dropping the child process because it could be killed too was wrong: a crash,
+the OOM killer and `kill -9` end one process. The two faults of the first attempt, and the cgroup:
+
+| Problem | Solution |
+|---|---|
+| Events that the mount had received hung | The holder denies descriptor numbers 0 to 36,863 in each group, and the mount keeps its numbers within them |
+| The holder kept its mount namespace, and so the mount, alive | It moves to an empty namespace once the mount has exited. Unmounting the dead mount instead would let programs write into the directory beneath |
+| Killing the cgroup ends both | systemd's descriptor store keeps the groups, and the next mount denies their events. Tested against a mock of the protocol, not a running systemd |
+
+The holder first polled each group's `fdinfo` for the mark of the superblock. That passed twice on 32 cores, and deadlocked in the first run on two:
+`fanotify_show_fdinfo` holds the group's mutex while it drops the last reference to the inode of an evictable mark, whose eviction takes that mutex.
+The holder and the closing process could not be killed. The holder now waits for inotify's `IN_UNMOUNT`.
+
+Any other reader of that `fdinfo` can hit the same deadlock. Marks that pin their inodes and are flushed periodically would avoid it, but a read
+during the flush could then see the ignore mark of group 0 and miss the mark of its own group. Not built.
+
+If every process with the groups is killed, Linux allows the reads, and no user-space design changes that.
 
 ## The truncation after a failed write
 
@@ -181,6 +200,22 @@ than the request, the file and the offset. A call of one request skips the latte
 A coincidence in these values is still accepted. `/proc/TID/stack` would be exact, but needs root and an optional kernel feature.
 
 The same audit found that `io_submit` ignored `RWF_APPEND`, and that the kernel cleared a setuid bit by storing its cached mode.
+
+### Abandoned calls
+
+The kernel ends a call at an inaccessible page without a request. The mount matched the remainder by thread and offset, so the thread's next
+read there got old bytes, and its next write was acknowledged but not stored. All 17 cases of the new test failed.
+
+| Option | Result |
+|---|---|
+| Expire the remainder | Not built. The next call can come sooner than the next part |
+| Compare the line in `/proc/TID/syscall` | Not built. A loop around `read` repeats it exactly |
+| The call counters in `/proc/TID/io` | Not built. One more way to inspect callers, and it misses `io_submit` |
+| **Inspect the first request again for each part** | Chosen. A call that begins at the old offset would have replaced the remainder with its own first request |
+
+Two cases have no offset that tells them apart. An append keeps its data, and a part that differs from it but equals the start of the buffer
+begins a new call. An `io_submit` with a block that begins in the remainder of another is refused. The entry of a restarted copy needs no
+such check, because the least size since any earlier call of the thread is a valid bound.
 
 ## The position after an append
 
@@ -219,6 +254,19 @@ Locks on read-only descriptors at first left the pin alone, and a shared one did
 before it waited. A `flock` now moves a pin that is still unread. A shared one takes a range beyond all offsets,
 which only an exclusive `flock` of another snapshot covers, so it still never conflicts with a writer. That rule
 has a price: a read-only SQLite connection saw half a transaction in 21 of 229 queries, and a read-write one never.
+
+A shared `fcntl` lock is therefore a real lock now, and moves a pin even if it has been read.
+
+| Option | Result |
+|---|---|
+| Make the descriptor read the latest version | Not built. Direct I/O is chosen at the open |
+| Move only the pin of the locking descriptor | Not built. SQLite takes one lock for all connections of a process |
+| Also move pins at exclusive locks | Not built. ROMIO's write locks would move the snapshots of its ranks |
+| **Move all pins of the process on the plain path** | Chosen. An open that is concurrent with the lock checks again at its end |
+| Refuse the role `reader`, which could not lock | It would have ended SQLite on such mounts. That role may now take shared `fcntl` locks, and so delay writers that lock |
+
+A pin stays consistent when its lock expires, but a read of the latest version does not. Under an `fcntl` lock, such a read confirms the lease
+afterwards, at the cost of one round trip.
 
 ## Batching
 

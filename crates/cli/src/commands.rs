@@ -49,6 +49,9 @@ pub enum Command {
     Wait(wait::WaitCommand),
     /// Mount the store on a directory, until SIGTERM
     Mount(mount::MountCommand),
+    /// Deny the reads of a mount after its exit; `mount` starts it
+    #[command(name = piecelog_fuse::GUARD_HOLDER_COMMAND, hide = true)]
+    GuardHolder(mount::GuardHolderCommand),
     /// Serve files, metrics and a dashboard over HTTP, in the foreground
     Gateway(gateway::GatewayCommand),
     /// Measure a workload, and verify every byte that it reads
@@ -134,6 +137,7 @@ impl Command {
                 options.run_with_client(async |client| command.run(client, options).await)
             }
             Self::Mount(command) => command.run(options),
+            Self::GuardHolder(command) => command.run(),
             Self::Wait(command) => command.run(options),
             Self::Gateway(command) => command.run(options),
             Self::Bench(arguments) => verification::run_benchmark(arguments, options),

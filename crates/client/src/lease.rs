@@ -126,7 +126,7 @@ impl Lease {
         self.end.wait().await;
     }
 
-    async fn send_renewal(&self, deadline: Instant) -> Result<(), CallError> {
+    pub(crate) async fn send_renewal(&self, deadline: Instant) -> Result<(), CallError> {
         let build_request =
             |settled| RenewLease { group: self.group, lease: self.get_handle(), settled };
         self.send_with_settlement(deadline, build_request).await

@@ -4,7 +4,7 @@
 //! and writes through that handle fail once the lock may have passed to another client.
 
 use piecelog_proto::log::locks::{FindLockConflict, Lock, SetLock};
-use piecelog_proto::{ErrorKind, LeaseId, Result, RpcError};
+use piecelog_proto::{ErrorKind, LeaseId, Result, RpcError, format_error};
 use piecelog_rpc::CallError;
 
 use crate::File;
@@ -34,6 +34,15 @@ impl File {
     /// Returns whether the handle is bound to a lease that is known to have ended.
     pub fn has_lost_lease(&self) -> bool {
         self.bound_lease.as_ref().is_some_and(|lease| lease.is_ended())
+    }
+
+    /// Asks the log group whether the bound lease, if any, has ended, and then fails with `Fenced`.
+    pub async fn confirm_lease(&self) -> Result<()> {
+        let Some(lease) = &self.bound_lease else { return Ok(()) };
+        match lease.send_renewal(self.session.compute_deadline()).await {
+            _ if lease.is_ended() => Err(format_error!(Fenced, "the lease of a lock has ended")),
+            result => Ok(result?),
+        }
     }
 
     /// Replaces what `lock.owner` holds in `lock.range`. While another owner's lock conflicts, it

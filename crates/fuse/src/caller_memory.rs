@@ -8,7 +8,7 @@ use nix::unistd::Pid;
 use tokio::task::spawn_blocking;
 
 /// The unread part of a list of buffers in the address space of a thread.
-#[derive(Default, PartialEq)]
+#[derive(Clone, Default, PartialEq)]
 pub(crate) struct CallerBuffers {
     thread_id: u32,
     buffers: VecDeque<RemoteIoVec>,

@@ -225,8 +225,10 @@ impl AsyncFilesystem for Dispatcher {
             self.0.kernel_cache.record_page_read(key, number);
         }
         let caller = self.0.identify_caller(context.pid(), number);
-        let data =
-            open_file.read_range(caller, is_direct, offset, size.into(), &self.0.shutdown).await?;
+        let file = self.0.locks.select_read_handle(&open_file, handle, owner);
+        let data = open_file
+            .read_range(&file, caller, is_direct, offset, size.into(), &self.0.shutdown)
+            .await?;
         // In any other read, an update would wait for the pages that the read has locked.
         if is_direct && !open_file.is_snapshot() {
             let end = if data.is_empty() { 0 } else { offset + data.len() as u64 };
@@ -381,7 +383,7 @@ impl AsyncFilesystem for Dispatcher {
     async fn setlk(
         &self,
         context: &RequestContext,
-        _: INodeNo,
+        number: INodeNo,
         handle: FileHandle,
         owner: LockOwner,
         start: u64,
@@ -393,7 +395,7 @@ impl AsyncFilesystem for Dispatcher {
         let (kind, range) = (LockKind::Fcntl, ByteRange::new(start, last + 1));
         let request = LockRequest { handle, kind, owner, range, lock_type, process_id };
         let request = self.0.resolve_lock_range(context.pid(), request).await?;
-        self.0.set_lock(context, request, !non_blocking).await
+        self.0.set_range_lock(context, number, request, !non_blocking).await
     }
 
     async fn flock(

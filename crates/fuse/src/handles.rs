@@ -1,7 +1,7 @@
 //! Open files. A read-only one is a pinned version, and any other follows the latest version.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -49,6 +49,10 @@ impl<T> HandleTable<T> {
         self.items.lock().get(&handle).cloned().ok_or(Errno::EBADF)
     }
 
+    pub(crate) fn list_items(&self, is_selected: impl Fn(&T) -> bool) -> Vec<Arc<T>> {
+        self.items.lock().values().filter(|item| is_selected(item)).cloned().collect()
+    }
+
     pub(crate) fn remove_item(&self, handle: FileHandle) -> Result<Arc<T>> {
         self.items.lock().remove(&handle).ok_or(Errno::EBADF)
     }
@@ -58,8 +62,12 @@ pub(crate) struct OpenFile {
     pub(crate) file: File,
     /// The last lease that was known, at the time of the open, to have ended with locks held.
     pub(crate) last_lost_lease: Option<LeaseId>,
-    /// The process that opened the file, unless it is a snapshot.
+    /// The process that opened the file.
     pub(crate) process_id: Option<u32>,
+    /// The node, from the end of the open.
+    pub(crate) number: OnceLock<INodeNo>,
+    /// Whether the name selects a version or a tag, which no lock can change.
+    pub(crate) has_selected_version: bool,
     pub(crate) access: Access,
     pub(crate) readahead: ParallelReadahead,
     pub(crate) _hold: Hold,
@@ -100,9 +108,11 @@ impl OpenFile {
         }
     }
 
-    /// Unless the read `is_direct`, it fills the page cache.
+    /// Unless the read `is_direct`, it fills the page cache. A direct read of the latest version uses
+    /// `read_handle`.
     pub(crate) async fn read_range(
         &self,
+        read_handle: &File,
         caller: Caller,
         is_direct: bool,
         offset: u64,
@@ -124,7 +134,7 @@ impl OpenFile {
                     .await
             }
             Access::Latest(writer) if is_direct => {
-                writer.read_part(&self.file, caller, offset, length, shutdown).await
+                writer.read_part(read_handle, caller, offset, length, shutdown).await
             }
             // In some kernels, splicing ignores `FOPEN_DIRECT_IO`, and would return these pages
             // again after they are overwritten. `EINVAL` makes callers fall back to `read`.
@@ -195,8 +205,8 @@ impl Mount {
         if !self.options.batch_writes {
             return Ok(());
         }
-        let mut files: Vec<_> = self.files.items.lock().values().cloned().collect();
-        files.retain(|open_file| key.is_none_or(|key| key == open_file.file.key()));
+        let files =
+            self.files.list_items(|open_file| key.is_none_or(|key| key == open_file.file.key()));
         join_all(files.iter().map(|file| file.commit_batch())).await.into_iter().collect()
     }
 }

@@ -18,7 +18,7 @@ use crate::error::Result;
 use crate::handles::{HandleTable, OpenFile};
 use crate::holds::HeldFiles;
 use crate::kernel_cache::KernelCache;
-use crate::locks::LockTable;
+use crate::lock_table::LockTable;
 use crate::lookup_retries::RetriedPaths;
 use crate::namespace::Listing;
 use crate::nodes::NodeTable;

@@ -34,6 +34,7 @@ pub(crate) struct Node {
     pub(crate) is_pinned: Option<bool>,
     /// Once an open has, `read_guard` ignores the node.
     pub(crate) has_been_pinned: bool,
+    /// Held while the node is opened or its pinned version advances.
     pub(crate) open_lock: Arc<tokio::sync::Mutex<()>>,
     /// For each thread whose call `read_guard` may restart, the kernel's least size since that call.
     /// An entry remains if the restarted call fails before its event.

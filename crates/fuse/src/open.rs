@@ -3,7 +3,7 @@
 //! A node is opened again only through `/proc/PID/fd` or a bind mount of its file. Concurrent opens
 //! share its size and pages, so one that would need another version fails with `ESTALE`.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use fuser::asynchronous::OpenResponse;
 use fuser::{Errno, FileHandle, FopenFlags, INodeNo, OpenAccMode, OpenFlags};
@@ -27,12 +27,13 @@ impl Mount {
         number: INodeNo,
         flags: OpenFlags,
     ) -> Result<OpenResponse> {
-        let _guard = self.get_node(number)?.open_lock.lock_owned().await;
+        let guard = self.get_node(number)?.open_lock.lock_owned().await;
         let mut node = self.get_node(number)?;
         let is_reused = node.is_pinned.is_some() && node.open_file.strong_count() == 0;
         if is_reused {
             // The kernel may still cache the attributes of a closed snapshot.
             let status = self.fetch_status(&node).await?;
+            self.nodes.lock().get_node(number)?.record_size(status.size);
             self.kernel_cache.set_exact_size(node.get_file_key()?, number, status).await?;
             self.nodes.lock().get_node(number)?.reported_status = Some(status);
             node.reported_status = Some(status);
@@ -45,6 +46,9 @@ impl Mount {
         let (handle, response) = result?;
         self.nodes.lock().get_node(number)?.record_open(node);
         self.track_open(number, handle, flags).await?;
+        drop(guard);
+        let result = self.advance_if_locked(&*self.files.get_item(handle)?).await;
+        result.inspect_err(|_| drop(self.files.remove_item(handle)))?;
         Ok(response)
     }
 
@@ -68,6 +72,7 @@ impl Mount {
         flags: OpenFlags,
     ) -> Result<()> {
         let (node, open_file) = (self.get_node(number)?, self.files.get_item(handle)?);
+        open_file.number.get_or_init(|| number);
         let mut status = node.reported_status.unwrap_or_default();
         if flags.0 & libc::O_TRUNC != 0 {
             self.nodes.lock().get_node(number)?.record_size(0);
@@ -109,14 +114,11 @@ impl Mount {
                 (self.client.attach_file(key, 0), node.selector.clone().unwrap_or_default());
             let reported = node.reported_status.filter(|_| first_open.is_none());
             let snapshot = pin_with_reported_size(&file, selector, reported).await?;
-            if let Some(Access::Snapshot(first)) = first_open.as_ref().map(|file| &file.access) {
-                require_shareable_node(
-                    first.use_version().snapshot.version() == snapshot.version(),
-                )?;
-            }
             let (file, version) = (snapshot.file().clone(), PinnedVersion::new(snapshot).await?);
-            if first_open.is_some() {
-                version.use_version();
+            if let Some(Access::Snapshot(first)) = first_open.as_ref().map(|file| &file.access) {
+                require_shareable_node(first.get_status().version == version.get_status().version)?;
+                first.record_reopen();
+                version.record_reopen();
             }
             (file, Access::Snapshot(version))
         } else {
@@ -129,7 +131,9 @@ impl Mount {
         let file = Arc::new(OpenFile {
             file,
             last_lost_lease: self.locks.find_last_lost_lease(key),
-            process_id: if is_snapshot { None } else { find_process_id(thread_id) },
+            process_id: find_process_id(thread_id),
+            number: OnceLock::new(),
+            has_selected_version: is_snapshot && node.selector.is_some(),
             access,
             readahead: ParallelReadahead::default(),
             _hold: hold,

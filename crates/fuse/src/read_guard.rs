@@ -5,7 +5,7 @@
 //! the rejected designs.
 
 use std::hash::BuildHasher;
-use std::os::fd::BorrowedFd;
+use std::os::fd::{AsRawFd, BorrowedFd};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{io, mem, thread};
@@ -24,9 +24,11 @@ use tokio::sync::SetOnce;
 
 use crate::caller_stop::restart_call;
 use crate::error::Result;
+use crate::guard_holder::{MAX_EVENT_DESCRIPTOR, start_holder, watch_unmount};
 use crate::helper_threads::start_helper_thread;
 use crate::mount::{Mount, read_cached_status};
 use crate::nodes::Node;
+use crate::service_manager::store_groups;
 use crate::system_call::{ReadKind, classify_read};
 
 /// A response wakes all callers that wait on its group, so the nodes are spread over several. By
@@ -79,16 +81,20 @@ impl Mount {
 }
 
 const MISSING_GUARD_MESSAGE: &str = "cannot use fanotify, so the mount refuses to open a file \
-    read-write or as NAME@; run it as root within fs.fanotify.max_user_groups, or pass \
-    --allow-cached-size";
+    read-write or as NAME@; run it as root within fs.fanotify.max_user_groups and \
+    fs.inotify.max_user_instances, or pass --allow-cached-size";
 
 fn start_listeners(mount: &Arc<Mount>, directory: &Path) -> io::Result<()> {
     // The kernel would allow the calls that do not fit into a limited queue.
     let flags =
         InitFlags::FAN_CLASS_CONTENT | InitFlags::FAN_REPORT_TID | InitFlags::FAN_UNLIMITED_QUEUE;
     // A blocking open would wait for the holder of a lease.
-    let create_group = |_| Fanotify::init(flags, EventFFlags::O_RDONLY | EventFFlags::O_NONBLOCK);
+    let event_flags = EventFFlags::O_RDONLY | EventFFlags::O_NONBLOCK | EventFFlags::O_CLOEXEC;
+    let create_group = |_| Fanotify::init(flags, event_flags);
     let groups: Arc<[_]> = (0..GROUP_COUNT).map(create_group).collect::<nix::Result<_>>()?;
+    let unmount_watch = watch_unmount(directory)?;
+    store_groups(&unmount_watch, &groups);
+    start_holder(unmount_watch, groups.clone())?;
     for index in 0..GROUP_COUNT {
         let runtime = Builder::new_current_thread().enable_time().build()?;
         let listener = Arc::new(Listener { mount: mount.clone(), groups: groups.clone(), index });
@@ -144,6 +150,9 @@ impl PendingRead {
         let _ = self.move_later_events(is_pinned);
         match if is_pinned { Ok(ReadKind::Direct) } else { kind } {
             Ok(ReadKind::Direct) => self.allow_call(),
+            Ok(_) if self.get_file().as_raw_fd() > MAX_EVENT_DESCRIPTOR => {
+                tracing::warn!(thread_id, "refusing over {MAX_EVENT_DESCRIPTOR} concurrent copies");
+            }
             Ok(kind) => drop(thread::Builder::new().spawn(move || {
                 if let Err(error) = self.allow_after_update(thread_id, kind) {
                     tracing::warn!(thread_id, %error, "refusing a read that uses a cached size");

@@ -13,6 +13,7 @@ use tokio::task::spawn_blocking;
 
 use crate::dispatch::Dispatcher;
 use crate::mount::{Mount, MountOptions, find_device};
+use crate::service_manager::report_readiness;
 
 /// The number of threads that copy requests from the kernel.
 const SESSION_THREAD_COUNT: usize = 4;
@@ -45,6 +46,7 @@ pub async fn serve_mount(
     if let Err(error) = raise_readahead(device) {
         tracing::info!(%error, "sequential reads use the default readahead of the kernel");
     }
+    report_readiness();
     tokio::select! {
         result = requests => result??,
         () = termination => {

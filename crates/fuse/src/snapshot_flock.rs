@@ -8,6 +8,7 @@ use crate::error::Result;
 use crate::handles::Access;
 use crate::locks::{ALL_RANGES, LockRequest, SNAPSHOT_RANGE, WHOLE_FILE};
 use crate::mount::Mount;
+use crate::pinned_version::Usage;
 
 impl Mount {
     /// Like [`Self::set_lock`], for a `flock` on the node `number`.
@@ -25,7 +26,7 @@ impl Mount {
         let set_range = |range, lock_type| {
             self.set_lock(context, LockRequest { range, lock_type, ..request }, is_blocking)
         };
-        let (file, has_selector) = (&open_file.file, self.get_node(number)?.selector.is_some());
+        let (file, has_selector) = (&open_file.file, open_file.has_selected_version);
         match request.lock_type {
             // HDF5 readers never wait, and must not need a commit.
             LockType::Read if !has_selector && (is_blocking || pinned.get_status().size == 0) => {
@@ -35,7 +36,7 @@ impl Mount {
                     result => result?,
                 }
                 set_range(WHOLE_FILE, LockType::Unlock).await?;
-                self.advance_pin(number, file, pinned).await.map(drop)
+                self.advance_pin(number, file, pinned, Usage::Unread).await.map(drop)
             }
             LockType::Read | LockType::Unlock => set_range(ALL_RANGES, LockType::Unlock).await,
             LockType::Write => {
@@ -44,7 +45,7 @@ impl Mount {
                 let is_current = if has_selector {
                     Ok(true)
                 } else {
-                    self.advance_pin(number, file, pinned).await
+                    self.advance_pin(number, file, pinned, Usage::Unread).await
                 };
                 if is_current != Ok(true) && !was_held {
                     set_range(ALL_RANGES, LockType::Unlock).await?;

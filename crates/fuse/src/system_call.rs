@@ -28,7 +28,7 @@ const IOCB_CMD_PWRITEV: u16 = 8;
 const SPLICE_CALLS: [libc::c_long; 3] =
     [libc::SYS_sendfile, libc::SYS_splice, libc::SYS_copy_file_range];
 
-#[derive(Default)]
+#[derive(Clone, Default, PartialEq)]
 pub(crate) struct SystemCall {
     pub(crate) byte_count: u64,
     /// Whether the call appends, if `RWF_APPEND` or `RWF_NOAPPEND` overrides its descriptor.
@@ -72,17 +72,20 @@ pub(crate) enum Direction {
     Write,
 }
 
-/// The first request of a call.
+/// One read or write request from the kernel.
 #[derive(Clone, Copy)]
-pub(crate) struct FirstRequest {
+pub(crate) struct Request {
     pub(crate) caller: Caller,
     pub(crate) direction: Direction,
     pub(crate) offset: u64,
     pub(crate) length: u64,
+    /// Whether it is a write through a descriptor with `O_APPEND`.
+    pub(crate) has_append_flag: bool,
 }
 
-pub(crate) async fn inspect_call(request: FirstRequest) -> io::Result<SystemCall> {
-    let FirstRequest { caller: caller @ Caller { thread_id, .. }, direction, offset, length } =
+/// Describes the call that begins with `request`.
+pub(crate) async fn inspect_call(request: Request) -> io::Result<SystemCall> {
+    let Request { caller: caller @ Caller { thread_id, .. }, direction, offset, length, .. } =
         request;
     let (number, arguments) = read_arguments(thread_id).await?;
     let buffers = match (direction, number) {
@@ -126,7 +129,7 @@ pub(crate) async fn inspect_call(request: FirstRequest) -> io::Result<SystemCall
     Ok(call)
 }
 
-fn describe_splice(request: FirstRequest, descriptor: u64) -> io::Result<SystemCall> {
+fn describe_splice(request: Request, descriptor: u64) -> io::Result<SystemCall> {
     request.caller.require_descriptor(descriptor).map(|()| SystemCall::from_request(request.length))
 }
 
@@ -267,25 +270,28 @@ fn parse_arguments(line: &str) -> Option<(libc::c_long, [u64; 6])> {
 }
 
 /// Describes the `struct iocb` of `request`, from an array of `count` pointers at `address`.
-async fn find_aio_call(request: FirstRequest, address: u64, count: u64) -> io::Result<SystemCall> {
-    let FirstRequest { caller: caller @ Caller { thread_id, .. }, direction, offset, length } =
+async fn find_aio_call(request: Request, address: u64, count: u64) -> io::Result<SystemCall> {
+    let Request { caller: caller @ Caller { thread_id, .. }, direction, offset, length, .. } =
         request;
-    let mut candidates = Vec::new();
+    // `other_blocks` has the offset and the descriptor of each block that begins elsewhere.
+    let (mut candidates, mut other_blocks) = (Vec::new(), Vec::new());
     for pointer in read_words(thread_id, address, count.min(u16::MAX.into())).await? {
         let block = read_words(thread_id, pointer, 6).await?;
         let (flags, command, descriptor) = (block[1] >> 32, block[2] as u16, block[2] >> 32);
         let (buffer, size, block_offset) = (block[3], block[4], block[5]);
+        let is_vectored = match (direction, command) {
+            (Direction::Read, IOCB_CMD_PREAD) | (Direction::Write, IOCB_CMD_PWRITE) => false,
+            (Direction::Read, IOCB_CMD_PREADV) | (Direction::Write, IOCB_CMD_PWRITEV) => true,
+            _ => continue,
+        };
         if block_offset != offset && parse_append_flags(flags) != Some(true) {
+            other_blocks.push((block_offset, descriptor));
             continue;
         }
-        let buffers = match (direction, command) {
-            (Direction::Read, IOCB_CMD_PREAD) | (Direction::Write, IOCB_CMD_PWRITE) => {
-                CallerBuffers::new(thread_id, &[[buffer, size]])
-            }
-            (Direction::Read, IOCB_CMD_PREADV) | (Direction::Write, IOCB_CMD_PWRITEV) => {
-                CallerBuffers::read_vector(thread_id, buffer, size).await?
-            }
-            _ => continue,
+        let buffers = if is_vectored {
+            CallerBuffers::read_vector(thread_id, buffer, size).await?
+        } else {
+            CallerBuffers::new(thread_id, &[[buffer, size]])
         };
         if let Ok(call) = SystemCall::from_buffers(buffers, flags, length)
             && caller.require_descriptor(descriptor).is_ok()
@@ -298,8 +304,18 @@ async fn find_aio_call(request: FirstRequest, address: u64, count: u64) -> io::R
         left.is_append == right.is_append
             && (left.buffers == right.buffers || [left.byte_count, right.byte_count] == [length; 2])
     });
-    match candidates.len() {
-        1 => Ok(candidates.remove(0)),
-        count => Err(io::Error::other(format!("io_submit has {count} calls at offset {offset}"))),
+    let [call] = <[SystemCall; 1]>::try_from(candidates).map_err(|calls| {
+        io::Error::other(format!("io_submit has {} calls at offset {offset}", calls.len()))
+    })?;
+    // The first request of such a block would equal a later request of this one.
+    let begins_in_remainder = |&(block_offset, descriptor): &(u64, u64)| {
+        (offset + length..offset + call.byte_count).contains(&block_offset)
+            && caller.require_descriptor(descriptor).is_ok()
+    };
+    if other_blocks.iter().any(begins_in_remainder) {
+        return Err(io::Error::other(format!(
+            "io_submit has overlapping calls at offset {offset}"
+        )));
     }
+    Ok(call)
 }

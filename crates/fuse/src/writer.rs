@@ -5,7 +5,6 @@
 //! ones. A write takes its data from the caller's memory, and a read keeps its data in the mount's.
 
 use std::collections::VecDeque;
-use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -14,9 +13,7 @@ use bytes::Bytes;
 use fuser::Errno;
 use futures::future::OptionFuture;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
-use parking_lot::Mutex;
 use piecelog_client::{ByteRange, File, TransactionMode, VersionSelector, WriteRange};
-use rustc_hash::FxHashMap;
 
 use crate::append_position::AppendPosition;
 use crate::attributes::VersionStatus;
@@ -26,12 +23,12 @@ use crate::caller_memory::CallerBuffers;
 use crate::caller_stop::CallerStop;
 use crate::error::{Result, convert_error};
 use crate::mount::MountOptions;
-use crate::prefetch::concatenate_chunks;
-use crate::shutdown::{CallToken, Shutdown};
+use crate::shutdown::Shutdown;
 use crate::system_call::{
-    Direction, FirstRequest, MAX_REQUEST_BYTES, SystemCall, inspect_call, is_truncating,
+    Direction, MAX_REQUEST_BYTES, Request, SystemCall, inspect_call, is_truncating,
 };
 use crate::thread_status::find_file_size_limit;
+use crate::unfinished_calls::{UnfinishedCall, UnfinishedCalls};
 
 /// The number of chunks of one call that are copied from the caller's memory at a time.
 const MAX_CONCURRENT_COPIES: usize = 4;
@@ -48,53 +45,29 @@ pub(crate) struct WritePart {
 
 pub(crate) struct Writer {
     options: MountOptions,
-    /// For each thread, the offsets of a stored call whose parts are still to come.
-    stored_writes: Mutex<FxHashMap<u32, (ByteRange, CallToken)>>,
+    calls: UnfinishedCalls,
     has_failed_write: AtomicBool,
-    reads: Mutex<FxHashMap<u32, ReadCall>>,
     batch: Option<tokio::sync::Mutex<Batch>>,
     pub(crate) append_position: Arc<AppendPosition>,
 }
 
-struct ReadCall {
-    remainder: ByteRange,
-    /// The content of `remainder`, up to the end of the file.
-    chunks: VecDeque<Bytes>,
-    _token: CallToken,
-}
-
-/// Reads `range` from the latest version.
+/// Reads `range` from the latest version. It fails if the locks that bind `file` were lost by then.
 async fn fetch_chunks(file: &File, range: ByteRange) -> piecelog_client::Result<VecDeque<Bytes>> {
-    if range.len() <= MAX_REQUEST_BYTES.into() {
-        return Ok([file.read(range.start, range.len()).await?.data].into());
-    }
-    let snapshot = file.pin(VersionSelector::Latest).await?;
-    snapshot.scan(range.start, range.len()).try_collect().await
-}
-
-impl ReadCall {
-    fn take_part(&mut self, length: u64) -> Bytes {
-        self.remainder.start += length;
-        let (mut parts, mut missing_bytes) = (Vec::new(), length as usize);
-        while missing_bytes > 0
-            && let Some(chunk) = self.chunks.front_mut()
-        {
-            let part = chunk.split_to(chunk.len().min(missing_bytes));
-            missing_bytes -= part.len();
-            parts.push(part);
-            self.chunks.pop_front_if(|chunk| chunk.is_empty());
-        }
-        concatenate_chunks(parts)
-    }
+    let chunks = if range.len() <= MAX_REQUEST_BYTES.into() {
+        [file.read(range.start, range.len()).await?.data].into()
+    } else {
+        let snapshot = file.pin(VersionSelector::Latest).await?;
+        snapshot.scan(range.start, range.len()).try_collect().await?
+    };
+    file.confirm_lease().await.map(|()| chunks)
 }
 
 impl Writer {
     pub(crate) fn new(options: MountOptions, device: u64) -> Self {
         Self {
             options,
-            stored_writes: Mutex::default(),
+            calls: UnfinishedCalls::default(),
             has_failed_write: AtomicBool::new(false),
-            reads: Mutex::default(),
             batch: options.batch_writes.then(Default::default),
             append_position: Arc::new(AppendPosition::new(device)),
         }
@@ -106,22 +79,21 @@ impl Writer {
         part: WritePart,
         shutdown: &Shutdown,
     ) -> Result<()> {
-        let (thread_id, start) = (part.caller.thread_id, part.offset);
-        let end = start + part.data.len() as u64;
-        let stored = self.stored_writes.lock().remove(&thread_id);
-        let stored = stored.filter(|(range, _)| range.start == start && end <= range.end);
-        let (_guard, (range, token)) = match stored {
-            Some(stored) => (None, stored),
-            None => {
-                let guard = shutdown.admit_request()?;
-                let result = self.store_call(file, part).await;
-                self.has_failed_write.fetch_or(result.is_err(), Relaxed);
-                (Some(guard), (result?, shutdown.register_call()))
-            }
-        };
-        if end < range.end {
-            self.stored_writes.lock().insert(thread_id, (ByteRange::new(end, range.end), token));
+        let WritePart { caller, offset, data, is_append: has_append_flag } = part;
+        let (direction, length) = (Direction::Write, data.len() as u64);
+        let request = Request { caller, direction, offset, length, has_append_flag };
+        if let Some(mut call) = self.calls.take_continued_call(request).await
+            && !is_new_append(&call.take_part(length), &data, &call.arguments.buffers).await
+        {
+            self.calls.keep_call(call);
+            return Ok(());
         }
+        let _guard = shutdown.admit_request()?;
+        let result = self.store_call(file, request, data, shutdown).await;
+        self.has_failed_write.fetch_or(result.is_err(), Relaxed);
+        let mut call = result?;
+        call.take_part(length);
+        self.calls.keep_call(call);
         Ok(())
     }
 
@@ -149,23 +121,28 @@ impl Writer {
         length: u64,
         shutdown: &Shutdown,
     ) -> Result<Bytes> {
-        let unfinished_call = self.reads.lock().remove(&caller.thread_id);
-        let (_guard, mut call) = match unfinished_call.filter(|call| call.remainder.start == offset)
-        {
+        let request =
+            Request { caller, direction: Direction::Read, offset, length, has_append_flag: false };
+        let (_guard, mut call) = match self.calls.take_continued_call(request).await {
             Some(call) => (None, call),
             None => {
                 let guard = shutdown.admit_request()?;
                 self.commit_batch().await?;
-                let byte_count =
-                    self.describe_call(caller, Direction::Read, offset, length).await?.byte_count;
-                let remainder = ByteRange::new(offset, offset + byte_count);
-                let chunks = fetch_chunks(file, remainder).await.map_err(convert_error)?;
-                (Some(guard), ReadCall { remainder, chunks, _token: shutdown.register_call() })
+                let arguments = self.describe_call(request).await?;
+                let remainder = ByteRange::new(offset, offset + arguments.byte_count);
+                let call = UnfinishedCall {
+                    first_request: request,
+                    arguments,
+                    remainder,
+                    chunks: fetch_chunks(file, remainder).await.map_err(convert_error)?,
+                    _token: shutdown.register_call(),
+                };
+                (Some(guard), call)
             }
         };
         let data = call.take_part(length);
-        if data.len() as u64 == length && !call.remainder.is_empty() {
-            self.reads.lock().insert(caller.thread_id, call);
+        if data.len() as u64 == length {
+            self.calls.keep_call(call);
         }
         Ok(data)
     }
@@ -173,8 +150,7 @@ impl Writer {
     /// Succeeds only if every write that has returned is durable.
     pub(crate) async fn flush_writes(&self, thread_id: u32) -> Result<()> {
         // The thread may have been killed during a call.
-        self.stored_writes.lock().remove(&thread_id);
-        self.reads.lock().remove(&thread_id);
+        self.calls.remove_call(thread_id);
         self.commit_batch().await
     }
 
@@ -192,16 +168,10 @@ impl Writer {
         Ok(status)
     }
 
-    async fn describe_call(
-        &self,
-        caller: Caller,
-        direction: Direction,
-        offset: u64,
-        length: u64,
-    ) -> Result<SystemCall> {
-        inspect_call(FirstRequest { caller, direction, offset, length }).await.or_else(|error| {
-            self.options.accept_unknown_call(caller.thread_id, &error)?;
-            Ok(SystemCall::from_request(length))
+    async fn describe_call(&self, request: Request) -> Result<SystemCall> {
+        inspect_call(request).await.or_else(|error| {
+            self.options.accept_unknown_call(request.caller.thread_id, &error)?;
+            Ok(SystemCall::from_request(request.length))
         })
     }
 
@@ -226,29 +196,44 @@ impl Writer {
         Err(Errno::EPERM)
     }
 
-    /// Stores the whole call that begins with `part`, and returns its offsets.
-    async fn store_call(&self, file: &File, part: WritePart) -> Result<ByteRange> {
-        let length = part.data.len() as u64;
-        let mut call =
-            self.describe_call(part.caller, Direction::Write, part.offset, length).await?;
-        if call.byte_count > length
-            && let Some(limit) = find_file_size_limit(part.caller.thread_id)?
+    /// Stores the whole call that begins with `request`, whose content is `data`.
+    async fn store_call(
+        &self,
+        file: &File,
+        request: Request,
+        data: Bytes,
+        shutdown: &Shutdown,
+    ) -> Result<UnfinishedCall> {
+        let Request { caller: Caller { thread_id, .. }, offset, length, .. } = request;
+        let arguments = self.describe_call(request).await?;
+        let mut byte_count = arguments.byte_count;
+        if byte_count > length
+            && let Some(limit) = find_file_size_limit(thread_id)?
         {
-            call.byte_count = limit.saturating_sub(part.offset).clamp(length, call.byte_count);
+            byte_count = limit.saturating_sub(offset).clamp(length, byte_count);
         }
-        let range =
-            ByteRange::from_offset(part.offset, call.byte_count).map_err(|_| Errno::EFBIG)?;
-        let is_append = call.is_append.unwrap_or(part.is_append);
+        let range = ByteRange::from_offset(offset, byte_count).map_err(|_| Errno::EFBIG)?;
+        let is_append = arguments.is_append.unwrap_or(request.has_append_flag);
         let mode = if is_append { TransactionMode::Append } else { TransactionMode::Write };
-        let append_descriptor = call.moved_descriptor.filter(|_| is_append && self.batch.is_none());
+        let append_descriptor =
+            arguments.moved_descriptor.filter(|_| is_append && self.batch.is_none());
         if append_descriptor.is_some() {
-            self.require_append_position(file, part.caller.thread_id, part.offset).await?;
+            self.require_append_position(file, thread_id, offset).await?;
         }
-        let mut chunks = pin!(read_call_data(call.buffers, range, part.data).await?);
+        let chunks = read_call_data(arguments.buffers.clone(), range, data).await?;
+        let mut call = UnfinishedCall {
+            first_request: request,
+            arguments,
+            remainder: range,
+            chunks: VecDeque::new(),
+            _token: shutdown.register_call(),
+        };
+        let mut chunks =
+            chunks.inspect_ok(|(_, data)| call.chunks.extend(is_append.then(|| data.clone())));
         if let Some(batch) = &self.batch {
             let chunks = chunks.try_collect().await?;
             batch.lock().await.add_call(file, mode, chunks).await?;
-            return Ok(range);
+            return Ok(call);
         }
         let commit = if range.len() <= MAX_REQUEST_BYTES.into()
             && let Some((offset, data)) = chunks.try_next().await?
@@ -265,22 +250,29 @@ impl Writer {
         };
         if let Some(descriptor) = append_descriptor {
             let (position, end) = (&self.append_position, commit.previous_size + range.len());
-            let result = position
-                .correct_after_call(part.caller.thread_id, descriptor, range.end, end)
-                .await;
+            let result = position.correct_after_call(thread_id, descriptor, range.end, end).await;
             if let Err(error) = result
                 && !self.options.allow_cached_size
             {
                 tracing::error!(
-                    thread_id = part.caller.thread_id,
+                    thread_id,
                     "an append is stored but fails, because the mount cannot set the position \
                      ({error}); pass --allow-cached-size if no program uses it"
                 );
                 return Err(Errno::EIO);
             }
         }
-        Ok(range)
+        Ok(call)
     }
+}
+
+/// Returns whether a request with `data` begins another append from the `buffers` of an abandoned one,
+/// which has stored `stored_data` at that offset. That is empty for any other write.
+async fn is_new_append(stored_data: &[u8], data: &[u8], buffers: &CallerBuffers) -> bool {
+    // The data also differs if another thread modifies the buffers during a call.
+    !stored_data.is_empty()
+        && stored_data != data
+        && buffers.clone().read_bytes(data.len()).await.is_ok_and(|prefix| prefix == data)
 }
 
 /// Streams the offset and the data of each chunk of a call that writes `range`.

@@ -1,7 +1,9 @@
 """Real mounts. Two mounts of one cluster stand for two machines."""
 
 import os
+import re
 import subprocess
+import uuid
 
 import pytest
 from cluster_fixtures import wait_until
@@ -38,6 +40,16 @@ def start_mount(cluster, tmp_path):
         mount.process.terminate()
     for mount in mounts:
         mount.stop()
+
+
+@pytest.fixture
+def reader_mount(cluster, start_mount, tmp_path):
+    """A mount whose token has the role `reader`."""
+    command = ["piecelog", "token", "create", f"reader-{uuid.uuid4()}", "--role", "reader"]
+    token = subprocess.check_output(command, env=cluster.get_environment(), text=True).strip()
+    config = tmp_path / "reader.toml"
+    config.write_text(re.sub(r"(?m)^token = .*", f'token = "{token}"', cluster.config.read_text()))
+    return start_mount("--config", config)
 
 
 @pytest.fixture

@@ -11,6 +11,8 @@ WITHOUT_PTRACE = ["setpriv", "--bounding-set=-sys_ptrace"]
 # These numbers are those of x86-64.
 SYS_IO_SETUP, SYS_IO_DESTROY, SYS_IO_GETEVENTS, SYS_IO_SUBMIT = range(206, 210)
 IOCB_CMD_PREAD, IOCB_CMD_PWRITE = range(2)
+IOCB_STRUCTURE = struct.Struct("12xIH2xIQQq16x")
+FLOCK_STRUCTURE = struct.Struct("hhqqi")
 
 
 def read_with_sendfile(descriptor):
@@ -35,12 +37,22 @@ def copy_range(source, path, offset, length):
 
 
 def submit_call(command, descriptor, buffer, offset, flags=0):
-    """Return the byte count or the negated error number of one call through `io_submit`."""
-    call_kernel, context, event = ctypes.CDLL(None).syscall, ctypes.c_ulong(), (ctypes.c_long * 4)()
-    address = ctypes.addressof(buffer)
-    block = struct.pack("12xIH2xIQQq16x", flags, command, descriptor, address, len(buffer), offset)
-    assert call_kernel(SYS_IO_SETUP, 1, ctypes.byref(context)) == 0
-    assert call_kernel(SYS_IO_SUBMIT, context, 1, (ctypes.c_char_p * 1)(block)) == 1
-    assert call_kernel(SYS_IO_GETEVENTS, context, 1, 1, event, None) == 1
+    return submit_calls(command, descriptor, {offset: buffer}, flags)[0]
+
+
+def submit_calls(command, descriptor, buffers, flags=0):
+    """Return the byte count or the negated error number of each call of one `io_submit`.
+
+    `buffers` has the buffer for each offset.
+    """
+    blocks = [
+        IOCB_STRUCTURE.pack(flags, command, descriptor, ctypes.addressof(data), len(data), offset)
+        for offset, data in buffers.items()
+    ]
+    call_kernel, context, count = ctypes.CDLL(None).syscall, ctypes.c_ulong(), len(blocks)
+    events = (ctypes.c_long * 4 * count)()
+    assert call_kernel(SYS_IO_SETUP, count, ctypes.byref(context)) == 0
+    assert call_kernel(SYS_IO_SUBMIT, context, count, (ctypes.c_char_p * count)(*blocks)) == count
+    assert call_kernel(SYS_IO_GETEVENTS, context, count, count, events, None) == count
     assert call_kernel(SYS_IO_DESTROY, context) == 0
-    return event[2]
+    return [event[2] for event in events]

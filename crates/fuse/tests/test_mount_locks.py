@@ -3,16 +3,13 @@
 import errno
 import fcntl
 import os
-import re
 import signal
-import struct
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-
-FLOCK_STRUCTURE = struct.Struct("hhqqi")
+from mount_calls import FLOCK_STRUCTURE
 
 
 def test_range_locks_conflict_across_mounts(paths):
@@ -46,19 +43,20 @@ def test_flock_is_available_as_soon_as_its_holder_has_closed(paths):
             fcntl.flock(stream, fcntl.LOCK_EX | fcntl.LOCK_NB)
 
 
-def test_shared_lock_of_a_snapshot_never_conflicts(paths):
-    with paths[0].open("r+b") as writer, paths[1].open("rb") as reader:
-        for lock in (fcntl.flock, fcntl.lockf):
-            lock(writer, fcntl.LOCK_EX)
-            lock(reader, fcntl.LOCK_SH | fcntl.LOCK_NB)
+@pytest.mark.parametrize(("lock", "suffix"), [(fcntl.flock, ""), (fcntl.lockf, "@0")])
+def test_shared_flock_and_shared_lock_of_a_selected_version_never_conflict(paths, lock, suffix):
+    with paths[0].open("r+b") as writer, open(f"{paths[1]}{suffix}", "rb") as reader:
+        fcntl.flock(writer, fcntl.LOCK_EX)
+        fcntl.lockf(writer, fcntl.LOCK_EX)
+        lock(reader, fcntl.LOCK_SH | fcntl.LOCK_NB)
         with pytest.raises(BlockingIOError):
             fcntl.flock(reader, fcntl.LOCK_EX | fcntl.LOCK_NB)
 
 
-def test_shared_lock_of_a_snapshot_downgrades_the_write_lock_of_its_process(paths):
+def test_shared_lock_of_a_selected_version_downgrades_the_write_lock_of_its_process(paths):
     with (
         paths[0].open("r+b") as writer,
-        paths[0].open("rb") as reader,
+        open(f"{paths[0]}@0", "rb") as reader,
         paths[1].open("r+b") as other,
     ):
         fcntl.lockf(writer, fcntl.LOCK_EX, 10, 10)
@@ -173,12 +171,8 @@ def test_shared_flock_of_a_reader_reflects_earlier_holders(path, file):
             assert stream.read() == expected
 
 
-def test_shared_flock_needs_only_the_role_reader(cluster, start_mount, file, tmp_path):
-    command = ["piecelog", "token", "create", "flock-reader", "--role", "reader"]
-    token = subprocess.check_output(command, env=cluster.get_environment(), text=True).strip()
-    config = tmp_path / "reader.toml"
-    config.write_text(re.sub(r"(?m)^token = .*", f'token = "{token}"', cluster.config.read_text()))
-    with (start_mount("--config", config).path / file.path[1:]).open("rb") as reader:
+def test_shared_flock_needs_only_the_role_reader(reader_mount, file):
+    with (reader_mount.path / file.path[1:]).open("rb") as reader:
         with pytest.raises(PermissionError):
             fcntl.flock(reader, fcntl.LOCK_EX)
         fcntl.flock(reader, fcntl.LOCK_SH)

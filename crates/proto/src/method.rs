@@ -31,6 +31,11 @@ pub trait Request: Serialize + DeserializeOwned + Send + Sync + 'static {
     /// The lowest role that may send this request.
     const ROLE: Role;
     type Response: Serialize + DeserializeOwned + Send + 'static;
+
+    /// Returns the lowest role that may send these arguments. It is at least `ROLE`.
+    fn get_required_role(&self) -> Role {
+        Self::ROLE
+    }
 }
 
 /// Implements [`Request`] for each row `number, Role: RequestType => ResponseType;`.

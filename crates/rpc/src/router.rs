@@ -3,7 +3,7 @@
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use piecelog_proto::{Request, Role, RpcError, codec, format_error};
+use piecelog_proto::{Error, Request, Role, RpcError, codec, format_error};
 use piecelog_runtime::Environment;
 use rustc_hash::FxHashMap;
 
@@ -23,8 +23,11 @@ impl Route {
         handler: impl Fn(R, InboundFrame, ResponseChannel) + Send + Sync + 'static,
     ) -> Self {
         let handler = Box::new(move |frame: InboundFrame, channel: ResponseChannel| {
-            match codec::decode(&frame.body) {
-                Ok(request) => handler(request, frame, channel),
+            match codec::decode::<R>(&frame.body) {
+                Ok(request) => match require_role(&channel, R::NAME, request.get_required_role()) {
+                    Ok(()) => handler(request, frame, channel),
+                    Err(error) => channel.reject_request(error),
+                },
                 Err(error) => channel.reject_request(format_error!(
                     InvalidArgument,
                     "malformed {} request: {error}",
@@ -36,18 +39,21 @@ impl Route {
     }
 
     fn handle_request(&self, frame: InboundFrame, channel: ResponseChannel) {
-        let Self { name, role: required_role, handler } = self;
-        match channel.peer.grant.get_role() {
-            Some(role) if role >= *required_role => handler(frame, channel),
-            Some(role) => channel.reject_request(format_error!(
-                PermissionDenied,
-                "{name} requires the role {required_role}, but the token has the role {role}"
-            )),
-            None => channel.reject_request(format_error!(
-                PermissionDenied,
-                "the token has expired or was revoked"
-            )),
+        match require_role(&channel, self.name, self.role) {
+            Ok(()) => (self.handler)(frame, channel),
+            Err(error) => channel.reject_request(error),
         }
+    }
+}
+
+fn require_role(channel: &ResponseChannel, name: &str, required_role: Role) -> Result<(), Error> {
+    match channel.peer.grant.get_role() {
+        Some(role) if role >= required_role => Ok(()),
+        Some(role) => Err(format_error!(
+            PermissionDenied,
+            "{name} requires the role {required_role}, but the token has the role {role}"
+        )),
+        None => Err(format_error!(PermissionDenied, "the token has expired or was revoked")),
     }
 }
 

@@ -1,11 +1,12 @@
 //! `mount`.
 
+use std::os::fd::RawFd;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use clap::Args;
 use piecelog_client::{Client, ClientOptions, Environment, load_config};
-use piecelog_fuse::{MountOptions, serve_mount};
+use piecelog_fuse::{MountOptions, adopt_stored_groups, run_guard_holder, serve_mount};
 
 use crate::arguments::GlobalOptions;
 use crate::process::{listen_for_termination, run_service};
@@ -37,6 +38,21 @@ pub struct MountCommand {
     read_only: bool,
 }
 
+#[derive(Args)]
+pub struct GuardHolderCommand {
+    /// The inherited inotify descriptor
+    unmount_watch: RawFd,
+    /// The inherited fanotify descriptors
+    groups: Vec<RawFd>,
+}
+
+impl GuardHolderCommand {
+    pub fn run(self) -> Result<()> {
+        // SAFETY: Nothing else uses inherited descriptors.
+        Ok(unsafe { run_guard_holder(self.unmount_watch, &self.groups) }?)
+    }
+}
+
 impl MountCommand {
     pub fn run(self, options: &GlobalOptions) -> Result<()> {
         let Self {
@@ -54,6 +70,8 @@ impl MountCommand {
             allow_other,
             read_only,
         };
+        // SAFETY: Nothing else uses inherited descriptors. Their callers must not wait for a cluster.
+        unsafe { adopt_stored_groups() }.context("cannot adopt the descriptors in LISTEN_FDS")?;
         let access = load_config(options.config.as_deref())?;
         run_service(async {
             let environment = Environment::from_current_runtime();

@@ -8,11 +8,25 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::RequestHeader;
-use crate::{ByteRange, FileKey, LeaseId, define_methods};
+use crate::{ByteRange, FileKey, LeaseId, Request, Role, define_methods};
 
 define_methods! {
-    320, Writer: SetLock => bool;
     321, Reader: FindLockConflict => Option<Lock>;
+}
+
+impl Request for SetLock {
+    const METHOD: u16 = 320;
+    const NAME: &'static str = "SetLock";
+    const ROLE: Role = Role::Reader;
+    type Response = bool;
+
+    /// As in POSIX, whoever may read a file may take a shared `fcntl` lock on it.
+    fn get_required_role(&self) -> Role {
+        match (self.lock.kind, self.lock.mode) {
+            (LockKind::Fcntl, LockMode::Shared | LockMode::Unlocked) => Role::Reader,
+            _ => Role::Writer,
+        }
+    }
 }
 
 /// The most locks and waiting requests of one file.

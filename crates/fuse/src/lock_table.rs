@@ -1,0 +1,243 @@
+//! The locks that the processes of this mount hold in the cluster.
+//!
+//! While any process holds a lock on a file, this mount writes to the file only under the lease of
+//! that lock. If the lease expires, another machine may take the lock, and those writes fail.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::{future, iter};
+
+use fuser::{Errno, FileHandle, LockOwner, LockType};
+use parking_lot::Mutex;
+use piecelog_client::{ByteRange, ErrorKind, File, FileKey};
+use piecelog_proto::LeaseId;
+use piecelog_proto::log::locks::LockKind;
+use rangemap::RangeSet;
+use rustc_hash::FxHashMap;
+
+use crate::error::{Result, convert_error};
+use crate::handles::OpenFile;
+use crate::locks::{ALL_RANGES, LockRequest};
+
+/// An owner that holds or requests locks of one kind on one file.
+pub(crate) struct Holder {
+    /// Identifies the holder in the cluster. It is never reused, so a late unlock harms nobody.
+    id: u64,
+    last_request: LockRequest,
+    /// A handle that is bound to the lease of the locks.
+    file: File,
+    /// The ranges that may be locked.
+    ranges: RangeSet<u64>,
+    running_request_count: usize,
+    /// False while it has taken only shared locks on snapshots, whose expiry must not stop other owners.
+    is_binding: bool,
+}
+
+impl Holder {
+    fn is_sender_of(&self, request: &LockRequest) -> bool {
+        (self.last_request.kind, self.last_request.owner) == (request.kind, request.owner)
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct LockTable {
+    holders: Mutex<FxHashMap<FileKey, Vec<Holder>>>,
+    last_holder_id: AtomicU64,
+}
+
+impl LockTable {
+    /// Returns the handle through which `owner` writes to `open_file`. A lease that was lost before
+    /// the file was opened stops only the owners that held locks under it.
+    pub(crate) fn select_write_handle(
+        &self,
+        open_file: &OpenFile,
+        owner: Option<LockOwner>,
+    ) -> File {
+        let holders = self.holders.lock();
+        let binding_holders =
+            holders.get(&open_file.file.key()).into_iter().flatten().filter(|holder| {
+                holder.file.get_bound_lease_id() > open_file.last_lost_lease
+                    || Some(holder.last_request.owner) == owner
+            });
+        let oldest = binding_holders
+            .filter(|holder| holder.is_binding || Some(holder.last_request.owner) == owner)
+            .min_by_key(|holder| holder.file.get_bound_lease_id());
+        open_file.file.share_lease(oldest.map_or(&open_file.file, |holder| &holder.file))
+    }
+
+    /// Returns the handle through which `owner` reads `open_file`. It is bound to the lease of the
+    /// `fcntl` locks of `owner`, or of those that were taken through `handle`.
+    pub(crate) fn select_read_handle(
+        &self,
+        open_file: &OpenFile,
+        handle: FileHandle,
+        owner: Option<LockOwner>,
+    ) -> File {
+        let holders = self.holders.lock();
+        let holder = holders.get(&open_file.file.key()).into_iter().flatten().find(|holder| {
+            let request = holder.last_request;
+            request.kind == LockKind::Fcntl
+                && (Some(request.owner) == owner || request.handle == handle)
+        });
+        open_file.file.share_lease(holder.map_or(&open_file.file, |holder| &holder.file))
+    }
+
+    /// Returns whether the sender of `request` may hold a lock on the first byte of the file `key`.
+    pub(crate) fn holds_first_byte(&self, key: FileKey, request: &LockRequest) -> bool {
+        self.update_holders(key, |holders| {
+            holders.iter().any(|holder| holder.is_sender_of(request) && holder.ranges.contains(&0))
+        })
+    }
+
+    /// Returns the parts of the range of `request` in which its sender holds no lock on the file `key`.
+    pub(crate) fn list_unlocked_ranges(
+        &self,
+        key: FileKey,
+        request: &LockRequest,
+    ) -> Vec<ByteRange> {
+        let held_ranges = self.update_holders(key, |holders| {
+            let sender = holders.iter().find(|holder| holder.is_sender_of(request));
+            sender.map(|holder| holder.ranges.clone()).unwrap_or_default()
+        });
+        let requested = request.range.start..request.range.end;
+        held_ranges.gaps(&requested).map(|gap| ByteRange::new(gap.start, gap.end)).collect()
+    }
+
+    /// Removes the holders on the file `key` whose last request has ended and satisfies `is_released`.
+    pub(crate) fn remove_holders(
+        &self,
+        key: FileKey,
+        is_released: impl Fn(&LockRequest) -> bool,
+    ) -> Vec<Holder> {
+        self.update_holders(key, |holders| {
+            let is_done = |holder: &mut Holder| {
+                holder.running_request_count == 0 && is_released(&holder.last_request)
+            };
+            holders.extract_if(.., is_done).collect()
+        })
+    }
+
+    pub(crate) fn find_holder_id(&self, key: FileKey, request: &LockRequest) -> Option<u64> {
+        self.update_holders(key, |holders| {
+            holders.iter().find(|holder| holder.is_sender_of(request)).map(|holder| holder.id)
+        })
+    }
+
+    pub(crate) fn has_holders(&self, key: FileKey) -> bool {
+        self.holders.lock().contains_key(&key)
+    }
+
+    pub(crate) fn find_last_lost_lease(&self, key: FileKey) -> Option<LeaseId> {
+        let holders = self.holders.lock();
+        let files = holders.get(&key)?.iter().map(|holder| &holder.file);
+        files.filter(|file| file.has_lost_lease()).filter_map(File::get_bound_lease_id).max()
+    }
+
+    /// Applies the shared `request` only to the ranges that its owner has locked through other
+    /// descriptors, which must continue to exclude writers.
+    pub(crate) async fn downgrade_locks(
+        &self,
+        open_file: &OpenFile,
+        request: LockRequest,
+    ) -> Result<()> {
+        let requested = RangeSet::from_iter(iter::once(request.range.start..request.range.end));
+        let held_ranges: Vec<_> = self.update_holders(open_file.file.key(), |holders| {
+            let senders = holders.iter().filter(|holder| holder.is_sender_of(&request));
+            senders.flat_map(|holder| holder.ranges.intersection(&requested)).collect()
+        });
+        for range in held_ranges {
+            let request = LockRequest { range: ByteRange::new(range.start, range.end), ..request };
+            // A conflict means that the owner did not hold this range.
+            self.send_request(open_file, request, future::ready(())).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns whether the request was granted before `cancellation` resolved.
+    pub(crate) async fn send_request(
+        &self,
+        open_file: &OpenFile,
+        request: LockRequest,
+        cancellation: impl Future,
+    ) -> Result<bool> {
+        let (file, is_unlock) = (&open_file.file, request.lock_type == LockType::Unlock);
+        let is_binding = request.lock_type == LockType::Write || !open_file.is_snapshot();
+        let is_holder = self.update_holders(file.key(), |holders| {
+            holders.iter().any(|holder| holder.is_sender_of(&request))
+        });
+        if is_unlock && !is_holder {
+            return Ok(true);
+        }
+        let (holder_id, file) = self.begin_request(
+            file.bind_lease().await.map_err(convert_error)?,
+            request,
+            is_binding,
+        );
+        let result = match file.set_lock(request.build_lock(holder_id), cancellation).await {
+            Err(_) if is_unlock && file.has_lost_lease() => Ok(true),
+            result => result.map_err(convert_error),
+        };
+        self.update_holders(file.key(), |holders| {
+            for holder in holders.iter_mut().filter(|holder| holder.id == holder_id) {
+                holder.running_request_count -= 1;
+                let range = request.range.start..request.range.end;
+                match (is_unlock, result) {
+                    (true, Ok(true)) => holder.ranges.remove(range),
+                    (false, Ok(true)) => holder.ranges.insert(range),
+                    // The outcome is unknown.
+                    (false, Err(Errno::EIO)) if !file.has_lost_lease() => {
+                        holder.ranges.insert(range)
+                    }
+                    _ => {}
+                }
+            }
+            holders.retain(|holder| holder.running_request_count > 0 || !holder.ranges.is_empty());
+        });
+        result
+    }
+
+    /// Returns the ID and the handle of the holder. A new holder takes `bound_file`.
+    fn begin_request(
+        &self,
+        bound_file: File,
+        request: LockRequest,
+        is_binding: bool,
+    ) -> (u64, File) {
+        self.update_holders(bound_file.key(), |holders| {
+            let holder = match holders.iter().position(|holder| holder.is_sender_of(&request)) {
+                Some(index) => &mut holders[index],
+                None => holders.push_mut(Holder {
+                    id: self.last_holder_id.fetch_add(1, Ordering::Relaxed) + 1,
+                    last_request: request,
+                    file: bound_file,
+                    ranges: RangeSet::new(),
+                    running_request_count: 0,
+                    is_binding,
+                }),
+            };
+            holder.last_request = request;
+            holder.is_binding |= is_binding;
+            holder.running_request_count += 1;
+            (holder.id, holder.file.clone())
+        })
+    }
+
+    fn update_holders<T>(&self, key: FileKey, update: impl FnOnce(&mut Vec<Holder>) -> T) -> T {
+        let mut table = self.holders.lock();
+        let holders = table.entry(key).or_default();
+        let result = update(holders);
+        if holders.is_empty() {
+            table.remove(&key);
+        }
+        result
+    }
+}
+
+/// Returns false if the cluster did not answer. The lease may outlive that outage, with its locks.
+pub(crate) async fn try_release_holder(holder: &Holder) -> bool {
+    let unlock =
+        LockRequest { range: ALL_RANGES, lock_type: LockType::Unlock, ..holder.last_request };
+    let result = holder.file.set_lock(unlock.build_lock(holder.id), future::ready(())).await;
+    !result.is_err_and(|error| {
+        matches!(error.kind, ErrorKind::Unavailable | ErrorKind::OutcomeUnknown)
+    })
+}

@@ -1,0 +1,77 @@
+//! Makes the reads under a shared `fcntl` lock reflect every write that was completed before it.
+//!
+//! Such a lock belongs to the process, and SQLite reads through all of its descriptors under one lock.
+//! The lock therefore advances each pinned version of the file that the process has opened.
+
+use fuser::asynchronous::RequestContext;
+use fuser::{Errno, INodeNo, LockType};
+use futures::future::join_all;
+
+use crate::error::Result;
+use crate::handles::{Access, OpenFile};
+use crate::locks::LockRequest;
+use crate::mount::Mount;
+use crate::pinned_version::Usage;
+
+impl Mount {
+    /// Like [`Self::set_lock`], for an `fcntl` lock on the node `number`.
+    pub(crate) async fn set_range_lock(
+        &self,
+        context: &RequestContext,
+        number: INodeNo,
+        request: LockRequest,
+        is_blocking: bool,
+    ) -> Result<()> {
+        let open_file = self.files.get_item(request.handle)?;
+        if request.lock_type != LockType::Read || open_file.has_selected_version {
+            return self.set_lock(context, request, is_blocking).await;
+        }
+        let new_ranges = self.locks.list_unlocked_ranges(open_file.file.key(), &request);
+        // Nodes of an earlier release refuse the role `reader`, and `EACCES` would mean a conflict.
+        let convert_refusal = |error| if error == Errno::EACCES { Errno::ENOLCK } else { error };
+        self.set_lock(context, request, is_blocking).await.map_err(convert_refusal)?;
+        let result = self.advance_process_pins(number, &open_file, request.process_id).await;
+        if result.is_err() {
+            for range in new_ranges {
+                let unlock = LockRequest { range, lock_type: LockType::Unlock, ..request };
+                self.set_lock(context, unlock, false).await?;
+            }
+        }
+        result
+    }
+
+    /// Advances `open_file`, of the node `number`, and the other opens of its file by `process_id`.
+    async fn advance_process_pins(
+        &self,
+        number: INodeNo,
+        open_file: &OpenFile,
+        process_id: u32,
+    ) -> Result<()> {
+        let opens = self.files.list_items(|other| {
+            other.file.key() == open_file.file.key()
+                && (other.number.get() == Some(&number) || other.process_id == Some(process_id))
+        });
+        for is_current in join_all(opens.iter().map(|other| self.advance_open(other))).await {
+            is_current?.then_some(()).ok_or(Errno::ESTALE)?;
+        }
+        Ok(())
+    }
+
+    /// Must end each open, because a concurrent lock may have missed it after it had pinned a version.
+    pub(crate) async fn advance_if_locked(&self, open_file: &OpenFile) -> Result<()> {
+        if self.locks.has_holders(open_file.file.key()) {
+            self.advance_open(open_file).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns false if `open_file` should read the latest version, but cannot.
+    async fn advance_open(&self, open_file: &OpenFile) -> Result<bool> {
+        match (&open_file.access, open_file.number.get()) {
+            (Access::Snapshot(pinned), Some(&number)) if !open_file.has_selected_version => {
+                self.advance_pin(number, &open_file.file, pinned, Usage::Read).await
+            }
+            _ => Ok(true),
+        }
+    }
+}
