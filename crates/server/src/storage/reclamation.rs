@@ -4,10 +4,13 @@
 //! storage group reports its death. The node asks about all of its pieces after a start, after a
 //! gap in a death queue, and rarely as a backstop.
 
+mod chunks;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join;
 use piecelog_proto::reclamation::{
     GetPieceStates, ListDeadPieces, MAX_PIECES_PER_QUERY, PieceState,
 };
@@ -32,9 +35,11 @@ pub async fn reclaim_pieces(node: Arc<StorageNode>) {
     maps.mark_changed();
     while maps.changed().await.is_ok() {
         for log_group in node.cluster_router.get_map().list_log_groups() {
-            let start_task =
-                || node.environment.spawn(Reclaimer::new(&node, log_group).run_rounds());
-            tasks.entry(log_group).or_insert_with(start_task);
+            tasks.entry(log_group).or_insert_with(|| {
+                let deletion = Reclaimer::new(&node, log_group).run_rounds();
+                let release = chunks::release_dead_chunks(node.clone(), log_group);
+                node.environment.spawn(join(deletion, release))
+            });
         }
     }
 }

@@ -76,7 +76,7 @@ impl ModeledFile {
     }
 }
 
-async fn get_storage_status(cluster: &TestCluster, client: &Client) -> StorageStatus {
+pub async fn get_storage_status(cluster: &TestCluster, client: &Client) -> StorageStatus {
     let endpoint = cluster.get_map().get_endpoint(cluster.get_node_id(0)).unwrap();
     let deadline = Instant::now() + IDLE_TIME;
     client.router().pool().call(&endpoint, &GetStorageStatus, deadline).await.unwrap()

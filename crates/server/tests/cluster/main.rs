@@ -3,6 +3,7 @@
 
 mod client;
 mod compaction;
+mod dead_chunks;
 mod detours;
 mod fixture;
 mod formation;

@@ -1,0 +1,123 @@
+//! The overwritten parts of pieces return their space, without compaction.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use piecelog_client::{Client, File, VersionSelector};
+use piecelog_proto::ErrorKind;
+use piecelog_proto::storage::StorageStatus;
+use rand::rngs::SmallRng;
+use rand::{Rng, RngCore, SeedableRng};
+use tokio::time::sleep;
+
+use crate::compaction::get_storage_status;
+use crate::fixture::{TestCluster, run_cluster};
+
+const MIB: usize = 1 << 20;
+const RETENTION: Duration = Duration::from_secs(10);
+/// The time from the end of retention within which chunks are released.
+const RELEASE_DELAY: Duration = Duration::from_secs(5);
+
+struct ModeledFile {
+    file: File,
+    content: Vec<u8>,
+    rng: SmallRng,
+}
+
+impl ModeledFile {
+    async fn create(client: &Client, size: usize) -> Self {
+        let file = client.create("/grid", false).await.unwrap();
+        file.set_retention(Some(RETENTION), Some(0)).await.unwrap();
+        let mut model = Self { file, content: vec![0; size], rng: SmallRng::seed_from_u64(1) };
+        model.write_range(0, size).await.unwrap();
+        model
+    }
+
+    async fn write_range(&mut self, offset: usize, length: usize) -> piecelog_proto::Result<()> {
+        let mut data = vec![0; length];
+        self.rng.fill_bytes(&mut data);
+        self.file.write(offset as u64, Bytes::from(data.clone())).await?;
+        self.content[offset..][..length].copy_from_slice(&data);
+        Ok(())
+    }
+
+    /// Returns the number of bytes written.
+    async fn overwrite_until_full(&mut self) -> usize {
+        let mut written_bytes = 0;
+        loop {
+            let length = (1000.0 * 215_f64.powf(self.rng.random())) as usize;
+            let offset = self.rng.random_range(0..self.content.len() - length);
+            if let Err(error) = self.write_range(offset, length).await {
+                assert_eq!(error.kind, ErrorKind::NoSpace);
+                return written_bytes;
+            }
+            written_bytes += length;
+            assert!(written_bytes < 2 * self.content.len(), "the disks do not fill");
+        }
+    }
+
+    async fn verify_content(&self) {
+        let data = self.file.read(0, self.content.len() as u64).await.unwrap().data;
+        assert!(data == self.content, "the latest version has wrong bytes");
+    }
+}
+
+/// Asserts the size of the pieces on the first node, apart from those of the fixture.
+async fn assert_stored_mib(cluster: &TestCluster, expected: u64) -> StorageStatus {
+    let status = get_storage_status(cluster, &cluster.connect_client().await).await;
+    assert!((expected << 20..(expected << 20) + 100).contains(&status.piece_bytes), "{status:?}");
+    status
+}
+
+#[test]
+fn nodes_keep_exactly_the_retained_chunks_also_after_a_restart_or_repair() {
+    run_cluster(3, async |cluster, client| {
+        let mut model = ModeledFile::create(client, 8 * MIB).await;
+        let (pin, pinned) =
+            (model.file.pin(VersionSelector::Latest).await.unwrap(), model.content.clone());
+        for index in 0..8 {
+            model.write_range(index * MIB + 4096, 4096).await.unwrap();
+            model.write_range(index * MIB + MIB / 2, MIB / 4 - 4096).await.unwrap();
+        }
+        sleep(RETENTION + RELEASE_DELAY).await;
+        let put_bytes = assert_stored_mib(cluster, 10).await.put_bytes;
+        assert!(pin.read(0, pin.size()).await.unwrap() == pinned);
+        drop(pin);
+        sleep(RELEASE_DELAY).await;
+        assert_eq!(assert_stored_mib(cluster, 8).await.put_bytes, put_bytes);
+
+        // Releases are not durable, and the leader has dropped these from its queue.
+        for indexes in [0..1, 0..1, 0..3] {
+            sleep(Duration::from_secs(30)).await;
+            indexes.clone().for_each(|index| cluster.cut_power(index));
+            cluster.start_nodes(indexes).await;
+            cluster.wait_until_ready().await;
+            sleep(RELEASE_DELAY).await;
+            assert_stored_mib(cluster, 8).await;
+        }
+        cluster.wipe_node(0);
+        cluster.start_nodes([0]).await;
+        sleep(Duration::from_secs(60)).await;
+        assert_stored_mib(cluster, 8).await;
+        model.verify_content().await;
+    });
+}
+
+#[test]
+fn writes_resume_on_disks_that_overwrites_have_filled() {
+    run_cluster(3, async |cluster, client| {
+        for index in 0..3 {
+            cluster.cut_power(index);
+            cluster.configs.nodes[index].limits.disk_capacity = Some(bytesize::ByteSize::mib(128));
+        }
+        cluster.start_nodes(0..3).await;
+        cluster.wait_until_ready().await;
+        let mut model = ModeledFile::create(client, 75 * MIB).await;
+        for round in 0..8 {
+            let written_bytes = model.overwrite_until_full().await;
+            assert!(written_bytes > 4 * MIB, "round {round} wrote {written_bytes} bytes");
+            sleep(RETENTION + RELEASE_DELAY).await;
+        }
+        model.verify_content().await;
+    });
+}
