@@ -53,3 +53,13 @@ netCDF-C cannot send a header. Basic authentication would have let it use URLs w
 - `?version=7` alone is not immutable: a file that is removed and created again has another version 7. The redirect and signed URLs therefore add the file's key, and only those responses may be cached.
 - The gateway does not hold the key that signs tokens. It verifies a token by connecting to a node with it, at most once a second per valid token.
 - The dashboard keeps its token in session storage. A cookie would also be sent to other ports of the same host.
+
+## Stale values in the dashboard
+
+The first dashboard awaited all reports of a view, without a timeout, and then drew it. A hung gateway left "healthy, 3 of 3"
+on the screen, and a slow space report delayed the health. A timeout per view would have discarded every listing that is merely slow.
+Each report is now polled on its own and has an age, and the view is drawn from their current states once a second. With the
+gateway stopped by SIGSTOP, the headline becomes "unknown" about 6 s after the last response.
+
+Binding a download to its file key and version was not enough: a refresh still moved another row under the pointer. Tables with
+buttons therefore pause while they have the pointer or the keyboard focus.

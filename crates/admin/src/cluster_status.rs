@@ -6,13 +6,16 @@ use std::fmt;
 
 use futures::StreamExt;
 use piecelog_client::Client;
-use piecelog_proto::cluster::{ClusterMap, QUORUM_COUNT, REPLICA_COUNT, StorageGroup};
+use piecelog_proto::cluster::{
+    ClusterMap, QUORUM_COUNT, REPLICA_COUNT, RedundancyScheme, StorageGroup, StorageMembership,
+};
 use piecelog_proto::log::LogGroupStatus;
 use piecelog_proto::storage::StorageStatus;
 use piecelog_proto::{Epoch, GroupId, NodeId, StorageGroupId};
 use serde::Serialize;
 
 use crate::NodeStatus;
+use crate::failure_risks::list_risks;
 use crate::problems::list_problems;
 
 const MAX_CONCURRENT_NODES: usize = 256;
@@ -38,6 +41,8 @@ pub struct ClusterStatus {
     pub health: Health,
     /// One sentence for each condition that an operator should know about.
     pub problems: Vec<String>,
+    /// One sentence for each consequence that the failure of one more node can have.
+    pub risks: Vec<String>,
     pub map_version: u64,
     pub space: SpaceStatus,
     /// The number of piece copies that are known to be missing.
@@ -83,10 +88,13 @@ pub struct RaftGroupStatus {
 #[derive(Clone, Debug, Serialize)]
 pub struct StorageGroupStatus {
     pub id: StorageGroupId,
+    pub scheme: RedundancyScheme,
     pub epoch: Epoch,
     pub members: Vec<String>,
     /// The number of members that answered and accept uploads.
     pub available_member_count: usize,
+    /// The lowest number of members that answered, among the epochs that may hold pieces.
+    pub readable_member_count: usize,
     /// Whether the members are still copying the pieces of an earlier epoch.
     pub is_changing: bool,
 }
@@ -130,6 +138,7 @@ impl ClusterStatus {
                 (true, true) => Health::Healthy,
             },
             problems,
+            risks: list_risks(&nodes, &raft_groups, &storage_groups),
             map_version: map.version,
             space: SpaceStatus::new(&nodes, &raft_groups),
             repair_backlog_count: sum_storage(&nodes, |storage| storage.repair_backlog_count),
@@ -215,11 +224,20 @@ impl StorageGroupStatus {
     fn new(id: StorageGroupId, group: &StorageGroup, nodes: &[NodeStatus]) -> Self {
         let members = nodes.iter().filter(|node| group.current.members.contains(&node.id));
         let statuses = members.clone().flat_map(|node| &node.storage);
+        let count_readable = |membership: &StorageMembership| {
+            nodes.iter().filter(|node| node.is_up && membership.members.contains(&node.id)).count()
+        };
         Self {
             id,
+            scheme: group.scheme,
             epoch: group.current.epoch,
             members: members.map(|node| node.name.clone()).collect(),
             available_member_count: statuses.filter(|storage| storage.has_rejoined).count(),
+            readable_member_count: group
+                .previous
+                .iter()
+                .map(count_readable)
+                .fold(count_readable(&group.current), usize::min),
             is_changing: !group.previous.is_empty(),
         }
     }

@@ -4,6 +4,7 @@
 
 mod cluster_status;
 mod data_usage;
+mod failure_risks;
 mod fsck;
 mod node_status;
 mod operations;

@@ -34,19 +34,29 @@ export function createStackedBar(segments, total) {
   return createCanvas("bar", rectangles);
 }
 
-/** Plots one line per `{key, tone}` of `series`. Samples whose value is null are skipped. */
+function splitAtGaps(samples, key) {
+  const segments = [[]];
+  for (const sample of samples) {
+    if (sample[key] === null) segments.push([]);
+    else segments.at(-1).push(sample);
+  }
+  return segments;
+}
+
+/** Plots one line per `{key, tone}` of `series`. A sample whose value is null leaves a gap. */
 export function createLineChart(samples, series, formatValue) {
   const values = samples.flatMap((sample) => series.map(({ key }) => sample[key] ?? 0));
   const maximum = Math.max(0, ...values);
   const endTime = samples.at(-1)?.unix_ms ?? 0;
   const timeSpan = Math.max(endTime - (samples[0]?.unix_ms ?? 0), MIN_TIME_SPAN_MS);
-  const shapes = series.flatMap(({ key, tone }) => {
-    const points = samples
-      .filter((sample) => sample[key] !== null)
-      .map((sample) => [
-        EXTENT * (1 - (endTime - sample.unix_ms) / timeSpan),
-        EXTENT * (1 - (0.9 * sample[key]) / (maximum || 1)),
-      ]);
+  const lines = series.flatMap((line) =>
+    splitAtGaps(samples, line.key).map((segment) => ({ ...line, segment })),
+  );
+  const shapes = lines.flatMap(({ key, tone, segment }) => {
+    const points = segment.map((sample) => [
+      EXTENT * (1 - (endTime - sample.unix_ms) / timeSpan),
+      EXTENT * (1 - (0.9 * sample[key]) / (maximum || 1)),
+    ]);
     if (points.length === 0) return [];
     const outline = [[points[0][0], EXTENT], ...points, [points.at(-1)[0], EXTENT]];
     return [
@@ -54,7 +64,8 @@ export function createLineChart(samples, series, formatValue) {
       createSvgElement("polyline", { class: tone, points: points.join(" ") }),
     ];
   });
-  const captions = [`last ${formatDuration(timeSpan / 1000)}`, `peak ${formatValue(maximum)}`];
+  const peak = shapes.length > 0 ? formatValue(maximum) : "–";
+  const captions = [`last ${formatDuration(timeSpan / 1000)}`, `peak ${peak}`];
   return [
     createCanvas("chart", shapes),
     createBlock(

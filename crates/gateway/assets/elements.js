@@ -20,6 +20,8 @@ export function createSvgElement(tag, attributes = {}, ...children) {
 export const createBlock = (className, ...children) =>
   createElement("div", { class: className }, ...children);
 
+export const createNote = (text) => createElement("p", { class: "muted" }, text);
+
 export const createBadge = (text, tone = "") =>
   createElement("span", { class: `badge ${tone}` }, text);
 
@@ -43,7 +45,7 @@ export function createFigures(pairs) {
 
 /** Each column is `[header, getCell, className]`, where `getCell` takes one of `rows`. */
 export function createTable(columns, rows, emptyText) {
-  if (rows.length === 0) return createElement("p", { class: "muted" }, emptyText);
+  if (rows.length === 0) return createNote(emptyText);
   const createRow = (tag, getContent) =>
     createElement(
       "tr",
@@ -56,8 +58,15 @@ export function createTable(columns, rows, emptyText) {
     createRow("th", ([header]) => header),
   );
   const body = rows.map((row) => createRow("td", ([, getCell]) => getCell(row)));
-  return createBlock("table", createElement("table", {}, head, createElement("tbody", {}, body)));
+  const table = createElement("table", {}, head, createElement("tbody", {}, body));
+  return createElement("div", { class: "table", "data-view": location.hash }, table);
 }
+
+/** A table with buttons keeps its rows while the user points at it or moves the keyboard focus
+ * through it, so that no button changes just before a click. The style sheet labels it as paused. */
+const isPaused = (node) =>
+  node.dataset?.view === location.hash &&
+  node.matches(".table:has(button):is(:hover, :has(:focus-visible))");
 
 /** Makes the children of `parent` equal to `nodes`, but keeps those that are unchanged, so that a
  * refresh preserves the selection, the focus and scroll positions. */
@@ -66,6 +75,7 @@ export function updateChildren(parent, nodes) {
   nodes.forEach((node, index) => {
     const current = parent.childNodes[index];
     if (!current) parent.append(node);
+    else if (isPaused(current)) return;
     else if (!current.cloneNode().isEqualNode(node.cloneNode())) current.replaceWith(node);
     else updateChildren(current, [...node.childNodes]);
   });

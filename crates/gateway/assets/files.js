@@ -5,18 +5,19 @@ import { createLegend } from "./charts.js";
 import {
   createBadge,
   createBlock,
-  createCard,
   createElement,
   createFigures,
+  createNote,
   createPathLink,
   createTable,
 } from "./elements.js";
 import { formatCount, formatDuration, formatNumber, formatSize, formatTime } from "./format.js";
+import { createPageLink, createPagedTable, getPosition } from "./pagination.js";
+import { createReportCard, getReport } from "./reports.js";
 
-const MAX_VERSION_COUNT = 15;
-const MAX_TAG_COUNT = 200;
+const PAGE_VERSION_COUNT = 50;
 /** A fragment map takes hundreds of index queries, so it is refreshed less often. */
-const FRAGMENT_MAP_MAX_AGE_MS = 10_000;
+const FRAGMENT_MAP_INTERVAL_MS = 10_000;
 const FRAGMENT_LEVELS = [
   { maximum: 0, label: "hole", tone: "empty" },
   { maximum: 2, label: "1–2", tone: "teal" },
@@ -26,16 +27,19 @@ const FRAGMENT_LEVELS = [
   { maximum: Infinity, label: "over 256", tone: "red" },
 ];
 
-let cachedFragmentMap;
-
-export async function renderPath(path) {
-  const status = await fetchJson("stat", path);
-  const content = await (status.kind === "file" ? renderFile(status) : renderDirectory(path));
-  return [renderBreadcrumbs(path), ...content];
+export function renderPath(path) {
+  const report = getReport("stat", path);
+  const isDirectory = report.value?.kind === "directory";
+  return [renderBreadcrumbs(path), ...(isDirectory ? renderDirectory(path) : renderFile(report))];
 }
 
-export async function downloadVersion(path, version) {
-  location.href = (await fetchJson("sign", path, { version, ttl: "1m" })).url;
+/** Saves version 7 of `grid.nc` as `grid.v7.nc`. `file` is the key, which overrides `path`. */
+export async function downloadVersion({ path, file, version }) {
+  const signed = await fetchJson("sign", path, { file, version, ttl: "1m" });
+  const { pathname, search } = new URL(signed.url);
+  const [, stem, extension = ""] = path.match(/\/([^/]+?)(\.[^./]+)?$/);
+  const download = `${stem}.v${version}${extension}`;
+  createElement("a", { href: pathname + search, download }).click();
 }
 
 function renderBreadcrumbs(path) {
@@ -46,7 +50,7 @@ function renderBreadcrumbs(path) {
   return createElement("h1", { class: "breadcrumbs" }, createPathLink("/", "Files"), links);
 }
 
-async function renderDirectory(path) {
+function renderDirectory(path) {
   const formatFileField = (key, format) => (entry) =>
     entry.kind === "file" ? format(entry[key]) : "";
   const columns = [
@@ -57,39 +61,57 @@ async function renderDirectory(path) {
     ],
     ["Version", formatFileField("version", formatCount), "number"],
     ["Size", formatFileField("size", formatSize), "number"],
-    ["Modified (UTC)", formatFileField("modified_unix_ms", formatTime), "number"],
+    ["Modified (UTC)", formatFileField("modified_unix_ms", formatTime), "number optional"],
   ];
-  const entries = await fetchJson("list", path);
-  return [createCard("Entries", createTable(columns, entries, "The directory is empty."))];
+  const renderEntries = (entries) => {
+    const files = entries.filter(({ kind }) => kind === "file");
+    const totals = createFigures([
+      ["Files", formatCount(files.length)],
+      ["Size of these files", formatSize(files.reduce((sum, { size }) => sum + size, 0))],
+      ["Subdirectories", formatCount(entries.length - files.length)],
+    ]);
+    return [totals, createPagedTable("page", columns, entries, "The directory is empty.")];
+  };
+  return [createReportCard("Entries", getReport("list", path), renderEntries)];
 }
 
-async function renderFile(status) {
-  const [versions, tags, fragmentMap] = await Promise.all([
-    fetchJson("history", status.path, { count: MAX_VERSION_COUNT }),
-    fetchJson("tags", status.path),
-    fetchFragmentMap(status),
-  ]);
-  const figures = createFigures([
+function renderFile(report) {
+  const summary = createReportCard("Summary", report, renderSummary);
+  if (!report.value) return [summary];
+  // With the key, all cards describe one file even while another takes over the path.
+  const { path, log_group: group, file_id: id } = report.value;
+  const file = `${group}-${id}`;
+  const before = getPosition("before");
+  const page = { count: PAGE_VERSION_COUNT + 1, ...(before > 0 && { before }) };
+  const fragmentMap = getReport("fragments", path, { file }, FRAGMENT_MAP_INTERVAL_MS);
+  const versions = getReport("history", path, { file, ...page });
+  const tags = getReport("tags", path, { file });
+  const createButton = ({ version }) =>
+    createElement(
+      "button",
+      { class: "link", "data-path": path, "data-file": file, "data-version": version },
+      "Download",
+    );
+  return [
+    summary,
+    createBlock(
+      "row",
+      createReportCard("Versions", versions, (value) => renderVersions(value, createButton)),
+      createReportCard("Tags", tags, (value) => renderTags(value, createButton)),
+    ),
+    // Its height changes with the file's size, which must not move the download buttons.
+    createReportCard("Fragmentation", fragmentMap, renderFragmentMap),
+  ];
+}
+
+function renderSummary(status) {
+  return createFigures([
     ["Latest version", formatCount(status.version)],
     ["Size", formatSize(status.size)],
     ["Oldest contiguous version", formatCount(status.oldest_contiguous_version)],
-    ["Tags", formatCount(tags.length)],
     ["Log group", status.log_group],
     ["Modified (UTC)", formatTime(status.modified_unix_ms)],
   ]);
-  return [
-    createCard("Summary", figures),
-    renderFragmentMap(fragmentMap),
-    createBlock("row", renderVersions(status.path, versions), renderTags(status.path, tags)),
-  ];
-}
-
-async function fetchFragmentMap({ path, file_id: fileId }) {
-  if (cachedFragmentMap?.fileId !== fileId || Date.now() > cachedFragmentMap.expiryTime) {
-    const map = await fetchJson("fragments", path);
-    cachedFragmentMap = { fileId, map, expiryTime: Date.now() + FRAGMENT_MAP_MAX_AGE_MS };
-  }
-  return cachedFragmentMap.map;
 }
 
 function renderFragmentMap(map) {
@@ -104,38 +126,30 @@ function renderFragmentMap(map) {
   const description =
     `Fragments per ${formatSize(map.block_bytes)} block of version ${formatCount(map.version)}, ` +
     `sampled every ${formatSize(map.stride_bytes)}. A block with data has ${formatNumber(mean)} on average.`;
-  return createCard(
-    "Fragmentation",
-    createElement("p", { class: "muted" }, description),
-    createBlock("cells", cells),
-    createLegend(FRAGMENT_LEVELS),
-  );
+  return [createNote(description), createBlock("cells", cells), createLegend(FRAGMENT_LEVELS)];
 }
 
-function createDownloadButton(path, version) {
-  return createElement(
-    "button",
-    { class: "link", "data-path": path, "data-version": version },
-    "Download",
-  );
-}
-
-function renderVersions(path, versions) {
+function renderVersions(versions, createButton) {
   const columns = [
     ["Version", ({ version }) => formatCount(version), "number"],
-    ["Time (UTC)", (summary) => formatTime(summary.committed_unix_ms)],
+    ["Time (UTC)", (summary) => formatTime(summary.committed_unix_ms), "optional"],
     [
       "Change",
       ({ kind, tags }) => [kind, ...tags.map((name) => createBadge(name, "violet"))],
       "wide",
     ],
     ["Written", (summary) => formatSize(summary.written_bytes), "number"],
-    ["", ({ version }) => createDownloadButton(path, version)],
+    ["", createButton],
   ];
-  return createCard("Newest versions", createTable(columns, versions, ""));
+  const rows = versions.slice(0, PAGE_VERSION_COUNT);
+  const links = [
+    getPosition("before") > 0 ? createPageLink("Newest", "before", 0) : "",
+    versions.length > rows.length ? createPageLink("Older", "before", rows.at(-1).version) : "",
+  ];
+  return [createTable(columns, rows, "No older version is retained."), createBlock("pages", links)];
 }
 
-function renderTags(path, tags) {
+function renderTags(tags, createButton) {
   const columns = [
     ["Tag", ({ name }) => name, "wide"],
     ["Version", ({ version }) => formatCount(version), "number"],
@@ -143,8 +157,7 @@ function renderTags(path, tags) {
       "Expires",
       (tag) => (tag.ttl_seconds === null ? "never" : `in ${formatDuration(tag.ttl_seconds)}`),
     ],
-    ["", ({ version }) => createDownloadButton(path, version)],
+    ["", createButton],
   ];
-  const newestTags = tags.slice(-MAX_TAG_COUNT).reverse();
-  return createCard("Newest tags", createTable(columns, newestTags, "The file has no tags."));
+  return createPagedTable("tags", columns, tags.toReversed(), "The file has no tags.");
 }

@@ -14,6 +14,12 @@ export function formatSize(byteCount) {
   return `${formatNumber(byteCount / 1024 ** exponent)} ${SIZE_UNITS[exponent]}`;
 }
 
+/** Formats a sum that lacks the values of some nodes unless `isComplete`. */
+export function formatTotal(total, isComplete, format) {
+  if (isComplete) return format(total);
+  return total > 0 ? `at least ${format(total)}` : "unknown";
+}
+
 export const formatThroughput = (bytesPerSecond) => `${formatSize(bytesPerSecond)}/s`;
 export const formatMilliseconds = (milliseconds) => `${formatNumber(milliseconds)} ms`;
 

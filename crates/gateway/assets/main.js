@@ -4,68 +4,66 @@ import { UnauthorizedError, hasToken, removeToken, storeToken } from "./api.js";
 import { updateChildren } from "./elements.js";
 import { downloadVersion, renderPath } from "./files.js";
 import { renderOverview } from "./overview.js";
+import { findReportError, reportEvents, trackReports } from "./reports.js";
 
-const REFRESH_INTERVAL_MS = 2000;
+/** The view is also rendered without a response, so that it shows when reports become stale. */
+const REFRESH_INTERVAL_MS = 1000;
 
 const view = document.querySelector("main");
 const errorMessage = document.querySelector("#error");
 const signInForm = document.querySelector("#sign-in");
 const signOutButton = document.querySelector("#sign-out");
 
-/** Counts the calls of `refreshView`, so that an outdated one discards its result. */
-let refreshCount = 0;
-let refreshTimer;
-
-function showError(error) {
-  errorMessage.hidden = !error;
-  errorMessage.textContent = error?.message ?? "";
-  view.classList.toggle("outdated", Boolean(error));
-}
-
-function showSignInState() {
-  signInForm.hidden = hasToken();
-  signOutButton.hidden = !hasToken();
-  if (!hasToken()) view.replaceChildren();
-}
+/** The failure of a sign-in or download. It is shown until the user's next action. */
+let actionError;
 
 /** A fragment that starts with a slash is a path. Any other selects the overview. */
-async function renderView() {
+function renderView() {
+  if (!hasToken()) return [];
   const isPath = location.hash.startsWith("#/");
   document.querySelector("#overview-link").classList.toggle("selected", !isPath);
   document.querySelector("#files-link").classList.toggle("selected", isPath);
-  return isPath ? renderPath(decodeURIComponent(location.hash.slice(1))) : renderOverview();
+  if (!isPath) return renderOverview();
+  return renderPath(decodeURIComponent(location.hash.slice(1).split("?")[0]));
 }
 
-async function refreshView() {
-  const refreshNumber = ++refreshCount;
-  clearTimeout(refreshTimer);
-  showSignInState();
-  if (!hasToken()) return;
-  const [{ value: elements, reason: error }] = await Promise.allSettled([renderView()]);
-  if (refreshNumber !== refreshCount) return;
-  if (elements) updateChildren(view, elements);
+function refreshView() {
+  let renderError;
+  try {
+    updateChildren(view, trackReports(renderView));
+  } catch (error) {
+    renderError = error;
+    view.replaceChildren();
+  }
+  const error = renderError ?? actionError ?? findReportError();
+  errorMessage.hidden = !error;
+  updateChildren(errorMessage, [new Text(error?.message)]);
+  signInForm.hidden = hasToken();
+  signOutButton.hidden = !hasToken();
+}
+
+function finishAction(error) {
   if (error instanceof UnauthorizedError) removeToken();
-  showError(error);
-  showSignInState();
-  refreshTimer = setTimeout(refreshView, REFRESH_INTERVAL_MS);
+  actionError = error;
+  refreshView();
 }
 
 signInForm.addEventListener("submit", (event) => {
   event.preventDefault();
   storeToken(signInForm.elements.token.value.trim());
   signInForm.reset();
-  refreshView();
+  finishAction();
 });
 signOutButton.addEventListener("click", () => {
   removeToken();
-  refreshView();
+  finishAction();
 });
 view.addEventListener("click", ({ target }) => {
-  const { path, version } = target.dataset;
-  if (version) downloadVersion(path, version).catch(showError);
+  if (target.dataset.version) downloadVersion(target.dataset).then(finishAction, finishAction);
 });
-window.addEventListener("hashchange", () => {
-  view.replaceChildren();
-  refreshView();
-});
+window.addEventListener("hashchange", () => finishAction());
+reportEvents.addEventListener("response", ({ detail: error }) =>
+  error instanceof UnauthorizedError ? finishAction(error) : refreshView(),
+);
+setInterval(refreshView, REFRESH_INTERVAL_MS);
 refreshView();

@@ -24,9 +24,12 @@ pub(crate) fn build_router() -> Router<SharedState> {
         "elements.js": "text/javascript",
         "files.js": "text/javascript",
         "format.js": "text/javascript",
+        "health.js": "text/javascript",
         "icon.svg": "image/svg+xml",
         "main.js": "text/javascript",
         "overview.js": "text/javascript",
+        "pagination.js": "text/javascript",
+        "reports.js": "text/javascript",
         "style.css": "text/css",
     };
     let router = Router::new().route("/", get(serve_page));

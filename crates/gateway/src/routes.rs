@@ -27,6 +27,7 @@ pub(crate) fn build_router(state: SharedState) -> Router {
         .route("/files/{*path}", get(content::serve_file))
         .route("/api/list/", get(api::list_directory))
         .route("/api/list/{*path}", get(api::list_directory))
+        .route("/api/stat/", get(api::get_path_status))
         .route("/api/stat/{*path}", get(api::get_path_status))
         .route("/api/history/{*path}", get(api::list_versions))
         .route("/api/tags/{*path}", get(api::list_tags))

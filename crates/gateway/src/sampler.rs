@@ -18,6 +18,8 @@ use tokio::time::Instant;
 use crate::state::GatewayState;
 
 pub(crate) const SAMPLE_INTERVAL: Duration = Duration::from_secs(2);
+/// A poll that started longer ago, as after a pause of the gateway, is not served.
+const MAX_STATUS_AGE: Duration = Duration::from_secs(7);
 const MAX_SAMPLE_COUNT: usize = 300;
 const MAX_HOT_FILE_COUNT: usize = 10;
 
@@ -37,8 +39,9 @@ pub(crate) struct HotFile {
 #[derive(Clone, Serialize)]
 pub(crate) struct Sample {
     unix_ms: u64,
-    writes_per_second: f64,
-    write_bytes_per_second: f64,
+    /// `None` unless every log group had a leader in both polls.
+    writes_per_second: Option<f64>,
+    write_bytes_per_second: Option<f64>,
     /// From the arrival of a commit at its leader until the answer. `None` without commits.
     commit_p50_ms: Option<f64>,
     commit_p99_ms: Option<f64>,
@@ -46,7 +49,7 @@ pub(crate) struct Sample {
 
 #[derive(Default)]
 pub(crate) struct Sampler {
-    status: watch::Sender<Option<Arc<ClusterStatus>>>,
+    status: watch::Sender<Option<Poll>>,
     /// Oldest first.
     samples: Mutex<VecDeque<Sample>>,
     /// Without paths, which are looked up only on demand.
@@ -54,11 +57,13 @@ pub(crate) struct Sampler {
 }
 
 impl Sampler {
-    /// Returns the result of the latest poll, and waits only for the first one.
+    /// Returns the result of the latest poll, or of the next one if that is outdated.
     pub(crate) async fn get_status(&self) -> Arc<ClusterStatus> {
         let mut receiver = self.status.subscribe();
-        let status = receiver.wait_for(Option::is_some).await;
-        status.ok().and_then(|status| status.clone()).expect("the sampler owns the sender")
+        if receiver.borrow().as_ref().is_none_or(|poll| poll.time.elapsed() > MAX_STATUS_AGE) {
+            receiver.changed().await.expect("the sampler owns the sender");
+        }
+        receiver.borrow().as_ref().expect("a poll has finished").status.clone()
     }
 
     pub(crate) fn list_samples(&self) -> VecDeque<Sample> {
@@ -86,8 +91,9 @@ impl Sampler {
     async fn poll_status(&self, state: &GatewayState) -> Poll {
         let time = Instant::now();
         let status = Arc::new(collect_cluster_status(&state.client).await);
-        self.status.send_replace(Some(status.clone()));
-        Poll { time, status }
+        let poll = Poll { time, status };
+        self.status.send_replace(Some(poll.clone()));
+        poll
     }
 
     fn record_sample(&self, sample: Sample) {
@@ -99,6 +105,7 @@ impl Sampler {
     }
 }
 
+#[derive(Clone)]
 struct Poll {
     time: Instant,
     status: Arc<ClusterStatus>,
@@ -112,11 +119,16 @@ struct Interval<'a> {
 
 impl Interval<'_> {
     fn compute_sample(&self, unix_ms: u64) -> Sample {
+        let mut groups = [self.start, self.end]
+            .into_iter()
+            .flat_map(|poll| poll.status.raft_groups.iter().skip(1));
+        let is_complete = groups.all(|group| group.log.as_ref().is_some_and(|log| log.is_leader));
         let sum_rates = |get_counter: fn(&LogGroupStatus) -> u64| {
             let logs = self.list_logs();
-            logs.fold(0.0, |sum, (start, end)| {
+            let sum = logs.fold(0.0, |sum, (start, end)| {
                 sum + self.compute_rate(get_counter(start), get_counter(end))
-            })
+            });
+            is_complete.then_some(sum)
         };
         let bucket_counts = self.count_commit_durations();
         Sample {

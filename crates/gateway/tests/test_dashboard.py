@@ -1,9 +1,11 @@
 """The dashboard in headless Chromium."""
 
 import shutil
+import signal
+import subprocess
 
 import pytest
-from cluster_fixtures import wait_until
+from cluster_fixtures import Cluster, wait_until
 from playwright.sync_api import expect, sync_playwright
 
 import piecelog
@@ -39,6 +41,20 @@ def sign_in(page, url, token):
     page.get_by_role("button", name="Sign in").click()
 
 
+def open_path(page, gateway, path):
+    sign_in(page, gateway.url, gateway.token)
+    page.get_by_role("navigation").get_by_role("link", name="Files").click()
+    for name in path.split("/")[1:]:
+        entries = page.get_by_label("Entries")
+        expect(entries.get_by_role("table")).to_be_visible()
+        while not entries.get_by_role("link", name=name).count():
+            page_range = entries.locator(".pages").inner_text()
+            entries.get_by_role("link", name="Next", exact=True).click()
+            expect(entries.locator(".pages")).not_to_have_text(page_range, use_inner_text=True)
+        entries.get_by_role("link", name=name).click()
+        expect(page.get_by_role("heading", level=1)).to_contain_text(name)
+
+
 def test_sign_in_needs_a_valid_token(page, gateway):
     sign_in(page, gateway.url, "wrong")
     expect(page.get_by_role("alert")).to_contain_text("token")
@@ -54,6 +70,8 @@ def test_overview_follows_a_node_failure(page, private_cluster, start_gateway):
     expect(page.get_by_label("Health")).to_contain_text("The cluster is healthy")
     private_cluster.kill_node(1)
     expect(page.get_by_label("Health")).to_contain_text("node-1 is down")
+    expect(page.get_by_label("Health")).to_contain_text("One more failure can stop all writes")
+    expect(page.get_by_label("Health")).to_contain_text("Repair backlogunknown")
     private_cluster.start()
     expect(page.get_by_label("Health")).to_contain_text("The cluster is healthy")
 
@@ -69,7 +87,7 @@ def test_overview_names_hot_files_and_tags_that_hold_space(page, private_cluster
         hot_file = page.get_by_label("Hot files").get_by_role("link", name="/grid")
         wait_until(lambda: file.write(0, b"3") and hot_file.is_visible())
     assert any(sample["commit_p99_ms"] for sample in gateway.get_json("/api/activity"))
-    expect(page.get_by_label("Space per replica")).to_contain_text("1 MiB tagged")
+    expect(page.get_by_label("Space before redundancy")).to_contain_text("1 MiB tagged")
     expect(page.get_by_label("Held versions")).to_contain_text("tag checkpoint")
 
 
@@ -78,15 +96,123 @@ def test_file_view_shows_versions_tags_and_fragments(page, gateway, client, dire
     file = client.create(f"{directory}/{name}")
     file.add_tag(tag, file.write(0, b"tagged"))
     file.truncate(3 << 20)
-    sign_in(page, f"{gateway.url}/#{directory}", gateway.token)
-    page.get_by_role("link", name=name).click()
+    open_path(page, gateway, file.path)
 
     expect(page.get_by_role("heading", level=1)).to_contain_text(name)
-    expect(page.get_by_label("Newest tags")).to_contain_text(tag)
+    expect(page.get_by_label("Tags")).to_contain_text(tag)
     expect(page.locator(".cells i.empty")).to_have_count(2)
     expect(page.locator("main img, main b")).to_have_count(0)
+    page.mouse.move(0, 0)
     file.append(b"later")
-    expect(page.get_by_label("Newest versions")).to_contain_text("append")
+    expect(page.get_by_label("Versions")).to_contain_text("append")
     with page.expect_download() as download:
-        page.get_by_label("Newest tags").get_by_role("button", name="Download").click()
+        page.get_by_label("Tags").get_by_role("button", name="Download").click()
     assert download.value.path().read_bytes() == b"tagged"
+
+
+def test_overview_is_stale_while_the_gateway_hangs(page, gateway):
+    sign_in(page, gateway.url, gateway.token)
+    health = page.get_by_label("Health")
+    expect(health).to_contain_text("The cluster is healthy")
+    gateway.process.send_signal(signal.SIGSTOP)
+    try:
+        expect(health).to_contain_text("The state of the cluster is unknown")
+        expect(health).not_to_contain_text("3 of 3")
+        expect(page.get_by_label("Nodes")).to_contain_text("stale")
+    finally:
+        gateway.process.send_signal(signal.SIGCONT)
+    expect(health).to_contain_text("The cluster is healthy")
+    expect(page.get_by_role("main")).not_to_contain_text("stale")
+
+
+def test_overview_shows_no_totals_during_an_outage(page, private_cluster, start_gateway):
+    with piecelog.connect(private_cluster.config) as client:
+        client.create("/grid").write(0, b"data")
+    command = ["piecelog", "token", "create", "viewer", "--role", "reader"]
+    token = subprocess.check_output(command, env=private_cluster.get_environment(), text=True)
+    sign_in(page, start_gateway(private_cluster).url, token.strip())
+    health, space = page.get_by_label("Health"), page.get_by_label("Space before redundancy")
+    expect(space).to_contain_text("/grid")
+
+    private_cluster.kill_node(0)
+    private_cluster.kill_node(1)
+    expect(health).to_contain_text("The cluster is unavailable")
+    expect(health).to_contain_text("Filesunknown")
+    expect(health).to_contain_text("One more failure can make data unreadable")
+    expect(space).to_contain_text("Unknown")
+    expect(page.get_by_label("Held versions")).to_contain_text("Unknown")
+    expect(page.get_by_label("Hot files")).to_contain_text("None is known")
+    expect(page.get_by_label("Writes per second").locator(".headline")).to_have_text("\N{EN DASH}")
+
+    private_cluster.kill_node(2)
+    expect(health).to_contain_text("The state of the cluster is unknown")
+
+
+def test_overview_states_the_risk_of_coded_groups(page, tmp_path, start_gateway, request):
+    cluster = Cluster(tmp_path / "cluster", "--nodes", "6")
+    request.addfinalizer(cluster.stop)
+    gateway = start_gateway(cluster)
+    sign_in(page, gateway.url, gateway.token)
+    expect(page.get_by_label("Health")).to_contain_text("The cluster is healthy")
+    expect(page.locator(".risks li")).to_have_count(0)
+    for index, expected in [
+        (5, "One more failure can stop writes to"),
+        (4, "One more failure can make data unreadable"),
+        (3, "may be unreadable"),
+    ]:
+        cluster.kill_node(index)
+        expect(page.locator(".risks li", has_text="4+2 coded")).to_contain_text([expected])
+
+
+def test_download_delivers_the_row_under_the_pointer(page, gateway, client, directory):
+    file = client.create(f"{directory}/grid.nc")
+    file.add_tag("keep", file.write(0, b"clicked"))
+    open_path(page, gateway, file.path)
+    page.get_by_label("Versions").get_by_role("button", name="Download").first.hover()
+
+    file.write(0, b"a later version")
+    expect(page.get_by_label("Summary")).to_contain_text("Latest version2")
+    successor = client.create(f"{directory}/new")
+    for _ in range(3):
+        successor.append(b"another file")
+    successor.add_tag("successor")
+    client.rename(successor.path, file.path, replace=True)
+    expect(page.get_by_label("Tags")).to_contain_text("successor")
+    with page.expect_download() as download:
+        page.mouse.down()
+        page.mouse.up()
+    assert download.value.path().read_bytes() == b"clicked"
+    assert download.value.suggested_filename == "grid.v1.nc"
+    page.mouse.move(0, 0)
+    expect(page.get_by_label("Versions")).to_contain_text("append")
+
+
+def test_every_version_and_tag_is_reachable(page, gateway, file):
+    for index in range(201):
+        file.add_tag(f"step-{index:03}", file.write(0, b"x") if index < 60 else None)
+    open_path(page, gateway, file.path)
+    page.get_by_label("Tags").get_by_role("link", name="Last").click()
+    page.get_by_label("Versions").get_by_role("link", name="Older").click()
+    expect(page.get_by_label("Versions").get_by_role("button")).to_have_count(11)
+    expect(page.get_by_label("Tags").locator("td.wide")).to_have_text(["step-000"])
+
+
+def test_long_path_and_clones_fit_a_narrow_screen(page, private_cluster, start_gateway):
+    directory = "/" + "d" * 200
+    with piecelog.connect(private_cluster.config) as client:
+        file = client.create(f"{directory}/{'f' * 200}")
+        file.write(0, b"1" * (1 << 20))
+        for index in range(109):
+            file.clone(f"{directory}/clone-{index}")
+    page.set_viewport_size({"width": 390, "height": 800})
+    open_path(page, start_gateway(private_cluster), directory)
+    expect(page.get_by_label("Entries")).to_contain_text("Files110Size of these files110 MiB")
+    expect(page.locator("tbody tr")).to_have_count(100)
+    assert page.evaluate("document.documentElement.scrollWidth") == 390
+
+    page.get_by_role("link", name="Overview").click()
+    space = page.get_by_label("Space before redundancy")
+    expect(space).to_contain_text("Retained1 MiB")
+    size_cell = space.locator("td.number").first.bounding_box()
+    assert size_cell["x"] + size_cell["width"] <= 390
+    assert page.evaluate("document.documentElement.scrollWidth") == 390

@@ -48,6 +48,18 @@ def test_events_announce_versions_and_resume(gateway, file, path):
         assert file.write(0, b"b") == next(iterate_versions(response))
 
 
+def test_events_follow_the_path(gateway, client, file, path):
+    file.add_tag("step-0")
+    with gateway.send_request(f"/api/events{path}?version=step-*", stream=True) as response:
+        versions = iterate_versions(response)
+        assert next(versions) == 0
+        successor = client.create(f"{path}.new")
+        successor.write(0, b"a")
+        client.rename(successor.path, path, replace=True)
+        file.add_tag("step-1", file.write(0, b"in the backup"))
+        assert successor.add_tag("step-1", successor.write(0, b"b")) == next(versions) == 2
+
+
 def test_signed_events_follow_a_tag_pattern(gateway, file, path):
     file.add_tag("step-0")
     url = gateway.get_json(f"/api/sign{path}?version=step-*")["events_url"]

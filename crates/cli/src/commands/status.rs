@@ -48,6 +48,9 @@ impl StatusCommand {
             format_raft_groups(&status.raft_groups),
             format_totals(&status),
         ];
+        if status.nodes.iter().any(|node| !node.is_up) {
+            sections.push("The totals and backlogs omit the nodes that are down.".to_owned());
+        }
         if let Some(usage) = &data_usage {
             sections.extend([format_file_usage(usage), format_held_versions(&usage.files)]);
         }
@@ -69,7 +72,7 @@ fn format_summary(status: &ClusterStatus) -> String {
         status.nodes.iter().filter(|node| node.is_up).count(),
         status.nodes.iter().filter(|node| node.state != NodeState::Lost).count(),
     );
-    let problems = status.problems.iter();
+    let problems = status.problems.iter().chain(&status.risks);
     summary.extend(problems.map(|problem| format!("\n- {}", escape_control_characters(problem))));
     summary
 }
