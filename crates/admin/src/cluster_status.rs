@@ -243,6 +243,6 @@ impl StorageGroupStatus {
     }
 
     pub fn is_available(&self) -> bool {
-        self.available_member_count >= QUORUM_COUNT
+        self.available_member_count >= self.scheme.quorum_count()
     }
 }
