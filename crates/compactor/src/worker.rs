@@ -9,9 +9,9 @@ use piecelog_proto::compaction::{BLOCK_BYTES, CompactionTask, TakeCompactionTask
 use piecelog_proto::log::VersionSelector;
 use piecelog_proto::{GroupId, NodeId, Result};
 use piecelog_rpc::ClusterRouter;
-use piecelog_runtime::Task;
+use piecelog_runtime::{Task, Throttle};
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep};
 
 #[derive(Clone, Debug)]
 pub struct WorkerOptions {
@@ -51,7 +51,9 @@ pub fn start_worker(node_id: NodeId, router: ClusterRouter, options: WorkerOptio
         ..ClientOptions::default()
     };
     let client = Client::from_router(router, client_options).expect("the options are valid");
-    environment.spawn(Worker { node_id, client, options, execution_slot: Semaphore::new(1) }.run())
+    let (execution_slot, throttle) =
+        (Semaphore::new(1), Throttle::new(options.max_bytes_per_second));
+    environment.spawn(Worker { node_id, client, options, execution_slot, throttle }.run())
 }
 
 struct Worker {
@@ -60,6 +62,7 @@ struct Worker {
     options: WorkerOptions,
     /// The log groups take turns. They are polled independently, because one may be unreachable.
     execution_slot: Semaphore,
+    throttle: Throttle,
 }
 
 impl Worker {
@@ -122,8 +125,7 @@ impl Worker {
                 }
             }
         }
-        let seconds = byte_count as f64 / self.options.max_bytes_per_second as f64;
-        sleep_until(start_time + Duration::from_secs_f64(seconds)).await;
+        self.throttle.consume_bytes(start_time, byte_count as usize).await;
         is_success
     }
 

@@ -11,6 +11,7 @@ mod file_system;
 pub mod network;
 mod system;
 mod task;
+mod throttle;
 pub mod watch;
 
 pub use environment::{Environment, Platform};
@@ -21,3 +22,4 @@ pub use system::Executor;
 pub use system::file_read::DiskReadLimit;
 pub use system::network::{poll_send_file, set_read_threshold};
 pub use task::{AbortHandle, Task};
+pub use throttle::Throttle;

@@ -22,7 +22,6 @@ mod repair;
 mod repair_handlers;
 mod scrub;
 mod synchronizer;
-mod throttle;
 mod transfer;
 
 use std::io;

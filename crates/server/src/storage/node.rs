@@ -10,7 +10,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use piecelog_proto::{Epoch, GroupId, NodeId, PieceId, Request, RpcError, StorageGroupId};
 use piecelog_rpc::{ClusterRouter, Payload};
-use piecelog_runtime::Environment;
+use piecelog_runtime::{Environment, Throttle};
 use piecelog_storage::{Piece, PieceStore, PutCause};
 use rand::seq::IteratorRandom;
 use tokio::sync::Semaphore;
@@ -21,7 +21,6 @@ use super::arrivals::Arrivals;
 use super::disk_health::PutOutcomes;
 use super::epoch_gate::EpochGate;
 use super::synchronizer::Synchronizer;
-use super::throttle::Throttle;
 use crate::NodeContext;
 
 const DIRECTORY_NAME: &str = "pieces";

@@ -9,6 +9,7 @@ use piecelog_proto::repair::FetchStoredParts;
 use piecelog_proto::{NodeId, PieceId, RpcError, StorageGroupId};
 use piecelog_storage::{Piece, PieceError, PutCause};
 use tokio::sync::oneshot;
+use tokio::time::Instant;
 
 use super::coverage::Listing;
 use super::decoding::decode_part;
@@ -36,6 +37,7 @@ pub async fn repair_pieces(
     holders.rotate_left(start_index);
     let mut batch = Batch::new(&map, storage_group, target, &holders, pieces);
     while !batch.pending.is_empty() {
+        let start_time = Instant::now();
         let byte_count = batch.run_round(node).await;
         let results = Vec::from_iter(batch.recovered.drain(..).map(|piece| {
             assert_eq!(Part::from(piece.shard), target, "a node stores only its own slot (I8)");
@@ -44,7 +46,8 @@ pub async fn repair_pieces(
             node.store_piece(piece, group.current.epoch, PutCause::Repair, completion);
             receiver
         }));
-        node.repair_throttle.consume_bytes(byte_count + results.len() * PIECE_COST_BYTES).await;
+        let cost_bytes = byte_count + results.len() * PIECE_COST_BYTES;
+        node.repair_throttle.consume_bytes(start_time, cost_bytes).await;
         for result in results {
             result
                 .await

@@ -5,10 +5,11 @@ use std::sync::Arc;
 
 use piecelog_proto::StorageGroupId;
 use piecelog_proto::repair::MAX_PIECES_PER_READ;
+use piecelog_runtime::Throttle;
+use tokio::time::Instant;
 
 use super::node::StorageNode;
 use super::repair::repair_pieces;
-use super::throttle::Throttle;
 
 /// A read counts as at least this many bytes, which limits the rate of small reads.
 const MIN_READ_BYTES: usize = 16 << 10;
@@ -28,8 +29,9 @@ async fn scrub_group(node: &StorageNode, storage_group: StorageGroupId, throttle
     let mut page = Some(node.list_page(storage_group, None));
     while let Some((pieces, last_piece)) = page {
         for id in pieces {
+            let start_time = Instant::now();
             if let Ok(piece) = node.store.scrub_piece(id).await {
-                throttle.consume_bytes(piece.data.len().max(MIN_READ_BYTES)).await;
+                throttle.consume_bytes(start_time, piece.data.len().max(MIN_READ_BYTES)).await;
             }
         }
         page = last_piece.map(|piece| node.list_page(storage_group, Some(piece)));

@@ -19,15 +19,15 @@ impl Throttle {
         Self { bytes_per_second, due_time: Mutex::new(Instant::now()) }
     }
 
-    pub async fn consume_bytes(&self, byte_count: usize) {
-        let now = Instant::now();
+    /// Waits until work of `byte_count` bytes that began at `start_time` is within the rate.
+    pub async fn consume_bytes(&self, start_time: Instant, byte_count: usize) {
         let duration = Duration::from_secs_f64(byte_count as f64 / self.bytes_per_second as f64);
         let due_time = {
             let mut due_time = self.due_time.lock();
-            *due_time = now.max(*due_time) + duration;
+            *due_time = start_time.max(*due_time) + duration;
             *due_time
         };
-        if due_time > now + MAX_BURST {
+        if due_time > Instant::now() + MAX_BURST {
             tokio::time::sleep_until(due_time).await;
         }
     }
@@ -42,7 +42,7 @@ mod tests {
         let throttle = Throttle::new(1000);
         tokio::time::sleep(Duration::from_secs(60)).await;
         let start_time = Instant::now();
-        futures::future::join_all((0..300).map(|_| throttle.consume_bytes(10))).await;
+        futures::future::join_all((0..300).map(|_| throttle.consume_bytes(start_time, 10))).await;
         assert_eq!(start_time.elapsed().as_secs(), 3);
     }
 }
