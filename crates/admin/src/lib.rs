@@ -11,6 +11,7 @@ mod operations;
 mod path_status;
 mod pins;
 mod problems;
+mod upgrade;
 mod versions;
 
 pub use cluster_status::{
@@ -21,11 +22,12 @@ pub use fsck::{FileDamage, FsckReport, verify_path};
 pub use node_status::NodeStatus;
 pub use operations::{
     change_node, create_token, fetch_settings, find_node, list_tokens, recover_groups,
-    revoke_token, set_settings, upgrade_format,
+    revoke_token, set_settings,
 };
 pub use path_status::{
     FileSummary, PathKind, PathStatus, describe_path, get_path_status, list_directory,
     summarize_version,
 };
 pub use pins::{PinStatus, list_pins, release_pins};
+pub use upgrade::upgrade_format;
 pub use versions::{TagSummary, VersionEvent, list_tag_summaries};

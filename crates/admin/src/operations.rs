@@ -4,12 +4,12 @@ use std::fmt::Display;
 use std::time::Duration;
 
 use piecelog_client::{Client, Error, Result, classify_failed_change};
-use piecelog_proto::cluster::{ClusterMap, ClusterSettings, Endpoint, NodeState, Redundancy};
+use piecelog_proto::cluster::{ClusterMap, ClusterSettings, Endpoint, NodeState};
 use piecelog_proto::membership::{
     ChangeNode, CreateToken, ListTokens, NodeChange, RecoverGroups, RevokeToken,
-    SetClusterSettings, TokenInfo, UpgradeFormat,
+    SetClusterSettings, TokenInfo,
 };
-use piecelog_proto::{FORMAT_VERSION, GroupId, NodeId, Request, Role, RpcError, format_error};
+use piecelog_proto::{GroupId, NodeId, Request, Role, RpcError, format_error};
 use piecelog_rpc::Secret;
 use tokio::time::Instant;
 
@@ -98,11 +98,6 @@ pub async fn set_settings(client: &Client, settings: ClusterSettings) -> Result<
     send_change(client, &SetClusterSettings { settings }).await
 }
 
-/// Enables [`FORMAT_VERSION`], unless the cluster has it. This cannot be undone.
-pub async fn upgrade_format(client: &Client, redundancy: Redundancy) -> Result<()> {
-    send_change(client, &UpgradeFormat { format_version: FORMAT_VERSION, redundancy }).await
-}
-
 /// Returns the text of a new token. Without a `lifetime`, it never expires.
 pub async fn create_token(
     client: &Client,
@@ -122,7 +117,7 @@ pub async fn revoke_token(client: &Client, name: String) -> Result<()> {
     send_change(client, &RevokeToken { name }).await
 }
 
-async fn send_change<R: Request>(client: &Client, request: &R) -> Result<R::Response> {
+pub(crate) async fn send_change<R: Request>(client: &Client, request: &R) -> Result<R::Response> {
     let call = client.router().call_group(GroupId::ROOT, request, compute_deadline(client));
     call.await.map_err(classify_failed_change)
 }

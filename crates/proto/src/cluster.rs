@@ -200,6 +200,11 @@ impl ClusterMap {
             + holders.filter(|holders| holders.contains(&node)).count()
     }
 
+    /// Returns the nodes that are not lost.
+    pub fn list_member_nodes(&self) -> impl Iterator<Item = NodeId> + '_ {
+        self.nodes.iter().filter(|(_, info)| info.state != NodeState::Lost).map(|(&node, _)| node)
+    }
+
     pub fn list_log_groups(&self) -> impl Iterator<Item = GroupId> + '_ {
         self.raft_groups.keys().copied().filter(|&group| group != GroupId::ROOT)
     }

@@ -3,6 +3,7 @@
 //! All are idempotent, and go to the leader of the root group unless they mention their recipient.
 //! The numbers from 150 belong to the requests that only nodes exchange, in the server crate.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -16,6 +17,7 @@ define_methods! {
     111, Admin: SetClusterSettings => ();
     112, Admin: RecoverGroups => Vec<GroupId>;
     113, Admin: UpgradeFormat => ();
+    114, Admin: GetFormatVersion => u32;
     120, Admin: CreateToken => String;
     121, Admin: ListTokens => Vec<TokenInfo>;
     122, Admin: RevokeToken => ();
@@ -60,13 +62,18 @@ pub struct SetClusterSettings {
     pub settings: ClusterSettings,
 }
 
-/// Enables `format_version`, unless the cluster has it. It fails if a node that is not lost is down
-/// or does not support that version.
+/// Asks for the highest format version that the recipient supports.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetFormatVersion;
+
+/// Enables `format_version`, unless the cluster has it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct UpgradeFormat {
     pub format_version: u32,
     /// The first value of the setting.
     pub redundancy: Redundancy,
+    /// The nodes that support `format_version`. They must include every node that is not lost.
+    pub verified_nodes: BTreeSet<NodeId>,
 }
 
 /// Registers a token and returns its secret text, which every node accepts at once.

@@ -36,7 +36,10 @@ define_methods! {
     4, Reader: ReadFile => ();
 }
 
-struct TestAuthenticator;
+#[derive(Default)]
+struct TestAuthenticator {
+    min_format_version: Mutex<u32>,
+}
 
 impl Authenticator for TestAuthenticator {
     fn authenticate(&self, token: &Secret) -> Result<Arc<Grant>, RpcError> {
@@ -46,10 +49,16 @@ impl Authenticator for TestAuthenticator {
             _ => Err(format_error!(PermissionDenied, "the token is not valid").into()),
         }
     }
+
+    fn check_format_version(&self, format_version: u32) -> Result<(), RpcError> {
+        let is_supported = format_version >= *self.min_format_version.lock();
+        if is_supported { Ok(()) } else { Err(format_error!(PermissionDenied, "too old").into()) }
+    }
 }
 
 struct Fixture {
     server: Server,
+    authenticator: Arc<TestAuthenticator>,
     access: ClusterAccess,
     endpoint: Endpoint,
     held: Arc<Mutex<Vec<Responder<Hold>>>>,
@@ -77,9 +86,9 @@ async fn start_server(use_tls: bool, options: ServerOptions) -> Fixture {
             .as_ref()
             .map(|authority| authority.issue_node_certificate().unwrap()),
     };
+    let authenticator = Arc::<TestAuthenticator>::default();
     Fixture {
-        server: Server::start(listener, identity, Arc::new(TestAuthenticator), router, options)
-            .unwrap(),
+        server: Server::start(listener, identity, authenticator.clone(), router, options).unwrap(),
         endpoint: Endpoint { node: Some(NodeId(1)), address: address.as_str().into() },
         access: ClusterAccess {
             cluster_id: ClusterId(7),
@@ -88,6 +97,7 @@ async fn start_server(use_tls: bool, options: ServerOptions) -> Fixture {
             ca_certificate: authority.map(|authority| authority.certificate),
         },
         held,
+        authenticator,
     }
 }
 
@@ -203,8 +213,21 @@ async fn revocation_applies_to_an_open_connection() {
 }
 
 #[tokio::test]
+async fn a_later_format_version_is_required_of_open_and_new_connections() {
+    let fixture = start_server(true, ServerOptions::default()).await;
+    *fixture.authenticator.min_format_version.lock() = piecelog_proto::FORMAT_VERSION;
+    let open_pool = create_pool(&fixture.access);
+    open_pool.call(&fixture.endpoint, &Echo(1), get_deadline()).await.unwrap();
+    *fixture.authenticator.min_format_version.lock() += 1;
+    for pool in [open_pool, create_pool(&fixture.access)] {
+        let result = pool.call(&fixture.endpoint, &Echo(1), get_deadline()).await;
+        assert_eq!(get_error_kind(result), ErrorKind::PermissionDenied);
+    }
+}
+
+#[tokio::test]
 async fn only_requests_that_were_not_sent_are_refused() {
-    let Fixture { access, endpoint, server, held: _held } =
+    let Fixture { access, endpoint, server, held: _held, .. } =
         start_server(true, ServerOptions::default()).await;
     let pool = create_pool(&access);
     let sent_call = pool.call(&endpoint, &Hold, get_deadline());

@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use piecelog_proto::cluster::{MapUpdate, NodeInfo};
-use piecelog_proto::membership::GetMapUpdate;
+use piecelog_proto::membership::{GetFormatVersion, GetMapUpdate};
 use piecelog_proto::{FORMAT_VERSION, GroupId, RpcError};
 use piecelog_rpc::Router;
 use tokio::time::{Instant, sleep, timeout};
@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::NodeContext;
 use crate::context::CALL_TIMEOUT;
 use crate::data_directories::DataDirectories;
-use crate::protocol::{AnnounceMember, GetFormatVersion, Heartbeat, Standing, WaitForMapUpdate};
+use crate::protocol::{AnnounceMember, Heartbeat, Standing, WaitForMapUpdate};
 
 /// After an update, a node waits this long for each node of the cluster before it asks again. That
 /// bounds the root leader's load at 5,000 updates a second, however fast the map changes.

@@ -16,7 +16,6 @@ define_methods! {
     156, Node: AnnounceMember => ();
     157, Node: GetFeatureLevel => u32;
     158, Node: GetRootFeatureLevel => u32;
-    159, Node: GetFormatVersion => u32;
 }
 
 /// The state from which the root group starts. It is the same on all nodes and never changes.
@@ -110,7 +109,3 @@ pub(crate) struct GetFeatureLevel;
 /// Like [`GetFeatureLevel`], for the root group.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct GetRootFeatureLevel;
-
-/// Asks for the highest format version that the recipient supports.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct GetFormatVersion;

@@ -16,7 +16,6 @@ mod placement;
 mod served_urls;
 mod temporary_files;
 mod tokens;
-mod upgrade;
 
 use std::sync::Arc;
 use std::time::Duration;

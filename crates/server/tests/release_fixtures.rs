@@ -13,9 +13,8 @@ use std::{fs, io};
 
 use async_trait::async_trait;
 use parking_lot::Mutex;
-use piecelog_admin::{fetch_settings, upgrade_format};
+use piecelog_admin::upgrade_format;
 use piecelog_client::{Client, ClientOptions, ErrorKind, Version, VersionSelector, load_config};
-use piecelog_proto::FORMAT_VERSION;
 use piecelog_proto::cluster::Redundancy;
 use piecelog_runtime::{Environment, Listener, Network, Stream};
 use piecelog_server::{Node, NodeConfig, NodeOptions};
@@ -148,8 +147,7 @@ fn released_data_opens_whole_and_accepts_writes() {
             verify_metadata(client, "/log").await;
             append_to_files(client, &mut manifest).await;
             upgrade_format(client, Redundancy::Auto).await.unwrap();
-            fetch_settings(client).await.unwrap();
-            assert!(client.router().get_map().has_format_version(FORMAT_VERSION));
+            assert_eq!(upgrade_format(client, Redundancy::Auto).await, Ok(false));
             append_to_files(client, &mut manifest).await;
         });
         // The directories now mix what both versions have written.

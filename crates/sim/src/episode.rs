@@ -58,6 +58,8 @@ pub enum Episode {
     IncompletePieces,
     /// Once every piece is fully redundant, two storage nodes lose their disks at the same time.
     TwoLostDisks,
+    /// Writes commit while two storage nodes are cut off. A third loses its disk before they return.
+    LostFifthShard,
 }
 
 impl Episode {
@@ -82,6 +84,7 @@ impl Episode {
             Self::SlotChanges => script.change_slots().await?,
             Self::IncompletePieces => script.upload_incomplete_pieces().await?,
             Self::TwoLostDisks => script.lose_two_disks().await?,
+            Self::LostFifthShard => script.lose_fifth_shard().await?,
         }
         tracing::info!(episode = ?self, "episode ends");
         Ok(())

@@ -8,8 +8,9 @@ const SEED_COUNT: u64 = 20;
 const CODED_SEED_COUNT: u64 = 4;
 
 fn run_seeds(episode: Option<Episode>) {
-    use Episode::{IncompletePieces, SlotChanges, TwoLostDisks};
-    let is_coded = matches!(episode, Some(SlotChanges | IncompletePieces | TwoLostDisks));
+    use Episode::{IncompletePieces, LostFifthShard, SlotChanges, TwoLostDisks};
+    let is_coded =
+        matches!(episode, Some(SlotChanges | IncompletePieces | TwoLostDisks | LostFifthShard));
     for seed in 0..if is_coded { CODED_SEED_COUNT } else { SEED_COUNT } {
         let summary = run_seed(seed, episode, false, None)
             .unwrap_or_else(|error| panic!("seed {seed} failed: {error:#}"));
@@ -56,4 +57,5 @@ define_tests! {
     a_node_in_another_slot_replaces_its_shards: Some(Episode::SlotChanges);
     orphans_block_no_change_and_wrong_shards_do_not_spread: Some(Episode::IncompletePieces);
     redundant_data_survives_two_lost_disks: Some(Episode::TwoLostDisks);
+    a_commit_survives_the_loss_of_its_fifth_shard: Some(Episode::LostFifthShard);
 }

@@ -112,11 +112,10 @@ pub struct UpgradeCommand {
 
 impl UpgradeCommand {
     pub async fn run(self, client: &Client, options: &GlobalOptions) -> Result<()> {
-        let was_enabled = client.router().get_map().has_format_version(FORMAT_VERSION);
-        upgrade_format(client, self.redundancy).await?;
+        let has_changed = upgrade_format(client, self.redundancy).await?;
         let redundancy = fetch_settings(client).await?.redundancy;
         let report = json!({ "format_version": FORMAT_VERSION, "redundancy": redundancy });
-        let adverb = if was_enabled { "already" } else { "now" };
+        let adverb = if has_changed { "now" } else { "already" };
         let text = format!(
             "the cluster {adverb} has format version {FORMAT_VERSION} (redundancy: {redundancy})"
         );

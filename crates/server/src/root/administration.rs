@@ -5,15 +5,17 @@ use std::time::Duration;
 
 use piecelog_proto::cluster::Endpoint;
 use piecelog_proto::membership::{
-    ChangeNode, CreateToken, ListTokens, NodeChange, RevokeToken, TokenInfo,
+    ChangeNode, CreateToken, ListTokens, NodeChange, RevokeToken, SetClusterSettings, TokenInfo,
+    UpgradeFormat,
 };
 use piecelog_proto::repair::ChangeStorageGroups;
-use piecelog_proto::{Epoch, Request, RpcError};
+use piecelog_proto::{Epoch, FORMAT_VERSION, Request, RpcError};
 use piecelog_rpc::Router;
 
 use super::RootService;
 use super::machine::{RootCommand, RootOutput};
 use super::membership::MembershipCommand;
+use crate::config::require;
 use crate::protocol::{
     FinishVoterChange, GetGroupAssignment, GroupAssignment, Heartbeat, Standing,
 };
@@ -85,6 +87,30 @@ impl RootService {
         }
         let command = RootCommand::Membership(MembershipCommand::ChangeNode(request));
         self.execute_command(command).await.map(drop)
+    }
+
+    async fn set_settings(
+        self: Arc<Self>,
+        SetClusterSettings { settings }: SetClusterSettings,
+    ) -> Result<(), RpcError> {
+        let enabled = self.query_latest(|state| state.membership.map.format_version).await?;
+        let required = settings.get_format_version();
+        require!(
+            required <= enabled,
+            "redundancy and max_index_size need format version {required}, but the cluster has \
+             {enabled}: run `piecelog upgrade` first"
+        );
+        let command = MembershipCommand::SetSettings(settings);
+        self.execute_command(RootCommand::Membership(command)).await.map(drop)
+    }
+
+    async fn upgrade_format(self: Arc<Self>, request: UpgradeFormat) -> Result<(), RpcError> {
+        let version = request.format_version;
+        require!(version <= FORMAT_VERSION, "format_version {version} exceeds {FORMAT_VERSION}");
+        // A node that is not verified may be unable to decode the command.
+        self.query_latest(|state| state.membership.check_upgrade(&request)).await??;
+        let command = MembershipCommand::UpgradeFormat(request);
+        self.execute_command(RootCommand::Membership(command)).await.map(drop)
     }
 
     async fn get_group_assignment(

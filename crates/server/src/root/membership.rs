@@ -15,7 +15,6 @@ use piecelog_proto::membership::{ChangeNode, NodeChange, UpgradeFormat};
 use piecelog_proto::{GroupId, NodeId, Result, RpcError, format_error};
 use serde::{Deserialize, Serialize};
 
-use super::upgrade::list_required_nodes;
 use crate::config::{require, validate_settings};
 use crate::protocol::{FinishVoterChange, GroupAssignment, Standing, VoterChange};
 use crate::provisioning::validate_role_counts;
@@ -43,11 +42,7 @@ pub(crate) enum MembershipCommand {
         group: GroupId,
         node: NodeId,
     },
-    /// Is refused if a node has joined since `verified_nodes` answered.
-    UpgradeFormat {
-        request: UpgradeFormat,
-        verified_nodes: BTreeSet<NodeId>,
-    },
+    UpgradeFormat(UpgradeFormat),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -142,21 +137,23 @@ impl Membership {
             MembershipCommand::SetPreferredLeader { group, node } => self.update_map(|map| {
                 get_hosts(map, group).sort_by_key(|&host| host != node);
             }),
-            MembershipCommand::UpgradeFormat { request, verified_nodes } => {
-                self.upgrade_format(request, &verified_nodes)?;
-            }
+            MembershipCommand::UpgradeFormat(request) => self.upgrade_format(&request)?,
         }
         Ok(())
     }
 
-    fn upgrade_format(
-        &mut self,
-        UpgradeFormat { format_version, redundancy }: UpgradeFormat,
-        verified_nodes: &BTreeSet<NodeId>,
-    ) -> Result<(), RpcError> {
-        if !list_required_nodes(&self.map).all(|node| verified_nodes.contains(&node)) {
-            return Err(RpcError::Refused("a node joined during the upgrade".into()));
+    pub(crate) fn check_upgrade(&self, request: &UpgradeFormat) -> Result<()> {
+        match self.map.list_member_nodes().find(|node| !request.verified_nodes.contains(node)) {
+            Some(node) => {
+                Err(format_error!(Conflict, "node {node} has just joined: repeat the upgrade"))
+            }
+            None => Ok(()),
         }
+    }
+
+    fn upgrade_format(&mut self, request: &UpgradeFormat) -> Result<()> {
+        self.check_upgrade(request)?;
+        let UpgradeFormat { format_version, redundancy, .. } = *request;
         if !self.map.has_format_version(format_version) {
             self.update_map(|map| {
                 (map.format_version, map.settings.redundancy) = (format_version, redundancy);

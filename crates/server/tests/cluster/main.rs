@@ -2,6 +2,7 @@
 #![expect(clippy::unwrap_used, reason = "the helpers of tests fail by panicking")]
 
 mod client;
+mod coded_groups;
 mod compaction;
 mod dead_chunks;
 mod detours;

@@ -67,6 +67,19 @@ impl Script<'_> {
         inspector.check_incomplete_pieces(&pieces).await
     }
 
+    pub(super) async fn lose_fifth_shard(&self) -> Result<()> {
+        let nodes = self.prepare_storage_nodes().await?;
+        let script = Script { victim: &nodes[2], ..*self };
+        let image = script.choose_image();
+        let _partition =
+            self.cluster.isolate_hosts(&[0, 1].map(|index| nodes[index].machine.host()));
+        self.inspector.write_archive().await?;
+        self.cluster.wait_random_time().await;
+        script.restart_from_image(image);
+        self.cluster.wait_random_time().await;
+        Ok(())
+    }
+
     pub(super) async fn lose_two_disks(&self) -> Result<()> {
         let nodes = self.prepare_storage_nodes().await?;
         let clients = &self.cluster.clients;

@@ -1,0 +1,134 @@
+//! Repair, conversion and status of coded groups.
+
+use std::time::Duration;
+
+use piecelog_admin::{fetch_settings, set_settings, verify_path};
+use piecelog_client::{Bytes, Client, File};
+use piecelog_erasure::encode_piece;
+use piecelog_proto::cluster::{ClusterMap, ClusterSettings, NodeRoles, Redundancy};
+use piecelog_proto::membership::NodeChange;
+use piecelog_proto::storage::{UploadCause, UploadPart, UploadPiece};
+use piecelog_proto::{Epoch, ErrorKind, GroupId, PieceId, RpcError};
+use tokio::time::Instant;
+
+use crate::fixture::{TestCluster, change_node, create_spec, run_unstarted, wait_until_resolved};
+
+const LOG_NODE_COUNT: usize = 3;
+/// Not a multiple of the chunk size, so the last stripe of each piece is short.
+const PIECE_BYTES: usize = 100_003;
+const FILE_BYTES: usize = 30 * PIECE_BYTES;
+
+fn create_content() -> Bytes {
+    (0..FILE_BYTES).map(|index| (index % 251) as u8).collect()
+}
+
+/// Runs `scenario` once a file is fully redundant. The first nodes have only the log role.
+fn run_coded_cluster(
+    storage_node_count: usize,
+    scenario: impl AsyncFnOnce(&mut TestCluster, &Client, &File),
+) {
+    let node_count = LOG_NODE_COUNT + storage_node_count;
+    let mut spec = create_spec(node_count);
+    for (index, node) in spec.nodes.iter_mut().enumerate() {
+        node.roles = NodeRoles { log: index < LOG_NODE_COUNT, storage: index >= LOG_NODE_COUNT };
+        node.limits.compaction_rate = Some(Default::default());
+    }
+    run_unstarted(1, spec, async |cluster| {
+        cluster.start_nodes(0..node_count).await;
+        cluster.wait_until_ready().await;
+        let client = cluster.connect_client().await;
+        let file = client.create("/grid", false).await.unwrap();
+        // Each client prefers other groups.
+        for data in create_content().chunks(PIECE_BYTES) {
+            let file = cluster.connect_client().await.open("/grid").await.unwrap();
+            file.append(Bytes::copy_from_slice(data)).await.unwrap();
+        }
+        assert_eq!(wait_for_stored_percent(&client).await, 153);
+        scenario(cluster, &client, &file).await;
+        assert!(file.read(0, FILE_BYTES as u64).await.unwrap().data == create_content());
+    });
+}
+
+/// Waits until every piece is fully redundant. Returns the stored bytes per 100 of [`FILE_BYTES`].
+async fn wait_for_stored_percent(client: &Client) -> u64 {
+    let mut stored_bytes = 0;
+    wait_until_resolved(async || {
+        let report = verify_path(client, "/", drop).await.unwrap();
+        stored_bytes = report.verified_bytes;
+        (report.pending_piece_count > 0 || !report.is_success()).then(|| report.to_string())
+    })
+    .await;
+    (100 * stored_bytes).div_ceil(FILE_BYTES as u64)
+}
+
+fn has_only_running_members(map: &ClusterMap) -> bool {
+    let mut members = map.storage_groups.values().flat_map(|group| &group.current.members);
+    members.all(|&member| map.is_node_up(member))
+}
+
+#[test]
+fn two_stopped_members_are_rebuilt_and_the_rebuilt_shards_are_sources() {
+    run_coded_cluster(10, async |cluster, client, _| {
+        for (indexes, down_count) in [([3, 4], 2), ([5, 6], 4)] {
+            indexes.into_iter().for_each(|index| cluster.cut_power(index));
+            let count_down_nodes =
+                |map: &ClusterMap| map.nodes.values().filter(|info| !info.is_up).count();
+            cluster.wait_for_map(|map| count_down_nodes(map) == down_count).await;
+            cluster.wait_for_map(has_only_running_members).await;
+            wait_for_stored_percent(client).await;
+        }
+        [7, 8].into_iter().for_each(|index| cluster.cut_power(index));
+    });
+}
+
+#[test]
+fn draining_the_sixth_node_converts_shards_to_copies() {
+    run_coded_cluster(6, async |cluster, client, _| {
+        let node = cluster.get_node_id(3);
+        change_node(client, node, NodeChange::Drain).await.unwrap();
+        cluster.wait_for_map(|map| map.count_groups(node) == 0).await;
+        cluster.wait_until_ready().await;
+        assert_eq!(wait_for_stored_percent(client).await, 300);
+        [3, 4, 5].into_iter().for_each(|index| cluster.cut_power(index));
+    });
+}
+
+#[test]
+fn the_setting_replicated_applies_only_to_new_pieces() {
+    run_coded_cluster(6, async |_, client, file| {
+        let settings = fetch_settings(client).await.unwrap();
+        let settings = ClusterSettings { redundancy: Redundancy::Replicated, ..settings };
+        set_settings(client, settings).await.unwrap();
+        assert_eq!(fetch_settings(client).await.unwrap(), settings);
+        file.append(create_content()).await.unwrap();
+        assert_eq!(wait_for_stored_percent(client).await, 153 + 300);
+    });
+}
+
+#[test]
+fn a_delayed_upload_cannot_replace_the_shard_of_a_later_slot() {
+    run_coded_cluster(6, async |cluster, client, _| {
+        let map = cluster.get_map();
+        let mut groups = map.storage_groups.iter();
+        let (&storage_group, group) = groups.find(|(_, group)| group.scheme.is_coded()).unwrap();
+        let endpoint = map.get_endpoint(group.current.members[0]).unwrap();
+        let upload_shard = async |slot, epoch| {
+            let shard = encode_piece(&create_content()[..PIECE_BYTES], 4, 2).remove(slot);
+            let piece = PieceId { group: GroupId(1), ..PieceId::default() };
+            let request = UploadPart {
+                upload: UploadPiece { piece, storage_group, epoch, checksums: shard.checksums },
+                cause: UploadCause::Write,
+                shard: Some((shard.shard, shard.stripe_checksums)),
+            };
+            let (pool, deadline) =
+                (client.router().pool(), Instant::now() + Duration::from_secs(5));
+            pool.call_with_payload(&endpoint, &request, shard.data, deadline).await.map(drop)
+        };
+        let result = upload_shard(1, group.current.epoch).await;
+        assert!(
+            matches!(result, Err(RpcError::Failed(error)) if error.kind == ErrorKind::InvalidArgument)
+        );
+        assert_eq!(upload_shard(1, Epoch(map.version + 3)).await, Ok(()));
+        assert_eq!(upload_shard(0, group.current.epoch).await, Err(RpcError::StaleMap));
+    });
+}
