@@ -55,7 +55,7 @@ fn add_raft_risks(risks: &mut Vec<String>, groups: &[RaftGroupStatus]) {
 
 fn list_storage_risks(scheme: RedundancyScheme, groups: &[StorageGroupStatus]) -> Vec<String> {
     let groups = Vec::from_iter(groups.iter().filter(|group| group.scheme == scheme));
-    let kind = if scheme.is_coded() { format!("{scheme} coded") } else { "replicated".to_owned() };
+    let kind = if scheme.is_coded() { "coded" } else { "replicated" };
     let consequences =
         Vec::from_iter(groups.iter().filter_map(|group| describe_consequence(group)));
     let describe = |consequence| {

@@ -48,7 +48,7 @@ export function renderOverview() {
         createReportCard("Hot files", hotFiles, (files) => renderHotFiles(files, activity.value)),
         createReportCard("Held versions", usage, renderHeldVersions),
       ),
-      createReportCard("Space before redundancy", usage, (value) => renderSpace(value, status)),
+      createReportCard("Space", usage, (value) => renderSpace(value, status)),
     ),
     createBlock(
       "row",
@@ -114,7 +114,7 @@ function renderSpace(usage, { value: status, isStale }) {
   const formatSpace = (key, isKnown) => (isKnown ? formatSize(status.space[key]) : "unknown");
   const figures = createFigures([
     ["Retained", formatSpace("retained_bytes", hasLogs)],
-    ["To reclaim", formatSpace("awaiting_reclamation_bytes", hasLogs && hasAllStorage(status))],
+    ["Stored with redundancy", formatSpace("stored_bytes", hasLogs && hasAllStorage(status))],
     ["Referenced by files", formatSize(countBytes(usage))],
   ]);
   const legend = listSegments(usage).map(({ label, value, tone }) => ({

@@ -87,7 +87,7 @@ def test_overview_names_hot_files_and_tags_that_hold_space(page, private_cluster
         hot_file = page.get_by_label("Hot files").get_by_role("link", name="/grid")
         wait_until(lambda: file.write(0, b"3") and hot_file.is_visible())
     assert any(sample["commit_p99_ms"] for sample in gateway.get_json("/api/activity"))
-    expect(page.get_by_label("Space before redundancy")).to_contain_text("1 MiB tagged")
+    expect(page.get_by_label("Space")).to_contain_text("1 MiB tagged")
     expect(page.get_by_label("Held versions")).to_contain_text("tag checkpoint")
 
 
@@ -131,7 +131,7 @@ def test_overview_shows_no_totals_during_an_outage(page, private_cluster, start_
     command = ["piecelog", "token", "create", "viewer", "--role", "reader"]
     token = subprocess.check_output(command, env=private_cluster.get_environment(), text=True)
     sign_in(page, start_gateway(private_cluster).url, token.strip())
-    health, space = page.get_by_label("Health"), page.get_by_label("Space before redundancy")
+    health, space = page.get_by_label("Health"), page.get_by_label("Space")
     expect(space).to_contain_text("/grid")
 
     private_cluster.kill_node(0)
@@ -161,7 +161,7 @@ def test_overview_states_the_risk_of_coded_groups(page, tmp_path, start_gateway,
         (3, "may be unreadable"),
     ]:
         cluster.kill_node(index)
-        expect(page.locator(".risks li", has_text="4+2 coded")).to_contain_text([expected])
+        expect(page.locator(".risks li", has_text="coded")).to_contain_text([expected])
 
 
 def test_download_delivers_the_row_under_the_pointer(page, gateway, client, directory):
@@ -211,7 +211,7 @@ def test_long_path_and_clones_fit_a_narrow_screen(page, private_cluster, start_g
     assert page.evaluate("document.documentElement.scrollWidth") == 390
 
     page.get_by_role("link", name="Overview").click()
-    space = page.get_by_label("Space before redundancy")
+    space = page.get_by_label("Space")
     expect(space).to_contain_text("Retained1 MiB")
     size_cell = space.locator("td.number").first.bounding_box()
     assert size_cell["x"] + size_cell["width"] <= 390
