@@ -48,7 +48,7 @@ impl Default for StoreOptions {
         Self {
             segment_bytes: 24 << 20,
             volume_bytes: 64 << 20,
-            min_volume_piece_bytes: 8 << 10,
+            min_volume_piece_bytes: (4 << 10) + 1,
             min_extent_bytes: 32 << 10,
             min_reusable_share: 0.25,
             capacity_bytes: None,

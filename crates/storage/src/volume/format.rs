@@ -15,9 +15,9 @@ use crate::segment::record::compute_mask;
 pub(super) type BlockIndex = u16;
 
 pub(super) const BLOCK_BYTES: usize = CHUNK_BYTES;
-/// The content of a metadata block, which follows its checksum, tag, part index and part count.
-pub(super) const PAYLOAD_BYTES: usize = BLOCK_BYTES - PAYLOAD_OFFSET;
-pub(super) const PAYLOAD_OFFSET: usize = 20;
+/// The part of a metadata block that precedes its trailer.
+pub(super) const PAYLOAD_BYTES: usize = BLOCK_BYTES - 22;
+const CHECKSUM_OFFSET: usize = BLOCK_BYTES - size_of::<u32>();
 /// The length of a row of a copy. A row of a shard also has a stripe checksum.
 pub(super) const MIN_ROW_BYTES: usize = 6;
 /// An upper bound on the encoded size of an [`Entry`].
@@ -142,42 +142,50 @@ pub(super) fn count_metadata_blocks(content_bytes: usize) -> usize {
     content_bytes.div_ceil(PAYLOAD_BYTES)
 }
 
-/// Splits `content` into whole metadata blocks, and pads the last with zeros.
+/// Splits `content` into whole metadata blocks.
 pub(super) fn encode_blocks(tag: Tag, content: &[u8]) -> Vec<Bytes> {
     let part_count = count_metadata_blocks(content.len()) as u16;
-    let encode_block = |(payload, part_index): (&[u8], u16)| {
-        let mut block = Vec::with_capacity(BLOCK_BYTES);
-        block.put_u32_le(0);
-        block.put_u64_le(tag.nonce);
-        block.put_u32_le(tag.number);
-        block.put_u16_le(part_index);
-        block.put_u16_le(part_count);
-        block.put_slice(payload);
-        block.resize(BLOCK_BYTES, 0);
-        let checksum = compute_checksum(&block[4..]);
-        block[..4].copy_from_slice(&checksum.to_le_bytes());
-        block.into()
+    let encode_part = |(payload, part_index)| {
+        MetadataBlock { tag, part_index, part_count, start: 0, payload }.encode()
     };
-    content.chunks(PAYLOAD_BYTES).zip(0..).map(encode_block).collect()
+    content.chunks(PAYLOAD_BYTES).zip(0..).map(encode_part).collect()
 }
 
 pub(super) struct MetadataBlock<'a> {
-    pub number: u32,
+    pub tag: Tag,
     pub part_index: u16,
     pub part_count: u16,
+    /// The offset of `payload` in the block. The bytes before it are the last chunk of a piece.
+    pub start: usize,
     pub payload: &'a [u8],
+}
+
+impl MetadataBlock<'_> {
+    /// Returns the block from `start` on: the payload, zeros and the trailer.
+    pub fn encode(&self) -> Bytes {
+        assert!(self.start + self.payload.len() <= PAYLOAD_BYTES, "the payload fits in its block");
+        let mut bytes = Vec::with_capacity(BLOCK_BYTES - self.start);
+        bytes.put_slice(self.payload);
+        bytes.resize(PAYLOAD_BYTES - self.start, 0);
+        bytes.put_u64_le(self.tag.nonce);
+        bytes.put_u32_le(self.tag.number);
+        bytes.put_u16_le(self.part_index);
+        bytes.put_u16_le(self.part_count);
+        bytes.put_u16_le(self.start as u16);
+        bytes.put_u32_le(compute_checksum(&bytes));
+        bytes.into()
+    }
 }
 
 /// Returns `None` if `block` is damaged or has another nonce.
 pub(super) fn decode_block(block: &[u8], nonce: u64) -> Option<MetadataBlock<'_>> {
-    let mut fields = block.get(..BLOCK_BYTES)?;
-    let (checksum, covered) = (fields.get_u32_le(), fields);
-    (fields.get_u64_le() == nonce && compute_checksum(covered) == checksum).then(|| MetadataBlock {
-        number: fields.get_u32_le(),
-        part_index: fields.get_u16_le(),
-        part_count: fields.get_u16_le(),
-        payload: fields,
-    })
+    let mut fields = block.get(PAYLOAD_BYTES..BLOCK_BYTES)?;
+    let tag = Tag { nonce: fields.get_u64_le(), number: fields.get_u32_le() };
+    let (part_index, part_count) = (fields.get_u16_le(), fields.get_u16_le());
+    let start = usize::from(fields.get_u16_le());
+    let payload = block.get(start..PAYLOAD_BYTES)?;
+    (tag.nonce == nonce && compute_checksum(&block[start..CHECKSUM_OFFSET]) == fields.get_u32_le())
+        .then_some(MetadataBlock { tag, part_index, part_count, start, payload })
 }
 
 /// Returns the padded content that starts in the first of `blocks`, unless a part is missing.
@@ -185,7 +193,7 @@ pub(super) fn decode_blocks(tag: Tag, blocks: &[Bytes]) -> Option<Vec<u8>> {
     let mut content = Vec::new();
     for (block, part_index) in blocks.iter().zip(0..) {
         let block = decode_block(block, tag.nonce)
-            .filter(|block| (block.number, block.part_index) == (tag.number, part_index))?;
+            .filter(|block| (block.tag.number, block.part_index) == (tag.number, part_index))?;
         content.extend_from_slice(block.payload);
         if part_index + 1 == block.part_count {
             return Some(content);

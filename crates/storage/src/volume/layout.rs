@@ -5,7 +5,7 @@ use std::ops::Range;
 use piecelog_proto::checksum::CHUNK_BYTES;
 use piecelog_proto::shard::ChunkRanges;
 
-use super::format::{BlockIndex, MIN_ROW_BYTES, PAYLOAD_BYTES, PAYLOAD_OFFSET, get_row_length};
+use super::format::{BlockIndex, MIN_ROW_BYTES, PAYLOAD_BYTES, get_row_length};
 use crate::index::StoredPiece;
 
 #[derive(Clone, Debug, Default)]
@@ -63,7 +63,7 @@ impl Layout {
         let mut ranges = Vec::new();
         while start < end {
             let length = (end - start).min(PAYLOAD_BYTES - start % PAYLOAD_BYTES);
-            let offset = PAYLOAD_OFFSET + start % PAYLOAD_BYTES;
+            let offset = start % PAYLOAD_BYTES;
             ranges.push((self.row_blocks[start / PAYLOAD_BYTES], offset..offset + length));
             start += length;
         }

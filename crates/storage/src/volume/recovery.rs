@@ -164,8 +164,8 @@ impl VolumeLoader {
         let bytes = source.read_at(0, get_block_offset(volume.block_count) as usize).await?;
         let (nonce, mut headers) = (volume.superblock.nonce, BTreeMap::<_, BTreeMap<_, _>>::new());
         for (block, index) in bytes.chunks(BLOCK_BYTES).zip(0..volume.block_count) {
-            if let Some(part) = decode_block(block, nonce).filter(|part| part.number > 0) {
-                headers.entry(part.number).or_default().insert(part.part_index, index);
+            if let Some(part) = decode_block(block, nonce).filter(|part| part.tag.number > 0) {
+                headers.entry(part.tag.number).or_default().insert(part.part_index, index);
             }
         }
         let last_number = headers.keys().next_back().copied().unwrap_or(0);
@@ -180,7 +180,8 @@ impl VolumeLoader {
                 continue;
             };
             let first_index = volume.records.len();
-            volume.add_batch(records, &blocks, entry_bytes);
+            let start = decode_block(&parts[0], nonce).map_or(0, |part| part.start);
+            volume.add_batch(records, &blocks, start + entry_bytes);
             if number < last_number {
                 let damaged = volume.records[first_index..]
                     .iter()

@@ -12,9 +12,9 @@ use piecelog_proto::disks::WriteCause;
 use piecelog_runtime::{File, Writeback};
 
 use super::format::{
-    BLOCK_BYTES, BlockIndex, Directory, Entry, MAX_ENTRY_BYTES, MIN_ROW_BYTES, NO_BLOCK,
-    PAYLOAD_BYTES, Row, Superblock, Tag, count_metadata_blocks, encode_blocks, encode_rows,
-    get_block_offset, list_extents,
+    BLOCK_BYTES, BlockIndex, Directory, Entry, MAX_ENTRY_BYTES, MIN_ROW_BYTES, MetadataBlock,
+    NO_BLOCK, PAYLOAD_BYTES, Row, Superblock, Tag, count_metadata_blocks, encode_blocks,
+    encode_rows, get_block_offset, list_extents,
 };
 use super::free_space::FreeSpace;
 use super::layout::Layout;
@@ -85,18 +85,48 @@ impl MetadataSize {
 struct WriteList {
     writes: Vec<(u64, Vec<Bytes>)>,
     end_offset: u64,
+    /// The block with the most padding.
+    shortest_chunk: Option<ShortChunk>,
+}
+
+#[derive(Clone, Copy)]
+struct ShortChunk {
+    block: BlockIndex,
+    length: usize,
+    /// The indexes of its padding in `WriteList::writes`.
+    padding_indexes: (usize, usize),
 }
 
 impl WriteList {
     fn add_blocks(&mut self, first_block: BlockIndex, data: Bytes) {
         let (offset, padded_length) =
             (get_block_offset(first_block), data.len().next_multiple_of(BLOCK_BYTES));
+        let last_length = data.len() % BLOCK_BYTES;
         let padding = Bytes::from_static(&PADDING[..padded_length - data.len()]);
         match self.writes.last_mut().filter(|_| self.end_offset == offset) {
             Some((_, buffers)) => buffers.extend([data, padding]),
             None => self.writes.push((offset, vec![data, padding])),
         }
         self.end_offset = offset + padded_length as u64;
+        if (1..self.shortest_chunk.map_or(BLOCK_BYTES, |chunk| chunk.length)).contains(&last_length)
+        {
+            let write_index = self.writes.len() - 1;
+            self.shortest_chunk = Some(ShortChunk {
+                block: first_block + (padded_length / BLOCK_BYTES - 1) as BlockIndex,
+                length: last_length,
+                padding_indexes: (write_index, self.writes[write_index].1.len() - 1),
+            });
+        }
+    }
+
+    /// Replaces the longest padding with `payload` if it fits, which saves a block and a disk request.
+    fn embed_header(&mut self, tag: Tag, payload: &[u8]) -> Option<ShortChunk> {
+        let chunk =
+            self.shortest_chunk.filter(|chunk| chunk.length + payload.len() <= PAYLOAD_BYTES)?;
+        let header =
+            MetadataBlock { tag, part_index: 0, part_count: 1, start: chunk.length, payload };
+        self.writes[chunk.padding_indexes.0].1[chunk.padding_indexes.1] = header.encode();
+        Some(chunk)
     }
 }
 
@@ -229,12 +259,19 @@ impl Volume {
         for Record { entry, rows } in &records {
             encode_rows(&entry.get_info(), rows, &mut header);
         }
-        let blocks = self.free_space.allocate_metadata_blocks(count_metadata_blocks(header.len()));
         self.batch_count += 1;
         let tag = Tag { nonce: self.superblock.nonce, number: self.batch_count };
-        self.add_metadata(&mut writes, &blocks, tag, &header);
+        let (blocks, start) = match writes.embed_header(tag, &header) {
+            Some(chunk) => (vec![chunk.block], chunk.length),
+            None => {
+                let blocks =
+                    self.free_space.allocate_metadata_blocks(count_metadata_blocks(header.len()));
+                self.add_metadata(&mut writes, &blocks, tag, &header);
+                (blocks, 0)
+            }
+        };
         self.file.write_ranges_and_sync(writes.writes, writeback).await?;
-        self.add_batch(records, &blocks, entry_bytes);
+        self.add_batch(records, &blocks, start + entry_bytes);
         Ok(piece_count)
     }
 
@@ -257,14 +294,14 @@ impl Volume {
         rows
     }
 
-    /// Adds the records of a header, whose rows start after `entry_bytes`.
+    /// Adds the records of a header, whose rows start at `row_offset` of the payloads of `blocks`.
     pub(super) fn add_batch(
         &mut self,
         records: Vec<Record>,
         blocks: &[BlockIndex],
-        entry_bytes: usize,
+        row_offset: usize,
     ) {
-        let mut offset = self.layout.row_blocks.len() * PAYLOAD_BYTES + entry_bytes;
+        let mut offset = self.layout.row_blocks.len() * PAYLOAD_BYTES + row_offset;
         self.layout.row_blocks.extend(blocks);
         for mut record in records {
             record.entry.offset = offset as u32;

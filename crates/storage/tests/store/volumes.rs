@@ -187,7 +187,10 @@ fn a_flipped_bit_anywhere_in_a_volume_is_harmless_or_reported() {
                 (fixture.simulation.random.clone(), fixture.machine.disk().clone());
             // Damage to the last batch looks like a torn write, so its piece is not expected.
             for number in 0..13 {
-                fixture.put_piece(build_shard(number, 4, 20_000)).await.unwrap();
+                fixture
+                    .put_piece(build_shard(number, 4, 20_000 + 480 * (number as u32 % 2)))
+                    .await
+                    .unwrap();
                 if number == 5 || (number == 12 && seed % 2 == 0) {
                     fixture.restart_process().await;
                     sleep(Duration::from_secs(1)).await;
@@ -196,7 +199,7 @@ fn a_flipped_bit_anywhere_in_a_volume_is_harmless_or_reported() {
             fixture.expected.remove(&12);
             let (path, length) = random.choose_value(&disk.list_files());
             let block_offset = random.sample_range(0..length / 4096) * 4096;
-            disk.flip_bit(&path, block_offset + random.sample_range(0..64));
+            disk.flip_bit(&path, block_offset + random.sample_range(4064..4160) % 4096);
             fixture.restart_process().await;
 
             let mut outcome = 0;
