@@ -211,7 +211,7 @@ impl File {
             Change::Replace { record, size } => {
                 ByteRange::from_offset(0, *size)?;
                 let record = self.place_record(record, lease, 0, context)?;
-                if !record.needs_pending_copy(context) {
+                if !record.needs_pending_copy {
                     self.index.begin_truncation(0, version, context);
                     self.advance_copies(context);
                 }
@@ -235,7 +235,7 @@ impl File {
         if let Some(record) = record {
             context.budget =
                 self.compute_commit_budget(|| record.estimate_deferred_work(), context);
-            if record.needs_pending_copy(context) {
+            if record.needs_pending_copy {
                 let mut copy = PendingCopy::new(get_record_source(kind), version);
                 self.index.extend_copy(&mut copy, record, context);
                 self.index.begin_record(copy, context);
@@ -261,8 +261,9 @@ impl File {
         context: &Context,
     ) -> Result<PlacedRecord<'a>> {
         context.check_index_space(0)?;
-        let record = PlacedRecord::new(record, lease, base_offset, context)?;
-        if record.needs_pending_copy(context) {
+        let mut record = PlacedRecord::new(record, lease, base_offset, context)?;
+        record.needs_pending_copy = self.index.needs_pending_copy(record, context);
+        if record.needs_pending_copy {
             context.check_index_space(self.index.estimate_entry_bytes(record.iter_entries()))?;
         }
         Ok(record)

@@ -52,7 +52,7 @@ impl Default for HistoryOptions {
             max_unpacked_entries: 1 << 23,
             death_queue_length: 1 << 20,
             maintenance_budget: 8192,
-            max_command_units: 200_000,
+            max_command_units: 100_000,
             max_step_entries: 8192,
             max_analysis_rows: 65_536,
             max_rewind_entries: 16_384,

@@ -22,6 +22,8 @@ use crate::context::{Context, EMPTY_BLOCK_BYTES, ENTRY_BYTES};
 const MAX_PENDING_COPY_COUNT: usize = 1024;
 /// Before feature level 2 charges them, this likewise bounds the entries behind the oldest copy.
 const MAX_WAITING_ENTRY_COUNT: u64 = 1 << 22;
+/// A commit may change this many blocks at once, whatever their size.
+const MAX_MOVED_BLOCK_COUNT: usize = 16;
 
 impl BlockIndex {
     pub fn get_clone_source(&self) -> Option<(FileId, Version)> {
@@ -132,6 +134,9 @@ impl BlockIndex {
                 return self.pending_copies.pop_front().map(|copy| copy.source);
             };
             let entry_count = self.apply_copy(0, block_index, context);
+            if entry_count > 0 && context.has_feature_level(2) {
+                self.apply_later_copies(block_index, context);
+            }
             self.pending_copies[0].skip_blocks(block_index);
             self.remove_block_if_empty(block_index, context);
             if context.has_feature_level(1) {
@@ -141,6 +146,38 @@ impl BlockIndex {
                 }
             }
         }
+    }
+
+    /// Applies further copies, within the budget, to a block that the oldest has just changed. They
+    /// share the cost of moving it.
+    fn apply_later_copies(&mut self, block_index: u64, context: &mut Context) {
+        for copy_index in 1..self.pending_copies.len() {
+            if context.budget.is_exhausted() {
+                break;
+            }
+            let entry_count = self.apply_copy(copy_index, block_index, context);
+            context.budget.consume_units((1 + entry_count) * ENTRY_UNITS);
+        }
+        context.budget.consume_units(self.estimate_move_units(block_index));
+    }
+
+    /// Returns the cost of moving the entries of a block in memory. Any change may cause that: by
+    /// exceeding their capacity, or because a snapshot shares them.
+    fn estimate_move_units(&self, block_index: u64) -> usize {
+        let block = self.blocks.get(block_index);
+        block.map_or(0, |block| block.usage.run_count as usize)
+    }
+
+    /// Returns whether visiting the blocks of `record` would take longer than one command may.
+    /// It assumes that they resemble the first.
+    pub fn needs_pending_copy(&self, record: PlacedRecord, context: &Context) -> bool {
+        let (options, visit_count) = (&context.options, record.block_change_count);
+        let is_move_costly = |(first_index, _)| {
+            visit_count * self.estimate_move_units(first_index) > context.get_command_budget().0
+        };
+        (visit_count * VISIT_UNITS > options.maintenance_budget && context.has_feature_level(1))
+            || (visit_count > MAX_MOVED_BLOCK_COUNT
+                && record.iter_entries().next().is_some_and(is_move_costly))
     }
 
     /// Applies all pending copies to a block. It must precede any other addition of entries.

@@ -26,9 +26,11 @@ pub(crate) struct PlacedRecord<'a> {
     /// The end of the last byte written, or `base_offset` if there are no runs.
     pub end: u64,
     pub written_bytes: u64,
+    /// A commit sets this before it changes any block.
+    pub needs_pending_copy: bool,
     pub(super) entry_count: usize,
     /// How often consecutive entries are in different blocks.
-    block_change_count: usize,
+    pub(super) block_change_count: usize,
 }
 
 impl<'a> PlacedRecord<'a> {
@@ -65,6 +67,7 @@ impl<'a> PlacedRecord<'a> {
             block_bytes: context.options.block_bytes,
             end: ByteRange::from_offset(base_offset, length)?.end,
             written_bytes: record.runs.iter().map(|run| run.rows.count_bytes()).sum(),
+            needs_pending_copy: false,
             entry_count: 0,
             block_change_count: 0,
         };
@@ -84,12 +87,6 @@ impl<'a> PlacedRecord<'a> {
             ));
         }
         Ok(placed)
-    }
-
-    /// Returns whether visiting its blocks would take longer than one command may.
-    pub fn needs_pending_copy(self, context: &Context) -> bool {
-        self.block_change_count * VISIT_UNITS > context.options.maintenance_budget
-            && context.has_feature_level(1)
     }
 
     pub fn estimate_deferred_work(self) -> usize {

@@ -71,13 +71,21 @@ impl PendingCopy {
     /// Iterates over the entries of the record in the unvisited blocks from `min_index`.
     pub fn iter_record_from(&self, min_index: u64) -> impl Iterator<Item = (u64, Entry)> {
         let min_index = min_index.max(self.blocks.start);
-        self.record.iter_from(self.record.partition_point(|(index, _)| index < min_index))
+        let is_skipped = |(index, _)| index < min_index;
+        // Maintenance always asks for the first entry.
+        let needs_search = self.record.first().is_some_and(is_skipped);
+        self.record.iter_from(if needs_search {
+            self.record.partition_point(is_skipped)
+        } else {
+            0
+        })
     }
 
     /// Marks the blocks up to `block_index` as visited, and frees their entries of the record.
     pub(super) fn skip_blocks(&mut self, block_index: u64) {
         self.blocks.start = block_index + 1;
-        let end = self.record.partition_point(|(index, _)| index <= block_index);
+        let visited = self.record.iter_from(0).take_while(|&(index, _)| index <= block_index);
+        let end = self.record.get_indexes().start + visited.count() as u64;
         Arc::make_mut(&mut self.record).remove_before(end);
     }
 

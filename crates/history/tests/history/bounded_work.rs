@@ -163,3 +163,19 @@ fn only_reads_of_many_entries_are_costly() {
     assert!(harness.state.is_costly_read(&fragmented, 1024));
     assert!(!harness.state.is_costly_read(&contiguous, 1024));
 }
+
+#[test]
+fn one_command_changes_few_blocks_that_have_many_entries() {
+    let mut harness = Harness::default();
+    let write_rank = |harness: &mut Harness, offset| {
+        let record = harness.create_record(&[StridedRange { offset, ..create_wide_rows(200) }]);
+        harness.commit_change(FILE, create_write(record)).unwrap();
+    };
+    (0..1000).for_each(|rank| write_rank(&mut harness, rank));
+    harness.advance_clock(0);
+    let previous_bytes = harness.state.get_status().index_bytes;
+    write_rank(&mut harness, 1000);
+    harness.advance_clock_once(0);
+    let added_entry_count = (harness.state.get_status().index_bytes - previous_bytes) / 80;
+    assert!((1..50).contains(&added_entry_count), "{added_entry_count} blocks changed");
+}

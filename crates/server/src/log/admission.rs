@@ -13,8 +13,8 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 
 use super::LogGroup;
 
-/// About 10 ms, in the budget units of the state machine.
-const MAX_ADMITTED_UNITS: usize = 400_000;
+/// About 7 ms, in the budget units of the state machine.
+const MAX_ADMITTED_UNITS: usize = 300_000;
 /// Further costly commands for one file are refused as overload.
 const MAX_WAITING_COMMAND_COUNT: usize = 16_384;
 
