@@ -44,6 +44,8 @@ pub struct ClusterStatus {
     /// One sentence for each consequence that the failure of one more node can have.
     pub risks: Vec<String>,
     pub map_version: u64,
+    /// The format version that the cluster has enabled.
+    pub format_version: u32,
     pub space: SpaceStatus,
     /// The number of piece copies that are known to be missing.
     pub repair_backlog_count: u64,
@@ -140,6 +142,7 @@ impl ClusterStatus {
             problems,
             risks: list_risks(&nodes, &raft_groups, &storage_groups),
             map_version: map.version,
+            format_version: map.format_version,
             space: SpaceStatus::new(&nodes, &raft_groups),
             repair_backlog_count: sum_storage(&nodes, |storage| storage.repair_backlog_count),
             compaction_backlog_bytes: sum_logs(&raft_groups, |log| {

@@ -26,12 +26,16 @@ const CLUSTER_GAUGES: &[ClusterMetric] = &[
     ("up_nodes", "Nodes that answer", |status| {
         status.nodes.iter().filter(|node| node.is_up).count() as u64
     }),
+    ("format_version", "Enabled format version", |status| status.format_version.into()),
+    ("coded_groups", "Erasure-coded storage groups", |status| {
+        status.storage_groups.iter().filter(|group| group.scheme.is_coded()).count() as u64
+    }),
     ("files", "Files", |status| status.sum_logs(|log| log.file_count)),
     ("pins", "Pinned versions", |status| status.sum_logs(|log| log.pin_count)),
     ("retained_bytes", "One copy of all retained versions", |status| status.space.retained_bytes),
     ("used_bytes", "Size of all segment files", |status| status.space.used_bytes),
     ("free_bytes", "Space available for pieces", |status| status.space.free_bytes),
-    ("repair_backlog", "Missing copies of pieces", |status| status.repair_backlog_count),
+    ("repair_backlog", "Missing copies and shards of pieces", |status| status.repair_backlog_count),
     ("compaction_backlog_bytes", "Data that is due for compaction", |status| {
         status.compaction_backlog_bytes
     }),

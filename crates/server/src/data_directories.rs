@@ -41,6 +41,11 @@ struct Label {
 
 impl ControlValue for Label {
     const MAGIC: [u8; 8] = *b"PLGLABEL";
+
+    /// A node of format version 1 would ignore volumes, and take their pieces for absent.
+    fn get_format_version(&self) -> u32 {
+        if self.roles.storage { 2 } else { FIRST_FORMAT_VERSION }
+    }
 }
 
 impl fmt::Display for Label {
@@ -244,6 +249,10 @@ async fn check_label(
         let (actual, expected) = (label.to_string(), expected.to_string());
         Err(NodeError::OtherNode { directory, actual, expected })
     } else {
+        // This raises the label's format version. A full disk must not prevent the start.
+        if let Err(error) = write_control_file(file_system, &path, &label).await {
+            tracing::warn!(%error, ?path, "cannot rewrite the label");
+        }
         Ok(label)
     }
 }

@@ -51,6 +51,13 @@ impl StatusCommand {
         if status.nodes.iter().any(|node| !node.is_up) {
             sections.push("The totals and backlogs omit the nodes that are down.".to_owned());
         }
+        if status.format_version < piecelog_proto::FORMAT_VERSION {
+            sections.push(format!(
+                "The cluster has format version {}. Once all nodes and clients run this release, \
+                 run `piecelog upgrade`.",
+                status.format_version
+            ));
+        }
         if let Some(usage) = &data_usage {
             sections.extend([format_file_usage(usage), format_held_versions(&usage.files)]);
         }
@@ -125,13 +132,14 @@ fn format_totals(status: &ClusterStatus) -> String {
     let space = &status.space;
     format!(
         "Data:    {} retained, {} awaiting reclamation (one copy)\n\
-         Disks:   {} used, {} free, in {} storage groups\n\
+         Disks:   {} used, {} free, in {} storage groups ({} coded)\n\
          Backlog: {} pieces to repair, {} to compact",
         format_size(space.retained_bytes),
         format_size(space.awaiting_reclamation_bytes),
         format_size(space.used_bytes),
         format_size(space.free_bytes),
         status.storage_groups.len(),
+        status.storage_groups.iter().filter(|group| group.scheme.is_coded()).count(),
         status.repair_backlog_count,
         format_size(status.compaction_backlog_bytes),
     )
