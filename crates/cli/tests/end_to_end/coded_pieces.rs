@@ -125,3 +125,14 @@ fn two_corrupt_shards_are_decoded_and_three_are_reported() {
     assert_bytes_equal(&file.read(0, 1 << 20).unwrap().data, &data[..1 << 20]);
     assert_eq!(file.read(1 << 20, 100).unwrap_err().kind, ErrorKind::Corruption);
 }
+
+#[test]
+fn a_write_while_two_nodes_are_down_survives_the_loss_of_a_third() {
+    let cluster = start_with_storage_nodes(6);
+    let (file, data) = (create_file_without_hedges(&cluster), generate_data(1, 1 << 20));
+    cluster.kill_node(3).unwrap();
+    cluster.kill_node(4).unwrap();
+    file.write(0, data.clone()).unwrap();
+    cluster.kill_node(5).unwrap();
+    verify_file(&cluster, &data);
+}
