@@ -111,8 +111,9 @@ impl DeadChunkFinder {
         piece: SequenceKey,
         round: &mut Round,
     ) -> Option<DeadChunks> {
+        let counted = snapshot.pieces.get(&piece);
         if let Some(BlockRanges(ranges)) = self.locations.get_mut(&piece) {
-            if snapshot.pieces.contains_key(&piece) {
+            if counted.is_some() {
                 ranges.retain(|(file, _)| snapshot.files.contains_key(file));
                 for (file, indexes) in ranges.clone() {
                     for index in indexes {
@@ -124,10 +125,13 @@ impl DeadChunkFinder {
             }
         }
         let references = round.references.get_mut(&piece)?;
-        if references.unseen_count > 0 {
+        let (length, entry_count) = counted
+            .map_or((references.first_entry_bytes, 1), |piece| (piece.length, piece.entry_count));
+        // Further entries may be in other blocks, in pending copies, or above their file's floor.
+        if references.entry_count != entry_count || length <= self.chunk_bytes {
             return None;
         }
-        let chunks = references.list_dead_chunks();
+        let chunks = references.list_dead_chunks(length.div_ceil(self.chunk_bytes));
         if chunks.is_empty() {
             return None;
         }
@@ -164,28 +168,25 @@ impl DeadChunkFinder {
             let ranges;
             (ranges, later_ranges) = later_ranges.split_at(count);
             let Some(piece) = entry.get_piece() else { continue };
-            let counted = snapshot.pieces.get(&piece.key);
-            let (length, entry_count) =
-                counted.map_or((entry.count_bytes(), 1), |piece| (piece.length, piece.entry_count));
             let is_overwritten = ranges.iter().any(|range| range.overwritten_at >= min_version);
-            if length <= self.chunk_bytes || (counted.is_none() && !is_overwritten) {
+            let is_changed = is_overwritten || entry.version >= min_version;
+            // A lookup in `snapshot.pieces` for every entry would double the time of a round.
+            if let Some(blocks) = self.locations.get_mut(&piece.key) {
+                blocks.insert_block(key);
+            } else if is_changed && snapshot.pieces.contains_key(&piece.key) {
+                self.locations.entry(piece.key).or_default().insert_block(key);
+            } else if !is_overwritten || entry.count_bytes() <= self.chunk_bytes {
                 continue;
             }
-            if counted.is_some() {
-                self.locations.entry(piece.key).or_default().insert_block(key);
-            }
-            if is_overwritten || entry.version >= min_version {
-                round.candidates.push(piece.key);
-            }
+            round.candidates.extend(is_changed.then_some(piece.key));
             let references = round.references.entry(piece.key).or_insert_with(|| References {
                 storage_group: piece.storage_group,
                 first_block: key,
-                unseen_count: entry_count,
-                chunk_count: length.div_ceil(self.chunk_bytes),
+                first_entry_bytes: entry.count_bytes(),
+                entry_count: 0,
                 live_chunks: SmallVec::new(),
             });
-            references.unseen_count =
-                references.unseen_count.checked_sub(1).expect("every entry is a counted reference");
+            references.entry_count += 1;
             if index < entries.len() {
                 references.add_live_chunks(entry, ranges, self.chunk_bytes);
             }
@@ -197,9 +198,8 @@ impl DeadChunkFinder {
 struct References {
     storage_group: StorageGroupId,
     first_block: BlockKey,
-    /// The entries in other blocks, in pending copies, or above the floor of their file.
-    unseen_count: u64,
-    chunk_count: u32,
+    first_entry_bytes: u32,
+    entry_count: u64,
     /// In no particular order.
     live_chunks: SmallVec<[Range<u32>; 2]>,
 }
@@ -222,8 +222,8 @@ impl References {
         }
     }
 
-    fn list_dead_chunks(&mut self) -> ChunkRanges {
-        self.live_chunks.push(self.chunk_count..self.chunk_count);
+    fn list_dead_chunks(&mut self, chunk_count: u32) -> ChunkRanges {
+        self.live_chunks.push(chunk_count..chunk_count);
         self.live_chunks.sort_unstable_by_key(|chunks| chunks.start);
         let mut start = 0;
         let gaps = self.live_chunks.iter().map(|live| {

@@ -51,6 +51,7 @@ impl Overwrites {
         let Self { entries, dead_ranges, holds, .. } = self;
         dead_ranges.clear();
         holds.clear();
+        let has_holds = versions.find_hold(Version(0)..versions.get_floor()).is_some();
         // With an owner for every byte, the overwritten lengths of a row add up to offsets.
         owner_map.assign_all(entries.len());
         for (index, entry) in entries.iter().enumerate() {
@@ -62,7 +63,10 @@ impl Overwrites {
                     let Some(owner) = owner.filter(|owner| owner.get_piece().is_some()) else {
                         return;
                     };
-                    match versions.find_hold(owner.version..entry.version) {
+                    match has_holds
+                        .then(|| versions.find_hold(owner.version..entry.version))
+                        .flatten()
+                    {
                         Some(hold) => holds.push(hold),
                         None => {
                             let start = compute_piece_offset(owner, end - length);

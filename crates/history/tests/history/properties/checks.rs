@@ -108,10 +108,14 @@ impl Scenario {
         let (old, new, model) = (old.min(new), old.max(new), &self.files[&file]);
         let (old_bytes, new_bytes) = (model.get_bytes(old), model.get_bytes(new));
         let offsets = 0..old_bytes.len().max(new_bytes.len());
-        let changed: Vec<_> = offsets.filter(|&i| old_bytes.get(i) != new_bytes.get(i)).collect();
+        let mut changed: BTreeSet<_> =
+            offsets.filter(|&i| old_bytes.get(i) != new_bytes.get(i)).collect();
         assert!(changed.iter().all(|offset| reported.binary_search(offset).is_ok()));
         if self.is_change_set_exact(file, old, new) {
-            assert_eq!(reported, changed, "versions {old} and {new}");
+            // A staged piece may write the same bytes again.
+            let later = &model.versions[old.0 as usize + 1..=new.0 as usize];
+            changed.extend(later.iter().flat_map(|version| &version.written_offsets));
+            assert_eq!(reported, Vec::from_iter(changed), "versions {old} and {new}");
         }
     }
 
