@@ -72,9 +72,9 @@ impl Rating {
 /// `stabilization_time` on. Data that has been unchanged for longer tends to stay so for longer.
 fn get_weights(version: ImageVersion) -> (f64, f64) {
     match version {
-        ImageVersion::Latest => (1.0, 4.0),
+        ImageVersion::Latest => (1.0, 2.5),
         // Further writes expire this version.
-        ImageVersion::Base => (0.0, 4.0),
+        ImageVersion::Base => (0.0, 2.5),
         // Most pins of a busy file are short, and no write can fragment this image again.
         ImageVersion::Held(_) => (0.5, 10.0),
     }

@@ -146,7 +146,7 @@ async fn blocks_that_barely_pay_are_assigned_one_at_a_time() {
     (0..6).for_each(|block_index| fixture.fragment_block(block_index, 1200));
     assert_eq!(fixture.take_blocks(1, 100).await.len(), 1);
     fixture.become_idle();
-    assert_eq!(fixture.take_blocks(2, 100).await.len(), 4);
+    assert_eq!(fixture.take_blocks(2, 100).await.len(), 2);
 }
 
 #[tokio::test(start_paused = true)]
@@ -194,7 +194,7 @@ async fn hidden_bytes_count_only_if_they_share_chunks_with_visible_ones() {
 #[tokio::test(start_paused = true)]
 async fn a_sparse_block_is_compacted_once_it_is_stable_and_only_once() {
     let mut fixture = Fixture::create_with_history(BLOCK_BYTES).await;
-    let ranges: Vec<_> = (1..30).map(|index| ByteRange::new(index * 100, index * 101)).collect();
+    let ranges: Vec<_> = (1..40).map(|index| ByteRange::new(index * 100, index * 101)).collect();
     ranges.iter().for_each(|range| fixture.write_range(range.start, range.len()));
     fixture.advance_clock(3);
     assert_eq!(fixture.take_blocks(1, 10).await, []);

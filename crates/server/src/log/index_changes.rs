@@ -16,11 +16,11 @@ use super::LogGroup;
 use super::dead_chunk_queue::{DeadChunkQueue, split_batches};
 
 const COLLECTION_INTERVAL: Duration = Duration::from_millis(250);
-const MIN_ROUND_PAUSE: Duration = Duration::from_millis(500);
+const MIN_ROUND_PAUSE: Duration = Duration::from_secs(1);
 const MAX_ROUND_PAUSE: Duration = Duration::from_secs(20);
-/// The pause after a round is this many times its duration, so the search uses at most a tenth of a
+/// The pause after a round is this many times its duration, so the search uses at most a fifth of a
 /// core. A longer pause lets one visit of a block cover more overwrites.
-const PAUSE_PER_ROUND_TIME: u32 = 9;
+const PAUSE_PER_ROUND_TIME: u32 = 4;
 /// A sweep finds the pieces that repair delivered to a node after their report.
 const SWEEP_INTERVAL: Duration = Duration::from_hours(1);
 
