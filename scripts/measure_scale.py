@@ -95,7 +95,11 @@ def run_probes(cluster: Cluster, file_count: int) -> None:
 
 
 def find_busiest_log_node(nodes: list[Node]) -> Node:
-    return max(nodes[:LOG_NODE_COUNT], key=lambda node: sample_node(node).request_counts["Commit"])
+    def count_commits(node: Node) -> int:
+        request_counts = sample_node(node).request_counts
+        return request_counts["Commit"] + request_counts["CommitInline"]
+
+    return max(nodes[:LOG_NODE_COUNT], key=count_commits)
 
 
 def measure_load(cluster: Cluster, nodes: list[Node], arguments: argparse.Namespace) -> int:

@@ -7,6 +7,7 @@ use piecelog_client::Client;
 use piecelog_proto::cluster::{Endpoint, NodeInfo, NodeRoles, NodeState};
 use piecelog_proto::consensus::{GetReplicaStatus, ReplicaStatus};
 use piecelog_proto::disks::ListDisks;
+use piecelog_proto::log::inline::CommitInline;
 use piecelog_proto::log::{Commit, GetLogStatus, LogGroupStatus};
 use piecelog_proto::statistics::{GetRequestStatistics, RequestSample};
 use piecelog_proto::storage::{GetStorageStatus, StorageStatus};
@@ -87,8 +88,11 @@ impl NodeStatus {
                 .extend(self.replicas.iter().flat_map(|replica| &replica.awaited_nodes));
             self.logs = router.call_node(&endpoint, &GetLogStatus, deadline).await?;
             let methods = router.call_node(&endpoint, &GetRequestStatistics, deadline).await?;
-            let commits = methods.into_iter().find(|method| method.method == Commit::METHOD);
-            self.commits = commits.map(|method| method.sample).unwrap_or_default();
+            for method in methods {
+                if [Commit::METHOD, CommitInline::METHOD].contains(&method.method) {
+                    self.commits.add_sample(&method.sample);
+                }
+            }
         }
         router.fetch_node_map(&endpoint, deadline).await
     }

@@ -75,6 +75,8 @@ pub fn classify_failed_change(failure: CallError) -> Error {
 pub(crate) struct Lease {
     pub(crate) group: GroupId,
     pub(crate) id: LeaseId,
+    /// Writes before this time upload their data, because the group has declined an inline write.
+    pub(crate) inline_retry_time: Mutex<Option<Instant>>,
     secret: Option<LeaseSecret>,
     router: ClusterRouter,
     state: Mutex<State>,
@@ -96,7 +98,8 @@ impl Lease {
             unreported: SmallVec::new(),
             renewal_time: Instant::now(),
         };
-        Self { group, id, secret, router, state: Mutex::new(state), end: SetOnce::new() }
+        let (state, inline_retry_time) = (Mutex::new(state), Mutex::default());
+        Self { group, id, inline_retry_time, secret, router, state, end: SetOnce::new() }
     }
 
     fn get_handle(&self) -> LeaseHandle {

@@ -4,6 +4,7 @@ use std::time::Duration;
 use std::{env, process};
 
 use piecelog_proto::limits::{MAX_FETCH_BYTES, MAX_PIECE_BYTES};
+use piecelog_proto::log::inline::MAX_INLINE_BYTES;
 use piecelog_proto::{Result, format_error};
 use piecelog_rpc::PoolOptions;
 
@@ -18,6 +19,8 @@ pub struct ClientOptions {
     pub timeout: Duration,
     /// Larger writes are divided into pieces of this size.
     pub piece_bytes: usize,
+    /// A write of up to this size, at most 4 KiB, sends its data with its commit.
+    pub max_inline_bytes: usize,
     /// Smaller pieces are replicated even if the cluster has coded groups.
     pub min_coded_bytes: usize,
     /// How many pieces one transaction uploads at a time.
@@ -45,6 +48,7 @@ impl Default for ClientOptions {
             name: String::new(),
             timeout: Duration::from_secs(60),
             piece_bytes: 1 << 20,
+            max_inline_bytes: MAX_INLINE_BYTES,
             min_coded_bytes: 16 << 10,
             max_concurrent_uploads: 16,
             read_window_bytes: 4 << 20,
@@ -73,6 +77,13 @@ impl ClientOptions {
                     "{name} {value} must be between 1 and {limit}"
                 ));
             }
+        }
+        if self.max_inline_bytes > MAX_INLINE_BYTES {
+            return Err(format_error!(
+                InvalidArgument,
+                "max_inline_bytes {} must be at most {MAX_INLINE_BYTES}",
+                self.max_inline_bytes
+            ));
         }
         let durations = [
             ("timeout", self.timeout),

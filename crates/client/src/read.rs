@@ -7,6 +7,7 @@ mod extent_cache;
 mod fetch;
 mod fragment_count;
 mod image;
+mod inline_data;
 mod layout;
 mod overlay;
 mod pin;
@@ -27,6 +28,7 @@ use tokio::time::Instant;
 
 use crate::File;
 use fetch::fetch_fragments;
+use inline_data::{INLINE_PIECE, extract_inline_data};
 use layout::FragmentLayout;
 use overlay::{Extent, resolve_extents};
 use window::{Window, WindowRanges};
@@ -54,6 +56,8 @@ struct Resolution {
     /// The requested ranges, as far as they lie within the file.
     ranges: WindowRanges,
     extents: Vec<Extent>,
+    /// The content of [`INLINE_PIECE`].
+    inline_data: Bytes,
 }
 
 impl File {
@@ -173,9 +177,11 @@ impl File {
             consistency: self.session.get_consistency(self.key, allow_stale),
             ranges: clip_ranges(ranges, 0, MAX_FILE_BYTES),
         };
-        let mut extents = Vec::new();
+        let (mut extents, mut inline_data) = (Vec::new(), Vec::new());
         loop {
-            let plan = self.session.router.call_group(self.key.group, &request, deadline).await?;
+            let mut plan =
+                self.session.router.call_group(self.key.group, &request, deadline).await?;
+            extract_inline_data(&mut plan, &mut inline_data);
             resolve_extents(&plan, &request.ranges, &mut extents);
             let (version, size) = (plan.version, plan.size);
             request.selector = VersionSelector::Number(version);
@@ -187,6 +193,7 @@ impl File {
                     size,
                     ranges: clip_ranges(ranges, 0, size),
                     extents,
+                    inline_data: inline_data.into(),
                 });
             }
         }
@@ -200,18 +207,25 @@ impl File {
         let mut corrupt_attempt_count = 0;
         let mut was_resolved_again = false;
         loop {
-            let Resolution { version, ranges, extents, .. } = resolution;
+            let Resolution { version, ranges, extents, inline_data, .. } = resolution;
             let layout = FragmentLayout::new(extents, session.options.max_gap_bytes);
+            let inline_count =
+                layout.fragments.partition_point(|fragment| fragment.span.piece == INLINE_PIECE);
+            let (inline_fragments, fragments) = layout.fragments.split_at(inline_count);
             let map = session.router.get_map();
             let retry_time = start_time + start_time.elapsed() * 2;
-            let error =
-                match fetch_fragments(session, &map, &layout.fragments, retry_time, deadline).await
-                {
-                    Ok(fragment_data) => {
-                        return Ok(Window { ranges, layout, fragment_data, was_resolved_again });
-                    }
-                    Err(error) => error,
-                };
+            let error = match fetch_fragments(session, &map, fragments, retry_time, deadline).await
+            {
+                Ok(mut fragment_data) => {
+                    let slices = inline_fragments.iter().map(|fragment| {
+                        let start = fragment.span.offset as usize;
+                        inline_data.slice(start..start + fragment.span.length as usize).into()
+                    });
+                    fragment_data.splice(..0, slices);
+                    return Ok(Window { ranges, layout, fragment_data, was_resolved_again });
+                }
+                Err(error) => error,
+            };
             corrupt_attempt_count += u32::from(error.kind == ErrorKind::Corruption);
             if error.kind == ErrorKind::PermissionDenied
                 || corrupt_attempt_count == MAX_CORRUPT_ATTEMPT_COUNT

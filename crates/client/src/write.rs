@@ -1,6 +1,8 @@
-//! Writes: each packs its data into pieces, uploads them, and commits one record.
+//! Writes: each packs its data into pieces, uploads them, and commits one record. A small
+//! write sends its data with the commit instead.
 
 mod builder;
+mod inline;
 mod packer;
 mod range;
 mod staged;

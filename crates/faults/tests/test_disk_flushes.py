@@ -44,7 +44,9 @@ def test_two_pieces_and_two_logs_are_flushed_before_each_acknowledgement(loop_cl
     directories = list((loop_cluster.directory / "data").iterdir())
     with piecelog.connect(loop_cluster.config) as client:
         file = client.create("/grid")
-        for byte_count in [100, 4096, 40_000, 900_000] * 25:
+        for byte_count in [100, 4096, 4097, 40_000, 900_000] * 25:
             initial_count = sum(map(read_flush_count, directories))
             file.write(0, os.urandom(byte_count))
-            assert sum(map(read_flush_count, directories)) - initial_count >= 4
+            # The logs hold the data of an inline write, which has no piece yet.
+            expected_count = 2 if byte_count <= 4096 else 4
+            assert sum(map(read_flush_count, directories)) - initial_count >= expected_count

@@ -32,8 +32,9 @@ impl Recording {
             let Cluster { client_environment, configs, nodes } =
                 Cluster::start(&simulation).await?;
             let (tap, environment) = Tap::new(client_environment);
-            let client =
-                Client::connect(environment, configs.client, ClientOptions::default()).await?;
+            // The workload then has both inline and uploaded writes.
+            let options = ClientOptions { max_inline_bytes: 4, ..ClientOptions::default() };
+            let client = Client::connect(environment, configs.client, options).await?;
             run_workload(&client, "/0").await?;
             let frames = tap.list_frames();
             for round in 1..ROUND_COUNT {

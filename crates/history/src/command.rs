@@ -4,10 +4,11 @@ use std::ops::RangeInclusive;
 
 use piecelog_proto::cluster::RetentionPolicy;
 use piecelog_proto::gateway::AddTimedPin;
+use piecelog_proto::log::inline::{CommitInline, StorePack};
 use piecelog_proto::log::locks::SetLock;
 use piecelog_proto::log::{
     AcquirePin, Commit, CommitImage, CommitResult, LeaseHandle, LeaseSecret, PinnedVersion,
-    SettledSequences,
+    RequestHeader, SettledSequences,
 };
 use piecelog_proto::publication::{
     AddTag, JoinCollectiveTag, RemoveTag, SetRetention, UntaggedFile,
@@ -112,6 +113,20 @@ pub enum Command {
     AdvanceCopies {
         file: FileId,
     },
+    /// Gives [`Output::Committed`], or [`Output::Done`] if the write is declined.
+    CommitInline(CommitInline),
+    /// Replaces a [`CommitInline`] whose data the leader does not log, and has the same outputs.
+    DeclineInline(RequestHeader),
+    StorePack(StorePack),
+}
+
+impl Command {
+    pub fn get_commit(&self) -> Option<&Commit> {
+        match self {
+            Self::Commit(commit) | Self::CommitInline(CommitInline { commit, .. }) => Some(commit),
+            _ => None,
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -13,6 +13,7 @@ use crate::deaths::DeathQueues;
 use crate::file::File;
 use crate::leases::LeaseTable;
 use crate::owner_map::OwnerMap;
+use crate::packs::{PackTable, STORED_PACK_BYTES};
 use crate::pieces::PieceTable;
 
 /// The cost of handling a timer, in budget units.
@@ -83,6 +84,7 @@ pub(crate) struct Context {
     pub index_limit_bytes: Option<u64>,
     pub leases: LeaseTable,
     pub pieces: PieceTable,
+    pub packs: PackTable,
     pub deaths: DeathQueues,
     pub changes: ChangeLog,
     /// Set by each command, so it is not part of a snapshot.
@@ -107,6 +109,7 @@ impl Context {
             index_limit_bytes: None,
             leases: LeaseTable::default(),
             pieces: PieceTable::default(),
+            packs: PackTable::default(),
             deaths: DeathQueues::default(),
             changes: ChangeLog::default(),
             budget: Budget::default(),
@@ -179,5 +182,6 @@ impl Context {
         self.totals.block_count * EMPTY_BLOCK_BYTES
             + self.totals.version_count * 40
             + self.pieces.len() as u64 * 64
+            + self.packs.by_number.len() as u64 * STORED_PACK_BYTES
     }
 }

@@ -25,6 +25,7 @@ use crate::block::{DeadRange, Entry, Overwrites};
 use crate::file::File;
 use crate::leases::LeaseTable;
 use crate::owner_map::OwnerMap;
+use crate::packs::{PACK_LEASE, PackTable};
 use crate::pieces::{PieceTable, SequenceKey};
 
 /// A file and the index of one of its blocks.
@@ -35,6 +36,7 @@ pub struct IndexSnapshot {
     pub(crate) files: OrdMap<FileId, Arc<File>>,
     pub(crate) leases: LeaseTable,
     pub(crate) pieces: PieceTable,
+    pub(crate) packs: PackTable,
 }
 
 impl IndexSnapshot {
@@ -111,6 +113,9 @@ impl DeadChunkFinder {
         piece: SequenceKey,
         round: &mut Round,
     ) -> Option<DeadChunks> {
+        if let (PACK_LEASE, sequence) = piece {
+            return snapshot.packs.by_number.get(sequence.0)?.find_dead_chunks();
+        }
         let counted = snapshot.pieces.get(&piece);
         if let Some(BlockRanges(ranges)) = self.locations.get_mut(&piece) {
             if counted.is_some() {
@@ -168,6 +173,11 @@ impl DeadChunkFinder {
             let ranges;
             (ranges, later_ranges) = later_ranges.split_at(count);
             let Some(piece) = entry.get_piece() else { continue };
+            if entry.get_pack_number().is_some() {
+                // A pack counts its own references, and records each chunk's death as a change.
+                round.candidates.extend((min_version == Version(0)).then_some(piece.key));
+                continue;
+            }
             let is_overwritten = ranges.iter().any(|range| range.overwritten_at >= min_version);
             let is_changed = is_overwritten || entry.version >= min_version;
             // A lookup in `snapshot.pieces` for every entry would double the time of a round.
@@ -206,7 +216,7 @@ struct References {
 
 impl References {
     fn add_live_chunks(&mut self, entry: &Entry, dead_ranges: &[DeadRange], chunk_bytes: u32) {
-        let (mut start, end) = (entry.piece_offset, entry.piece_offset + entry.count_bytes());
+        let Range { mut start, end } = entry.get_piece_offsets();
         let dead_ranges = dead_ranges.iter().map(|range| range.piece_offsets.clone());
         for dead in dead_ranges.chain(std::iter::once(end..end)) {
             if start < dead.start {

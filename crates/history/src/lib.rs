@@ -18,6 +18,7 @@ mod index;
 mod leases;
 mod options;
 mod owner_map;
+mod packs;
 mod paged_map;
 mod pieces;
 mod prefetch;

@@ -38,6 +38,10 @@ pub struct HistoryOptions {
     /// A read plan ends at the block in which it reaches this many runs, and has at most this many
     /// from one block.
     pub max_plan_runs: usize,
+    /// A pack takes no inline write that would make it larger than this, unless it is empty.
+    pub pack_bytes: usize,
+    /// Inline writes are declined while the packs that are not stored hold this much data.
+    pub max_inline_bytes: u64,
 }
 
 impl Default for HistoryOptions {
@@ -57,6 +61,8 @@ impl Default for HistoryOptions {
             max_analysis_rows: 65_536,
             max_rewind_entries: 16_384,
             max_plan_runs: 8192,
+            pack_bytes: 256 << 10,
+            max_inline_bytes: 64 << 20,
         }
     }
 }

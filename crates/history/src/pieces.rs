@@ -5,7 +5,8 @@
 
 use imbl::OrdMap;
 use piecelog_proto::plan::PieceLocation;
-use piecelog_proto::{GroupId, LeaseId, PieceId, Sequence, StorageGroupId};
+use piecelog_proto::record::UploadedPiece;
+use piecelog_proto::{GroupId, LeaseId, PieceId, Result, Sequence, StorageGroupId, format_error};
 use serde::{Deserialize, Serialize};
 
 use crate::block::Entry;
@@ -21,7 +22,7 @@ pub(crate) type SequenceKey = (LeaseId, Sequence);
 /// The pieces whose liveness is [`Liveness::Counted`].
 pub(crate) type PieceTable = OrdMap<SequenceKey, LivePiece>;
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct PieceAddress {
     pub key: SequenceKey,
     pub storage_group: StorageGroupId,
@@ -56,6 +57,19 @@ impl LivePiece {
 }
 
 impl Context {
+    /// Fails if a request of `lease` names a piece that may already be dead (I6).
+    pub fn check_unsettled(&self, lease: LeaseId, pieces: &[UploadedPiece]) -> Result<()> {
+        let owner = self.leases.get(lease).expect("the lease of a running request exists");
+        if let Some(piece) = pieces.iter().find(|piece| owner.is_settled(piece.sequence)) {
+            return Err(format_error!(
+                InvalidArgument,
+                "piece sequence {} of lease {lease} is already settled",
+                piece.sequence
+            ));
+        }
+        Ok(())
+    }
+
     /// Adds the references of `piece` to those that it may already have.
     pub fn add_references(&mut self, key: SequenceKey, mut piece: LivePiece) {
         if piece.entry_count == 0 {
@@ -86,7 +100,11 @@ impl Context {
     /// Counts the piece references of copies of entries that are in the index.
     pub fn share_entries(&mut self, entries: &[Entry]) {
         for same_piece in entries.chunk_by(|left, right| left.get_piece() == right.get_piece()) {
-            if let Some(address) = same_piece[0].get_piece() {
+            if let Some(number) = same_piece[0].get_pack_number() {
+                for entry in same_piece {
+                    self.packs.add_reference(number, entry.get_piece_offsets());
+                }
+            } else if let Some(address) = same_piece[0].get_piece() {
                 let mut piece = LivePiece::new(same_piece[0].count_bytes());
                 same_piece.iter().for_each(|entry| piece.add_reference(entry.count_bytes()));
                 self.add_references(address.key, piece);
@@ -96,8 +114,16 @@ impl Context {
 
     /// Drops the piece reference of an entry that has left the index.
     pub fn release_entry(&mut self, entry: &Entry) {
-        let Some(piece) = entry.get_piece() else { return };
-        let ((id, sequence), mut length) = (piece.key, entry.count_bytes());
+        if let Some(number) = entry.get_pack_number() {
+            self.release_pack_reference(number, entry.get_piece_offsets());
+        } else if let Some(piece) = entry.get_piece() {
+            self.release_piece(piece, entry.count_bytes());
+        }
+    }
+
+    /// Drops a reference to `length` bytes of `piece`.
+    pub fn release_piece(&mut self, piece: PieceAddress, mut length: u32) {
+        let (id, sequence) = piece.key;
         let lease = self.leases.get_mut(id).expect("a referenced lease exists");
         let liveness = lease.pieces.replace_liveness(sequence, Liveness::Unreferenced);
         assert_ne!(liveness, Liveness::Unreferenced, "piece {:?} is referenced", piece.key);

@@ -3,6 +3,7 @@
 mod clones;
 mod costs;
 mod image_inputs;
+mod inline_writes;
 mod maintenance;
 mod pins;
 mod prefetch;
@@ -33,7 +34,7 @@ use crate::context::{Budget, Clock, Context};
 use crate::file::File;
 use crate::{Command, HistoryOptions, Output};
 
-/// More leases, deaths or fences than the entries that a replica lacks can have caused.
+/// More leases, packs, deaths or fences than the entries that a replica lacks can have caused.
 const MAX_LOST_COUNT: u64 = 1 << 32;
 
 pub struct LogState {
@@ -106,6 +107,9 @@ impl LogState {
                 return Ok(Output::Lease(self.context.leases.open_lease(&client, Some(secret))));
             }
             Command::Commit(request) => return self.apply_commit(&request),
+            Command::CommitInline(request) => return self.apply_inline_commit(request),
+            Command::DeclineInline(header) => return self.decline_inline_commit(&header),
+            Command::StorePack(request) => return self.store_pack(&request),
             Command::CommitStep(step) => return self.apply_commit_step(step),
             Command::AdvanceCopies { file } => self.advance_copies(file),
             Command::AcquirePin(request) => return self.acquire_pin(&request),
@@ -157,6 +161,9 @@ impl LogState {
             self.context.leases.expire_results(id);
         }
         self.context.leases.last_id.0 += MAX_LOST_COUNT;
+        if self.context.has_feature_level(2) {
+            self.context.packs.open_number += MAX_LOST_COUNT;
+        }
         self.context.deaths.skip_deaths(MAX_LOST_COUNT);
         for id in self.files.keys().copied().collect::<Vec<_>>() {
             self.update_stored_file(id, |file, context| file.raise_fence(MAX_LOST_COUNT, context));

@@ -4,6 +4,7 @@
 //! sequence when it has finished with it. That discards the stored result of a request, releases a
 //! pin, and forbids any later commit to name the sequence.
 
+pub mod inline;
 mod lease_handle;
 pub mod locks;
 pub mod pins;
@@ -104,6 +105,15 @@ pub enum Change {
 
 impl Change {
     pub fn get_record(&self) -> Option<&Record> {
+        match self {
+            Self::Write { record, .. } | Self::Append { record } | Self::Replace { record, .. } => {
+                Some(record)
+            }
+            Self::Truncate { .. } | Self::Restore { .. } => None,
+        }
+    }
+
+    pub fn get_record_mut(&mut self) -> Option<&mut Record> {
         match self {
             Self::Write { record, .. } | Self::Append { record } | Self::Replace { record, .. } => {
                 Some(record)
@@ -241,6 +251,9 @@ pub struct LogGroupStatus {
     /// What counts toward the limit of the index. Only the node's own metrics report it.
     #[serde(skip)]
     pub charged_index_bytes: u64,
+    /// The data of inline writes that is not on storage nodes yet. Only those metrics report it too.
+    #[serde(skip)]
+    pub inline_bytes: u64,
     /// The number of versions ever created, and the bytes that they wrote.
     pub commit_count: u64,
     pub ingested_bytes: u64,

@@ -1,5 +1,6 @@
 //! A read plan: the runs that a client overlays to obtain ranges of one version.
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{PieceId, StorageGroupId, StridedRange, Version};
@@ -11,7 +12,7 @@ pub struct PieceLocation {
     pub storage_group: StorageGroupId,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RunSource {
     Zeros,
     /// Row `i` starts at `piece_offset + i * rows.length` of `ReadPlan::pieces[piece_index]`.
@@ -19,9 +20,11 @@ pub enum RunSource {
         piece_index: u32,
         piece_offset: u32,
     },
+    /// The concatenated rows of an inline write that no storage node holds yet.
+    Inline(Box<Bytes>),
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PlanRun {
     pub rows: StridedRange,
     pub source: RunSource,

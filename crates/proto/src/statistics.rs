@@ -50,6 +50,15 @@ impl RequestSample {
         self.error_count += u64::from(is_error);
     }
 
+    pub fn add_sample(&mut self, other: &Self) {
+        self.bucket_counts
+            .iter_mut()
+            .zip(other.bucket_counts)
+            .for_each(|(sum, count)| *sum += count);
+        self.total_duration += other.total_duration;
+        self.error_count += other.error_count;
+    }
+
     pub fn count_requests(&self) -> u64 {
         self.bucket_counts.iter().sum()
     }

@@ -19,6 +19,7 @@ use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
+use piecelog_proto::log::inline::CommitInline;
 use piecelog_proto::log::{
     AcquirePin, CloseLease, Commit, GetFileStatus, OpenLease, OpenProtectedLease, RenewLease,
 };
@@ -72,6 +73,7 @@ define_relayed_requests!(
     RenewLease,
     CloseLease,
     Commit,
+    CommitInline,
     AcquirePin
 );
 

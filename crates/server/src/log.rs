@@ -10,9 +10,11 @@ mod commits;
 mod dead_chunk_queue;
 mod group;
 mod index_changes;
+mod inline_writes;
 mod leader;
 mod long_polls;
 mod machine;
+mod pack_uploads;
 mod pins;
 mod queries;
 

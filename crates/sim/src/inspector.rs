@@ -41,7 +41,9 @@ impl Inspector {
     pub(crate) async fn connect(cluster: &Cluster) -> Result<Self> {
         let environment = cluster.simulation.add_machine(INSPECTOR_HOST).start_process();
         let access = cluster.clients.access.clone();
-        let client = Client::connect(environment.clone(), access, ClientOptions::default()).await?;
+        // A probe must need the storage nodes too.
+        let options = ClientOptions { max_inline_bytes: 0, ..ClientOptions::default() };
+        let client = Client::connect(environment.clone(), access, options).await?;
         let probe_file = client.create("/probe", false).await?;
         let archive_file = client.create("/archive", false).await?;
         let (probe_count, archive_content) = Default::default();

@@ -55,6 +55,8 @@ pub(crate) fn generate_node_options(random: &Random) -> NodeOptions {
     history.maintenance_budget = random.choose_value(&[33, 100, 256, 16_384]);
     history.max_analysis_rows = random.choose_value(&[16, 65_536]);
     history.max_plan_runs = random.choose_value(&[8, 8192]);
+    history.pack_bytes = random.choose_value(&[1, 3000, 20_000]);
+    history.max_inline_bytes = random.choose_value(&[25_000, 64 << 20]);
 
     let scheduler = &mut options.scheduler;
     scheduler.fetch_cost_bytes = random.choose_value(&[256, 8 << 10]);
@@ -83,6 +85,7 @@ pub(crate) fn generate_client_options(random: &Random) -> ClientOptions {
     ClientOptions {
         timeout: choose_seconds(random, &[1, 5, 60]),
         piece_bytes: random.choose_value(&[1000, 5000, 1 << 20]),
+        max_inline_bytes: random.choose_value(&[0, 500, 4096, 4096]),
         max_concurrent_uploads: random.choose_value(&[2, 16]),
         read_window_bytes: random.choose_value(&[8 << 10, 4 << 20]),
         max_gap_bytes: random.choose_value(&[0, 4096]),

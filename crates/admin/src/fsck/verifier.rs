@@ -19,6 +19,8 @@ use piecelog_rpc::ClusterRouter;
 use tokio::time::Instant;
 
 const CONCURRENT_BATCH_COUNT: usize = 8;
+/// A pack of small writes appears on many pages. Beyond this many pieces, it may be verified again.
+const MAX_REMEMBERED_PIECE_COUNT: usize = 1 << 20;
 /// A node that does not answer within this time is not asked again.
 const NODE_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -54,19 +56,23 @@ impl Verifier {
         mut on_piece: impl FnMut(PieceCopies),
     ) -> Result<()> {
         let (group, file) = (file.group, Some(file.id));
-        let (mut next_cursor, mut previous_page) = (Some(Default::default()), BTreeSet::new());
+        let (mut next_cursor, mut verified_pieces) = (Some(Default::default()), BTreeSet::new());
         while let Some(cursor) = next_cursor {
             let request = ListLivePieces { group, file, cursor };
             let page =
                 self.router.call_group(group, &request, Instant::now() + self.timeout).await?;
-            let pieces = BTreeSet::from_iter(page.pieces);
-            let mut results = stream::iter(split_into_batches(pieces.difference(&previous_page)))
+            if verified_pieces.len() > MAX_REMEMBERED_PIECE_COUNT {
+                verified_pieces.clear();
+            }
+            let mut pieces = BTreeSet::from_iter(page.pieces);
+            pieces.retain(|piece| verified_pieces.insert(piece.id));
+            let mut results = stream::iter(split_into_batches(pieces.iter()))
                 .map(|(storage_group, batch)| self.verify_batch(storage_group, batch))
                 .buffer_unordered(CONCURRENT_BATCH_COUNT);
             while let Some(batch) = results.next().await {
                 batch.into_iter().for_each(&mut on_piece);
             }
-            (next_cursor, previous_page) = (page.next_cursor, pieces);
+            next_cursor = page.next_cursor;
         }
         Ok(())
     }

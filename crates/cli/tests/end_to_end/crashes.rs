@@ -141,22 +141,26 @@ fn wiping_each_node_in_turn_loses_nothing() {
 fn minority_refuses_writes_and_serves_stale_reads() {
     let mut cluster = TestCluster::start();
     let cli = cluster.cli.clone();
-    cli.run_with_input("put - /file", "saved");
+    let text = "saved".repeat(1000);
+    cli.run_with_input("put - /file", text.as_str());
     let survivor_index = cluster.find_leader_index("/file");
     wait_until("every node has the piece", || {
-        cli.read_json("status")["space"]["stored_bytes"].as_u64().unwrap() >= 3 * 5
+        cli.read_json("status")["space"]["stored_bytes"].as_u64().unwrap() >= 3 * 5000
     });
     for index in (0..3).filter(|&index| index != survivor_index) {
         cluster.kill_node(index).unwrap();
     }
     cli.assert_failure("write /file --offset 0 --timeout 2s", 1, "error: ");
     cli.assert_failure("read /file --timeout 2s", 1, "error: ");
-    cli.build_command("read /file --allow-stale").assert().stdout("saved").stderr("version 1\n");
+    cli.build_command("read /file --allow-stale")
+        .assert()
+        .stdout(text.clone())
+        .stderr("version 1\n");
     assert_eq!(cli.read_json("status")["health"], "unavailable");
 
     cluster.start().unwrap();
     assert_eq!(cli.run_with_input("append /file", "!"), "2");
-    assert_eq!(cli.run("read /file"), "saved!");
+    assert_eq!(cli.run("read /file"), text + "!");
 }
 
 #[test]

@@ -88,7 +88,7 @@ fn a_piece_without_a_valid_copy_is_reported_and_never_returned() {
 fn a_pending_third_copy_is_not_damage() {
     let mut cluster = TestCluster::start();
     cluster.kill_node(2).unwrap();
-    write_file(&cluster, "/file", 1, 1000);
+    write_file(&cluster, "/file", 1, 5000);
     let report = cluster.cli.read_json("fsck");
     assert_eq!(report["pending_piece_count"], 1);
     assert_eq!(report["unreachable_nodes"], json!([cluster.nodes()[2].name]));
@@ -113,14 +113,14 @@ fn a_commit_survives_the_rollback_of_one_copy_while_the_other_is_stopped() {
     );
     cluster.resume_node(4).unwrap();
     cluster.kill_node(5).unwrap();
-    let data = write_file(&cluster, "/file", 1, 1000);
+    let data = write_file(&cluster, "/file", 1, 5000);
     cluster.kill_node(3).unwrap();
     cluster.wipe_node(4).unwrap();
     fs::rename(backup_directory, directory).unwrap();
     cluster.start_node(4).unwrap();
     cluster.start_node(5).unwrap();
 
-    write_file(&cluster, "/later", 2, 1000);
+    write_file(&cluster, "/later", 2, 5000);
     cluster.cli.build_command("read /file --timeout 1s").assert().code(1).stdout("");
     cluster.start().unwrap();
     wait_for_three_copies(&cluster);

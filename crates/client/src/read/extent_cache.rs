@@ -3,6 +3,7 @@
 //! Pieces are immutable, so cached extents never give wrong bytes. They may name a piece that
 //! compaction has replaced, in which case the read resolves its range again and evicts the block.
 
+use bytes::Bytes;
 use piecelog_proto::ByteRange;
 use piecelog_proto::compaction::BLOCK_BYTES;
 use rustc_hash::FxHashMap;
@@ -14,8 +15,12 @@ const MAX_READ_BYTES: u64 = BLOCK_BYTES / 4;
 /// The cache is emptied when it holds this many blocks and extents, which take about 4 MB.
 const MAX_ITEM_COUNT: usize = 1 << 16;
 
+/// The extents of a block, and their inline data.
+type CachedBlock = (Box<[Extent]>, Bytes);
+
 pub(super) enum CacheLookup {
-    Hit(Vec<Extent>),
+    /// The extents, and the inline data that they may refer to.
+    Hit(Vec<Extent>, Bytes),
     /// The caller resolves this block and inserts it.
     Admit(ByteRange),
     /// The caller resolves only its own range.
@@ -25,7 +30,7 @@ pub(super) enum CacheLookup {
 #[derive(Default)]
 pub(super) struct ExtentCache {
     /// A block that was read only once has no extents, so scattered reads resolve nothing extra.
-    blocks: FxHashMap<u64, Option<Box<[Extent]>>>,
+    blocks: FxHashMap<u64, Option<CachedBlock>>,
     item_count: usize,
 }
 
@@ -37,7 +42,9 @@ impl ExtentCache {
             return CacheLookup::Bypass;
         }
         match self.blocks.get(&block_index) {
-            Some(Some(extents)) => CacheLookup::Hit(clip_extents(extents, range)),
+            Some(Some((extents, inline_data))) => {
+                CacheLookup::Hit(clip_extents(extents, range), inline_data.clone())
+            }
             Some(None) => CacheLookup::Admit(block),
             None => {
                 self.set_block(range.start, None);
@@ -47,12 +54,15 @@ impl ExtentCache {
     }
 
     /// Sets or evicts the extents of the block that contains `offset`.
-    pub(super) fn set_block(&mut self, offset: u64, extents: Option<Box<[Extent]>>) {
+    pub(super) fn set_block(&mut self, offset: u64, block: Option<CachedBlock>) {
         if self.item_count >= MAX_ITEM_COUNT {
             *self = Self::default();
         }
-        self.item_count += 1 + extents.as_deref().map_or(0, <[Extent]>::len);
-        self.blocks.insert(offset / BLOCK_BYTES, extents);
+        self.item_count += 1;
+        if let Some((extents, inline_data)) = &block {
+            self.item_count += extents.len() + inline_data.len() / size_of::<Extent>();
+        }
+        self.blocks.insert(offset / BLOCK_BYTES, block);
     }
 }
 

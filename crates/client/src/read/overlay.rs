@@ -159,7 +159,7 @@ pub(super) mod tests {
                 let is_requested = ranges.iter().any(|range| contains(range, offset));
                 if is_requested && offset < plan.size {
                     sources[offset as usize] = match run.source {
-                        RunSource::Zeros => None,
+                        RunSource::Zeros | RunSource::Inline(_) => None,
                         RunSource::Piece { piece_index, piece_offset } => {
                             Some((plan.pieces[piece_index as usize], piece_offset + data_offset))
                         }

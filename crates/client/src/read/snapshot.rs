@@ -217,21 +217,22 @@ impl Snapshot {
             [range] => cache.lock().find_extents(*range),
             _ => CacheLookup::Bypass,
         };
-        let extents = match lookup {
+        let (extents, inline_data) = match lookup {
             CacheLookup::Bypass => {
                 let resolution = self.resolve_window(ranges, deadline).await?;
                 return self.file.fetch_window(resolution, deadline).await;
             }
-            CacheLookup::Hit(extents) => extents,
+            CacheLookup::Hit(extents, inline_data) => (extents, inline_data),
             CacheLookup::Admit(block) => {
-                let block_extents = self.resolve_window(&[block], deadline).await?.extents;
-                let extents = clip_extents(&block_extents, ranges[0]);
-                cache.lock().set_block(block.start, Some(block_extents.into()));
-                extents
+                let Resolution { extents, inline_data, .. } =
+                    self.resolve_window(&[block], deadline).await?;
+                let clipped = (clip_extents(&extents, ranges[0]), inline_data.clone());
+                cache.lock().set_block(block.start, Some((extents.into(), inline_data)));
+                clipped
             }
         };
-        let resolution =
-            Resolution { version: self.version, size: self.size, ranges: ranges.into(), extents };
+        let (version, size) = (self.version, self.size);
+        let resolution = Resolution { version, size, ranges: ranges.into(), extents, inline_data };
         let window = self.file.fetch_window(resolution, deadline).await?;
         if window.was_resolved_again {
             cache.lock().set_block(ranges[0].start, None);

@@ -57,6 +57,14 @@ impl RecordBuilder {
         Ok(())
     }
 
+    /// Returns a record without pieces and its data, if one inline commit can carry them.
+    pub(super) fn build_inline_record(&self) -> Option<(Record, Bytes)> {
+        let ((runs, data), session) = (self.packer.get_only_piece()?, &self.file.session);
+        let is_inline = (1..=session.options.max_inline_bytes).contains(&data.len())
+            && session.router.get_map().has_format_version(2);
+        is_inline.then(|| (Record { runs: runs.into(), ..Record::default() }, data.clone()))
+    }
+
     /// Uploads the last piece, and waits for all others.
     pub(crate) async fn finish_record(
         mut self,
@@ -91,7 +99,7 @@ impl RecordBuilder {
         Ok(())
     }
 
-    async fn acquire_lease(&mut self, deadline: Instant) -> Result<Arc<Lease>> {
+    pub(super) async fn acquire_lease(&mut self, deadline: Instant) -> Result<Arc<Lease>> {
         let lease = match self.lease.take() {
             Some(lease) => lease,
             None => self.file.acquire_lease(deadline).await?,

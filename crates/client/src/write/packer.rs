@@ -66,6 +66,11 @@ impl PiecePacker {
         Some(mem::take(&mut self.piece))
     }
 
+    /// Returns all runs and all data, unless a piece has been taken.
+    pub(crate) fn get_only_piece(&self) -> Option<(&[Run], &Bytes)> {
+        (self.piece_index == 0).then_some((&self.runs, &self.piece))
+    }
+
     pub(crate) fn into_runs(self) -> SmallVec<[Run; 1]> {
         assert!(self.piece.is_empty(), "piece {} was not taken", self.piece_index);
         self.runs

@@ -2,7 +2,9 @@
 
 use bytes::Bytes;
 use piecelog_proto::log::{Change, CommitResult};
+use piecelog_proto::record::Record;
 use piecelog_proto::{Error, Result, Version, format_error};
+use tokio::time::Instant;
 
 use super::{RecordBuilder, WriteRange, validate_size};
 use crate::File;
@@ -18,6 +20,19 @@ pub enum TransactionMode {
     Append,
     /// Discards the previous content. Bytes that are not written become holes.
     Replace,
+}
+
+impl TransactionMode {
+    fn build_change(self, record: Record, size: u64) -> Change {
+        match self {
+            Self::Write => Change::Write { record, if_unchanged_since: None },
+            Self::WriteIfUnchangedSince(version) => {
+                Change::Write { record, if_unchanged_since: Some(version) }
+            }
+            Self::Append => Change::Append { record },
+            Self::Replace => Change::Replace { record, size },
+        }
+    }
 }
 
 /// Uploads data as it is written. None of it is visible before [`Transaction::commit`], and
@@ -103,23 +118,33 @@ impl Transaction {
     /// Discards the data. The cluster reclaims the pieces that were uploaded.
     pub fn abort(self) {}
 
-    pub(super) async fn try_commit(self) -> Result<CommitResult, LeaseError> {
+    pub(super) async fn try_commit(mut self) -> Result<CommitResult, LeaseError> {
         self.check_open()?;
         let file = self.builder.file.clone();
         let deadline = file.session.compute_deadline();
-        let (record, pieces) = self.builder.finish_record(deadline).await?;
-        let change = match self.mode {
-            TransactionMode::Write => Change::Write { record, if_unchanged_since: None },
-            TransactionMode::WriteIfUnchangedSince(version) => {
-                Change::Write { record, if_unchanged_since: Some(version) }
-            }
-            TransactionMode::Append => Change::Append { record },
-            TransactionMode::Replace => Change::Replace { record, size: self.size },
+        let mut result = None;
+        if let Some((record, data)) = self.builder.build_inline_record() {
+            let lease = self.builder.acquire_lease(deadline).await?;
+            let change = self.mode.build_change(record, self.size);
+            result = file.try_commit_inline(&lease, change, data, deadline).await?;
+        }
+        let result = match result {
+            Some(result) => result,
+            None => Box::pin(self.upload_and_commit(&file, deadline)).await?,
         };
-        let build_request = |header| file.build_commit(header, change);
-        let (result, _) = pieces.lease.send_request(deadline, build_request).await?;
         file.session.observe_version(file.key, result.version);
         Ok(result)
+    }
+
+    async fn upload_and_commit(
+        self,
+        file: &File,
+        deadline: Instant,
+    ) -> Result<CommitResult, LeaseError> {
+        let (record, pieces) = self.builder.finish_record(deadline).await?;
+        let change = self.mode.build_change(record, self.size);
+        let build_request = |header| file.build_commit(header, change);
+        Ok(pieces.lease.send_request(deadline, build_request).await?.0)
     }
 
     fn check_open(&self) -> Result<()> {

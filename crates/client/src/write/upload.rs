@@ -53,6 +53,19 @@ pub(crate) async fn upload_piece(
     deadline: Instant,
 ) -> Result<DurablePiece> {
     let permit = session.upload_window.acquire_permit(data.len(), deadline).await?;
+    let piece = upload_without_permit(session, lease, data, cause, deadline).await?;
+    permit.record_success();
+    Ok(piece)
+}
+
+/// Like [`upload_piece`], for a caller that limits its uploads by other means than the window.
+pub(super) async fn upload_without_permit(
+    session: &Session,
+    lease: &Arc<Lease>,
+    data: Bytes,
+    cause: UploadCause,
+    deadline: Instant,
+) -> Result<DurablePiece> {
     let start_time = Instant::now();
     session.placement.lock().record_upload(data.len());
     let mut upload = Upload {
@@ -75,7 +88,6 @@ pub(crate) async fn upload_piece(
         if let Some(group) = group {
             let timer = upload.start_attempt(&map, group);
             if let Some(attempt_index) = upload.wait_for_quorum(timer).await? {
-                permit.record_success();
                 return Ok(upload.accept_attempt(attempt_index));
             }
         }

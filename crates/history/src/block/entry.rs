@@ -1,8 +1,11 @@
 //! An index entry: the part of one run that lies within one block.
 
+use std::ops::Range;
+
 use piecelog_proto::{ByteRange, LeaseId, Sequence, StorageGroupId, StridedRange, Version};
 use serde::{Deserialize, Serialize};
 
+use crate::packs::PACK_LEASE;
 use crate::pieces::PieceAddress;
 
 /// The lowest rank of an image entry, which applies after every write of its version.
@@ -23,7 +26,7 @@ pub(crate) struct Entry {
     /// An upper bound of the bytes that no later entry overwrites.
     pub(super) visible_bytes: u32,
     pub piece_offset: u32,
-    /// The piece, flattened to avoid padding. Lease 0, which is never allocated, means zeros.
+    /// The piece, flattened to avoid padding. Sequence 0 of [`PACK_LEASE`] means zeros.
     pub(super) lease: LeaseId,
     pub(super) sequence: Sequence,
     pub(super) storage_group: StorageGroupId,
@@ -53,10 +56,19 @@ impl Entry {
 
     /// Returns `None` for zeros.
     pub fn get_piece(&self) -> Option<PieceAddress> {
-        (self.lease != LeaseId(0)).then_some(PieceAddress {
+        (self.lease != PACK_LEASE || self.sequence != Sequence(0)).then_some(PieceAddress {
             key: (self.lease, self.sequence),
             storage_group: self.storage_group,
         })
+    }
+
+    /// Returns `None` unless the entry is, or copies, an inline write.
+    pub fn get_pack_number(&self) -> Option<u64> {
+        (self.lease == PACK_LEASE && self.sequence != Sequence(0)).then_some(self.sequence.0)
+    }
+
+    pub fn get_piece_offsets(&self) -> Range<u32> {
+        self.piece_offset..self.piece_offset + self.count_bytes()
     }
 
     pub fn get_order(&self) -> (Version, u32) {
@@ -84,6 +96,11 @@ impl Entry {
         (1..=self.stride).contains(&self.length)
             && last_row_offset + u64::from(self.start) + u64::from(self.length)
                 <= block_bytes.into()
+    }
+
+    pub fn is_within_piece(&self, piece_bytes: usize) -> bool {
+        u64::from(self.piece_offset) + u64::from(self.length) * u64::from(self.row_count)
+            <= piece_bytes as u64
     }
 
     /// Returns the rows as file offsets.

@@ -13,6 +13,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::Entry;
 use crate::context::ENTRY_BYTES;
+use crate::packs::PACK_LEASE;
 use crate::prefetch::prefetch_value;
 
 /// Packing a shorter list would save little.
@@ -60,30 +61,54 @@ enum Delta {
         piece: (LeaseId, Sequence, StorageGroupId),
     },
     Complete(Entry),
+    /// A contiguous inline write.
+    InlineWrite {
+        version_step: u64,
+        start: u32,
+        length: u32,
+        hidden_bytes: u32,
+        pack_number: u64,
+        piece_offset: u32,
+    },
 }
 
 impl Delta {
     fn new(previous: &Entry, entry: Entry) -> Self {
-        let Entry { version, start, length, .. } = entry;
+        let Entry { version, start, length, piece_offset, .. } = entry;
+        let version_step = version.0.wrapping_sub(previous.version.0);
+        let hidden_bytes = length.wrapping_sub(entry.visible_bytes);
         let delta = if version == previous.version {
             Self::Extent {
                 gap: start.wrapping_sub(previous.start).wrapping_sub(previous.length),
                 length,
             }
-        } else {
-            Self::Write {
-                version_step: version.0.wrapping_sub(previous.version.0),
+        } else if let Some(pack_number) = entry.get_pack_number() {
+            Self::InlineWrite {
+                version_step,
                 start,
                 length,
-                hidden_bytes: length.wrapping_sub(entry.visible_bytes),
-                piece: (entry.lease, entry.sequence, entry.storage_group),
+                hidden_bytes,
+                pack_number,
+                piece_offset,
             }
+        } else {
+            let piece = (entry.lease, entry.sequence, entry.storage_group);
+            Self::Write { version_step, start, length, hidden_bytes, piece }
         };
         if delta.apply_to(previous) == entry { delta } else { Self::Complete(entry) }
     }
 
     #[inline]
     fn apply_to(self, previous: &Entry) -> Entry {
+        let build_write = |version_step, start, length: u32, hidden_bytes| Entry {
+            version: Version(previous.version.0.wrapping_add(version_step)),
+            start,
+            length,
+            stride: length,
+            row_count: 1,
+            visible_bytes: length.wrapping_sub(hidden_bytes),
+            ..Entry::default()
+        };
         match self {
             Self::Extent { gap, length } => Entry {
                 rank: previous.rank.wrapping_add(1),
@@ -96,17 +121,23 @@ impl Delta {
                 ..*previous
             },
             Self::Write { version_step, start, length, hidden_bytes, piece } => Entry {
-                version: Version(previous.version.0.wrapping_add(version_step)),
-                rank: 0,
-                start,
-                length,
-                stride: length,
-                row_count: 1,
-                visible_bytes: length.wrapping_sub(hidden_bytes),
-                piece_offset: 0,
                 lease: piece.0,
                 sequence: piece.1,
                 storage_group: piece.2,
+                ..build_write(version_step, start, length, hidden_bytes)
+            },
+            Self::InlineWrite {
+                version_step,
+                start,
+                length,
+                hidden_bytes,
+                pack_number,
+                piece_offset,
+            } => Entry {
+                piece_offset,
+                lease: PACK_LEASE,
+                sequence: Sequence(pack_number),
+                ..build_write(version_step, start, length, hidden_bytes)
             },
             Self::Complete(entry) => entry,
         }

@@ -9,6 +9,7 @@ use smallvec::SmallVec;
 use super::{BlockIndex, IndexView, VISIT_UNITS};
 use crate::block::{Entry, get_block_range, split_run};
 use crate::context::Context;
+use crate::packs::PACK_LEASE;
 use crate::pieces::{LivePiece, PieceAddress};
 use crate::versions::VersionLog;
 
@@ -41,13 +42,8 @@ impl<'a> PlacedRecord<'a> {
         context: &Context,
     ) -> Result<Self> {
         record.validate()?;
-        let owner = context.leases.get(lease).expect("the lease of a running request exists");
-        if let Some(piece) = record.pieces.iter().find(|piece| owner.is_settled(piece.sequence)) {
-            return Err(format_error!(
-                InvalidArgument,
-                "piece sequence {} of lease {lease} is already settled",
-                piece.sequence
-            ));
+        if lease != PACK_LEASE {
+            context.check_unsettled(lease, &record.pieces)?;
         }
         Self::from_valid_record(record, lease, base_offset, context)
     }
@@ -130,8 +126,12 @@ impl<'a> PlacedRecord<'a> {
             self.record.pieces.iter().map(|piece| LivePiece::new(piece.length)).collect();
         for run in &self.record.runs {
             for (block_index, entry) in self.split_run(run) {
-                if accept_entry(block_index, entry) {
-                    pieces[run.piece_index as usize].add_reference(entry.count_bytes());
+                if !accept_entry(block_index, entry) {
+                    continue;
+                }
+                match entry.get_pack_number() {
+                    Some(number) => context.packs.add_reference(number, entry.get_piece_offsets()),
+                    None => pieces[run.piece_index as usize].add_reference(entry.count_bytes()),
                 }
             }
         }

@@ -1,5 +1,6 @@
 //! Resolution of ranges of a retained version into a read plan of bounded size and cost.
 
+use bytes::Bytes;
 use piecelog_proto::log::PinnedVersion;
 use piecelog_proto::plan::{PlanRun, ReadPlan, RunSource};
 use piecelog_proto::{ByteRange, GroupId, StridedRange};
@@ -8,24 +9,30 @@ use rustc_hash::FxHashMap;
 use super::IndexView;
 use crate::HistoryOptions;
 use crate::block::{Entry, get_block_range};
+use crate::context::Context;
+use crate::packs::{PackContent, PackTable};
 use crate::pieces::PieceAddress;
 
 /// The cost of adding a run to a plan, or of finding a block, relative to skipping an entry.
 const RUN_COST: usize = 16;
+/// Copying this much inline data into a plan costs as much as skipping an entry.
+const INLINE_BYTES_PER_COST: usize = 32;
 
 pub(crate) struct PlanBuilder<'a> {
     group: GroupId,
     options: &'a HistoryOptions,
+    packs: &'a PackTable,
     plan: ReadPlan,
     piece_indexes: FxHashMap<PieceAddress, u32>,
     cost: usize,
 }
 
 impl<'a> PlanBuilder<'a> {
-    pub fn new(group: GroupId, selected: PinnedVersion, options: &'a HistoryOptions) -> Self {
+    pub fn new(group: GroupId, selected: PinnedVersion, context: &'a Context) -> Self {
+        let Context { options, packs, .. } = context;
         let PinnedVersion { version, size } = selected;
         let plan = ReadPlan { version, size, resolved_end: 0, pieces: vec![], runs: vec![] };
-        Self { group, options, plan, piece_indexes: FxHashMap::default(), cost: 0 }
+        Self { group, options, packs, plan, piece_indexes: FxHashMap::default(), cost: 0 }
     }
 
     /// `ranges` must be ascending, disjoint and not empty.
@@ -87,15 +94,28 @@ impl<'a> PlanBuilder<'a> {
     }
 
     fn add_run(&mut self, entry: &Entry, block_start: u64) {
-        let source = entry.get_piece().map_or(RunSource::Zeros, |piece| {
-            let piece_index = *self.piece_indexes.entry(piece).or_insert_with(|| {
-                self.plan.pieces.push(piece.to_location(self.group));
-                self.plan.pieces.len() as u32 - 1
-            });
-            RunSource::Piece { piece_index, piece_offset: entry.piece_offset }
-        });
-        let rows = entry.get_rows(block_start);
-        self.plan.runs.push(PlanRun { rows, source });
+        let source = self.locate_source(entry);
+        self.plan.runs.push(PlanRun { rows: entry.get_rows(block_start), source });
+    }
+
+    fn locate_source(&mut self, entry: &Entry) -> RunSource {
+        let Some(piece) = entry.get_piece() else { return RunSource::Zeros };
+        let mut push_piece = |piece: PieceAddress| {
+            self.plan.pieces.push(piece.to_location(self.group));
+            self.plan.pieces.len() as u32 - 1
+        };
+        let piece_index = match entry.get_pack_number().map(|number| self.packs.get_content(number))
+        {
+            None => *self.piece_indexes.entry(piece).or_insert_with(|| push_piece(piece)),
+            // Each write in a pack needs its own fetch, so compaction must count it as a piece.
+            Some(&PackContent::Stored { piece, .. }) => push_piece(piece),
+            Some(PackContent::Inline(data)) => {
+                let data = &data[entry.piece_offset as usize..][..entry.count_bytes() as usize];
+                self.cost += data.len() / INLINE_BYTES_PER_COST;
+                return RunSource::Inline(Bytes::copy_from_slice(data).into());
+            }
+        };
+        RunSource::Piece { piece_index, piece_offset: entry.piece_offset }
     }
 }
 

@@ -4,6 +4,7 @@
 use std::ops::RangeInclusive;
 
 use piecelog_proto::compaction::BLOCK_BYTES;
+use piecelog_proto::log::inline::CommitInline;
 use piecelog_proto::log::{Change, Commit, LeaseHandle, ResolveRead, VersionSelector};
 use piecelog_proto::record::Record;
 use piecelog_proto::{FileId, Version};
@@ -28,7 +29,9 @@ impl Command {
     pub fn find_costly_file(&self) -> Option<FileId> {
         let is_pattern = |selector: &VersionSelector| matches!(selector, VersionSelector::Tag(name) if name.contains('*'));
         match self {
-            Self::Commit(commit) => (!is_cheap_change(&commit.change)).then_some(commit.file.id),
+            Self::Commit(commit) | Self::CommitInline(CommitInline { commit, .. }) => {
+                (!is_cheap_change(&commit.change)).then_some(commit.file.id)
+            }
             Self::CommitImage(image) => Some(image.file.id),
             Self::CommitStep(step) => Some(step.file.id),
             Self::SetLock(request) => Some(request.file.id),
@@ -66,18 +69,21 @@ impl LogState {
         let estimate_selection = |selector| self.estimate_selector_units(id, selector, Version(0));
         BASE_UNITS
             + match command {
-                Command::Commit(Commit { change, .. }) => match change {
-                    Change::Write { record, if_unchanged_since: Some(since) } => {
-                        self.estimate_record_units(file, record)
-                            + self.estimate_condition_units(file, record, *since)
+                Command::Commit(Commit { change, .. })
+                | Command::CommitInline(CommitInline { commit: Commit { change, .. }, .. }) => {
+                    match change {
+                        Change::Write { record, if_unchanged_since: Some(since) } => {
+                            self.estimate_record_units(file, record)
+                                + self.estimate_condition_units(file, record, *since)
+                        }
+                        Change::Restore { selector, .. } => {
+                            options.maintenance_budget + estimate_selection(selector)
+                        }
+                        _ => (change.get_record()).map_or(options.maintenance_budget, |record| {
+                            self.estimate_record_units(file, record)
+                        }),
                     }
-                    Change::Restore { selector, .. } => {
-                        options.maintenance_budget + estimate_selection(selector)
-                    }
-                    _ => (change.get_record()).map_or(options.maintenance_budget, |record| {
-                        self.estimate_record_units(file, record)
-                    }),
-                },
+                }
                 Command::CommitImage(image) => {
                     options.maintenance_budget + self.estimate_record_units(file, &image.record)
                 }

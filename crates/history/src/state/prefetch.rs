@@ -21,7 +21,7 @@ impl LogState {
 
     /// Returns the block in which a write starts.
     fn find_written_block(&self, command: &Command) -> Option<&Arc<Block>> {
-        let Command::Commit(Commit { file, change: Change::Write { record, .. }, .. }) = command
+        let Commit { file, change: Change::Write { record, .. }, .. } = command.get_commit()?
         else {
             return None;
         };

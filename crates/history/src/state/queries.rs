@@ -24,6 +24,7 @@ impl LogState {
         let mut state = Self::new(self.group, self.context.options.clone());
         state.context.clock = self.context.clock;
         state.context.feature_level = self.context.feature_level;
+        state.context.packs = self.context.packs.clone();
         let mut next_id = Some(id);
         while let Some((&id, file)) = next_id.and_then(|id| self.files.get_key_value(&id)) {
             state.insert_file(id, file.clone());
@@ -49,7 +50,7 @@ impl LogState {
         ByteRange::validate_ascending(ranges, MAX_RESOLVE_RANGES)?;
         let file = self.get_readable_file(file, selector)?;
         let selected = file.select_version(selector)?;
-        let builder = PlanBuilder::new(self.group, selected, &self.context.options);
+        let builder = PlanBuilder::new(self.group, selected, &self.context);
         let view = IndexView { index: &file.index, sources: &self.list_clone_sources(file) };
         Ok(builder.resolve_ranges(view, ranges))
     }

@@ -24,8 +24,9 @@ impl LogState {
 
     /// Takes constant time.
     pub fn create_index_snapshot(&self) -> IndexSnapshot {
-        let Context { leases, pieces, .. } = &self.context;
-        IndexSnapshot { files: self.files.clone(), leases: leases.clone(), pieces: pieces.clone() }
+        let Context { leases, pieces, packs, .. } = &self.context;
+        let (leases, pieces, packs) = (leases.clone(), pieces.clone(), packs.clone());
+        IndexSnapshot { files: self.files.clone(), leases, pieces, packs }
     }
 
     pub fn get_piece_states(&self, request: &GetPieceStates) -> Result<Vec<PieceState>> {
@@ -65,8 +66,8 @@ impl LogState {
                     page.next_cursor = Some(LivePieceCursor { file: id, block_index });
                     break 'files;
                 }
-                let addresses =
-                    view.iter_entries(block_index).filter_map(|entry| entry.get_piece());
+                let addresses = (view.iter_entries(block_index))
+                    .filter_map(|entry| self.context.packs.find_stored_piece(&entry));
                 page.pieces.extend(addresses.map(|address| address.to_location(self.group)));
             }
         }

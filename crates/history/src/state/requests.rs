@@ -107,7 +107,7 @@ impl LogState {
 
     /// Runs `execute` unless the request has run before or can no longer run. If it succeeds with
     /// [`Output::Pending`], the request is unfinished and may run again.
-    fn execute_once(
+    pub(super) fn execute_once(
         &mut self,
         header: &RequestHeader,
         execute: impl FnOnce(&mut Self) -> Result<StoredResult>,

@@ -19,6 +19,7 @@ use crate::deaths::DeathQueue;
 use crate::file::File;
 use crate::index::PendingCopy;
 use crate::leases::Lease;
+use crate::packs::Pack;
 use crate::pieces::{LivePiece, SequenceKey};
 use crate::versions::VersionInfo;
 
@@ -44,6 +45,8 @@ enum Item {
     Reservation(FileId, u64),
     /// States that the preceding copy is only staged, by this request.
     Staging(FileId, SequenceKey),
+    OpenPackNumber(u64),
+    Pack((u64, Arc<Pack>)),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -77,6 +80,8 @@ impl LogState {
             .chain(iter_lazily(&self.timers).map(Item::Timer))
             .chain(context.leases.by_id.iter_cloned().flat_map(split_lease))
             .chain(iter_lazily(&context.pieces).map(Item::Piece))
+            .chain((level >= 2).then_some(Item::OpenPackNumber(context.packs.open_number)))
+            .chain(context.packs.by_number.iter_cloned().map(Item::Pack))
             .chain(iter_lazily(&context.deaths.queues).map(Item::DeathQueue))
             .chain(
                 iter_lazily(&self.files)
@@ -124,6 +129,11 @@ impl LogState {
                 context.leases.by_id.insert(id, lease);
             }
             Item::Piece(piece) => context.pieces.extend([piece]),
+            Item::OpenPackNumber(number) => context.packs.open_number = number,
+            Item::Pack((number, _)) if context.packs.by_number.get(number).is_some() => {
+                return Err(DecodeError::DeserializeBadEncoding);
+            }
+            Item::Pack((number, pack)) => context.packs.insert_pack(number, pack),
             Item::DeathQueue(queue) => context.deaths.queues.extend([queue]),
             Item::File(id, file) => self.insert_file(id, file),
             Item::Versions(id, chunk) => {

@@ -68,6 +68,7 @@ impl LogState {
             live_piece_bytes: self.context.totals.piece_bytes,
             index_bytes: self.context.estimate_index_bytes(),
             charged_index_bytes: self.context.count_charged_index_bytes(),
+            inline_bytes: self.context.packs.inline_bytes,
             commit_count: self.get_commit_count(),
             ingested_bytes: self.get_ingested_bytes(),
             busy_files: busy_files.collect(),

@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 use std::thread;
 
+use piecelog_proto::checksum::CHUNK_BYTES;
 use piecelog_proto::limits::MAX_FILE_BYTES;
-use piecelog_proto::{FileId, Version};
+use piecelog_proto::{FileId, LeaseId, Sequence, Version};
 
 use super::{LogState, Timer};
 use crate::MAX_FEATURE_LEVEL;
@@ -12,6 +13,7 @@ use crate::block::{Block, Entry};
 use crate::file::File;
 use crate::index::CopySource;
 use crate::leases::Liveness;
+use crate::packs::{PackContent, PackTable, get_chunk_indexes};
 use crate::pieces::SequenceKey;
 
 const MAX_THREAD_COUNT: usize = 8;
@@ -43,8 +45,22 @@ impl Counts {
         self.reference_digest = self.reference_digest.wrapping_add(term);
     }
 
-    fn add_entry(&mut self, entry: &Entry) {
-        if let Some(piece) = entry.get_piece() {
+    fn add_chunk_references(&mut self, pack_number: u64, chunk_index: usize, count: u32) {
+        self.add_references((LeaseId(!(chunk_index as u64)), Sequence(pack_number)), count.into());
+    }
+
+    /// An entry that lies outside its pack counts as a reference to a piece that cannot be live.
+    fn add_entry(&mut self, entry: &Entry, packs: &PackTable) {
+        if let Some(number) = entry.get_pack_number()
+            && packs
+                .by_number
+                .get(number)
+                .is_some_and(|pack| entry.is_within_piece(pack.count_bytes()))
+        {
+            for chunk_index in get_chunk_indexes(entry.get_piece_offsets()) {
+                self.add_chunk_references(number, chunk_index, 1);
+            }
+        } else if let Some(piece) = entry.get_piece() {
             self.add_references(piece.key, 1);
         }
     }
@@ -72,6 +88,11 @@ impl LogState {
                 .map_err(|cause| format!("file {id}: {cause}"))?;
         }
         ensure!(holds.is_empty(), "the held files {:?} do not exist", holds.keys());
+        for (_, pack) in context.packs.by_number.iter_from(0) {
+            if let PackContent::Stored { piece, .. } = pack.content {
+                actual.add_references(piece.key, 1);
+            }
+        }
         let expected = self.compute_expected_counts()?;
         ensure!(actual == expected, "the files have {actual:?}; expected {expected:?}");
         Ok(())
@@ -126,12 +147,12 @@ impl LogState {
 
     fn validate_blocks(&self, blocks: &[(FileId, u64, &Block)]) -> Result<Counts, String> {
         let (now_ms, block_bytes) = (self.context.clock.now_ms, self.context.options.block_bytes);
-        let mut counts = Counts::default();
+        let (mut counts, packs) = (Counts::default(), &self.context.packs);
         for &(id, index, block) in blocks {
             let is_valid = index <= MAX_FILE_BYTES / u64::from(block_bytes)
                 && block.last_version.0 < self.files[&id].versions.infos.get_indexes().end
                 && block.last_write_ms <= now_ms
-                && block.has_valid_entries(block_bytes, |entry| counts.add_entry(entry))
+                && block.has_valid_entries(block_bytes, |entry| counts.add_entry(entry, packs))
                 && block.has_valid_visible_bytes();
             ensure!(is_valid, "file {id}: block {index} is malformed");
             counts.block_count += 1;
@@ -159,7 +180,7 @@ impl LogState {
             let version = copy.version;
             let is_valid = copy.iter_record_from(0).all(|(index, entry)| {
                 if file.index.get_last_version(index) < version {
-                    counts.add_entry(&entry);
+                    counts.add_entry(&entry, &self.context.packs);
                 }
                 index <= max_index && entry.is_within_block(block_bytes)
             });
@@ -179,6 +200,16 @@ impl LogState {
             version_count: totals.version_count,
             reference_digest: 0,
         };
+        let open_number = context.packs.open_number;
+        ensure!((1..1 << 63).contains(&open_number), "the open pack has the number {open_number}");
+        for (number, pack) in context.packs.by_number.iter_from(0) {
+            let is_valid = number < open_number + u64::from(pack.get_data().is_some())
+                && pack.entry_counts.len() == pack.count_bytes().div_ceil(CHUNK_BYTES);
+            ensure!(is_valid, "pack {number} is malformed");
+            for (chunk_index, &count) in pack.entry_counts.iter().enumerate() {
+                counts.add_chunk_references(number, chunk_index, count);
+            }
+        }
         // Both are in ascending order.
         let mut counted_pieces = context.pieces.iter();
         let (mut piece_count, expected) = (0, totals.piece_count);

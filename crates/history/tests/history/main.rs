@@ -7,6 +7,7 @@ mod copies;
 mod feature_levels;
 mod harness;
 mod index_limit;
+mod inline_writes;
 mod leases;
 mod locks;
 mod model;

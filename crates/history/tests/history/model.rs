@@ -91,6 +91,7 @@ pub fn overlay_plan(plan: &ReadPlan) -> Vec<Byte> {
             let Some(byte) = bytes.get_mut(offset) else { break };
             *byte = match run.source {
                 RunSource::Zeros => None,
+                RunSource::Inline(_) => unreachable!("the model has no inline writes"),
                 RunSource::Piece { piece_index, piece_offset } => {
                     let id = plan.pieces[piece_index as usize].id;
                     Some(((id.lease, id.sequence), piece_offset + index))

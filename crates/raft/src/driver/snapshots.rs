@@ -26,8 +26,6 @@ const RETRY_DELAY: Duration = Duration::from_millis(500);
 const OFFER_DURATION: Duration = Duration::from_millis(500);
 /// A download delays the next snapshot for as long as it would take at this rate, in bytes/s.
 const MIN_DOWNLOAD_RATE: u64 = 10 << 20;
-/// The least ratio of the size of a snapshot to that of the commands after it, which stay in memory.
-const MIN_SNAPSHOT_TO_LOG_RATIO: u64 = 4;
 /// A snapshot is due once a restart would spend this long on applying the entries after the last.
 const MAX_REPLAY_DURATION: Duration = Duration::from_millis(2500);
 /// A large snapshot of a state that changes is refreshed at this average rate, in bytes/s. The disk
@@ -75,8 +73,8 @@ impl<S> SnapshotActivity<S> {
     }
 
     fn is_file_outdated(&self, options: &RaftOptions) -> bool {
-        let max_applied_bytes =
-            (options.log_bytes / 2).max(self.file_length / MIN_SNAPSHOT_TO_LOG_RATIO);
+        // The commands after a snapshot stay in memory. Each of their bytes costs one of a snapshot.
+        let max_applied_bytes = (options.log_bytes / 2).max(self.file_length);
         let refresh_interval =
             MIN_REFRESH_INTERVAL + Duration::from_secs(self.file_length / REFRESH_RATE);
         let is_refresh_due = self.file_length > options.get_max_rewrite_bytes()

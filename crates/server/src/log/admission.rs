@@ -74,7 +74,7 @@ impl LogGroup {
         command: &Command,
     ) -> Result<Option<SemaphorePermit<'_>>, RpcError> {
         let Some(file) = command.find_costly_file() else { return Ok(None) };
-        let is_commit = matches!(command, Command::Commit(_) | Command::CommitStep(_));
+        let is_commit = command.get_commit().is_some() || matches!(command, Command::CommitStep(_));
         let admit = async {
             while is_commit && self.replica.read_state().has_copy_backlog(file) {
                 let advance = Command::AdvanceCopies { file };

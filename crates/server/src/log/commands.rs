@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use piecelog_history::{Command, Output};
 use piecelog_proto::gateway::AddTimedPin;
+use piecelog_proto::log::inline::StorePack;
 use piecelog_proto::log::{
     AcquirePin, CloneHistory, CloseLease, CommitImage, CommitResult, CreateHistory,
     DeleteHistories, LeaseHandle, LeaseSecret, OpenLease, OpenProtectedLease, PinnedVersion,
@@ -16,6 +17,7 @@ use piecelog_proto::{LeaseId, Request, RpcError, Version, format_error};
 use piecelog_rpc::Responder;
 
 use super::commits::handle_commit;
+use super::inline_writes::handle_inline_commit;
 use super::{GroupRoutes, LogGroup};
 use crate::feature_level::require_feature_level;
 
@@ -47,6 +49,7 @@ implement_from_output! {
     (): Output::Done => ();
     LeaseId: Output::Lease(lease) => lease;
     CommitResult: Output::Committed(result) => result;
+    Option<CommitResult>: Output::Committed(result) => Some(result), Output::Done => None;
     PinnedVersion: Output::Pinned(pinned) => pinned;
     Version: Output::Tagged(version) => version;
     Option<Version>: Output::Tagged(version) => Some(version), Output::Pending => None;
@@ -69,6 +72,8 @@ macro_rules! add_lease_requests {
 impl GroupRoutes<'_> {
     pub(super) fn add_commands(&mut self) {
         self.add_handler(handle_commit, |request| request.file.group);
+        self.add_handler(handle_inline_commit, |request| request.commit.file.group);
+        self.add_handler(store_pack, |request| request.group);
         add_lease_requests!(self, AcquirePin, CommitImage, AddTag, RemoveTag, SetRetention);
         self.add_handler(
             |group, request: OpenLease, responder| open_lease(group, request, None, responder),
@@ -91,17 +96,30 @@ impl LogGroup {
         command: Command,
         responder: Responder<R>,
     ) {
+        self.submit_command(command, |result| {
+            responder.respond(result.and_then(FromOutput::from_output));
+        });
+    }
+
+    pub(super) fn submit_command(
+        self: Arc<Self>,
+        command: Command,
+        on_result: impl FnOnce(Result<Output, RpcError>) + Send + 'static,
+    ) {
         if command.find_costly_file().is_some() {
-            let task = self.context.environment.clone().spawn(async move {
-                responder
-                    .respond(self.execute_command(command).await.and_then(FromOutput::from_output));
-            });
-            return task.detach();
+            let environment = self.context.environment.clone();
+            let execution = async move { on_result(self.execute_command(command).await) };
+            return environment.spawn(execution).detach();
         }
         self.refresh_clock();
-        self.replica.propose(command, |result| {
-            responder.respond(result.flatten().and_then(FromOutput::from_output));
-        });
+        self.replica.propose(command, |result| on_result(result.flatten()));
+    }
+}
+
+fn store_pack(group: Arc<LogGroup>, request: StorePack, responder: Responder<StorePack>) {
+    match require_feature_level(&group.replica, 2).and(group.renew_lease(request.header.lease)) {
+        Ok(_) => group.propose_command(Command::StorePack(request), responder),
+        Err(error) => responder.respond(Err(error)),
     }
 }
 

@@ -47,7 +47,7 @@ pub(super) fn handle_commit(group: Arc<LogGroup>, commit: Commit, responder: Res
 }
 
 impl LogGroup {
-    fn check_reservation(&self, file: FileId) -> Result<(), RpcError> {
+    pub(super) fn check_reservation(&self, file: FileId) -> Result<(), RpcError> {
         let is_reserved = self.stepped_commits.reserved_file.load(Relaxed) == file.0;
         if is_reserved { Err(RpcError::Overloaded) } else { Ok(()) }
     }

@@ -7,12 +7,13 @@ use piecelog_compactor::{Scheduler, SchedulerOptions};
 use piecelog_proto::cluster::ClusterSettings;
 use piecelog_proto::log::LogGroupStatus;
 use piecelog_raft::Replica;
-use tokio::sync::Semaphore;
+use tokio::sync::{Notify, Semaphore};
 
 use super::LogMachine;
 use super::admission::Admission;
 use super::commits::SteppedCommits;
 use super::dead_chunk_queue::DeadChunkQueue;
+use super::inline_writes::InlineAdmission;
 use super::leader::LeaderState;
 use super::long_polls::Subscriptions;
 use crate::NodeContext;
@@ -25,6 +26,9 @@ pub(super) struct LogGroup {
     pub subscriptions: Subscriptions,
     pub admission: Admission,
     pub stepped_commits: SteppedCommits,
+    pub inline_admission: Mutex<InlineAdmission>,
+    /// Notified after each inline commit, which may have filled a pack.
+    pub inline_commits: Notify,
     /// Limits the threads that run costly queries. All groups of the node share it.
     pub query_threads: Arc<Semaphore>,
     pub scheduler: Scheduler,
@@ -48,6 +52,8 @@ impl LogGroup {
             subscriptions: Subscriptions::default(),
             admission: Admission::default(),
             stepped_commits: SteppedCommits::default(),
+            inline_admission: Mutex::default(),
+            inline_commits: Notify::new(),
             query_threads,
             scheduler: Scheduler::new(scheduler),
             dead_chunks: Mutex::default(),

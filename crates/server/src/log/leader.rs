@@ -58,6 +58,7 @@ impl LogGroup {
                 _ = changes.wait_for(|current| *current != leadership) => {}
                 _ = join(self.drive_clock(leadership.term), raise_feature_level(&self.context, &self.replica, leadership.term)) => {}
                 () = self.expire_leases(leadership.term) => {}
+                () = self.upload_packs() => {}
             }
             *self.leader_state.lock() = None;
         }

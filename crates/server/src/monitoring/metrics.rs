@@ -65,6 +65,9 @@ const LOG_GAUGES: &[Metric<LogGroupStatus>] = &[
     ("log_index_charged_bytes", "Memory that counts toward the limit of the index", |status| {
         status.charged_index_bytes
     }),
+    ("log_inline_bytes", "Data of small writes that is not on storage nodes yet", |status| {
+        status.inline_bytes
+    }),
     ("log_compaction_backlog_blocks", "Blocks due for compaction", |status| {
         status.compaction_backlog.block_count
     }),

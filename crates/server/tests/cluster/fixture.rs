@@ -188,8 +188,10 @@ impl TestCluster {
         self.connect_with(self.configs.client.clone()).await.unwrap()
     }
 
+    /// The client uploads even its smallest writes, so that they exercise the storage nodes.
     pub async fn connect_with(&self, access: ClusterAccess) -> Result<Client> {
-        let options = ClientOptions { timeout: Duration::from_secs(20), ..Default::default() };
+        let timeout = Duration::from_secs(20);
+        let options = ClientOptions { timeout, max_inline_bytes: 0, ..Default::default() };
         Client::connect(self.environment.clone(), access, options).await
     }
 }

@@ -8,6 +8,7 @@ mod dead_chunks;
 mod detours;
 mod fixture;
 mod formation;
+mod inline_writes;
 mod log_service;
 mod membership;
 mod monitoring;
