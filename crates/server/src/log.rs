@@ -17,6 +17,7 @@ mod machine;
 mod pack_uploads;
 mod pins;
 mod queries;
+mod query_threads;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -29,27 +30,24 @@ use piecelog_proto::{GroupId, Request, RpcError};
 use piecelog_raft::Replica;
 use piecelog_rpc::{Responder, Router};
 use piecelog_runtime::Task;
-use tokio::sync::Semaphore;
 
 use self::group::LogGroup;
 pub use self::machine::LogMachine;
+use self::query_threads::QueryThreads;
 use crate::NodeContext;
 use crate::protocol::GetFeatureLevel;
-
-/// The most costly queries that a node runs at a time.
-const MAX_QUERY_THREAD_COUNT: usize = 4;
 
 pub struct LogService {
     context: NodeContext,
     scheduler_options: SchedulerOptions,
-    query_threads: Arc<Semaphore>,
+    query_threads: Arc<QueryThreads>,
     /// Each attached group, and the task that runs its background work.
     groups: RwLock<BTreeMap<GroupId, (Arc<LogGroup>, Task)>>,
 }
 
 impl LogService {
     pub fn new(context: NodeContext, scheduler_options: SchedulerOptions) -> Arc<Self> {
-        let query_threads = Arc::new(Semaphore::new(MAX_QUERY_THREAD_COUNT));
+        let query_threads = Arc::default();
         Arc::new(Self { context, scheduler_options, query_threads, groups: RwLock::default() })
     }
 

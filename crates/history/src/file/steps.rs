@@ -10,7 +10,8 @@ use piecelog_proto::{ByteRange, Error, FileKey, Result, Version};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use super::{File, get_record_source};
+use super::File;
+use super::commits::get_record_source;
 use crate::Output;
 use crate::context::{Budget, Context};
 use crate::index::PlacedRecord;

@@ -7,7 +7,7 @@ use piecelog_compactor::{Scheduler, SchedulerOptions};
 use piecelog_proto::cluster::ClusterSettings;
 use piecelog_proto::log::LogGroupStatus;
 use piecelog_raft::Replica;
-use tokio::sync::{Notify, Semaphore};
+use tokio::sync::Notify;
 
 use super::LogMachine;
 use super::admission::Admission;
@@ -16,6 +16,7 @@ use super::dead_chunk_queue::DeadChunkQueue;
 use super::inline_writes::InlineAdmission;
 use super::leader::LeaderState;
 use super::long_polls::Subscriptions;
+use super::query_threads::QueryThreads;
 use crate::NodeContext;
 
 pub(super) struct LogGroup {
@@ -29,8 +30,8 @@ pub(super) struct LogGroup {
     pub inline_admission: Mutex<InlineAdmission>,
     /// Notified after each inline commit, which may have filled a pack.
     pub inline_commits: Notify,
-    /// Limits the threads that run costly queries. All groups of the node share it.
-    pub query_threads: Arc<Semaphore>,
+    /// All groups of the node share them.
+    pub query_threads: Arc<QueryThreads>,
     pub scheduler: Scheduler,
     /// `Some` while this node leads.
     pub dead_chunks: Mutex<Option<DeadChunkQueue>>,
@@ -43,7 +44,7 @@ impl LogGroup {
         context: NodeContext,
         replica: Replica<LogMachine>,
         scheduler: SchedulerOptions,
-        query_threads: Arc<Semaphore>,
+        query_threads: Arc<QueryThreads>,
     ) -> Self {
         Self {
             context,

@@ -139,7 +139,7 @@ impl LogGroup {
         }
         let request = request.clone();
         Ok(self
-            .query_isolated_file(file.id, move |state| state.find_reached_version(&request))
+            .query_isolated_file(file.id, false, move |state| state.find_reached_version(&request))
             .await?)
     }
 

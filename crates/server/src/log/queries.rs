@@ -28,11 +28,17 @@ struct Query<R: Request> {
     find_costly_file: fn(&LogState, &R) -> Option<FileId>,
     /// Sees a response together with the state that gave it.
     on_success: fn(&LogGroup, &LogState, &R, &R::Response),
+    is_from_node: bool,
 }
 
 impl<R: Request> Query<R> {
     fn from_cheap(evaluate: Evaluation<R>) -> Self {
-        Self { evaluate, find_costly_file: |_, _| None, on_success: |_, _, _, _| {} }
+        Self {
+            evaluate,
+            find_costly_file: |_, _| None,
+            on_success: |_, _, _, _| {},
+            is_from_node: false,
+        }
     }
 
     fn compute_response(
@@ -109,21 +115,25 @@ impl LogGroup {
         };
         drop(state);
         let (group, environment) = (self.clone(), self.context.environment.clone());
+        let is_from_node = query.is_from_node;
         let evaluate = move |state: LogState| {
             let result = query.compute_response(&group, &state, &request);
             drop(state);
             on_result(group, request, query, result);
         };
-        environment.spawn(async move { self.query_isolated_file(file, evaluate).await }).detach();
+        environment
+            .spawn(async move { self.query_isolated_file(file, is_from_node, evaluate).await })
+            .detach();
     }
 
     /// Runs `evaluate` on another thread, with a clone of the state that has only `file`.
     pub(super) async fn query_isolated_file<T: Send + 'static>(
         &self,
         file: FileId,
+        is_from_node: bool,
         evaluate: impl FnOnce(LogState) -> T + Send + 'static,
     ) -> T {
-        let _permit = self.query_threads.acquire().await;
+        let _thread = self.query_threads.acquire_thread(file, is_from_node).await;
         let state = self.replica.read_state().isolate_file(file);
         self.context.environment.run_blocking(|| evaluate(state)).await
     }
@@ -166,16 +176,18 @@ fn get_file_status(
 fn resolve_read(group: Arc<LogGroup>, request: ResolveRead, responder: Responder<ResolveRead>) {
     let is_sufficient = matches!(request.selector, VersionSelector::Number(_))
         || group.permits_stale_answer(request.file.id, request.consistency);
+    let is_from_node = responder.peer().grant.get_role() == Some(Role::Node);
     let query = Query::<ResolveRead> {
+        is_from_node,
         evaluate: |state, request| {
             state.resolve_read(request.file.id, &request.selector, &request.ranges)
         },
         find_costly_file: |state, request| {
             state.is_costly_read(request, MAX_LOCKED_QUERY_UNITS).then_some(request.file.id)
         },
-        on_success: match responder.peer().grant.get_role() {
-            Some(Role::Node) => |_, _, _, _| {},
-            _ => |group, state, request, plan| {
+        on_success: match is_from_node {
+            true => |_, _, _, _| {},
+            false => |group, state, request, plan| {
                 group.scheduler.record_read(state, request.file.id, plan)
             },
         },
