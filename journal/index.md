@@ -155,3 +155,10 @@ three times its own size. That ratio needs no timer, and keeps retained images s
   of its whole block, and a write that a restore had turned back into a hole left no trace. I had accepted the first as
   conservative, and the model test excused both; the history checker did not. Refusing such conditions would break a
   long read-modify-write under a pin. Blocks now keep the ranges of pruned writes, merged between consecutive holds.
+
+## Charging pending copies
+
+A clone was checked against the limit of the index but counted only as it was copied, so 450 clones of 74 MiB each were
+accepted under a limit of 16 GiB. A copy now reserves its estimate at once, and the 220th is refused. A clone reserves
+the whole index of its source, which is an upper bound in constant time. The same bound for a restore would refuse
+the recovery of any file that fills half of the limit, so a restore extrapolates its changed blocks from up to 4,096.
