@@ -36,6 +36,8 @@ WORKLOADS = {
     "scan-cold": "scan --file-size 2GiB --processes 8 --once --delay 3s",
     "step": "step",
     "step-contiguous": "step --contiguous",
+    "mixed": "mixed",
+    "mixed-step": "mixed --clients 256 --depth 1 --write-size 330KB --processes 16",
 }
 PUT_MIB = 1024
 SAMPLE_INTERVAL_SECONDS = 0.5
@@ -135,8 +137,11 @@ def format_result(report: dict[str, Any], samples: list[Usage]) -> str:
         "/".join(f"{latency[key]:.3g}" for key in ["p50", "p99", "p999"]) + " ms",
         f"{core_count:.1f} cores",
         f"disk {disk_rate / 2**20:.0f} MiB/s",
-        *(f"{name} {value['p50']:.3g} ms" for name, value in report["phase_latency_ms"].items()),
     ]
+    for name, phase in report["phase_latency_ms"].items():
+        fields.append(f"{name} {phase['p50']:.3g}/{phase['p99']:.3g} ms")
+        if bandwidth := report["metrics"].get(f"{name}_bytes_per_second"):
+            fields[-1] += f" at {bandwidth / 2**20:.0f} MiB/s"
     if kind == "read":
         fields.append(f"{samples[-1].read_bytes / 2**20:.0f} MiB read from disk")
     return ", ".join(fields)

@@ -4,6 +4,7 @@ mod checkpoint;
 mod commit;
 mod forecast;
 mod fragment;
+mod mixed;
 mod pulsed;
 mod read;
 mod replay;
@@ -29,6 +30,8 @@ pub enum WorkloadArguments {
     Step(step::Step),
     /// Large writes, a failed job, and a restart from the last checkpoint
     Checkpoint(checkpoint::Checkpoint),
+    /// The latency of light writers, on an idle cluster and then beside bulk writers
+    Mixed(mixed::Mixed),
     /// Replay a recorded I/O trace
     Replay(replay::Replay),
     /// Commits on one file, without piece uploads
@@ -47,6 +50,7 @@ impl WorkloadArguments {
             Self::Pulsed(workload) => workload,
             Self::Step(workload) => workload,
             Self::Checkpoint(workload) => workload,
+            Self::Mixed(workload) => workload,
             Self::Replay(workload) => workload,
             Self::Commit(workload) => workload,
             Self::Read(workload) => workload,
