@@ -13,8 +13,8 @@ const HEDGE_COST: u32 = 20;
 const MAX_BUDGET: u32 = 32 * HEDGE_COST;
 /// A request is hedged after this multiple of the average latency.
 const LATENCY_FACTOR: u32 = 3;
-/// Requests from this size on have their own average latency.
-const LARGE_TRANSFER_BYTES: usize = 256 << 10;
+/// Requests from this size on have their own average latency, and uploads their own window.
+pub(crate) const LARGE_TRANSFER_BYTES: usize = 256 << 10;
 
 /// An exponentially weighted moving average, which is zero until the first sample.
 #[derive(Clone, Copy, Debug, Default)]

@@ -3,6 +3,9 @@
 //! The limit shrinks while uploads are delayed by queues, and grows otherwise. In an overload, the
 //! backlog therefore waits in the clients that cause it. There it needs no memory on nodes, causes
 //! no retries or hedges, and does not delay other clients.
+//!
+//! Small and large pieces have separate limits and queues, as they have on nodes. A small piece
+//! therefore never waits for a checkpoint of its own client.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -13,6 +16,8 @@ use piecelog_proto::{Result, format_error};
 use smallvec::SmallVec;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout};
+
+use crate::hedge::LARGE_TRANSFER_BYTES;
 
 /// Added to the size of each upload, for the work that does not depend on its size.
 const OVERHEAD_BYTES: usize = 1 << 10;
@@ -27,8 +32,14 @@ const MAX_QUEUEING_DELAY: Duration = Duration::from_millis(50);
 /// waiting for an unavailable group.
 const STALL_TIMEOUT: Duration = Duration::from_millis(500);
 
+pub(crate) struct UploadWindow {
+    small_pieces: ClassWindow,
+    large_pieces: ClassWindow,
+}
+
+/// The window of one size class.
 #[derive(Clone)]
-pub(crate) struct UploadWindow(Arc<Mutex<State>>);
+struct ClassWindow(Arc<Mutex<State>>);
 
 struct State {
     /// An upload of any size may start while fewer bytes are in flight.
@@ -44,13 +55,29 @@ struct State {
 
 /// Counts as in flight until it is dropped.
 pub(crate) struct UploadPermit {
-    window: UploadWindow,
+    window: ClassWindow,
     byte_count: usize,
     start_time: Instant,
 }
 
 impl UploadWindow {
     pub(crate) fn new() -> Self {
+        Self { small_pieces: ClassWindow::new(), large_pieces: ClassWindow::new() }
+    }
+
+    pub(crate) fn acquire_permit(
+        &self,
+        byte_count: usize,
+        deadline: Instant,
+    ) -> impl Future<Output = Result<UploadPermit>> {
+        let is_large = byte_count >= LARGE_TRANSFER_BYTES;
+        let window = if is_large { &self.large_pieces } else { &self.small_pieces };
+        window.acquire_permit(byte_count, deadline)
+    }
+}
+
+impl ClassWindow {
+    fn new() -> Self {
         let state = State {
             limit_bytes: INITIAL_LIMIT_BYTES,
             in_flight_bytes: 0,
@@ -64,11 +91,7 @@ impl UploadWindow {
 
     /// Fails shortly before `deadline`. In a lasting overload, every upload would otherwise start
     /// too late to succeed.
-    pub(crate) async fn acquire_permit(
-        &self,
-        byte_count: usize,
-        deadline: Instant,
-    ) -> Result<UploadPermit> {
+    async fn acquire_permit(&self, byte_count: usize, deadline: Instant) -> Result<UploadPermit> {
         let charge_bytes = byte_count + OVERHEAD_BYTES;
         if let Some(permit) = self.try_acquire_permit(charge_bytes) {
             return Ok(permit);
@@ -176,7 +199,7 @@ mod tests {
     /// Uploads all pieces at once through one FIFO queue. Returns the utilization of that queue,
     /// and the longest wait in it during the second half.
     async fn simulate_backlog(round_trip: Duration) -> (f64, Duration) {
-        let (window, start_time) = (UploadWindow::new(), Instant::now());
+        let (window, start_time) = (ClassWindow::new(), Instant::now());
         let idle_time = Mutex::new(start_time);
         let delays = join_all((0..PIECE_COUNT).map(async |_| {
             let deadline = start_time + Duration::from_secs(3600);
@@ -204,7 +227,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn waiters_are_admitted_without_waiting_for_each_other_to_run() {
-        let (window, deadline) = (UploadWindow::new(), Instant::now() + STALL_TIMEOUT);
+        let (window, deadline) = (ClassWindow::new(), Instant::now() + STALL_TIMEOUT);
         let permit = window.acquire_permit(INITIAL_LIMIT_BYTES, deadline).await.unwrap();
         let mut waiters = [1, 2].map(|length| Box::pin(window.acquire_permit(length, deadline)));
         assert!(waiters.iter_mut().all(|waiter| waiter.now_or_never().is_none()));
@@ -213,8 +236,21 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn a_backlog_of_one_size_class_does_not_delay_the_other() {
+        for (backlog_bytes, other_bytes) in [(1 << 20, 40_000), (40_000, 1 << 20)] {
+            let (window, deadline) = (UploadWindow::new(), Instant::now() + STALL_TIMEOUT);
+            let acquire_permit = |byte_count| Box::pin(window.acquire_permit(byte_count, deadline));
+            let _permits =
+                Vec::from_iter(std::iter::from_fn(|| acquire_permit(backlog_bytes).now_or_never()));
+            let mut waiter = acquire_permit(backlog_bytes);
+            assert!((&mut waiter).now_or_never().is_none());
+            assert!(acquire_permit(other_bytes).now_or_never().unwrap().is_ok());
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn a_stalled_upload_delays_the_next_only_until_the_stall_timeout() {
-        let window = UploadWindow::new();
+        let window = ClassWindow::new();
         let _stalled = window.acquire_permit(INITIAL_LIMIT_BYTES, Instant::now()).await.unwrap();
 
         let deadline = Instant::now() + STALL_TIMEOUT / 2;
