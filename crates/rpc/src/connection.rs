@@ -123,10 +123,10 @@ impl Connection {
         payload: Payload,
         response_sender: Option<oneshot::Sender<Response>>,
     ) -> Result<(), RpcError> {
-        if self.queue.count_bytes() >= self.max_queued_bytes {
+        let frame = OutboundFrame::encode(header, request, payload)?;
+        if self.queue.count_class_bytes(&frame) >= self.max_queued_bytes {
             return Err(RpcError::Overloaded);
         }
-        let frame = OutboundFrame::encode(header, request, payload)?;
         let mut state = self.state.lock();
         if let Some(failure) = &state.failure {
             return Err(self.describe_refusal(&failure.cause));

@@ -34,6 +34,7 @@ pub struct PoolOptions {
     /// Beyond this count, the least recently used idle connections are closed at once.
     pub max_connection_count: usize,
     /// A call fails with `Overloaded` while this many bytes wait to be sent to its address.
+    /// Bulk frames and other frames are counted separately.
     pub max_queued_bytes: usize,
     /// The identity and address of this process, if it is a node.
     pub sender: Option<Endpoint>,
@@ -118,7 +119,8 @@ impl ConnectionPool {
     }
 
     /// Queues one attempt at once, even if the returned future is never polled. Requests to one
-    /// address arrive in order unless the connection fails in between.
+    /// address arrive in order unless the connection fails in between, except that calls with a
+    /// payload of 64 KiB or more are ordered only among themselves.
     pub fn call_with_payload<R: Request>(
         &self,
         endpoint: &Endpoint,

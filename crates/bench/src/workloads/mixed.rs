@@ -119,7 +119,10 @@ impl Workload for Mixed {
 
     fn plan_layout(&self) -> anyhow::Result<Layout> {
         anyhow::ensure!(
-            self.light_sizes.iter().chain([&self.write_size]).all(|&size| size <= MAX_OPERATION_BYTES),
+            self.light_sizes
+                .iter()
+                .chain([&self.write_size])
+                .all(|&size| size <= MAX_OPERATION_BYTES),
             "--write-size or one of --light-sizes exceeds {MAX_OPERATION_BYTES}"
         );
         let layout = Layout::for_clients(&self.common, self.clients);
