@@ -8,6 +8,7 @@ mod file_system;
 pub(crate) mod network;
 mod page_residency;
 mod run_queue;
+mod writeback;
 
 use std::sync::Arc;
 use std::time::SystemTime;
@@ -36,7 +37,7 @@ impl SystemPlatform {
         Self {
             runtime,
             scheduler: None,
-            file_system: LocalFileSystem { ring: None },
+            file_system: LocalFileSystem::new(None),
             network: Default::default(),
         }
     }
@@ -55,7 +56,7 @@ impl SystemPlatform {
         Self {
             runtime,
             scheduler: Some(scheduler),
-            file_system: LocalFileSystem { ring },
+            file_system: LocalFileSystem::new(ring),
             network: Default::default(),
         }
     }

@@ -23,6 +23,12 @@ pub(crate) fn needs_volume(piece: &Piece, options: &StoreOptions) -> bool {
         || !piece.released.is_empty()
 }
 
+/// A shard counts with the length of its piece, so that coding makes no bulk upload urgent.
+pub(crate) fn is_large(piece: &Piece, options: &StoreOptions) -> bool {
+    let length = piece.shard.map_or(piece.data.len() as u64, |shard| shard.piece_length.into());
+    length >= options.large_piece_bytes
+}
+
 pub(crate) struct Appender {
     pub disk: Arc<Disk>,
     priority: Priority,
@@ -59,8 +65,7 @@ impl Appender {
             is_included
         });
         let pieces = &pieces[..batch.count()];
-        let has_large_piece =
-            pieces.iter().any(|piece| piece.data.len() as u64 >= options.large_piece_bytes);
+        let has_large_piece = pieces.iter().any(|piece| is_large(piece, options));
         let is_urgent = step.is_none() && !has_large_piece;
         let _foreground_batch =
             step.is_none().then(|| scheduler.begin_foreground_batch(batch_bytes));

@@ -21,7 +21,7 @@ const MAX_PAUSE: Duration = Duration::from_millis(200);
 const FOREGROUND_INTERVAL: Duration = Duration::from_millis(100);
 /// Other batches use [`Writeback::Stepped`] for this long after an urgent one.
 const URGENT_INTERVAL: Duration = Duration::from_millis(5);
-/// A larger batch indicates a backlog, and is written at full speed.
+/// A larger batch indicates a backlog, and uses [`Writeback::Adaptive`].
 const MAX_STEPPED_BYTES: u64 = 3 << 20;
 
 pub(crate) struct DiskScheduler {
@@ -108,12 +108,15 @@ impl DiskScheduler {
         let urgent_batch_time = &mut self.foreground.lock().urgent_batch_time;
         if is_urgent {
             *urgent_batch_time = Some(Instant::now());
+            Writeback::Concurrent
         } else if byte_count <= MAX_STEPPED_BYTES
             && urgent_batch_time.is_some_and(|time| time.elapsed() < URGENT_INTERVAL)
         {
-            return Writeback::Stepped;
+            Writeback::Stepped
+        } else {
+            // The Raft log may share the disk, and this scheduler does not see its writes.
+            Writeback::Adaptive
         }
-        Writeback::Concurrent
     }
 }
 
@@ -148,6 +151,16 @@ mod tests {
             max_bytes = step.max_bytes;
         }
         (start_time.elapsed(), max_bytes)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_an_urgent_batch_enters_the_queue_of_the_disk_at_once() {
+        let scheduler = DiskScheduler::new();
+        assert_eq!(scheduler.select_writeback(true, 40_000), Writeback::Concurrent);
+        assert_eq!(scheduler.select_writeback(false, 1 << 20), Writeback::Stepped);
+        assert_eq!(scheduler.select_writeback(false, 8 << 20), Writeback::Adaptive);
+        sleep(URGENT_INTERVAL).await;
+        assert_eq!(scheduler.select_writeback(false, 1 << 20), Writeback::Adaptive);
     }
 
     #[tokio::test(start_paused = true)]

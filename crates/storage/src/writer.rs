@@ -13,7 +13,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, MissedTickBehavior};
 
 use crate::StoreOptions;
-use crate::appender::{Appender, Priority, needs_volume};
+use crate::appender::{Appender, Priority, is_large, needs_volume};
 use crate::catalog::SharedCatalog;
 use crate::disk::{Disk, is_out_of_resources, is_out_of_space};
 use crate::piece::{Piece, PieceInfo, PutCause};
@@ -46,7 +46,7 @@ impl QueueKind {
     fn select(piece: &Piece, cause: PutCause, options: &StoreOptions) -> Self {
         match cause {
             PutCause::Image | PutCause::Repair => Self::Background,
-            _ if piece.data.len() as u64 >= options.large_piece_bytes => Self::LargePieces,
+            _ if is_large(piece, options) => Self::LargePieces,
             _ if needs_volume(piece, options) => Self::MediumPieces,
             _ => Self::SmallPieces,
         }
@@ -315,6 +315,30 @@ impl Writer {
             RpcError::Overloaded
         } else {
             RpcError::Interrupted(message)
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use piecelog_proto::shard::Shard;
+
+    use super::*;
+
+    #[test]
+    fn a_shard_goes_to_the_queue_for_the_length_of_its_piece() {
+        for (piece_length, expected) in
+            [(40_000, QueueKind::MediumPieces), (330_000, QueueKind::LargePieces)]
+        {
+            let id = PieceId {
+                group: Default::default(),
+                lease: Default::default(),
+                sequence: Default::default(),
+            };
+            let data = vec![0; piece_length as usize / 4].into();
+            let mut piece = Piece::from_copy(id, Default::default(), Default::default(), data);
+            piece.shard = Some(Shard { slot: 0, data_count: 4, parity_count: 2, piece_length });
+            assert!(QueueKind::select(&piece, PutCause::Upload, &Default::default()) == expected);
         }
     }
 }

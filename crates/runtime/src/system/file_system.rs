@@ -1,23 +1,24 @@
 //! Buffered files, with blocking system calls on Tokio's blocking thread pool.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::io::{self, IoSlice};
 use std::ops::Range;
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
+use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::Path;
 use std::sync::{Arc, OnceLock};
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use parking_lot::Mutex;
 use rustix::fs::{FallocateFlags, fallocate};
 use rustix::io::{Errno, retry_on_intr};
 
 use super::direct_write::{DirectWriter, WriteRing};
 use super::file_read::{self, DiskReadLimit, LimitedFile};
+use super::writeback::{StepSize, write_in_steps};
 use crate::{DiskSpace, File, FileMetadata, FileSystem, OpenMode, Writeback};
-
-const WRITEBACK_STEP_BYTES: usize = 128 << 10;
 
 pub(super) async fn run_system_call<T: Send + 'static>(
     call: impl FnOnce() -> io::Result<T> + Send + 'static,
@@ -40,7 +41,15 @@ async fn run_on_path<T: Send + 'static>(
 }
 
 pub(super) struct LocalFileSystem {
-    pub(super) ring: Option<Arc<WriteRing>>,
+    ring: Option<Arc<WriteRing>>,
+    /// By device number.
+    step_sizes: Mutex<BTreeMap<u64, Arc<Mutex<StepSize>>>>,
+}
+
+impl LocalFileSystem {
+    pub(super) fn new(ring: Option<Arc<WriteRing>>) -> Self {
+        Self { ring, step_sizes: Mutex::default() }
+    }
 }
 
 #[async_trait]
@@ -48,11 +57,16 @@ impl FileSystem for LocalFileSystem {
     async fn open_file(&self, path: &Path, mode: OpenMode) -> io::Result<Arc<dyn File>> {
         let mut options = fs::OpenOptions::new();
         options.read(true).write(true).create(mode == OpenMode::Create).mode(0o600);
-        let file = run_on_path(path, move |path| options.open(path)).await?;
+        let (device, file) = run_on_path(path, move |path| {
+            let file = options.open(path)?;
+            Ok((file.metadata()?.dev(), file))
+        })
+        .await?;
         Ok(Arc::new(LocalFile {
             file: Arc::new(file),
             direct_writer: self.ring.clone().map(DirectWriter::new),
             read_limit: OnceLock::new(),
+            step_size: self.step_sizes.lock().entry(device).or_default().clone(),
         }))
     }
 
@@ -112,6 +126,7 @@ struct LocalFile {
     file: Arc<fs::File>,
     direct_writer: Option<DirectWriter>,
     read_limit: OnceLock<LimitedFile>,
+    step_size: Arc<Mutex<StepSize>>,
 }
 
 impl LocalFile {
@@ -145,7 +160,7 @@ impl File for LocalFile {
     }
 
     async fn write_at(&self, offset: u64, buffers: Vec<Bytes>) -> io::Result<()> {
-        self.run_on_file(move |file| write_buffers(file, offset, &buffers)).await
+        self.run_on_file(move |file| write_buffers(file, offset, &buffers).map(drop)).await
     }
 
     async fn sync(&self) -> io::Result<()> {
@@ -157,15 +172,16 @@ impl File for LocalFile {
         writes: Vec<(u64, Vec<Bytes>)>,
         writeback: Writeback,
     ) -> io::Result<()> {
+        let step_size = self.step_size.clone();
         self.run_on_file(move |file| {
-            for (offset, buffers) in writes {
-                write_buffers(file, offset, &buffers)?;
-                if writeback == Writeback::Stepped {
-                    let end_offset = offset + buffers.iter().map(Bytes::len).sum::<usize>() as u64;
-                    for offset in (offset..end_offset).step_by(WRITEBACK_STEP_BYTES) {
-                        write_back_range(file, offset, WRITEBACK_STEP_BYTES)?;
+            match writeback {
+                Writeback::Concurrent => {
+                    for (offset, buffers) in writes {
+                        write_buffers(file, offset, &buffers)?;
                     }
                 }
+                Writeback::Stepped => write_in_steps(file, writes, None)?,
+                Writeback::Adaptive => write_in_steps(file, writes, Some(&step_size))?,
             }
             file.sync_data()
         })
@@ -216,18 +232,12 @@ impl File for LocalFile {
     }
 }
 
-/// Passes the dirty pages of a range to the disk without flushing its cache. An error must fail the
-/// write, because a later fsync does not report it again.
-fn write_back_range(file: &fs::File, offset: u64, length: usize) -> io::Result<()> {
-    let flags = libc::SYNC_FILE_RANGE_WRITE | libc::SYNC_FILE_RANGE_WAIT_AFTER;
-    // SAFETY: the call takes no pointer, and `file` keeps the descriptor open.
-    match unsafe { libc::sync_file_range(file.as_raw_fd(), offset as i64, length as i64, flags) } {
-        0 => Ok(()),
-        _ => Err(io::Error::last_os_error()),
-    }
-}
-
-fn write_buffers(file: &fs::File, mut offset: u64, buffers: &[Bytes]) -> io::Result<()> {
+/// Returns the end offset.
+pub(super) fn write_buffers(
+    file: &fs::File,
+    mut offset: u64,
+    buffers: &[Bytes],
+) -> io::Result<u64> {
     let mut slices: Vec<IoSlice<'_>> = buffers
         .iter()
         .filter(|buffer| !buffer.is_empty())
@@ -242,5 +252,5 @@ fn write_buffers(file: &fs::File, mut offset: u64, buffers: &[Bytes]) -> io::Res
         offset += byte_count as u64;
         IoSlice::advance_slices(&mut remaining, byte_count);
     }
-    Ok(())
+    Ok(offset)
 }
