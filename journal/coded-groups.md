@@ -59,7 +59,8 @@ a result. Members repaired in slot order, so the old shard was always copied bef
 node order, and that search has no faults.
 
 The simulator first missed an acknowledgement at four shards in 270 seeds, because no episode cut off two members
-and then lost a third disk. `lost-fifth-shard` does.
+and then lost a third disk. `lost-fifth-shard` does. Its first version missed the bug too, because it used a
+partition, which spares the client that writes the long-lived pieces.
 
 ## Placement
 

@@ -58,7 +58,7 @@ pub enum Episode {
     IncompletePieces,
     /// Once every piece is fully redundant, two storage nodes lose their disks at the same time.
     TwoLostDisks,
-    /// Writes commit while two storage nodes are cut off. A third loses its disk before they return.
+    /// Writes commit while two storage nodes are paused. A third loses its disk before they restart.
     LostFifthShard,
 }
 
@@ -276,6 +276,7 @@ impl Script<'_> {
             cluster.add_node(BOTH_ROLES)?;
         }
         inspector.wait_until_healthy(cluster).await?;
+        inspector.write_archive().await?;
         let nodes = cluster.list_nodes();
         let (sources, targets) = nodes.split_at(nodes.len() - REPLICA_COUNT);
         for disk in targets.iter().map(|node| node.machine.disk()) {
@@ -286,6 +287,7 @@ impl Script<'_> {
             inspector.change_node(&node.config.name, NodeChange::Drain).await?;
         }
         sleep(FAULT_DURATION).await;
+        inspector.fetch_map(cluster).await?;
         inspector.check_readability().await.context("the evacuation is suspended")?;
         targets.iter().for_each(|node| node.machine.disk().set_faults(DiskFaults::default()));
         for node in sources {

@@ -101,7 +101,7 @@ impl Inspector {
         self.check_availability().await
     }
 
-    async fn fetch_map(&self, cluster: &Cluster) -> Result<Arc<ClusterMap>> {
+    pub(crate) async fn fetch_map(&self, cluster: &Cluster) -> Result<Arc<ClusterMap>> {
         for node in cluster.list_nodes() {
             let address = node.config.address.as_str().into();
             self.client.router().fetch_map(address, Instant::now() + CALL_TIMEOUT).await?;
@@ -137,10 +137,11 @@ impl Inspector {
         Ok(router.call_group(GroupId::ROOT, &ChangeNode { node, change }, deadline).await?)
     }
 
-    /// Appends pieces that are large enough to be coded. Unlike the workload's, they never die.
+    /// Appends pieces that are large enough to be coded. They fill whole blocks, so compaction
+    /// leaves them alone.
     pub(crate) async fn write_archive(&self) -> Result<()> {
         for _ in 0..3 {
-            let data = self.environment.generate_random().to_le_bytes()[..7].repeat(5000);
+            let data = self.environment.generate_random().to_le_bytes()[..3].repeat(16 << 10);
             self.archive_content.borrow_mut().extend(&data);
             self.archive_file.append(data.into()).await.context("the archive write failed")?;
         }

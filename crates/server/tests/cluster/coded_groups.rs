@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use piecelog_admin::{fetch_settings, set_settings, verify_path};
+use piecelog_admin::{
+    FsckReport, collect_cluster_status, fetch_settings, set_settings, verify_path,
+};
 use piecelog_client::{Bytes, Client, File};
 use piecelog_erasure::encode_piece;
 use piecelog_proto::cluster::{ClusterMap, ClusterSettings, NodeRoles, Redundancy};
@@ -53,12 +55,23 @@ fn run_coded_cluster(
 async fn wait_for_stored_percent(client: &Client) -> u64 {
     let mut stored_bytes = 0;
     wait_until_resolved(async || {
+        let before = collect_cluster_status(client).await;
         let report = verify_path(client, "/", drop).await.unwrap();
+        // During a change, both the old and the new member of a slot count.
+        if !before.is_fully_redundant()
+            || collect_cluster_status(client).await.map_version != before.map_version
+        {
+            return Some(format!("{:?}", before.problems));
+        }
         stored_bytes = report.verified_bytes;
-        (report.pending_piece_count > 0 || !report.is_success()).then(|| report.to_string())
+        describe_damage(&report)
     })
     .await;
     (100 * stored_bytes).div_ceil(FILE_BYTES as u64)
+}
+
+fn describe_damage(report: &FsckReport) -> Option<String> {
+    (report.pending_piece_count > 0 || !report.is_success()).then(|| report.to_string())
 }
 
 fn has_only_running_members(map: &ClusterMap) -> bool {
@@ -75,7 +88,10 @@ fn two_stopped_members_are_rebuilt_and_the_rebuilt_shards_are_sources() {
                 |map: &ClusterMap| map.nodes.values().filter(|info| !info.is_up).count();
             cluster.wait_for_map(|map| count_down_nodes(map) == down_count).await;
             cluster.wait_for_map(has_only_running_members).await;
-            wait_for_stored_percent(client).await;
+            wait_until_resolved(async || {
+                describe_damage(&verify_path(client, "/", drop).await.unwrap())
+            })
+            .await;
         }
         [7, 8].into_iter().for_each(|index| cluster.cut_power(index));
     });

@@ -71,12 +71,16 @@ impl Script<'_> {
         let nodes = self.prepare_storage_nodes().await?;
         let script = Script { victim: &nodes[2], ..*self };
         let image = script.choose_image();
-        let _partition =
-            self.cluster.isolate_hosts(&[0, 1].map(|index| nodes[index].machine.host()));
+        nodes[..2].iter().for_each(|node| node.machine.pause_process());
         self.inspector.write_archive().await?;
         self.cluster.wait_random_time().await;
         script.restart_from_image(image);
-        self.cluster.wait_random_time().await;
+        // A restart discards the shards that wait in the connections of a paused process.
+        for node in &nodes[..2] {
+            self.cluster.wait_random_time().await;
+            node.kill_process();
+            node.start_process();
+        }
         Ok(())
     }
 
