@@ -32,6 +32,8 @@ pub struct FsckReport {
     pub pending_piece_count: u64,
     /// The names of the nodes that did not answer, and whose copies are thus unverified.
     pub unreachable_nodes: Vec<String>,
+    /// The number of copies and shards that each full node lacks, by name. Their repair needs space.
+    pub full_nodes: BTreeMap<String, u64>,
     /// The damage by path.
     pub damaged_files: BTreeMap<String, FileDamage>,
 }
@@ -57,7 +59,11 @@ pub async fn verify_path(
     let router = client.router();
     let verifier = Verifier::new(router.clone(), client.options().timeout);
     let report = Mutex::new(FsckReport { file_count: files.len() as u64, ..Default::default() });
+    let missing_counts = Mutex::new(BTreeMap::<_, u64>::new());
     let record_piece = |path: &str, piece| {
+        for member in list_members_without_part(&piece) {
+            *missing_counts.lock().entry(member).or_default() += 1;
+        }
         on_progress(list_valid_lengths(&piece).sum());
         report.lock().add_piece(path, &piece, &router.get_map());
     };
@@ -67,9 +73,15 @@ pub async fn verify_path(
     let results = stream::iter(files).map(verify_file).buffer_unordered(CONCURRENT_FILE_COUNT);
     results.map(ignore_removal).try_collect::<()>().await?;
     let map = router.get_map();
+    let mut full_nodes = BTreeMap::new();
+    for (node, missing_count) in missing_counts.into_inner() {
+        if verifier.is_node_full(node).await {
+            full_nodes.insert(get_node_name(&map, node), missing_count);
+        }
+    }
     let nodes = verifier.list_unreachable_nodes().into_iter();
     let unreachable_nodes = nodes.map(|node| get_node_name(&map, node)).collect();
-    Ok(FsckReport { unreachable_nodes, ..report.into_inner() })
+    Ok(FsckReport { unreachable_nodes, full_nodes, ..report.into_inner() })
 }
 
 async fn list_files(client: &Client, path: &str) -> Result<Vec<(String, FileKey)>> {
@@ -105,6 +117,11 @@ fn list_valid_lengths(piece: &PieceCopies) -> impl Iterator<Item = u64> {
     })
 }
 
+fn list_members_without_part(piece: &PieceCopies) -> impl Iterator<Item = NodeId> {
+    let members = piece.group.iter().flat_map(|group| &group.current.members).copied();
+    members.filter(|&member| piece.copies.contains(&(member, Some(CopyStatus::Missing))))
+}
+
 fn get_node_name(map: &ClusterMap, node: NodeId) -> String {
     map.nodes.get(&node).map_or_else(|| format!("node {node}"), |info| info.name.clone())
 }
@@ -126,7 +143,7 @@ fn describe_piece(piece: &PieceCopies, map: &ClusterMap) -> String {
 
 impl FsckReport {
     pub fn is_success(&self) -> bool {
-        self.damaged_files.is_empty()
+        self.damaged_files.is_empty() && self.full_nodes.is_empty()
     }
 
     fn add_piece(&mut self, path: &str, piece: &PieceCopies, map: &ClusterMap) {
@@ -159,6 +176,9 @@ impl fmt::Display for FsckReport {
         }
         for name in &self.unreachable_nodes {
             writeln!(formatter, "{name} did not answer, so its copies are unverified.")?;
+        }
+        for (name, count) in &self.full_nodes {
+            writeln!(formatter, "{name} is full and lacks its copy or shard of {count} pieces.")?;
         }
         writeln!(formatter, "Files:                {}", self.file_count)?;
         writeln!(formatter, "Pieces:               {}", self.piece_count)?;

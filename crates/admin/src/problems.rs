@@ -51,6 +51,13 @@ fn add_node_problems(problems: &mut Vec<String>, node: &NodeStatus, nodes: &[Nod
     if storage.free_bytes < (storage.free_bytes + storage.used_bytes) / 100 * LOW_SPACE_PERCENT {
         problems.push(format!("{name} has less than {LOW_SPACE_PERCENT}% of its space free."));
     }
+    if storage.is_full() && storage.repair_backlog_count > 0 {
+        problems.push(format!(
+            "{name} is full and lacks its copy or shard of at least {} pieces. If this persists, \
+             add storage nodes or remove data.",
+            storage.repair_backlog_count
+        ));
+    }
 }
 
 /// Such a replica may lack commits, so its group cannot afford to lose another disk.

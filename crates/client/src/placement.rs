@@ -5,7 +5,7 @@
 //! their share. The replicated ones are subsets of the coded ones where possible, and then need no
 //! connections of their own. Each upload goes to the less loaded of two preferred groups.
 
-use piecelog_proto::cluster::{ClusterMap, NodeState, StorageGroup};
+use piecelog_proto::cluster::{ClusterMap, NodeState, SpacePressure, StorageGroup};
 use piecelog_proto::{NodeId, StorageGroupId};
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
@@ -26,6 +26,9 @@ const RESERVE_SLOT_COUNT: usize = 9;
 const RAMP_BYTES_PER_GROUP: u64 = 1 << 20;
 /// The least that one upload counts toward [`RAMP_BYTES_PER_GROUP`].
 const MIN_RAMP_CHARGE_BYTES: u64 = 64 << 10;
+/// A client prefers other groups whenever it has uploaded this much, so that even a single writer
+/// fills all nodes evenly. Each client has a random phase, which spreads a job's handshakes.
+const PERIOD_BYTES: u64 = 1 << 30;
 
 #[derive(Default)]
 pub(crate) struct GroupLoad {
@@ -56,8 +59,8 @@ struct Ranking {
 pub(crate) struct Placement {
     rng: SmallRng,
     seed: u64,
-    /// The version of the map from which the rankings were computed.
-    map_version: u64,
+    /// The map version and the period for which the rankings were computed.
+    ranking_inputs: (u64, u64),
     coded: Ranking,
     replicated: Ranking,
     uploaded_bytes: u64,
@@ -69,7 +72,7 @@ impl Placement {
         Self {
             seed: rng.next_u64(),
             rng,
-            map_version: 0,
+            ranking_inputs: (0, 0),
             coded: Ranking::default(),
             replicated: Ranking::default(),
             uploaded_bytes: 0,
@@ -85,11 +88,11 @@ impl Placement {
         peers: &PeerTable,
         filter: GroupFilter<'_>,
     ) -> Option<StorageGroupId> {
-        if map.version != self.map_version {
+        if (map.version, self.get_period()) != self.ranking_inputs {
             self.coded = self.rank_groups(map, true, &[]);
             let coded_groups = &self.coded.groups[..self.coded.bounded_count];
             self.replicated = self.rank_groups(map, false, coded_groups);
-            self.map_version = map.version;
+            self.ranking_inputs = (map.version, self.get_period());
         }
         let count_unavailable_members = |id: &StorageGroupId| {
             count_members(&map.storage_groups[id], |node| {
@@ -145,6 +148,10 @@ impl Placement {
         self.uploaded_bytes += MIN_RAMP_CHARGE_BYTES.max(byte_count as u64);
     }
 
+    fn get_period(&self) -> u64 {
+        (self.uploaded_bytes + self.seed % PERIOD_BYTES) / PERIOD_BYTES
+    }
+
     pub(crate) fn get_load(&mut self, group: StorageGroupId) -> &mut GroupLoad {
         self.loads.entry(group).or_default()
     }
@@ -154,8 +161,9 @@ impl Placement {
         (self.seed, self.rng.next_u64())
     }
 
-    /// Orders the groups of one scheme by their members that are down or being replaced, then by
-    /// the first of `supersets` that contains them. Only the healthiest groups are preferred.
+    /// Orders the groups of one scheme by their members that are down, full or being replaced, then
+    /// by their space pressure, then by the first of `supersets` that contains them. Only the best
+    /// groups by the first two criteria are preferred.
     fn rank_groups(
         &self,
         map: &ClusterMap,
@@ -169,6 +177,7 @@ impl Placement {
             let contains = |id, node| map.storage_groups[id].current.members.contains(node);
             supersets.iter().position(|id| members.iter().all(|node| contains(id, node)))
         };
+        let seed = compute_rank(self.seed, self.get_period());
         let mut keys: Vec<_> = (map.storage_groups.iter())
             .filter(|(_, group)| {
                 group.scheme.is_coded() == is_coded && map.accepts_new_pieces(group)
@@ -176,7 +185,11 @@ impl Placement {
             .map(|(&id, group)| {
                 let inactive_count = count_members(group, |node| !is_active(node));
                 let superset_index = find_superset(&group.current.members).unwrap_or(usize::MAX);
-                (inactive_count, superset_index, compute_rank(self.seed, id.0.into()), id)
+                let full_count = usize::from(group.pressure == SpacePressure::Full);
+                // Of exponential variates, each is the least with a probability proportional to its rate.
+                let uniform = compute_rank(seed, id.0.into()) as f64 / u64::MAX as f64;
+                let rank = (uniform.ln().abs() / group.get_weight()).to_bits();
+                ((inactive_count + full_count, group.pressure), superset_index, rank, id)
             })
             .collect();
         keys.sort_unstable();

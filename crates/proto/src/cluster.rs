@@ -1,6 +1,7 @@
 //! The versioned cluster map: nodes, groups and cluster-wide settings.
 
 mod encoding;
+mod splits;
 mod storage_group;
 mod update;
 
@@ -11,7 +12,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::storage_group::{RedundancyScheme, StorageGroup, StorageMembership};
+pub use self::storage_group::{RedundancyScheme, SpacePressure, StorageGroup, StorageMembership};
 pub use self::update::{MapJournal, MapUpdate};
 use crate::{FIRST_FORMAT_VERSION, FORMAT_VERSION, GroupId, NodeId, StorageGroupId};
 
@@ -146,6 +147,8 @@ pub struct ClusterMap {
     /// is the preferred leader.
     pub raft_groups: BTreeMap<GroupId, Vec<NodeId>>,
     pub storage_groups: BTreeMap<StorageGroupId, StorageGroup>,
+    /// The two groups that have replaced each split group. Commit records may still name it.
+    pub split_groups: BTreeMap<StorageGroupId, [StorageGroupId; 2]>,
     /// The IDs of the tokens that every node must refuse.
     pub revoked_tokens: BTreeSet<u64>,
     pub journal: MapJournal,
@@ -161,6 +164,7 @@ impl Default for ClusterMap {
             nodes: BTreeMap::new(),
             raft_groups: BTreeMap::new(),
             storage_groups: BTreeMap::new(),
+            split_groups: BTreeMap::new(),
             revoked_tokens: BTreeSet::new(),
             journal: MapJournal::default(),
         }

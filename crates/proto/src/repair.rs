@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::checksum::ChunkChecksums;
-use crate::cluster::{REPLICA_COUNT, RedundancyScheme};
+use crate::cluster::{REPLICA_COUNT, RedundancyScheme, SpacePressure};
 use crate::shard::{ChunkRanges, Shard};
 use crate::{Epoch, NodeId, PieceId, StorageGroupId, define_methods};
 
@@ -62,6 +62,18 @@ pub enum StorageCommand {
         storage_group: StorageGroupId,
         epoch: Epoch,
         members: [NodeId; REPLICA_COUNT],
+    },
+    /// Replaces a group with two new ones that have its members and incomplete epochs, and about
+    /// half of its pieces each. Needs format version 2.
+    SplitGroup {
+        storage_group: StorageGroupId,
+        epoch: Epoch,
+        halves: [StorageGroupId; 2],
+    },
+    /// Needs format version 2.
+    SetPressure {
+        storage_group: StorageGroupId,
+        pressure: SpacePressure,
     },
 }
 

@@ -17,6 +17,9 @@ define_methods! {
     412, Reader: FetchParts => Vec<FragmentStatus>;
 }
 
+/// A node counts as full while less than this share of its space is free.
+pub const MIN_FREE_SHARE: f64 = 0.05;
+
 /// Stores the frame's payload as a piece. Success means that it is durable on the recipient under
 /// `epoch`. A recipient whose map has a later epoch answers `StaleMap`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -137,4 +140,10 @@ pub struct StorageStatus {
     pub repaired_bytes: u64,
     /// The bytes written to disk since the process started, including padding and cleaning.
     pub written_bytes: u64,
+}
+
+impl StorageStatus {
+    pub fn is_full(&self) -> bool {
+        self.free_bytes as f64 <= MIN_FREE_SHARE * (self.used_bytes + self.free_bytes) as f64
+    }
 }

@@ -23,7 +23,7 @@ use crate::data_directories::{DataDirectories, Identity};
 use crate::protocol::{FormationState, FoundingRecord, GetFormationState};
 use crate::provisioning::{generate_id, validate_role_counts};
 use crate::root::place_initial_groups;
-use crate::storage::{apply_storage_commands, plan_storage_commands};
+use crate::storage::{ClusterUsage, apply_storage_commands, plan_storage_commands};
 use crate::{NodeConfig, NodeContext, NodeError};
 
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -185,7 +185,7 @@ impl Formation {
         map.formation_id = generate_id(&self.context.environment);
         map.settings = settings.to_cluster_settings();
         map.raft_groups = place_initial_groups(&map, settings.log_group_count);
-        let commands = plan_storage_commands(&map, &BTreeSet::new());
+        let commands = plan_storage_commands(&map, &BTreeSet::new(), &ClusterUsage::new());
         apply_storage_commands(&mut map, &commands);
         map.record_changes(&ClusterMap::default());
         tracing::info!(node_count = map.nodes.len(), "forming the cluster");

@@ -6,6 +6,8 @@ use piecelog_proto::cluster::{ClusterMap, Endpoint, MapUpdate, NodeInfo};
 use piecelog_proto::{GroupId, NodeId, define_methods};
 use serde::{Deserialize, Serialize};
 
+use crate::storage::NodeUsage;
+
 define_methods! {
     150, Node: GetFormationState => FormationState;
     151, Node: Heartbeat => Standing;
@@ -16,6 +18,14 @@ define_methods! {
     156, Node: AnnounceMember => ();
     157, Node: GetFeatureLevel => u32;
     158, Node: GetRootFeatureLevel => u32;
+    165, Node: ReportUsage => ();
+}
+
+/// Each storage node sends it to the root leader about once a second, from format version 2.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct ReportUsage {
+    pub(crate) node: NodeId,
+    pub(crate) usage: NodeUsage,
 }
 
 /// The state from which the root group starts. It is the same on all nodes and never changes.

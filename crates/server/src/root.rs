@@ -20,7 +20,7 @@ mod tokens;
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use piecelog_proto::{NodeId, RpcError};
 use piecelog_raft::{RaftHost, Replica};
 use piecelog_rpc::{Router, Secret};
@@ -34,6 +34,7 @@ use crate::NodeContext;
 use crate::feature_level::{FeatureLevels, raise_feature_level};
 use crate::protocol::GetRootFeatureLevel;
 use crate::replicas::run_while_leading;
+use crate::storage::ClusterUsage;
 
 #[derive(Clone, Debug)]
 pub struct RootOptions {
@@ -69,6 +70,7 @@ pub(crate) struct RootService {
     replica: RwLock<Option<Replica<RootMachine>>>,
     node_timers: IdleTimers<NodeId>,
     holder_timers: IdleTimers<u64>,
+    usage: Mutex<ClusterUsage>,
 }
 
 impl RootService {
@@ -86,6 +88,7 @@ impl RootService {
             replica: RwLock::default(),
             node_timers: IdleTimers::default(),
             holder_timers: IdleTimers::default(),
+            usage: Mutex::default(),
         })
     }
 

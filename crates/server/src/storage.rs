@@ -23,6 +23,7 @@ mod repair_handlers;
 mod scrub;
 mod synchronizer;
 mod transfer;
+mod usage;
 
 use std::io;
 use std::sync::Arc;
@@ -35,7 +36,8 @@ use piecelog_runtime::Task;
 pub use self::commands::apply_storage_commands;
 use self::node::StorageNode;
 pub use self::options::StorageOptions;
-pub use self::placement::plan_storage_commands;
+pub use self::placement::{ClusterUsage, plan_storage_commands};
+pub use self::usage::NodeUsage;
 use crate::NodeContext;
 
 /// Dropping the service stops its background work.

@@ -8,9 +8,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
-use piecelog_proto::PieceId;
 use piecelog_proto::checksum::CHUNK_BYTES;
 use piecelog_proto::shard::ChunkRanges;
+use piecelog_proto::{PieceId, StorageGroupId};
 use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
@@ -91,6 +91,8 @@ pub(crate) struct Catalog {
     pub piece_count: u64,
     /// The total length of the pieces, without released chunks.
     pub piece_bytes: u64,
+    /// The space of the pieces of each storage group that has any.
+    pub group_bytes: BTreeMap<StorageGroupId, u64>,
 }
 
 /// Returns a copy of the containers of `disk`. A large disk has over 100,000, so it takes the lock
@@ -255,6 +257,11 @@ impl Catalog {
         };
         let live_bytes = &mut self.get_container_mut(piece.location.container).live_bytes;
         *live_bytes = live_bytes.strict_add_signed(sign * stored_bytes as i64);
+        let group_bytes = self.group_bytes.entry(piece.info.storage_group).or_default();
+        *group_bytes = group_bytes.strict_add_signed(sign * stored_bytes as i64);
+        if *group_bytes == 0 {
+            self.group_bytes.remove(&piece.info.storage_group);
+        }
         self.piece_count = self.piece_count.strict_add_signed(sign);
         self.piece_bytes = self.piece_bytes.strict_add_signed(sign * i64::from(length));
     }

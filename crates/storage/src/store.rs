@@ -1,5 +1,6 @@
 //! The public interface of the piece store.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
 use std::path::PathBuf;
@@ -41,6 +42,8 @@ pub struct StoreStatistics {
     pub used_bytes: u64,
     /// The space left for puts, including the dead space of volumes.
     pub free_bytes: u64,
+    /// The space that pieces could occupy on the disks that have not failed.
+    pub capacity_bytes: u64,
     /// The cumulative length of the pieces that puts have written.
     pub put_bytes: u64,
     /// The cumulative length of the pieces that the cleaner has moved.
@@ -290,6 +293,11 @@ impl PieceStore {
         self.catalog.lock().index().list_storage_groups()
     }
 
+    /// Returns the space of the pieces of each storage group that has any.
+    pub fn get_group_bytes(&self) -> BTreeMap<StorageGroupId, u64> {
+        self.catalog.lock().group_bytes.clone()
+    }
+
     /// Returns the pieces that failed a read and have not been replaced or deleted since.
     pub fn list_corrupt_pieces(&self) -> Vec<PieceInfo> {
         self.catalog.lock().list_corrupt_pieces()
@@ -327,8 +335,15 @@ impl PieceStore {
                 .map(|(_, container)| container.count_slack_bytes())
                 .sum()
         });
+        let capacity_bytes = sum(&|disk| {
+            let total_bytes = count_used_bytes(&self.catalog, disk) + disk.get_free_bytes();
+            // Both terms include the free segment files.
+            let total_bytes = total_bytes.saturating_sub(disk.directory.count_free_bytes());
+            if disk.health.has_failed() { 0 } else { total_bytes }
+        });
         let catalog = self.catalog.lock();
         StoreStatistics {
+            capacity_bytes,
             piece_count: catalog.piece_count,
             piece_bytes: catalog.piece_bytes,
             used_bytes,

@@ -3,17 +3,18 @@
 //! It needs only a reader's token, and runs while the cluster serves writes. Pieces therefore die
 //! and move during the check, and a finding is reported only once both causes are excluded.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
-use piecelog_proto::cluster::{Endpoint, StorageGroup};
+use piecelog_proto::cluster::{ClusterMap, Endpoint, StorageGroup};
 use piecelog_proto::plan::PieceLocation;
 use piecelog_proto::reclamation::{GetPieceStates, ListLivePieces, PieceState};
 use piecelog_proto::repair::{CopyStatus, MAX_PIECES_PER_READ, VerifyPieces};
+use piecelog_proto::storage::GetStorageStatus;
 use piecelog_proto::{FileKey, GroupId, NodeId, PieceId, Request, Result, StorageGroupId};
 use piecelog_rpc::ClusterRouter;
 use tokio::time::Instant;
@@ -66,11 +67,22 @@ impl Verifier {
             }
             let mut pieces = BTreeSet::from_iter(page.pieces);
             pieces.retain(|piece| verified_pieces.insert(piece.id));
-            let mut results = stream::iter(split_into_batches(pieces.iter()))
-                .map(|(storage_group, batch)| self.verify_batch(storage_group, batch))
-                .buffer_unordered(CONCURRENT_BATCH_COUNT);
-            while let Some(batch) = results.next().await {
-                batch.into_iter().for_each(&mut on_piece);
+            let mut remaining = Vec::from_iter(pieces);
+            while !remaining.is_empty() {
+                let batches = split_into_batches(&self.router.get_map(), &remaining);
+                let mut results = stream::iter(batches)
+                    .map(|(storage_group, batch)| async move {
+                        let ids = batch.iter().map(|piece| piece.id).collect();
+                        self.verify_batch(storage_group, ids).await.ok_or(batch)
+                    })
+                    .buffer_unordered(CONCURRENT_BATCH_COUNT);
+                remaining.clear();
+                while let Some(result) = results.next().await {
+                    match result {
+                        Ok(verified) => verified.into_iter().for_each(&mut on_piece),
+                        Err(batch) => remaining.extend(batch),
+                    }
+                }
             }
             next_cursor = page.next_cursor;
         }
@@ -78,40 +90,42 @@ impl Verifier {
     }
 
     /// Returns the copies of `pieces`, without those pieces that have died since they were listed.
+    /// Returns `None` if `storage_group` has changed meanwhile.
     async fn verify_batch(
         &self,
         storage_group: StorageGroupId,
         pieces: Vec<PieceId>,
-    ) -> Vec<PieceCopies> {
-        loop {
-            let group = self.get_group(storage_group);
-            let holders = group.as_ref().map(|group| group.list_holders()).unwrap_or_default();
-            let statuses =
-                join_all(holders.iter().map(|&node| self.verify_on_node(node, &pieces))).await;
-            let collect_copies = |(index, &piece)| {
-                let column = statuses.iter().map(|statuses: &Vec<_>| statuses.get(index).copied());
-                let copies = holders.iter().copied().zip(column).collect();
-                PieceCopies { piece, group: group.clone(), copies }
-            };
-            let mut results: Vec<_> = pieces.iter().enumerate().map(collect_copies).collect();
-            let is_intact = |statuses: &Vec<CopyStatus>| {
-                statuses
-                    .iter()
-                    .filter(|status| {
-                        matches!(status, CopyStatus::Valid { .. } | CopyStatus::ValidShard(_))
-                    })
-                    .count()
-                    == pieces.len()
-            };
-            if holders.is_empty() || !statuses.iter().all(is_intact) {
-                let dead_pieces = self.find_dead_pieces(&pieces).await;
-                results.retain(|copies| !dead_pieces.contains(&copies.piece));
-                self.refresh_map(&holders).await;
-            }
-            if group == self.get_group(storage_group) {
-                return results;
-            }
+    ) -> Option<Vec<PieceCopies>> {
+        let group = self.get_group(storage_group);
+        let holders = group.as_ref().map(|group| group.list_holders()).unwrap_or_default();
+        let statuses =
+            join_all(holders.iter().map(|&node| self.verify_on_node(node, &pieces))).await;
+        let collect_copies = |(index, &piece)| {
+            let column = statuses.iter().map(|statuses: &Vec<_>| statuses.get(index).copied());
+            let copies = holders.iter().copied().zip(column).collect();
+            PieceCopies { piece, group: group.clone(), copies }
+        };
+        let mut results: Vec<_> = pieces.iter().enumerate().map(collect_copies).collect();
+        let is_intact = |statuses: &Vec<CopyStatus>| {
+            statuses
+                .iter()
+                .filter(|status| {
+                    matches!(status, CopyStatus::Valid { .. } | CopyStatus::ValidShard(_))
+                })
+                .count()
+                == pieces.len()
+        };
+        if holders.is_empty() || !statuses.iter().all(is_intact) {
+            let dead_pieces = self.find_dead_pieces(&pieces).await;
+            results.retain(|copies| !dead_pieces.contains(&copies.piece));
+            self.refresh_map(&holders).await;
         }
+        let is_split = self.router.get_map().split_groups.contains_key(&storage_group);
+        (!is_split && group == self.get_group(storage_group)).then_some(results)
+    }
+
+    pub async fn is_node_full(&self, node: NodeId) -> bool {
+        self.call_node(node, &GetStorageStatus).await.is_some_and(|status| status.is_full())
     }
 
     /// Returns fewer statuses than `pieces` if the node stops answering.
@@ -170,13 +184,16 @@ impl Verifier {
     }
 }
 
-fn split_into_batches<'a>(
-    pieces: impl Iterator<Item = &'a PieceLocation>,
-) -> Vec<(StorageGroupId, Vec<PieceId>)> {
-    let mut pieces: Vec<_> = pieces.collect();
-    pieces.sort_by_key(|piece| piece.storage_group);
-    (pieces.chunk_by(|left, right| left.storage_group == right.storage_group))
-        .flat_map(|pieces| pieces.chunks(MAX_PIECES_PER_READ))
-        .map(|batch| (batch[0].storage_group, batch.iter().map(|piece| piece.id).collect()))
-        .collect()
+fn split_into_batches(
+    map: &ClusterMap,
+    pieces: &[PieceLocation],
+) -> Vec<(StorageGroupId, Vec<PieceLocation>)> {
+    let mut groups = BTreeMap::<_, Vec<_>>::new();
+    for &piece in pieces {
+        groups.entry(map.locate_piece(piece.storage_group, piece.id)).or_default().push(piece);
+    }
+    let batches = groups.iter().flat_map(|(&id, pieces)| {
+        pieces.chunks(MAX_PIECES_PER_READ).map(move |batch| (id, batch.to_vec()))
+    });
+    batches.collect()
 }

@@ -103,3 +103,24 @@ async fn large_pieces_are_replicated_while_a_member_is_unavailable_but_not_while
     (map.version, map.settings.redundancy) = (2, Redundancy::Replicated);
     assert_ne!(placement.choose_group(&map, &peers, LARGE_PIECE).unwrap(), CODED_GROUP);
 }
+
+#[test]
+fn one_writer_spreads_by_weight_and_avoids_groups_under_space_pressure() {
+    let (mut map, (mut placement, peers)) = (create_map(300), create_placement());
+    // Of each six consecutive groups, those with the remainders 1, 2, 4 and 5 are replicated.
+    for (id, group) in &mut map.storage_groups {
+        match id.0 % 6 {
+            2 => group.split_depth = 2,
+            4 => group.pressure = SpacePressure::High,
+            5 => group.pressure = SpacePressure::Full,
+            _ => {}
+        }
+    }
+    let mut upload_counts = [0; 6];
+    for _ in 0..1000 {
+        placement.record_upload(PERIOD_BYTES as usize);
+        let id = placement.choose_group(&map, &peers, GroupFilter::default()).unwrap();
+        upload_counts[id.0 as usize % 6] += 1;
+    }
+    assert!(matches!(upload_counts, [0, 750..850, 150..250, 0, 0, 0]), "{upload_counts:?}");
+}

@@ -152,6 +152,7 @@ impl FirstMap {
             version,
             formation_id,
             format_version: FIRST_FORMAT_VERSION,
+            split_groups: BTreeMap::new(),
             settings: self.settings,
             nodes: self.nodes,
             raft_groups: self.raft_groups,

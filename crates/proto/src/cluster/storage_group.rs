@@ -50,6 +50,16 @@ pub struct StorageMembership {
     pub members: Vec<NodeId>,
 }
 
+/// Clients upload to the groups with the least pressure.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum SpacePressure {
+    Normal,
+    /// The members are fuller than those of other groups.
+    High,
+    /// A member is full, so a new piece may remain without its copy or shard there.
+    Full,
+}
+
 /// In a coded group, a node has the same slot in all listed epochs. Its shards are therefore never
 /// replaced by those of another slot while an incomplete change depends on them.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -63,6 +73,9 @@ pub struct StorageGroup {
     pub previous: Vec<StorageMembership>,
     /// For a coded group, the replicated groups whose members follow its slots, three slots each.
     pub subsets: Vec<StorageGroupId>,
+    /// The number of splits that have led to the group.
+    pub split_depth: u8,
+    pub pressure: SpacePressure,
 }
 
 impl StorageGroup {
@@ -73,6 +86,8 @@ impl StorageGroup {
             current: StorageMembership { epoch, members },
             previous: Vec::new(),
             subsets: Vec::new(),
+            split_depth: 0,
+            pressure: SpacePressure::Normal,
         }
     }
 

@@ -111,6 +111,7 @@ impl ClusterMap {
             nodes,
             raft_groups,
             storage_groups,
+            split_groups,
             revoked_tokens,
             journal,
         } = source;
@@ -119,6 +120,7 @@ impl ClusterMap {
                 MapKey::Node(node) => copy_value(nodes, &mut self.nodes, node),
                 MapKey::StorageGroup(group) => {
                     copy_value(storage_groups, &mut self.storage_groups, group);
+                    copy_value(split_groups, &mut self.split_groups, group);
                 }
             }
             self.journal.push(change);

@@ -17,12 +17,16 @@ use super::machine::{RootCommand, RootOutput};
 use super::membership::MembershipCommand;
 use crate::config::require;
 use crate::protocol::{
-    FinishVoterChange, GetGroupAssignment, GroupAssignment, Heartbeat, Standing,
+    FinishVoterChange, GetGroupAssignment, GroupAssignment, Heartbeat, ReportUsage, Standing,
 };
 
 impl RootService {
     pub(super) fn register_administration(self: &Arc<Self>, router: &mut Router) {
         router.add_async_handler(self, Self::receive_heartbeat);
+        router.add_handler(self, |service, ReportUsage { node, usage }, _, responder| {
+            let record_usage = |_| drop(service.usage.lock().insert(node, usage));
+            responder.respond(service.get_leading_replica().map(record_usage));
+        });
         router.add_async_handler(self, Self::change_node);
         router.add_async_handler(self, Self::get_group_assignment);
         router.add_async_handler(self, Self::change_storage_groups);

@@ -8,6 +8,7 @@ use std::time::Duration;
 use piecelog_proto::cluster::{ClusterMap, Endpoint, NodeState};
 use piecelog_proto::{NodeId, RpcError};
 use piecelog_raft::Replica;
+use tokio::time::Instant;
 
 use super::machine::RootCommand;
 use super::membership::MembershipCommand;
@@ -19,6 +20,10 @@ use crate::protocol::AnnounceMember;
 use crate::storage::plan_storage_commands;
 
 const TICK: Duration = Duration::from_millis(100);
+/// The interval at which placement is planned for new usage reports alone.
+const PLAN_INTERVAL: Duration = Duration::from_secs(1);
+/// Each node adds this to the interval, which bounds the share of time that planning takes.
+const PLAN_INTERVAL_PER_NODE: Duration = Duration::from_millis(5);
 const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(5);
 
 pub(super) struct Controller<'a> {
@@ -27,6 +32,7 @@ pub(super) struct Controller<'a> {
     term: u64,
     /// The map version and the expired nodes of the last plan that was executed.
     planned_inputs: (u64, BTreeSet<NodeId>),
+    next_plan_time: Instant,
 }
 
 impl<'a> Controller<'a> {
@@ -37,7 +43,9 @@ impl<'a> Controller<'a> {
     ) -> Self {
         service.node_timers.clear();
         service.holder_timers.clear();
-        Self { service, replica, term, planned_inputs: Default::default() }
+        service.usage.lock().clear();
+        let (planned_inputs, next_plan_time) = (Default::default(), Instant::now());
+        Self { service, replica, term, planned_inputs, next_plan_time }
     }
 
     pub(super) async fn run(mut self) {
@@ -87,7 +95,7 @@ impl<'a> Controller<'a> {
 
     async fn update_placement(&mut self, expired_nodes: BTreeSet<NodeId>) -> Result<(), RpcError> {
         let inputs = (self.replica.read_state().membership.map.version, expired_nodes);
-        if inputs == self.planned_inputs {
+        if inputs == self.planned_inputs && Instant::now() < self.next_plan_time {
             return Ok(());
         }
         let membership = self.replica.read_state().membership.clone();
@@ -95,12 +103,17 @@ impl<'a> Controller<'a> {
             tracing::info!(?command, "changing the membership");
             self.execute_command(RootCommand::Membership(command)).await?;
         }
-        let storage_commands = plan_storage_commands(&membership.map, &inputs.1);
+        self.service.usage.lock().retain(|&node, _| membership.map.is_node_up(node));
+        let usage = self.service.usage.lock().clone();
+        let storage_commands = plan_storage_commands(&membership.map, &inputs.1, &usage);
         if !storage_commands.is_empty() {
             tracing::info!(group_count = storage_commands.len(), "changing storage groups");
             self.execute_command(RootCommand::Storage(storage_commands)).await?;
         }
         self.planned_inputs = inputs;
+        self.next_plan_time = Instant::now()
+            + PLAN_INTERVAL
+            + PLAN_INTERVAL_PER_NODE * membership.map.nodes.len() as u32;
         Ok(())
     }
 

@@ -1,4 +1,4 @@
-//! The pieces that the node lacks in one group, which the listings of all peers feed.
+//! The pieces of one origin that the node lacks in one group, which the listings of all peers feed.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -22,6 +22,7 @@ const RETRY_DELAY_PER_PIECE: Duration = Duration::from_millis(10);
 pub struct Backlog {
     node: Arc<StorageNode>,
     storage_group: StorageGroupId,
+    pub origin: StorageGroupId,
     /// A stored piece counts only if it is this part.
     target: Part,
     /// The pieces that are being repaired. Peers take different ones, and so share the load.
@@ -33,10 +34,16 @@ pub struct Backlog {
 }
 
 impl Backlog {
-    pub fn new(node: Arc<StorageNode>, storage_group: StorageGroupId, target: Part) -> Self {
+    pub fn new(
+        node: Arc<StorageNode>,
+        storage_group: StorageGroupId,
+        origin: StorageGroupId,
+        target: Part,
+    ) -> Self {
         Self {
             node,
             storage_group,
+            origin,
             target,
             claimed_pieces: Mutex::default(),
             claim_released: Notify::new(),
@@ -49,14 +56,16 @@ impl Backlog {
         self.deferred_pieces.lock().len()
     }
 
-    /// Returns once each of `pieces` is stored, dead, skipped or deferred. `on_progress` receives
-    /// the number of those that remain.
+    /// Returns once each of `pieces` is stored, dead, skipped, deferred or in another group.
+    /// `on_progress` receives the number of those that remain.
     pub async fn repair_missing_pieces(
         &self,
         first_source: NodeId,
         mut pieces: Vec<PieceId>,
         on_progress: impl Fn(usize),
     ) -> Result<(), RpcError> {
+        let map = self.node.cluster_router.get_map();
+        pieces.retain(|&piece| map.locate_piece(self.origin, piece) == self.storage_group);
         self.retain_missing_pieces(&mut pieces).await;
         on_progress(pieces.len());
         let mut pieces = self.exclude_dead_pieces(pieces).await;
@@ -72,7 +81,7 @@ impl Backlog {
                 release.await;
                 continue;
             }
-            let result = repair_pieces(&self.node, self.storage_group, first_source, &batch).await;
+            let result = repair_pieces(&self.node, self.origin, first_source, &batch).await;
             let result = result.map(|deferred| self.update_deferred_pieces(&batch, deferred));
             self.release_pieces(&batch);
             result?;

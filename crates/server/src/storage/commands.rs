@@ -3,8 +3,6 @@
 //! An epoch is the version of the map in which it began. One number therefore tells a restarted
 //! node which epochs began after its restart, in all of its groups.
 
-use std::collections::btree_map::Entry;
-
 use piecelog_proto::cluster::{ClusterMap, RedundancyScheme, StorageGroup, StorageMembership};
 use piecelog_proto::repair::StorageCommand;
 use piecelog_proto::{Epoch, NodeId, StorageGroupId};
@@ -61,15 +59,36 @@ fn apply_command(map: &mut ClusterMap, command: &StorageCommand, new_epoch: Epoc
             let group = find_group(map, storage_group, epoch);
             group.filter(|group| !group.previous.is_empty())?.previous.clear();
         }
+        StorageCommand::SplitGroup { storage_group, epoch, halves } => {
+            require(map.format_version >= 2 && halves[0] != halves[1])?;
+            halves.iter().try_for_each(|&half| require_unused_id(map, half))?;
+            let mut group = find_group(map, storage_group, epoch)?.clone();
+            let members = group.current.members.clone();
+            begin_epoch(&mut group, new_epoch, members);
+            group.split_depth += 1;
+            let second_group = StorageGroup { subsets: Vec::new(), ..group.clone() };
+            map.storage_groups.remove(&storage_group);
+            map.storage_groups.extend(halves.into_iter().zip([group, second_group]));
+            map.split_groups.insert(storage_group, halves);
+        }
+        StorageCommand::SetPressure { storage_group, pressure } => {
+            require(map.format_version >= 2)?;
+            let group = map.storage_groups.get_mut(&storage_group);
+            group.filter(|group| group.pressure != pressure)?.pressure = pressure;
+        }
     }
     Some(())
 }
 
 fn create_group(map: &mut ClusterMap, id: StorageGroupId, group: StorageGroup) -> Option<()> {
     group.current.members.iter().try_for_each(|&member| require_active(map, member))?;
-    let Entry::Vacant(entry) = map.storage_groups.entry(id) else { return None };
-    entry.insert(group);
+    require_unused_id(map, id)?;
+    map.storage_groups.insert(id, group);
     Some(())
+}
+
+fn require_unused_id(map: &ClusterMap, id: StorageGroupId) -> Option<()> {
+    require(!map.storage_groups.contains_key(&id) && !map.split_groups.contains_key(&id))
 }
 
 /// A holder of a coded group keeps its slot until a complete change has removed it. In another

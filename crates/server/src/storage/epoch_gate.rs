@@ -53,7 +53,11 @@ impl EpochGate {
     /// learns of a change from one member need not wait for the others to learn of it.
     pub fn check_epoch(&self, storage_group: StorageGroupId, epoch: Epoch) -> Result<(), RpcError> {
         let map = self.cluster_router.get_map();
-        if map.storage_groups.get(&storage_group).is_some_and(|group| epoch < group.current.epoch) {
+        let is_sealed = match map.storage_groups.get(&storage_group) {
+            Some(group) => epoch < group.current.epoch,
+            None => map.split_groups.contains_key(&storage_group),
+        };
+        if is_sealed {
             return Err(RpcError::StaleMap);
         }
         if epoch < self.get_first_epoch()? {
@@ -85,16 +89,20 @@ impl EpochGate {
         self.check_epoch(storage_group, epoch)?;
         let mut entered_epochs = self.entered_epochs.lock();
         let entered = entered_epochs.entry(storage_group).or_default();
-        if entered.part.as_deref() != Some(&part) {
+        let is_new_part = entered.part.as_deref() != Some(&part);
+        if is_new_part {
             self.check_part(storage_group, epoch, part)?;
             if epoch < entered.epoch {
                 return Err(RpcError::StaleMap);
             }
-            if entered.part.as_ref().is_some_and(|other| Arc::strong_count(other) > 1) {
+            let origins = self.cluster_router.get_map().list_origins(storage_group);
+            let mut parts = origins.iter().filter_map(|id| entered_epochs.get(id)?.part.as_ref());
+            if parts.any(|other| **other != part && Arc::strong_count(other) > 1) {
                 return Err(RpcError::Overloaded);
             }
-            entered.part = None;
         }
+        let entered = entered_epochs.entry(storage_group).or_default();
+        entered.part.take_if(|_| is_new_part);
         entered.epoch = epoch.max(entered.epoch);
         Ok(entered.part.get_or_insert_with(|| part.into()).clone())
     }
@@ -113,12 +121,12 @@ impl EpochGate {
     }
 
     /// Calls `drop_pieces` if a complete change has removed the node from the group, and returns
-    /// the number of dropped pieces. The node enters no epoch during the call.
+    /// whether it has. The node enters no epoch during the call.
     pub fn drop_if_removed(
         &self,
         storage_group: StorageGroupId,
-        drop_pieces: impl FnOnce() -> usize,
-    ) -> usize {
+        drop_pieces: impl FnOnce(),
+    ) -> bool {
         let entered_epochs = self.entered_epochs.lock();
         let entered_epoch = entered_epochs.get(&storage_group).map(|entered| entered.epoch);
         let has_rejoined = self.first_epoch.get().is_some();
@@ -129,7 +137,7 @@ impl EpochGate {
             group.list_holders().into_iter().all(is_other_node)
                 && entered_epoch <= Some(group.current.epoch)
         });
-        if has_rejoined && is_removed { drop_pieces() } else { 0 }
+        (has_rejoined && is_removed).then(drop_pieces).is_some()
     }
 
     fn create_rejoin_error(&self) -> RpcError {

@@ -69,7 +69,7 @@ fn upload_part<R: Request<Response = ()>>(
         UploadCause::Write => PutCause::Upload,
         UploadCause::Image => PutCause::Image,
     };
-    node.store_piece(piece, epoch, cause, |result| responder.respond(result));
+    node.store_piece(piece, storage_group, epoch, cause, |result| responder.respond(result));
 }
 
 type FetchResult = Result<(Vec<FragmentStatus>, Payload), RpcError>;

@@ -1,15 +1,17 @@
 //! Follows the cluster map: rejoins after a start, runs one synchronizer for each group of which
-//! the node is a member, and drops the pieces of the groups that it has left.
+//! the node is a member, drops the pieces of the groups that it has left, and reports its usage.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use piecelog_proto::repair::{ChangeStorageGroups, StorageCommand};
-use piecelog_proto::{Epoch, GroupId};
+use piecelog_proto::{Epoch, GroupId, StorageGroupId};
 use tokio::time::Instant;
 
 use super::node::{QUERY_TIMEOUT, StorageNode};
 use super::synchronizer::Synchronizer;
+use super::usage::measure_usage;
+use crate::protocol::ReportUsage;
 
 pub async fn follow_membership(node: Arc<StorageNode>) {
     let first_epoch = submit_command(&node, StorageCommand::Rejoin { node: node.id }).await;
@@ -40,37 +42,71 @@ async fn run_synchronizers(node: &Arc<StorageNode>) {
     maps.mark_changed();
     while maps.changed().await.is_ok() {
         let map = maps.borrow_and_update().clone();
-        tasks.retain(|(id, epoch), _| map.storage_groups[id].current.epoch == *epoch);
+        tasks.retain(|(id, epoch), _| {
+            map.storage_groups.get(id).is_some_and(|group| group.current.epoch == *epoch)
+        });
         for (&id, group) in &map.storage_groups {
             if group.current.members.contains(&node.id) {
                 let entry = tasks.entry((id, group.current.epoch));
-                entry.or_insert_with(|| Synchronizer::start(node, id, group));
+                entry.or_insert_with(|| Synchronizer::start(node, &map, id));
             }
         }
     }
 }
 
 async fn release_obsolete_data(node: &StorageNode, first_epoch: Epoch) {
+    let mut dropped_groups = BTreeMap::new();
     loop {
         node.sleep_with_jitter(node.options.comparison_interval).await;
         node.arrivals.lock().discard_older_than(node.options.recent_piece_retention);
-        drop_removed_groups(node).await;
+        for origin in node.store.list_storage_groups() {
+            drop_removed_groups(node, origin, dropped_groups.entry(origin).or_default()).await;
+        }
+        // During a drop, the first pieces of an origin would not be a sample of all.
+        report_usage(node);
         if node.store.has_lost_pieces() && has_caught_up(node, first_epoch) {
             node.store.clear_lost_pieces();
         }
     }
 }
 
-async fn drop_removed_groups(node: &StorageNode) {
-    for storage_group in node.store.list_storage_groups() {
-        let drop_page = || {
-            let (pieces, _) = node.list_page(storage_group, None);
-            node.store.delete_pieces(pieces.iter().copied());
-            pieces.len()
-        };
-        while node.epoch_gate.drop_if_removed(storage_group, drop_page) > 0 {
-            tokio::task::yield_now().await;
+/// Drops the pieces of `origin` in the successors that the node has left. If those and their epochs
+/// equal `dropped_groups`, it stops at the first page that has no such piece.
+async fn drop_removed_groups(
+    node: &StorageNode,
+    origin: StorageGroupId,
+    dropped_groups: &mut BTreeMap<StorageGroupId, Epoch>,
+) {
+    let map = node.cluster_router.get_map();
+    let removed_groups: BTreeMap<_, _> = (map.list_successors(origin).into_iter())
+        .filter(|&id| node.epoch_gate.drop_if_removed(id, || ()))
+        .filter_map(|id| Some((id, map.storage_groups.get(&id)?.current.epoch)))
+        .collect();
+    let mut page = (!removed_groups.is_empty()).then(|| node.list_page(origin, None));
+    while let Some((pieces, last_piece)) = page {
+        let mut pieces_by_group = BTreeMap::<_, Vec<_>>::new();
+        for piece in pieces {
+            pieces_by_group.entry(map.locate_piece(origin, piece)).or_default().push(piece);
         }
+        let mut may_have_more = removed_groups != *dropped_groups;
+        for (id, pieces) in pieces_by_group {
+            may_have_more |=
+                node.epoch_gate.drop_if_removed(id, || node.store.delete_pieces(pieces));
+        }
+        tokio::task::yield_now().await;
+        page = last_piece.filter(|_| may_have_more).map(|id| node.list_page(origin, Some(id)));
+    }
+    *dropped_groups = removed_groups;
+}
+
+/// A failed report is not repeated, because the next one supersedes it.
+fn report_usage(node: &StorageNode) {
+    let router = node.cluster_router.clone();
+    if router.get_map().has_format_version(2) {
+        let request = ReportUsage { node: node.id, usage: measure_usage(node) };
+        let deadline = Instant::now() + node.options.comparison_interval;
+        let report = async move { router.call_group(GroupId::ROOT, &request, deadline).await.ok() };
+        node.environment.spawn(report).detach();
     }
 }
 

@@ -66,16 +66,18 @@ impl StorageNode {
         })
     }
 
-    /// Stores `piece` under `epoch`, and records its arrival. The epoch is checked again once the
-    /// piece is listed, so success proves that every listing after the seal includes the piece (I8).
+    /// Stores `piece` under `epoch` of `storage_group`, which is its origin or a successor of that,
+    /// and records its arrival. The epoch is checked again once the piece is listed, so success
+    /// proves that every listing after the seal includes the piece (I8).
     pub fn store_piece(
         &self,
         piece: Piece,
+        storage_group: StorageGroupId,
         epoch: Epoch,
         cause: PutCause,
         completion: impl FnOnce(Result<(), RpcError>) + Send + 'static,
     ) {
-        let (arrivals, storage_group, id) = (self.arrivals.clone(), piece.storage_group, piece.id);
+        let (arrivals, origin, id) = (self.arrivals.clone(), piece.storage_group, piece.id);
         let (put_outcomes, epoch_gate) = (self.put_outcomes.clone(), self.epoch_gate.clone());
         let admission = match epoch_gate.admit_put(storage_group, epoch, piece.shard.into()) {
             Ok(admission) => admission,
@@ -85,7 +87,7 @@ impl StorageNode {
             drop(admission);
             put_outcomes.record_result(&result);
             completion(result.and_then(|()| {
-                arrivals.lock().record_piece(storage_group, id);
+                arrivals.lock().record_piece(origin, id);
                 epoch_gate.check_epoch(storage_group, epoch)
             }));
         });

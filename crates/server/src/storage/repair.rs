@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering::Relaxed;
 
 use futures::future::join_all;
-use piecelog_proto::cluster::ClusterMap;
+use piecelog_proto::cluster::{ClusterMap, StorageGroup};
 use piecelog_proto::repair::FetchStoredParts;
 use piecelog_proto::{NodeId, PieceId, RpcError, StorageGroupId};
 use piecelog_storage::{Piece, PieceError, PutCause};
@@ -22,20 +22,25 @@ use super::transfer::fetch_from_holder;
 const PIECE_COST_BYTES: usize = 8 << 10;
 
 /// Durably stores the node's part of each of `pieces` that can be recovered, at the repair rate.
-/// Returns the deferred pieces, which need a holder that did not answer.
+/// Returns the deferred pieces, which need a holder that did not answer. `pieces` is not empty, and
+/// all were uploaded to `origin` and are in one of its successors.
 pub async fn repair_pieces(
     node: &StorageNode,
-    storage_group: StorageGroupId,
+    origin: StorageGroupId,
     first_source: NodeId,
     pieces: &[PieceId],
 ) -> Result<Vec<PieceId>, RpcError> {
     let map = node.cluster_router.get_map();
+    let storage_group = map.locate_piece(origin, pieces[0]);
+    if pieces.iter().any(|&piece| map.locate_piece(origin, piece) != storage_group) {
+        return Err(RpcError::StaleMap);
+    }
     let group = map.storage_groups.get(&storage_group).ok_or(RpcError::StaleMap)?;
     let target = Part::find_expected(group, node.id).ok_or(RpcError::StaleMap)?;
     let mut holders = group.list_holders();
     let start_index = holders.iter().position(|&holder| holder == first_source).unwrap_or(0);
     holders.rotate_left(start_index);
-    let mut batch = Batch::new(&map, storage_group, target, &holders, pieces);
+    let mut batch = Batch::new(&map, origin, group, target, &holders, pieces);
     while !batch.pending.is_empty() {
         let start_time = Instant::now();
         let byte_count = batch.run_round(node).await;
@@ -43,7 +48,13 @@ pub async fn repair_pieces(
             assert_eq!(Part::from(piece.shard), target, "a node stores only its own slot (I8)");
             let (sender, receiver) = oneshot::channel();
             let completion = |result| drop(sender.send(result));
-            node.store_piece(piece, group.current.epoch, PutCause::Repair, completion);
+            node.store_piece(
+                piece,
+                storage_group,
+                group.current.epoch,
+                PutCause::Repair,
+                completion,
+            );
             receiver
         }));
         let cost_bytes = byte_count + results.len() * PIECE_COST_BYTES;
@@ -61,12 +72,13 @@ pub async fn repair_pieces(
 /// Returns a copy of a piece from the holders of its group, without storing it.
 pub async fn recover_copy(
     node: &StorageNode,
-    storage_group: StorageGroupId,
+    origin: StorageGroupId,
     piece: PieceId,
 ) -> Option<Piece> {
     let map = node.cluster_router.get_map();
-    let holders = map.storage_groups.get(&storage_group)?.list_holders();
-    let mut batch = Batch::new(&map, storage_group, Part::Copy, &holders, &[piece]);
+    let group = map.storage_groups.get(&map.locate_piece(origin, piece))?;
+    let holders = group.list_holders();
+    let mut batch = Batch::new(&map, origin, group, Part::Copy, &holders, &[piece]);
     while !batch.pending.is_empty() {
         batch.run_round(node).await;
     }
@@ -75,7 +87,8 @@ pub async fn recover_copy(
 
 struct Batch<'a> {
     map: &'a ClusterMap,
-    storage_group: StorageGroupId,
+    origin: StorageGroupId,
+    group: &'a StorageGroup,
     pending: BTreeMap<PieceId, PendingPiece<'a>>,
     /// The holders that are not asked again.
     failed_holders: BTreeSet<NodeId>,
@@ -91,24 +104,24 @@ struct PendingPiece<'a> {
 impl<'a> Batch<'a> {
     fn new(
         map: &'a ClusterMap,
-        storage_group: StorageGroupId,
+        origin: StorageGroupId,
+        group: &'a StorageGroup,
         target: Part,
         holders: &'a [NodeId],
         pieces: &[PieceId],
     ) -> Self {
         let pending = pieces.iter().map(|&id| {
-            let repair = PieceRepair::new(&map.storage_groups[&storage_group], target, holders);
+            let repair = PieceRepair::new(group, target, holders);
             (id, PendingPiece { repair, parts: BTreeMap::new() })
         });
         let (failed_holders, recovered, deferred) = Default::default();
-        Self { map, storage_group, pending: pending.collect(), failed_holders, recovered, deferred }
+        Self { map, origin, group, pending: pending.collect(), failed_holders, recovered, deferred }
     }
 
     /// Returns the number of fetched bytes. Each holder returns a bounded prefix of the same order,
     /// so the parts in memory are those of a few rounds.
     async fn run_round(&mut self, node: &StorageNode) -> usize {
-        let storage_group = self.storage_group;
-        let epoch = self.map.storage_groups[&storage_group].current.epoch;
+        let (storage_group, epoch) = (self.origin, self.group.current.epoch);
         let requests = self.plan_requests(node.id);
         let calls = requests.iter().map(|(&holder, pieces)| {
             let request = FetchStoredParts { epoch, pieces: pieces.clone() };

@@ -42,11 +42,13 @@ async fn scrub_group(node: &StorageNode, storage_group: StorageGroupId, throttle
 pub async fn replace_corrupt_pieces(node: Arc<StorageNode>) {
     loop {
         node.sleep_with_jitter(node.options.comparison_interval).await;
+        let map = node.cluster_router.get_map();
         let mut damaged_groups = BTreeMap::<_, Vec<_>>::new();
         for info in node.store.list_corrupt_pieces() {
-            damaged_groups.entry(info.storage_group).or_default().push(info.id);
+            let successor = map.locate_piece(info.storage_group, info.id);
+            damaged_groups.entry((info.storage_group, successor)).or_default().push(info.id);
         }
-        for (storage_group, pieces) in damaged_groups {
+        for ((storage_group, _), pieces) in damaged_groups {
             for batch in pieces.chunks(MAX_PIECES_PER_READ) {
                 if let Err(error) = repair_pieces(&node, storage_group, node.id, batch).await {
                     tracing::debug!(%storage_group, %error, "repair failed");

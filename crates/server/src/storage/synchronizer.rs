@@ -9,10 +9,11 @@ use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use parking_lot::Mutex;
-use piecelog_proto::cluster::{ClusterMap, StorageGroup, StorageMembership};
+use piecelog_proto::cluster::{ClusterMap, StorageMembership};
 use piecelog_proto::repair::{ListPieces, ListRecentPieces, StorageCommand};
-use piecelog_proto::{Epoch, NodeId, PieceId, RpcError, StorageGroupId};
+use piecelog_proto::{Epoch, ErrorKind, NodeId, PieceId, RpcError, StorageGroupId};
 use piecelog_runtime::Task;
 use tokio::time::Instant;
 
@@ -30,7 +31,8 @@ pub struct Synchronizer {
     storage_group: StorageGroupId,
     membership: StorageMembership,
     peers: BTreeMap<NodeId, Mutex<PeerState>>,
-    backlog: Backlog,
+    /// One for each origin. The first is that of the group itself, which alone receives uploads.
+    backlogs: Vec<Backlog>,
 }
 
 #[derive(Default)]
@@ -39,13 +41,15 @@ struct PeerState {
     /// The number of pieces on the current page that remain to be copied.
     missing_count: usize,
     is_synchronized: bool,
+    /// Whether the latest attempt to copy the peer's pieces has failed for lack of space.
+    is_out_of_space: bool,
 }
 
 /// How far the node has compared its pieces with those of one peer.
 #[derive(Clone, Copy)]
 enum Position {
     Start,
-    Listing { last_piece: PieceId, recent_cursor: u64 },
+    Listing { backlog_index: usize, start_after: Option<PieceId>, recent_cursor: u64 },
     Following { cursor: u64, end_time: Instant },
 }
 
@@ -53,9 +57,10 @@ impl Synchronizer {
     /// Starts one task for each peer, unless the current epoch of `group` is sealed.
     pub fn start(
         node: &Arc<StorageNode>,
+        map: &ClusterMap,
         storage_group: StorageGroupId,
-        group: &StorageGroup,
     ) -> Vec<Task> {
+        let group = &map.storage_groups[&storage_group];
         if node.epoch_gate.check_epoch(storage_group, group.current.epoch).is_err() {
             return Vec::new();
         }
@@ -67,12 +72,16 @@ impl Synchronizer {
             storage_group,
             membership: group.current.clone(),
             peers: peers.clone().map(|peer| (peer, Mutex::default())).collect(),
-            backlog: Backlog::new(node.clone(), storage_group, target),
+            backlogs: (map.list_origins(storage_group).into_iter())
+                .map(|origin| Backlog::new(node.clone(), storage_group, origin, target))
+                .collect(),
         });
         node.synchronizers.lock().insert(storage_group, Arc::downgrade(&synchronizer));
         let follow_peer = |peer| node.environment.spawn(synchronizer.clone().follow_peer(peer));
         let mut tasks = Vec::from_iter(peers.map(follow_peer));
-        let retry_pieces = async move { synchronizer.backlog.retry_deferred_pieces().await };
+        let retry_pieces = async move {
+            join_all(synchronizer.backlogs.iter().map(Backlog::retry_deferred_pieces)).await;
+        };
         tasks.push(node.environment.spawn(retry_pieces));
         tasks
     }
@@ -80,16 +89,24 @@ impl Synchronizer {
     /// Returns whether the node holds the pieces of all epochs before `epoch`.
     pub fn is_synchronized(&self, epoch: Epoch) -> bool {
         let map = self.node.cluster_router.get_map();
-        let previous = &map.storage_groups[&self.storage_group].previous;
+        let Some(group) = map.storage_groups.get(&self.storage_group) else { return false };
         // A listing defers its pieces before it counts, so the listings must be read first.
         epoch == self.membership.epoch
-            && is_covered(previous, |peer| self.get_listing(&map, peer))
-            && self.backlog.count_deferred_pieces() == 0
+            && is_covered(&group.previous, |peer| self.get_listing(&map, peer))
+            && self.count_deferred_pieces() == 0
+    }
+
+    pub fn is_out_of_space(&self) -> bool {
+        self.peers.values().any(|state| state.lock().is_out_of_space)
+    }
+
+    fn count_deferred_pieces(&self) -> usize {
+        self.backlogs.iter().map(Backlog::count_deferred_pieces).sum()
     }
 
     pub fn count_missing_pieces(&self) -> usize {
         let counts = self.peers.values().map(|state| state.lock().missing_count);
-        counts.fold(self.backlog.count_deferred_pieces(), usize::max)
+        counts.fold(self.count_deferred_pieces(), usize::max)
     }
 
     pub fn list_awaited_nodes(&self) -> impl Iterator<Item = NodeId> {
@@ -124,6 +141,8 @@ impl Synchronizer {
                 }
                 _ => self.compare_page(peer, position).await,
             };
+            self.peers[&peer].lock().is_out_of_space =
+                matches!(&result, Err(RpcError::Failed(error)) if error.kind == ErrorKind::NoSpace);
             match result {
                 Ok(next_position) => (position, retry_delay) = (next_position, FIRST_RETRY_DELAY),
                 Err(error) => {
@@ -147,24 +166,27 @@ impl Synchronizer {
     }
 
     fn is_changing(&self) -> bool {
-        !self.node.cluster_router.get_map().storage_groups[&self.storage_group].previous.is_empty()
+        let map = self.node.cluster_router.get_map();
+        map.storage_groups.get(&self.storage_group).is_some_and(|group| !group.previous.is_empty())
     }
 
     /// Continues the full listing at `position`, or begins a new one.
     async fn compare_page(&self, peer: NodeId, position: Position) -> Result<Position, RpcError> {
-        let (start_after, recent_cursor) = match position {
-            Position::Listing { last_piece, recent_cursor } => {
-                (Some(last_piece), Some(recent_cursor))
+        let (backlog_index, start_after, recent_cursor) = match position {
+            Position::Listing { backlog_index, start_after, recent_cursor } => {
+                (backlog_index, start_after, Some(recent_cursor))
             }
-            Position::Start | Position::Following { .. } => (None, None),
+            Position::Start | Position::Following { .. } => (0, None, None),
         };
-        let (storage_group, epoch) = (self.storage_group, self.membership.epoch);
-        let request = ListPieces { storage_group, epoch, start_after };
+        let (backlog, epoch) = (&self.backlogs[backlog_index], self.membership.epoch);
+        let request = ListPieces { storage_group: backlog.origin, epoch, start_after };
         let (page, _) = self.node.call_node(peer, &request, TRANSFER_TIMEOUT).await?;
         let recent_cursor = recent_cursor.unwrap_or(page.recent_cursor);
-        self.repair_listed_pieces(peer, page.pieces).await?;
-        if let Some(last_piece) = page.next_start_after {
-            return Ok(Position::Listing { last_piece, recent_cursor });
+        self.repair_listed_pieces(backlog, peer, page.pieces).await?;
+        let start_after = page.next_start_after;
+        let backlog_index = backlog_index + usize::from(start_after.is_none());
+        if backlog_index < self.backlogs.len() {
+            return Ok(Position::Listing { backlog_index, start_after, recent_cursor });
         }
         self.peers[&peer].lock().listing = Listing::Intact { first_epoch: page.first_epoch };
         let duration = self.node.environment.add_jitter(self.node.options.full_comparison_interval);
@@ -184,7 +206,7 @@ impl Synchronizer {
         self.complete_change().await;
         let Some(pieces) = response.pieces else { return Ok(Position::Start) };
         let piece_count = pieces.len();
-        self.repair_listed_pieces(peer, pieces).await?;
+        self.repair_listed_pieces(&self.backlogs[0], peer, pieces).await?;
         if piece_count < self.node.options.page_piece_count {
             self.node.sleep_with_jitter(self.node.options.comparison_interval).await;
         }
@@ -195,7 +217,7 @@ impl Synchronizer {
     async fn complete_change(&self) {
         let (storage_group, epoch) = (self.storage_group, self.membership.epoch);
         let map = self.node.cluster_router.get_map();
-        let group = &map.storage_groups[&storage_group];
+        let Some(group) = map.storage_groups.get(&storage_group) else { return };
         if group.current.epoch != epoch || group.previous.is_empty() {
             return;
         }
@@ -212,10 +234,11 @@ impl Synchronizer {
 
     async fn repair_listed_pieces(
         &self,
+        backlog: &Backlog,
         peer: NodeId,
         pieces: Vec<PieceId>,
     ) -> Result<(), RpcError> {
         let on_progress = |count| self.peers[&peer].lock().missing_count = count;
-        self.backlog.repair_missing_pieces(peer, pieces, on_progress).await
+        backlog.repair_missing_pieces(peer, pieces, on_progress).await
     }
 }

@@ -131,6 +131,7 @@ impl Inspector {
         storage_group: StorageGroupId,
     ) -> Result<Vec<Option<ShardData>>> {
         let map = self.client.router().get_map();
+        let storage_group = map.locate_piece(storage_group, piece);
         let group = map.storage_groups.get(&storage_group).filter(|group| group.scheme.is_coded());
         let members = group.iter().flat_map(|group| &group.current.members);
         try_join_all(members.map(|&member| self.fetch_shard(piece, member))).await

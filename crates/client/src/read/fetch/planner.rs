@@ -85,7 +85,7 @@ impl<'a> FetchPlanner<'a> {
     ) -> Result<Self> {
         let mut reads = Vec::with_capacity(fragments.len());
         for &fragment in fragments {
-            let id = fragment.storage_group;
+            let id = map.locate_piece(fragment.storage_group, fragment.span.piece);
             let group = map.storage_groups.get(&id).ok_or_else(|| {
                 format_error!(Unavailable, "storage group {id} is not in the cluster map")
             })?;

@@ -7,21 +7,25 @@ use piecelog_proto::cluster::{ClusterMap, RedundancyScheme};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
+use super::domains::Domains;
 use super::is_active_storage_node;
+use super::space::Space;
 
 /// Orders the nodes. The random tie-breaker varies a node's peers.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Candidate {
-    /// Counts only the groups of the scheme.
+    /// The rounded [load](Candidates::get_load).
     pub group_count: usize,
     tie_breaker: u64,
     pub node: NodeId,
+    domain: Option<usize>,
 }
 
 /// The active storage nodes that are up.
 pub struct Candidates<'a> {
-    map: &'a ClusterMap,
-    max_members_per_domain: usize,
+    pub domains: &'a Domains,
+    scheme: RedundancyScheme,
+    loads: BTreeMap<NodeId, f64>,
     by_node: BTreeMap<NodeId, Candidate>,
     ranking: BTreeSet<Candidate>,
     rng: SmallRng,
@@ -29,34 +33,46 @@ pub struct Candidates<'a> {
 
 impl<'a> Candidates<'a> {
     pub fn new(
-        map: &'a ClusterMap,
+        map: &ClusterMap,
+        domains: &'a Domains,
+        space: &Space<'_>,
         scheme: RedundancyScheme,
         expired_nodes: &BTreeSet<NodeId>,
     ) -> Self {
-        let mut rng = SmallRng::seed_from_u64(map.version);
-        let mut by_node: BTreeMap<_, _> = list_active_nodes(map)
+        let mut loads: BTreeMap<_, _> = list_active_nodes(map)
             .filter(|node| map.is_node_up(*node) && !expired_nodes.contains(node))
-            .map(|node| (node, Candidate { group_count: 0, tie_breaker: rng.random(), node }))
+            .map(|node| (node, 0.0))
             .collect();
-        let groups = map.storage_groups.values().filter(|group| group.scheme == scheme);
-        for &member in groups.flat_map(|group| &group.current.members) {
-            by_node.entry(member).and_modify(|candidate| candidate.group_count += 1);
+        for group in map.storage_groups.values().filter(|group| group.scheme == scheme) {
+            for &member in &group.current.members {
+                loads.entry(member).and_modify(|load| *load += group.get_weight());
+            }
         }
-        let domain_count = list_domain_sizes(map, list_active_nodes(map)).count();
-        Self {
-            map,
-            max_members_per_domain: scheme.member_count().div_ceil(domain_count.max(1)),
-            ranking: by_node.values().copied().collect(),
-            by_node,
-            rng,
+        let mean_load = loads.values().sum::<f64>() / loads.len() as f64;
+        let total_bytes: f64 = space.nodes.values().map(|node| node.capacity_bytes).sum();
+        let mean_bytes = total_bytes / space.nodes.len() as f64;
+        let nodes = Vec::from_iter(loads.keys().copied());
+        let (by_node, ranking) = Default::default();
+        let rng = SmallRng::seed_from_u64(map.version);
+        let mut candidates = Self { domains, scheme, loads, by_node, ranking, rng };
+        for node in nodes {
+            let ratio = space.nodes.get(&node).map_or(1.0, |node| node.capacity_bytes / mean_bytes);
+            candidates.adjust_load(node, mean_load * (1.0 - ratio));
         }
+        candidates
     }
 
     pub fn get(&self, node: NodeId) -> Option<Candidate> {
         self.by_node.get(&node).copied()
     }
 
-    /// Returns the candidates, those with the fewest groups first.
+    /// Returns the total weight of the candidate's groups of the scheme, plus an offset for its
+    /// capacity. Nodes with equal loads receive uploads in proportion to their capacities.
+    pub fn get_load(&self, node: NodeId) -> f64 {
+        self.loads[&node]
+    }
+
+    /// Returns the candidates, those with the lowest load first.
     pub fn iter(&self) -> impl ExactSizeIterator<Item = Candidate> {
         self.ranking.iter().copied()
     }
@@ -67,47 +83,40 @@ impl<'a> Candidates<'a> {
         members: &[NodeId],
         group_limit: usize,
     ) -> impl Iterator<Item = NodeId> {
+        let closed_domains = self.domains.list_closed(self.scheme, members);
         (self.iter().take_while(move |candidate| candidate.group_count < group_limit))
+            .filter(move |candidate| !closed_domains.contains(&candidate.domain))
             .map(|candidate| candidate.node)
-            .filter(|&node| self.may_join(members, node))
+            .filter(|node| !members.contains(node))
     }
 
     pub fn may_join(&self, members: &[NodeId], node: NodeId) -> bool {
-        self.by_node.contains_key(&node)
-            && !members.contains(&node)
-            && self.count_in_domain(members, node) < self.max_members_per_domain
+        let closed_domains = self.domains.list_closed(self.scheme, members);
+        !members.contains(&node)
+            && self.get(node).is_some_and(|candidate| !closed_domains.contains(&candidate.domain))
     }
 
     /// Returns whether too many of `members` share the failure domain of `member`.
     pub fn is_misplaced(&self, members: &[NodeId], member: NodeId) -> bool {
-        self.count_in_domain(members, member) > self.max_members_per_domain
+        self.domains.is_misplaced(self.scheme, members, member)
     }
 
-    fn count_in_domain(&self, members: &[NodeId], node: NodeId) -> usize {
-        let get_domain = |node| self.map.nodes.get(&node).map(|info| &info.failure_domain);
-        members.iter().filter(|&&member| get_domain(member) == get_domain(node)).count()
-    }
-
-    pub fn adjust_group_count(&mut self, node: NodeId, difference: isize) {
-        if let Some(candidate) = self.by_node.get_mut(&node) {
-            self.ranking.remove(candidate);
-            candidate.group_count = candidate.group_count.strict_add_signed(difference);
-            candidate.tie_breaker = self.rng.random();
-            self.ranking.insert(*candidate);
+    pub fn adjust_load(&mut self, node: NodeId, difference: f64) {
+        let Some(load) = self.loads.get_mut(&node) else { return };
+        *load += difference;
+        let candidate = Candidate {
+            group_count: load.round() as usize,
+            tie_breaker: self.rng.random(),
+            node,
+            domain: self.domains.get_index(node),
+        };
+        if let Some(previous) = self.by_node.insert(node, candidate) {
+            self.ranking.remove(&previous);
         }
+        self.ranking.insert(candidate);
     }
 }
 
 pub fn list_active_nodes(map: &ClusterMap) -> impl Iterator<Item = NodeId> {
     map.nodes.iter().filter(|(_, info)| is_active_storage_node(info)).map(|(&node, _)| node)
-}
-
-/// Returns how many of `nodes` each of their failure domains has.
-pub fn list_domain_sizes(
-    map: &ClusterMap,
-    nodes: impl Iterator<Item = NodeId>,
-) -> impl Iterator<Item = usize> {
-    let mut sizes = BTreeMap::new();
-    nodes.for_each(|node| *sizes.entry(&map.nodes[&node].failure_domain).or_default() += 1);
-    sizes.into_values()
 }

@@ -11,7 +11,6 @@ use piecelog_proto::repair::StorageCommand;
 use piecelog_proto::{NodeId, StorageGroupId};
 
 use super::Planner;
-use super::candidates::list_domain_sizes;
 
 /// More groups make repair more parallel, and make it likelier that two failures share a group.
 pub const GROUPS_PER_NODE: usize = 10;
@@ -25,13 +24,13 @@ const _: () = assert!(CODED.member_count().is_multiple_of(REPLICA_COUNT));
 
 type Triple = [NodeId; REPLICA_COUNT];
 
-impl Planner<'_> {
+impl Planner<'_, '_> {
     pub(super) fn create_replicated_groups(&mut self) {
         let node_count = self.candidates.iter().len();
         let triple_count =
             node_count * node_count.saturating_sub(1) * node_count.saturating_sub(2) / 6;
         let group_count = triple_count.min(node_count * GROUPS_PER_NODE / REPLICA_COUNT);
-        for _ in self.list_groups().count()..group_count {
+        for _ in self.count_groups()..group_count {
             let group_limit = MAX_OVERLOAD_FACTOR * GROUPS_PER_NODE;
             let Some(members) = self.choose_triple(&[], group_limit) else { return };
             self.add_memberships(&members);
@@ -41,6 +40,7 @@ impl Planner<'_> {
 
     pub(super) fn create_coded_groups(&mut self) {
         let mut unused_groups: BTreeMap<_, Triple> = (self.map.storage_groups.iter())
+            .filter(|(_, group)| group.split_depth == 0)
             .filter_map(|(&id, group)| Some((id, group.current.members[..].try_into().ok()?)))
             .collect();
         let mut parity_counts = ParityCounts::default();
@@ -48,7 +48,7 @@ impl Planner<'_> {
             group.subsets.iter().for_each(|subset| _ = unused_groups.remove(subset));
             parity_counts.add_group(&group.current.members);
         }
-        for _ in self.list_groups().count()..self.compute_coded_group_count() {
+        for _ in self.count_groups()..self.compute_coded_group_count() {
             let Some(mut subsets) = self.choose_subsets(&mut unused_groups) else { return };
             parity_counts.order_slots(&mut subsets);
             let members = Vec::from_iter(subsets.iter().flat_map(|subset| subset.members));
@@ -72,7 +72,7 @@ impl Planner<'_> {
     fn compute_coded_group_count(&self) -> usize {
         let nodes = self.candidates.iter().map(|candidate| candidate.node);
         let group_count = nodes.len() * CODED_GROUPS_PER_NODE / CODED.member_count();
-        let slot_count: usize = list_domain_sizes(self.map, nodes)
+        let slot_count: usize = (self.candidates.domains.list_sizes(nodes))
             .map(|size| group_count.min(size * MAX_OVERLOAD_FACTOR * CODED_GROUPS_PER_NODE))
             .sum();
         let is_enabled =
@@ -129,17 +129,20 @@ impl Planner<'_> {
     }
 
     pub(super) fn add_memberships(&mut self, members: &[NodeId]) {
-        members.iter().for_each(|&member| self.candidates.adjust_group_count(member, 1));
+        members.iter().for_each(|&member| self.candidates.adjust_load(member, 1.0));
     }
 
-    /// Groups are never removed, because commit records name them.
+    /// Counts the successors of a split group as one.
+    fn count_groups(&self) -> usize {
+        self.list_groups().map(|(_, group)| group.get_weight()).sum::<f64>() as usize
+    }
+
     fn add_group(
         &mut self,
         create_command: impl FnOnce(StorageGroupId) -> StorageCommand,
     ) -> StorageGroupId {
-        let last_id = self.map.storage_groups.keys().last().max(self.commands.keys().last());
-        let id = StorageGroupId(last_id.map_or(0, |id| id.0 + 1));
-        self.commands.insert(id, create_command(id));
+        let id = self.plan.allocate_group_id();
+        self.plan.commands.insert(id, create_command(id));
         id
     }
 }

@@ -36,7 +36,7 @@ pub fn settle_map(map: &mut ClusterMap, expired_numbers: &[u64]) -> usize {
     let expired_nodes = expired_numbers.iter().copied().map(NodeId).collect();
     let mut command_count = 0;
     for _ in 0..20 {
-        let commands = plan_storage_commands(map, &expired_nodes);
+        let commands = plan_storage_commands(map, &expired_nodes, &assume_empty_nodes(map));
         if commands.is_empty() {
             return command_count;
         }

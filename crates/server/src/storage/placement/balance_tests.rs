@@ -1,0 +1,234 @@
+//! Runs the planner against a model of the bytes in each group.
+
+use piecelog_proto::cluster::{Redundancy, SpacePressure};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+use super::tests::add_node;
+use super::*;
+
+const DISK_BYTES: f64 = 1e12;
+const MAX_SPREAD: f64 = 0.1;
+const SCHEMES: [Redundancy; 2] = [Redundancy::Replicated, Redundancy::Auto];
+
+#[derive(Default)]
+struct Model {
+    map: ClusterMap,
+    domain_count: u64,
+    capacities: BTreeMap<NodeId, f64>,
+    slot_bytes: BTreeMap<StorageGroupId, f64>,
+    moved_bytes: f64,
+}
+
+impl Model {
+    /// Each node has the given number of disks.
+    fn new(redundancy: Redundancy, domain_count: u64, disk_counts: &[u32]) -> Self {
+        let mut model = Self { domain_count, ..Self::default() };
+        model.map.settings.redundancy = redundancy;
+        model.add_nodes(disk_counts);
+        model
+    }
+
+    fn add_nodes(&mut self, disk_counts: &[u32]) {
+        for &disk_count in disk_counts {
+            let number = self.map.nodes.len() as u64 + 1;
+            add_node(&mut self.map, number, number % self.domain_count);
+            self.capacities.insert(NodeId(number), f64::from(disk_count) * DISK_BYTES);
+        }
+        self.apply_plans();
+    }
+
+    fn get_usage(&self) -> ClusterUsage {
+        let mut usage = ClusterUsage::new();
+        for (&node, &byte_count) in &self.capacities {
+            let (capacity_bytes, free_bytes) = (byte_count as u64, byte_count as u64);
+            usage.insert(node, NodeUsage { capacity_bytes, free_bytes, ..NodeUsage::default() });
+        }
+        for (&id, &byte_count) in &self.slot_bytes {
+            for member in &self.map.storage_groups[&id].current.members {
+                let usage = usage.get_mut(member).unwrap();
+                usage.group_bytes.insert(id, byte_count as u64);
+                usage.free_bytes = usage.free_bytes.saturating_sub(byte_count as u64);
+            }
+        }
+        usage
+    }
+
+    fn apply_plans(&mut self) {
+        for _ in 0..100 {
+            let commands = plan_storage_commands(&self.map, &BTreeSet::new(), &self.get_usage());
+            if commands.is_empty() {
+                return;
+            }
+            for command in &commands {
+                match *command {
+                    StorageCommand::ReplaceMember { storage_group, .. } => {
+                        self.moved_bytes += self.slot_bytes.get(&storage_group).unwrap_or(&0.0);
+                    }
+                    StorageCommand::SplitGroup { storage_group, halves, .. } => {
+                        let byte_count = self.slot_bytes.remove(&storage_group).unwrap();
+                        self.slot_bytes.extend(halves.map(|half| (half, byte_count / 2.0)));
+                    }
+                    _ => {}
+                }
+            }
+            apply_storage_commands(&mut self.map, &commands);
+            self.map.storage_groups.values_mut().for_each(|group| group.previous.clear());
+        }
+        panic!("placement did not converge in 100 rounds");
+    }
+
+    /// The clients with the given seeds together store `share` of the capacity, in the groups that
+    /// they prefer.
+    fn write_data(&mut self, share: f64, seeds: std::ops::Range<u64>) {
+        let is_coded = self.map.storage_groups.values().any(|group| group.scheme.is_coded());
+        let client_bytes = share * self.sum_capacities() / (seeds.end - seeds.start) as f64;
+        let groups = self.map.storage_groups.iter();
+        let groups = groups.filter(|(_, group)| group.scheme.is_coded() == is_coded);
+        let min_pressure = groups.clone().map(|(_, group)| group.pressure).min();
+        let mut groups =
+            Vec::from_iter(groups.filter(|entry| Some(entry.1.pressure) == min_pressure));
+        let member_count = groups[0].1.scheme.member_count();
+        let group_count = groups.len().min(12 / member_count);
+        for seed in seeds {
+            groups.sort_by_cached_key(|(id, group)| {
+                let uniform: f64 = SmallRng::seed_from_u64(seed << 32 | u64::from(id.0)).random();
+                (-uniform.ln() / group.get_weight()).to_bits()
+            });
+            for (id, _) in &groups[..group_count] {
+                *self.slot_bytes.entry(**id).or_default() +=
+                    client_bytes / (group_count * member_count) as f64;
+            }
+        }
+    }
+
+    /// Fills `percent` of the capacity in steps of half a percent, with a plan after each.
+    fn fill_disks(&mut self, percent: u32, client_count: u64) {
+        for _ in 0..2 * percent {
+            self.write_data(0.005, 0..client_count);
+            self.apply_plans();
+        }
+    }
+
+    fn sum_capacities(&self) -> f64 {
+        self.capacities.values().sum()
+    }
+
+    fn compute_spread(&self, is_selected: impl Fn(NodeId) -> bool) -> f64 {
+        let usage = self.get_usage();
+        let utilizations =
+            usage.iter().filter(|(node, _)| is_selected(**node)).map(|(_, usage)| {
+                usage.group_bytes.values().sum::<u64>() as f64 / usage.capacity_bytes as f64
+            });
+        utilizations.clone().fold(0.0, f64::max) - utilizations.fold(1.0, f64::min)
+    }
+
+    /// Adds nodes to a cluster that is 90% full, and checks the balance and the moved bytes.
+    fn check_growth(mut self, added_disk_counts: &[u32]) {
+        let (old_count, old_bytes) = (self.map.nodes.len(), self.sum_capacities());
+        self.moved_bytes = 0.0;
+        self.add_nodes(added_disk_counts);
+        let min_moved_bytes = 0.9 * old_bytes * (1.0 - old_bytes / self.sum_capacities());
+        let (spread, ratio) = (self.compute_spread(|_| true), self.moved_bytes / min_moved_bytes);
+        println!(
+            "{}, {old_count} to {} nodes: spread {spread:.3}, {ratio:.2} times the ideal bytes \
+             moved, {} splits",
+            self.map.settings.redundancy,
+            self.map.nodes.len(),
+            self.map.split_groups.len()
+        );
+        assert!(spread <= MAX_SPREAD && ratio < 2.0);
+        assert!(self.map.storage_groups.values().all(|group| self.map.accepts_new_pieces(group)));
+    }
+}
+
+#[test]
+fn added_nodes_relieve_a_full_cluster() {
+    for redundancy in SCHEMES {
+        for (old_disk_counts, added_disk_counts) in [
+            (&[1; 3][..], &[1][..]),
+            (&[1; 3], &[1; 3]),
+            (&[1; 3], &[4; 3]),
+            (&[1; 3], &[1; 27]),
+            (&[1; 6], &[1]),
+            (&[1; 6], &[1; 6]),
+            (&[8; 12], &[1]),
+            (&[1, 1, 2, 2, 3, 3, 4, 4, 4, 4], &[1, 5]),
+        ] {
+            for client_count in [1, 50] {
+                let mut model = Model::new(redundancy, 100, old_disk_counts);
+                model.fill_disks(90, client_count);
+                model.check_growth(added_disk_counts);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_thousand_unequal_nodes_are_balanced() {
+    let mut model = Model::new(Redundancy::Auto, 25, &[1, 2, 4].repeat(300));
+    model.write_data(0.9, 0..2000);
+    model.apply_plans();
+    model.check_growth(&[2; 100]);
+}
+
+#[test]
+fn each_of_three_unequal_domains_is_balanced_in_itself() {
+    let mut model = Model::new(Redundancy::Auto, 3, &[1; 6]);
+    model.fill_disks(90, 1);
+    model.add_nodes(&[3]);
+    assert!(model.compute_spread(|_| true) > 0.4);
+    for domain in 0..3 {
+        assert!(model.compute_spread(|node| node.0 % 3 == domain) <= MAX_SPREAD);
+    }
+}
+
+#[test]
+fn steady_overwrites_keep_the_balance_without_moves() {
+    for redundancy in SCHEMES {
+        for disk_counts in [&[1; 4][..], &[1; 7], &[1; 12], &[1, 2, 3].repeat(4), &[1; 40]] {
+            let mut model = Model::new(redundancy, 100, disk_counts);
+            // With disks of 100 GB, a step covers at least this many periods of a client's preference.
+            let seed_count = u64::from(disk_counts.iter().sum::<u32>()).div_ceil(6);
+            // The disks approach half of their capacity, which is then overwritten five times.
+            for step in 0..600 {
+                model.slot_bytes.values_mut().for_each(|byte_count| *byte_count *= 0.99);
+                model.write_data(0.005, step * seed_count..(step + 1) * seed_count);
+                model.apply_plans();
+            }
+            println!(
+                "{redundancy} {} {}",
+                disk_counts.len(),
+                model.moved_bytes / model.sum_capacities() / 3.0
+            );
+            assert!(model.compute_spread(|_| true) <= MAX_SPREAD);
+        }
+    }
+}
+
+#[test]
+fn nearly_empty_disks_cause_no_command() {
+    let mut model = Model::new(Redundancy::Auto, 100, &[1; 30]);
+    let expected = model.map.clone();
+    model.write_data(0.0005, 0..1);
+    // On a shared file system, the capacities vary with the other data.
+    for (index, capacity) in model.capacities.values_mut().enumerate() {
+        *capacity *= 1.0 + index as f64 / 1000.0;
+    }
+    model.apply_plans();
+    assert_eq!(model.map, expected);
+}
+
+#[test]
+fn a_full_member_that_lacks_pieces_is_avoided_and_replaced_within_the_tolerance() {
+    let mut model = Model::new(Redundancy::Auto, 100, &[1; 4]);
+    model.fill_disks(92, 1);
+    let id = StorageGroupId(0);
+    let (member, mut usage) = (model.map.storage_groups[&id].current.members[0], model.get_usage());
+    let member_usage = usage.get_mut(&member).unwrap();
+    (member_usage.free_bytes, member_usage.blocked_groups) = (0, [id].into());
+    let commands = plan_storage_commands(&model.map, &BTreeSet::new(), &usage);
+    let pressure = SpacePressure::Full;
+    assert!(commands.contains(&StorageCommand::SetPressure { storage_group: id, pressure }));
+    assert!(matches!(commands.last(), Some(StorageCommand::SplitGroup { .. })), "{commands:?}");
+}
