@@ -1,7 +1,7 @@
 //! Describes what is wrong with a cluster, and what an operator can do about it.
 
 use piecelog_proto::GroupId;
-use piecelog_proto::cluster::{NodeState, QUORUM_COUNT};
+use piecelog_proto::cluster::NodeState;
 
 use crate::{NodeStatus, RaftGroupStatus, StorageGroupStatus};
 
@@ -87,7 +87,7 @@ fn add_storage_problems(problems: &mut Vec<String>, groups: &[StorageGroupStatus
     let unavailable_count = groups.iter().filter(|group| !group.is_available()).count();
     if unavailable_count > 0 {
         problems.push(format!(
-            "{unavailable_count} of {group_count} storage groups have fewer than {QUORUM_COUNT} \
+            "{unavailable_count} of {group_count} storage groups have too few \
              members that accept uploads."
         ));
     }

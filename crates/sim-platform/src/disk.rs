@@ -39,6 +39,15 @@ impl Default for DiskFaults {
     }
 }
 
+/// The failure of a device that is mounted at one directory.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DirectoryFault {
+    /// Every modification and fsync fails.
+    ReadOnly,
+    /// Every operation fails.
+    Dead,
+}
+
 /// A file-level copy of a disk.
 #[derive(Clone, Default)]
 pub struct DiskImage {
@@ -60,6 +69,7 @@ type DirectoryEntries = BTreeMap<PathBuf, SharedInode>;
 #[derive(Default)]
 struct State {
     faults: DiskFaults,
+    directory_fault: Option<(PathBuf, DirectoryFault)>,
     directories: BTreeSet<PathBuf>,
     files: DirectoryEntries,
     durable_files: DirectoryEntries,
@@ -114,6 +124,10 @@ impl Disk {
 
     pub fn update_faults(&self, update: impl FnOnce(&mut DiskFaults)) {
         update(&mut self.state.lock().faults);
+    }
+
+    pub fn set_directory_fault(&self, fault: Option<(PathBuf, DirectoryFault)>) {
+        self.state.lock().directory_fault = fault;
     }
 
     /// Returns the position of a random nonzero byte of a random file, which avoids padding.

@@ -17,6 +17,7 @@ use crate::clients::{Clients, SimulatedClient};
 use crate::node::SimulatedNode;
 use crate::parameters::{generate_node_options, generate_node_roles, generate_settings};
 
+const DATA_DIRECTORY: &str = "/data";
 const RESTART_INTERVAL: Duration = Duration::from_millis(200);
 
 pub(crate) struct Cluster {
@@ -47,7 +48,7 @@ impl Cluster {
             simulation,
         };
         cluster.set_message_fault_rate(0.0);
-        configs.nodes.into_iter().for_each(|config| cluster.start_node(config));
+        configs.nodes.into_iter().for_each(|config| drop(cluster.start_node(config)));
         Ok(cluster)
     }
 
@@ -56,22 +57,32 @@ impl Cluster {
     }
 
     /// Starts a node on a new machine.
-    pub(crate) fn add_node(&self, roles: NodeRoles) -> Result<()> {
-        let spec = describe_node(self.nodes.borrow().len(), roles);
-        let config =
-            generate_node_config(spec, &self.choose_node().config.cluster, &self.settings, None)?;
-        self.start_node(config);
-        Ok(())
+    pub(crate) fn add_node(&self, roles: NodeRoles) -> Result<Rc<SimulatedNode>> {
+        self.add_node_with_directories(roles, &[DATA_DIRECTORY])
     }
 
-    fn start_node(&self, config: NodeConfig) {
+    pub(crate) fn add_node_with_directories(
+        &self,
+        roles: NodeRoles,
+        directories: &[&str],
+    ) -> Result<Rc<SimulatedNode>> {
+        let mut spec = describe_node(self.nodes.borrow().len(), roles);
+        spec.data_directories = directories.iter().map(Into::into).collect();
+        let config =
+            generate_node_config(spec, &self.choose_node().config.cluster, &self.settings, None)?;
+        Ok(self.start_node(config))
+    }
+
+    fn start_node(&self, config: NodeConfig) -> Rc<SimulatedNode> {
         let node = SimulatedNode::new(
             self.simulation.add_machine(&config.name),
             config,
             self.node_options.clone(),
         );
         node.start_process();
-        self.nodes.borrow_mut().push(Rc::new(node));
+        let node = Rc::new(node);
+        self.nodes.borrow_mut().push(node.clone());
+        node
     }
 
     /// Returns the nodes that have not been removed.
@@ -109,5 +120,5 @@ impl Cluster {
 
 fn describe_node(index: usize, roles: NodeRoles) -> NodeConfig {
     let name = format!("server-{index}");
-    NodeConfig { roles, ..NodeConfig::new(&name, format!("{name}:7400"), "/data") }
+    NodeConfig { roles, ..NodeConfig::new(&name, format!("{name}:7400"), DATA_DIRECTORY) }
 }

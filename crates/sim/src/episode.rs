@@ -4,6 +4,7 @@
 //! most one disk, unless all data is fully redundant. Transient faults may strike every machine.
 
 mod coded;
+mod disks;
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -20,6 +21,7 @@ use crate::node::SimulatedNode;
 use crate::parameters::SCRUB_INTERVAL;
 
 const FAULT_DURATION: Duration = Duration::from_secs(8);
+const STORAGE_ROLE: NodeRoles = NodeRoles { storage: true, log: false };
 const BOTH_ROLES: NodeRoles = NodeRoles { storage: true, log: true };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -60,6 +62,13 @@ pub enum Episode {
     TwoLostDisks,
     /// Writes commit while two storage nodes are paused. A third loses its disk before they restart.
     LostFifthShard,
+    /// Overwrites fill the stores. Writes must resume unaided within the retention window plus 60 s.
+    OverwritesFillDisks,
+    /// Under transient faults, nodes are added to a full cluster. The stores must become balanced.
+    FullClusterGrowth,
+    /// One of a node's two disks dies or becomes read-only, while it runs or before it starts. The
+    /// status must report it, and its pieces must regain full redundancy.
+    FailedDataDirectory,
 }
 
 impl Episode {
@@ -85,6 +94,9 @@ impl Episode {
             Self::IncompletePieces => script.upload_incomplete_pieces().await?,
             Self::TwoLostDisks => script.lose_two_disks().await?,
             Self::LostFifthShard => script.lose_fifth_shard().await?,
+            Self::OverwritesFillDisks => script.fill_disks_with_overwrites().await?,
+            Self::FullClusterGrowth => script.add_nodes_to_full_cluster().await?,
+            Self::FailedDataDirectory => script.fail_data_directory().await?,
         }
         tracing::info!(episode = ?self, "episode ends");
         Ok(())

@@ -1,6 +1,7 @@
 //! An operator's client, which no fault strikes. It checks liveness, self-healing and reclamation.
 
 mod shards;
+mod space;
 
 use std::cell::{Cell, RefCell};
 use std::sync::Arc;
@@ -160,14 +161,21 @@ impl Inspector {
     /// Waits until every retained piece has all copies or shards. No client may be writing.
     pub(crate) async fn check_replication(&self) -> Result<()> {
         wait_until("every piece is fully redundant", async || {
-            let report = piecelog_admin::verify_path(&self.client, "/", |_| {}).await?;
-            ensure!(
-                report.pending_piece_count == 0 && report.damaged_files.is_empty(),
-                "{report:?}"
-            );
+            self.run_fsck("/").await?;
             self.check_shards().await
         })
         .await
+    }
+
+    /// Waits until the pieces of a file that no client writes have all copies or shards.
+    pub(crate) async fn check_path_replication(&self, path: &str) -> Result<()> {
+        wait_until(&format!("{path} is fully redundant"), async || self.run_fsck(path).await).await
+    }
+
+    async fn run_fsck(&self, path: &str) -> Result<()> {
+        let report = piecelog_admin::verify_path(&self.client, path, |_| {}).await?;
+        ensure!(report.pending_piece_count == 0 && report.is_success(), "{report:?}");
+        Ok(())
     }
 
     /// Removes every file, and waits until no node holds a piece or a history.

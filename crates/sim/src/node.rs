@@ -12,7 +12,7 @@ use piecelog_sim_platform::Machine;
 pub(crate) struct SimulatedNode {
     pub(crate) machine: Machine,
     pub(crate) config: NodeConfig,
-    options: NodeOptions,
+    options: RefCell<NodeOptions>,
     /// Resolves when the process exits. It is `None` while the node is stopped.
     process: RefCell<Option<Task<NodeError>>>,
     /// Set while the process is listening.
@@ -26,7 +26,7 @@ impl SimulatedNode {
         Self {
             machine,
             config,
-            options,
+            options: options.into(),
             process: RefCell::default(),
             node: Arc::default(),
             is_removed: Cell::new(false),
@@ -43,7 +43,8 @@ impl SimulatedNode {
             return;
         }
         let environment = self.machine.start_process();
-        let start = Node::start(environment.clone(), self.config.clone(), self.options.clone());
+        let start =
+            Node::start(environment.clone(), self.config.clone(), self.options.borrow().clone());
         let node = self.node.clone();
         self.process.replace(Some(environment.spawn(async move {
             match start.await {
@@ -71,6 +72,16 @@ impl SimulatedNode {
         self.machine.kill_process();
         self.process.take();
         self.node.lock().take();
+    }
+
+    pub(crate) fn get_capacity_bytes(&self) -> Option<u64> {
+        self.options.borrow().storage.store.capacity_bytes
+    }
+
+    pub(crate) fn restart_with_capacity(&self, capacity_bytes: Option<u64>) {
+        self.kill_process();
+        self.options.borrow_mut().storage.store.capacity_bytes = capacity_bytes;
+        self.start_process();
     }
 
     pub(crate) fn cut_power(&self) {

@@ -4,14 +4,26 @@
 use piecelog_sim::{Episode, run_seed};
 
 const SEED_COUNT: u64 = 20;
-/// The episodes for coded groups have more nodes, and take five times as long.
-const CODED_SEED_COUNT: u64 = 4;
+/// The episodes that add nodes or fill the disks take five times as long.
+const LONG_SEED_COUNT: u64 = 4;
 
 fn run_seeds(episode: Option<Episode>) {
     use Episode::{IncompletePieces, LostFifthShard, SlotChanges, TwoLostDisks};
     let is_coded =
         matches!(episode, Some(SlotChanges | IncompletePieces | TwoLostDisks | LostFifthShard));
     for seed in 0..if is_coded { CODED_SEED_COUNT } else { SEED_COUNT } {
+    let seed_count = match episode {
+        Some(
+            Episode::SlotChanges
+            | Episode::IncompletePieces
+            | Episode::TwoLostDisks
+            | Episode::OverwritesFillDisks
+            | Episode::FullClusterGrowth
+            | Episode::FailedDataDirectory,
+        ) => LONG_SEED_COUNT,
+        _ => SEED_COUNT,
+    };
+    for seed in 0..seed_count {
         let summary = run_seed(seed, episode, false, None)
             .unwrap_or_else(|error| panic!("seed {seed} failed: {error:#}"));
         assert!(
@@ -58,4 +70,7 @@ define_tests! {
     orphans_block_no_change_and_wrong_shards_do_not_spread: Some(Episode::IncompletePieces);
     redundant_data_survives_two_lost_disks: Some(Episode::TwoLostDisks);
     a_commit_survives_the_loss_of_its_fifth_shard: Some(Episode::LostFifthShard);
+    writes_resume_after_overwrites_have_filled_the_disks: Some(Episode::OverwritesFillDisks);
+    added_nodes_relieve_a_full_cluster: Some(Episode::FullClusterGrowth);
+    the_pieces_of_a_failed_disk_regain_their_redundancy: Some(Episode::FailedDataDirectory);
 }

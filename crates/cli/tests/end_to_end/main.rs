@@ -4,6 +4,7 @@
 
 mod administration;
 mod bad_input;
+mod balance;
 mod client_operations;
 mod coded_pieces;
 mod crashes;

@@ -107,6 +107,7 @@ async fn large_pieces_are_replicated_while_a_member_is_unavailable_but_not_while
 #[test]
 fn one_writer_spreads_by_weight_and_avoids_groups_under_space_pressure() {
     let (mut map, (mut placement, peers)) = (create_map(300), create_placement());
+    map.settings.redundancy = Redundancy::Replicated;
     // Of each six consecutive groups, those with the remainders 1, 2, 4 and 5 are replicated.
     for (id, group) in &mut map.storage_groups {
         match id.0 % 6 {

@@ -108,6 +108,7 @@ impl<'a> Controller<'a> {
         let storage_commands = plan_storage_commands(&membership.map, &inputs.1, &usage);
         if !storage_commands.is_empty() {
             tracing::info!(group_count = storage_commands.len(), "changing storage groups");
+            tracing::debug!(?storage_commands, ?usage);
             self.execute_command(RootCommand::Storage(storage_commands)).await?;
         }
         self.planned_inputs = inputs;

@@ -2,7 +2,7 @@
 
 use std::io;
 use std::ops::Range;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use async_trait::async_trait;
@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use piecelog_runtime::{DiskSpace, File, FileMetadata, FileSystem, OpenMode};
 
 use super::inode::Inode;
-use super::{DirectoryChange, Disk, SharedInode, State};
+use super::{DirectoryChange, DirectoryFault, Disk, SharedInode, State};
 
 impl Disk {
     /// Counts an operation and waits for its latency.
@@ -22,6 +22,26 @@ impl Disk {
             tokio::task::yield_now().await;
         } else {
             tokio::time::sleep(latency).await;
+        }
+    }
+
+    fn find_directory_fault(&self, path: &Path) -> Option<DirectoryFault> {
+        let state = self.state.lock();
+        let (directory, fault) = state.directory_fault.as_ref()?;
+        path.starts_with(directory).then_some(*fault)
+    }
+
+    fn check_readable(&self, path: &Path) -> io::Result<()> {
+        match self.find_directory_fault(path) {
+            Some(DirectoryFault::Dead) => Err(io::Error::other("injected dead device")),
+            _ => Ok(()),
+        }
+    }
+
+    fn check_writable(&self, path: &Path) -> io::Result<()> {
+        match self.find_directory_fault(path) {
+            Some(DirectoryFault::ReadOnly) => Err(io::ErrorKind::ReadOnlyFilesystem.into()),
+            _ => self.check_readable(path),
         }
     }
 
@@ -56,6 +76,10 @@ fn describe_missing_path(path: &Path) -> io::Error {
 impl FileSystem for Disk {
     async fn open_file(&self, path: &Path, mode: OpenMode) -> io::Result<Arc<dyn File>> {
         self.delay_operation().await;
+        if mode == OpenMode::Create {
+            self.check_writable(path)?;
+        }
+        self.check_readable(path)?;
         let mut state = self.state.lock();
         if mode == OpenMode::Create && !state.files.contains_key(path) {
             state.check_directory(path.parent().unwrap_or(path))?;
@@ -67,6 +91,7 @@ impl FileSystem for Disk {
         }
         Ok(Arc::new(OpenFile {
             disk: self.clone(),
+            path: path.into(),
             inode: state.find_inode(path)?,
             lock_token: Arc::default(),
         }))
@@ -74,6 +99,7 @@ impl FileSystem for Disk {
 
     async fn rename_file(&self, source: &Path, target: &Path) -> io::Result<()> {
         self.delay_operation().await;
+        self.check_writable(source)?;
         let mut state = self.state.lock();
         let inode = state.find_inode(source)?;
         inode.lock().change_time = state.advance_change_time();
@@ -86,6 +112,7 @@ impl FileSystem for Disk {
 
     async fn remove_file(&self, path: &Path) -> io::Result<()> {
         self.delay_operation().await;
+        self.check_writable(path)?;
         let mut state = self.state.lock();
         state.find_inode(path)?;
         state.change_directory(DirectoryChange { removed: Some(path.into()), added: None });
@@ -94,11 +121,16 @@ impl FileSystem for Disk {
 
     async fn create_directory(&self, path: &Path) -> io::Result<()> {
         self.delay_operation().await;
+        self.check_readable(path)?;
+        if !self.state.lock().directories.contains(path) {
+            self.check_writable(path)?;
+        }
         self.state.lock().directories.extend(path.ancestors().map(Path::to_owned));
         Ok(())
     }
 
     async fn remove_directory(&self, path: &Path) -> io::Result<()> {
+        self.check_writable(path)?;
         self.state.lock().check_directory(path)?;
         for (file_path, _) in self.list_files() {
             if file_path.starts_with(path) {
@@ -116,6 +148,7 @@ impl FileSystem for Disk {
 
     async fn list_directory(&self, path: &Path) -> io::Result<Vec<String>> {
         self.delay_operation().await;
+        self.check_readable(path)?;
         let state = self.state.lock();
         state.check_directory(path)?;
         let children = state
@@ -132,6 +165,7 @@ impl FileSystem for Disk {
 
     async fn sync_directory(&self, path: &Path) -> io::Result<()> {
         self.delay_operation().await;
+        self.check_writable(path)?;
         let state = &mut *self.state.lock();
         state.check_directory(path)?;
         self.inject_error(state.faults.write_error_rate)?;
@@ -143,7 +177,8 @@ impl FileSystem for Disk {
         Ok(())
     }
 
-    async fn get_disk_space(&self, _path: &Path) -> io::Result<DiskSpace> {
+    async fn get_disk_space(&self, path: &Path) -> io::Result<DiskSpace> {
+        self.check_readable(path)?;
         let state = self.state.lock();
         Ok(DiskSpace {
             total_bytes: state.faults.capacity_bytes,
@@ -154,6 +189,8 @@ impl FileSystem for Disk {
 
 struct OpenFile {
     disk: Disk,
+    /// The path with which the file was opened.
+    path: PathBuf,
     inode: SharedInode,
     lock_token: Arc<()>,
 }
@@ -172,6 +209,7 @@ impl OpenFile {
 impl File for OpenFile {
     async fn read_ranges(&self, ranges: &[(u64, usize)]) -> io::Result<Vec<Bytes>> {
         self.disk.delay_operation().await;
+        self.disk.check_readable(&self.path)?;
         self.disk.inject_error(self.disk.state.lock().faults.read_error_rate)?;
         let inode = self.inode.lock();
         let is_unreadable = |&(start, length): &(u64, usize)| {
@@ -190,6 +228,7 @@ impl File for OpenFile {
 
     async fn write_at(&self, offset: u64, buffers: Vec<Bytes>) -> io::Result<()> {
         self.disk.delay_operation().await;
+        self.disk.check_writable(&self.path)?;
         let mut data = buffers.concat();
         if data.is_empty() {
             return Ok(());
@@ -208,12 +247,14 @@ impl File for OpenFile {
         let writeback = self.inode.lock().begin_writeback();
         self.disk.delay_operation().await;
         let result = self.disk.inject_error(self.disk.state.lock().faults.write_error_rate);
+        let result = result.and(self.disk.check_writable(&self.path));
         self.inode.lock().finish_writeback(&writeback, result.is_ok());
         result
     }
 
     async fn set_length(&self, length: u64) -> io::Result<()> {
         self.disk.delay_operation().await;
+        self.disk.check_writable(&self.path)?;
         let mut state = self.disk.state.lock();
         let kept_length = self.inode.lock().content().len().min(length as usize);
         self.check_capacity(&state, kept_length..length as usize)?;
@@ -223,6 +264,7 @@ impl File for OpenFile {
 
     async fn deallocate_ranges(&self, ranges: Vec<Range<u64>>) -> io::Result<()> {
         self.disk.delay_operation().await;
+        self.disk.check_writable(&self.path)?;
         let mut state = self.disk.state.lock();
         for range in ranges {
             self.disk.inject_error(state.faults.write_error_rate)?;
@@ -235,6 +277,7 @@ impl File for OpenFile {
     }
 
     async fn get_metadata(&self) -> io::Result<FileMetadata> {
+        self.disk.check_readable(&self.path)?;
         let inode = self.inode.lock();
         Ok(FileMetadata {
             length: inode.content().len() as u64,

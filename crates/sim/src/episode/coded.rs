@@ -3,15 +3,13 @@
 use std::rc::Rc;
 
 use anyhow::Result;
-use piecelog_proto::cluster::{NodeRoles, RedundancyScheme};
+use piecelog_proto::cluster::RedundancyScheme;
 use piecelog_proto::membership::NodeChange;
 use piecelog_sim_platform::DiskImage;
 use tokio::time::sleep;
 
-use super::{FAULT_DURATION, Script};
+use super::{FAULT_DURATION, STORAGE_ROLE, Script};
 use crate::node::SimulatedNode;
-
-const STORAGE_ROLE: NodeRoles = NodeRoles { storage: true, log: false };
 
 impl Script<'_> {
     /// Returns the storage nodes in random order, but with two that have no log role first.

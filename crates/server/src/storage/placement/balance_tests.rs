@@ -196,11 +196,7 @@ fn steady_overwrites_keep_the_balance_without_moves() {
                 model.write_data(0.005, step * seed_count..(step + 1) * seed_count);
                 model.apply_plans();
             }
-            println!(
-                "{redundancy} {} {}",
-                disk_counts.len(),
-                model.moved_bytes / model.sum_capacities() / 3.0
-            );
+            assert_eq!(model.moved_bytes, 0.0, "{redundancy}, {disk_counts:?}");
             assert!(model.compute_spread(|_| true) <= MAX_SPREAD);
         }
     }
