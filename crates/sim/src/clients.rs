@@ -37,6 +37,14 @@ impl Clients {
         }
     }
 
+    pub(crate) fn start_processes(&self) {
+        self.clients.iter().for_each(|client| self.start_process(client));
+    }
+
+    pub(crate) fn kill_processes(&self) {
+        self.clients.iter().for_each(|client| client.machine.kill_process());
+    }
+
     /// Replaces any process on the client's machine with a new one.
     pub(crate) fn start_process(&self, client: &SimulatedClient) {
         client.client_id.set(self.random.sample_range(1..1 << 32));

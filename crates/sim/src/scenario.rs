@@ -74,7 +74,7 @@ async fn run_episodes(cluster: &Cluster, episode: Option<Episode>) -> Result<()>
     let inspector = Inspector::connect(cluster).await.context("the cluster did not form")?;
     inspector.wait_until_healthy(cluster).await.context("before any fault")?;
     inspector.write_archive().await?;
-    clients.clients.iter().for_each(|client| clients.start_process(client));
+    clients.start_processes();
     for _ in 0..EPISODE_COUNT {
         let episode = episode.unwrap_or_else(|| {
             if random.sample_bool(0.25) {
@@ -90,7 +90,7 @@ async fn run_episodes(cluster: &Cluster, episode: Option<Episode>) -> Result<()>
             .await
             .with_context(|| format!("after {episode:?}"))?;
     }
-    clients.clients.iter().for_each(|client| client.machine.kill_process());
+    clients.kill_processes();
     read_back(&inspector.environment, &inspector.client, &clients.recorder, &clients.workload)
         .await;
     inspector.check_replication().await?;

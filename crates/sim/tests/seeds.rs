@@ -8,15 +8,12 @@ const SEED_COUNT: u64 = 20;
 const LONG_SEED_COUNT: u64 = 4;
 
 fn run_seeds(episode: Option<Episode>) {
-    use Episode::{IncompletePieces, LostFifthShard, SlotChanges, TwoLostDisks};
-    let is_coded =
-        matches!(episode, Some(SlotChanges | IncompletePieces | TwoLostDisks | LostFifthShard));
-    for seed in 0..if is_coded { CODED_SEED_COUNT } else { SEED_COUNT } {
     let seed_count = match episode {
         Some(
             Episode::SlotChanges
             | Episode::IncompletePieces
             | Episode::TwoLostDisks
+            | Episode::LostFifthShard
             | Episode::OverwritesFillDisks
             | Episode::FullClusterGrowth
             | Episode::FailedDataDirectory,

@@ -10,7 +10,7 @@ use tokio::time::Instant;
 
 use super::node::{QUERY_TIMEOUT, StorageNode};
 use super::synchronizer::Synchronizer;
-use super::usage::measure_usage;
+use super::usage::UsageMeter;
 use crate::protocol::ReportUsage;
 
 pub async fn follow_membership(node: Arc<StorageNode>) {
@@ -55,7 +55,7 @@ async fn run_synchronizers(node: &Arc<StorageNode>) {
 }
 
 async fn release_obsolete_data(node: &StorageNode, first_epoch: Epoch) {
-    let mut dropped_groups = BTreeMap::new();
+    let (mut dropped_groups, mut meter) = (BTreeMap::new(), UsageMeter::default());
     loop {
         node.sleep_with_jitter(node.options.comparison_interval).await;
         node.arrivals.lock().discard_older_than(node.options.recent_piece_retention);
@@ -63,7 +63,7 @@ async fn release_obsolete_data(node: &StorageNode, first_epoch: Epoch) {
             drop_removed_groups(node, origin, dropped_groups.entry(origin).or_default()).await;
         }
         // During a drop, the first pieces of an origin would not be a sample of all.
-        report_usage(node);
+        report_usage(node, &mut meter);
         if node.store.has_lost_pieces() && has_caught_up(node, first_epoch) {
             node.store.clear_lost_pieces();
         }
@@ -100,10 +100,10 @@ async fn drop_removed_groups(
 }
 
 /// A failed report is not repeated, because the next one supersedes it.
-fn report_usage(node: &StorageNode) {
+fn report_usage(node: &StorageNode, meter: &mut UsageMeter) {
     let router = node.cluster_router.clone();
     if router.get_map().has_format_version(2) {
-        let request = ReportUsage { node: node.id, usage: measure_usage(node) };
+        let request = ReportUsage { node: node.id, usage: meter.measure_usage(node) };
         let deadline = Instant::now() + node.options.comparison_interval;
         let report = async move { router.call_group(GroupId::ROOT, &request, deadline).await.ok() };
         node.environment.spawn(report).detach();

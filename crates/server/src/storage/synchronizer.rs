@@ -24,6 +24,8 @@ use super::node::{StorageNode, TRANSFER_TIMEOUT};
 use super::piece_repair::Part;
 use super::placement::is_lost;
 
+/// A lack of space is reported after this time, within which reclamation often ends it.
+const NO_SPACE_TIMEOUT: Duration = Duration::from_secs(4);
 const FIRST_RETRY_DELAY: Duration = Duration::from_millis(50);
 
 pub struct Synchronizer {
@@ -41,8 +43,17 @@ struct PeerState {
     /// The number of pieces on the current page that remain to be copied.
     missing_count: usize,
     is_synchronized: bool,
-    /// Whether the latest attempt to copy the peer's pieces has failed for lack of space.
-    is_out_of_space: bool,
+    /// Since when every attempt to copy the peer's pieces has failed for lack of space.
+    no_space_time: Option<Instant>,
+}
+
+impl PeerState {
+    fn record_result(&mut self, result: &Result<Position, RpcError>) {
+        let is_out_of_space =
+            matches!(result, Err(RpcError::Failed(error)) if error.kind == ErrorKind::NoSpace);
+        self.no_space_time =
+            is_out_of_space.then(|| self.no_space_time.unwrap_or_else(Instant::now));
+    }
 }
 
 /// How far the node has compared its pieces with those of one peer.
@@ -97,7 +108,8 @@ impl Synchronizer {
     }
 
     pub fn is_out_of_space(&self) -> bool {
-        self.peers.values().any(|state| state.lock().is_out_of_space)
+        let mut times = self.peers.values().filter_map(|state| state.lock().no_space_time);
+        times.any(|time| time.elapsed() >= NO_SPACE_TIMEOUT)
     }
 
     fn count_deferred_pieces(&self) -> usize {
@@ -141,8 +153,7 @@ impl Synchronizer {
                 }
                 _ => self.compare_page(peer, position).await,
             };
-            self.peers[&peer].lock().is_out_of_space =
-                matches!(&result, Err(RpcError::Failed(error)) if error.kind == ErrorKind::NoSpace);
+            self.peers[&peer].lock().record_result(&result);
             match result {
                 Ok(next_position) => (position, retry_delay) = (next_position, FIRST_RETRY_DELAY),
                 Err(error) => {

@@ -85,14 +85,14 @@ impl Script<'_> {
     pub(super) async fn lose_two_disks(&self) -> Result<()> {
         let nodes = self.prepare_storage_nodes().await?;
         let clients = &self.cluster.clients;
-        clients.clients.iter().for_each(|client| client.machine.kill_process());
+        clients.kill_processes();
         sleep(FAULT_DURATION).await;
         self.inspector.check_replication().await?;
         for node in &nodes[..2] {
             node.kill_process();
             node.machine.disk().restore_files(DiskImage::default());
         }
-        clients.clients.iter().for_each(|client| clients.start_process(client));
+        clients.start_processes();
         for node in &nodes[..2] {
             self.cluster.wait_random_time().await;
             node.start_process();

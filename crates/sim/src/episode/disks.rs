@@ -4,6 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use piecelog_proto::cluster::NodeRoles;
 use piecelog_sim_platform::DirectoryFault;
 use tokio::time::sleep;
 
@@ -21,8 +22,10 @@ impl Script<'_> {
         self.cluster.list_nodes().into_iter().filter(|node| node.config.roles.storage)
     }
 
-    /// Restarts the storage nodes with a small capacity, and returns it.
+    /// Restarts the storage nodes with a small capacity, and returns it. It stops the workload,
+    /// whose retained versions alone can exceed that capacity.
     async fn limit_capacities(&self) -> Result<u64> {
+        self.cluster.clients.kill_processes();
         let statuses = self.inspector.fetch_storage_statuses().await?;
         let used_bytes = statuses.values().map(|status| status.used_bytes).max();
         let capacity_bytes = used_bytes.unwrap_or(0) + ADDED_CAPACITY_BYTES;
@@ -34,6 +37,7 @@ impl Script<'_> {
     async fn restore_capacities(&self) -> Result<()> {
         self.inspector.remove_filler_file().await?;
         self.list_storage_nodes().for_each(|node| node.restart_with_capacity(None));
+        self.cluster.clients.start_processes();
         Ok(())
     }
 
@@ -60,6 +64,7 @@ impl Script<'_> {
         let filler = inspector.fill_stores(32 << 10, 32 << 10).await?;
         let node_count = self.list_storage_nodes().count();
         let added_count = if node_count <= 6 { random.choose_value(&[1, node_count]) } else { 1 };
+        cluster.clients.start_processes();
         self.add_transient_faults(async {
             for _ in 0..added_count {
                 let capacity_bytes = capacity_bytes * random.sample_range(3..=4) / 4;
@@ -69,6 +74,7 @@ impl Script<'_> {
             anyhow::Ok(())
         })
         .await?;
+        cluster.clients.kill_processes();
         filler.check_content().await?;
         inspector.check_balance(cluster).await?;
         filler.check_content().await?;
@@ -78,7 +84,8 @@ impl Script<'_> {
     pub(super) async fn fail_data_directory(&self) -> Result<()> {
         let Self { cluster, inspector, victim } = self;
         let random = cluster.random();
-        let node = cluster.add_node_with_directories(victim.config.roles, &DATA_DIRECTORIES)?;
+        let roles = NodeRoles { storage: true, ..victim.config.roles };
+        let node = cluster.add_node_with_directories(roles, &DATA_DIRECTORIES)?;
         for _ in 0..3 {
             inspector.wait_until_healthy(cluster).await?;
             inspector.write_archive().await?;

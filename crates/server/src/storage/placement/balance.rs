@@ -151,7 +151,7 @@ impl<'a, 'b> Balancer<'a, 'b> {
             return Vec::new();
         }
         let max_utilization = match purpose {
-            Purpose::Balance => nodes[&source].get_utilization() - TOLERANCE,
+            Purpose::Balance => nodes[&source].get_utilization() - self.plan.space.tolerance,
             Purpose::Redundancy => 1.0,
         };
         let slot = group.find_slot(source).expect("the source has a slot");

@@ -17,6 +17,9 @@ pub type ClusterUsage = BTreeMap<NodeId, NodeUsage>;
 
 /// Data moves between two nodes whose utilizations differ by more than this.
 pub const TOLERANCE: f64 = 0.08;
+/// The recently overwritten share of the capacity widens the tolerance, by at most this. Steering
+/// uploads removes such a difference within seconds, and moved pieces would die soon.
+const MAX_TURNOVER_TOLERANCE: f64 = 0.25;
 /// A move that serves another purpose may take a node this far from the mean utilization. It is
 /// below half of [`TOLERANCE`], so that no such move is undone.
 const OPTIONAL_MOVE_DEVIATION: f64 = 0.03;
@@ -27,6 +30,8 @@ pub const NEGLIGIBLE_SHARE: f64 = 0.002;
 pub struct NodeSpace<'a> {
     pub usage: &'a NodeUsage,
     pub capacity_bytes: f64,
+    /// The stored and the free bytes, which exclude the overhead of the piece store.
+    usable_bytes: f64,
     /// The total size of the node's slots.
     pub assigned_bytes: f64,
     /// What the node still stores of the groups that it has left.
@@ -41,7 +46,7 @@ impl NodeSpace<'_> {
 
     /// Returns the bytes that may be assigned before the node is full.
     pub fn get_assignable_bytes(&self) -> f64 {
-        (1.0 - MIN_FREE_SHARE) * self.capacity_bytes - self.assigned_bytes
+        self.usable_bytes - MIN_FREE_SHARE * self.capacity_bytes - self.assigned_bytes
     }
 
     /// Returns whether `byte_count` bytes of `group` fit before the node has dropped other groups.
@@ -63,6 +68,7 @@ pub struct Space<'a> {
     /// The active nodes that are up and have reported a capacity.
     pub nodes: BTreeMap<NodeId, NodeSpace<'a>>,
     pub mean_utilization: f64,
+    pub tolerance: f64,
     /// The most that any node stores of each group.
     slot_bytes: BTreeMap<StorageGroupId, f64>,
     /// The results of a split that some report does not reflect yet. Their sizes are estimates.
@@ -90,7 +96,17 @@ impl<'a> Space<'a> {
             let obsolete_groups = usage.group_bytes.iter().filter(|(id, _)| is_obsolete(id));
             let obsolete_bytes = obsolete_groups.map(|(_, &byte_count)| byte_count as f64).sum();
             let capacity_bytes = usage.capacity_bytes as f64;
-            Some((node, NodeSpace { usage, capacity_bytes, assigned_bytes: 0.0, obsolete_bytes }))
+            let usable_bytes = (usage.group_bytes.values().sum::<u64>() + usage.free_bytes) as f64;
+            Some((
+                node,
+                NodeSpace {
+                    usage,
+                    capacity_bytes,
+                    usable_bytes,
+                    assigned_bytes: 0.0,
+                    obsolete_bytes,
+                },
+            ))
         };
         let up_nodes = list_active_nodes(map).filter(|&node| map.is_node_up(node));
         let mut nodes = BTreeMap::from_iter(up_nodes.filter_map(describe_node));
@@ -104,7 +120,11 @@ impl<'a> Space<'a> {
         let assigned_bytes: f64 = nodes.values().map(|node| node.assigned_bytes).sum();
         let capacity_bytes: f64 = nodes.values().map(|node| node.capacity_bytes).sum();
         let mean_utilization = assigned_bytes / capacity_bytes.max(1.0);
-        Self { nodes, mean_utilization, slot_bytes, unmeasured_groups }
+        let uploaded_bytes: u64 = nodes.values().map(|node| node.usage.uploaded_bytes).sum();
+        let deleted_bytes = nodes.values().map(|node| node.usage.deleted_bytes).sum();
+        let turnover = uploaded_bytes.min(deleted_bytes) as f64 / capacity_bytes.max(1.0);
+        let tolerance = TOLERANCE + turnover.min(MAX_TURNOVER_TOLERANCE);
+        Self { nodes, mean_utilization, tolerance, slot_bytes, unmeasured_groups }
     }
 
     pub fn get_slot_bytes(&self, group: StorageGroupId) -> f64 {
