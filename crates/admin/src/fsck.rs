@@ -30,6 +30,8 @@ pub struct FsckReport {
     pub verified_bytes: u64,
     /// The pieces that lack one copy or shard and have no corrupt one. They are not damaged.
     pub pending_piece_count: u64,
+    /// Those of the pending pieces that are coded.
+    pub pending_shard_count: u64,
     /// The names of the nodes that did not answer, and whose copies are thus unverified.
     pub unreachable_nodes: Vec<String>,
     /// The number of copies and shards that each full node lacks, by name. Their repair needs space.
@@ -151,7 +153,9 @@ impl FsckReport {
         self.verified_bytes += list_valid_lengths(piece).sum::<u64>();
         let condition = assess_piece(piece);
         if condition >= Condition::Pending {
+            let is_coded = piece.group.as_ref().is_some_and(|group| group.scheme.is_coded());
             self.pending_piece_count += u64::from(condition == Condition::Pending);
+            self.pending_shard_count += u64::from(condition == Condition::Pending && is_coded);
             return;
         }
         let damage = self.damaged_files.entry(path.to_owned()).or_default();
@@ -183,7 +187,9 @@ impl fmt::Display for FsckReport {
         writeln!(formatter, "Files:                {}", self.file_count)?;
         writeln!(formatter, "Pieces:               {}", self.piece_count)?;
         writeln!(formatter, "Verified copies:      {}", ByteSize(self.verified_bytes))?;
-        writeln!(formatter, "Pending pieces:       {}", self.pending_piece_count)?;
+        let pending_copy_count = self.pending_piece_count - self.pending_shard_count;
+        writeln!(formatter, "Pending third copies: {pending_copy_count}")?;
+        writeln!(formatter, "Pending sixth shards: {}", self.pending_shard_count)?;
         write!(formatter, "Damaged files:        {}", self.damaged_files.len())
     }
 }

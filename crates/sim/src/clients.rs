@@ -1,9 +1,11 @@
 //! The client machines, each of which runs the recording workload.
 
+use std::cell::Cell;
+use std::time::Duration;
+
 use piecelog_check::{Recorder, WorkloadOptions, run_client};
 use piecelog_client::{Client, ClusterAccess};
 use piecelog_sim_platform::{Machine, Random, Simulation};
-use std::cell::Cell;
 
 use crate::parameters::{generate_client_options, generate_workload};
 
@@ -47,9 +49,16 @@ impl Clients {
 
     /// Replaces any process on the client's machine with a new one.
     pub(crate) fn start_process(&self, client: &SimulatedClient) {
+        self.start_process_with_pause(client, self.workload.mean_pause);
+    }
+
+    pub(crate) fn start_process_with_pause(&self, client: &SimulatedClient, mean_pause: Duration) {
         client.client_id.set(self.random.sample_range(1..1 << 32));
-        let workload =
-            WorkloadOptions { client_id: Some(client.client_id.get()), ..self.workload.clone() };
+        let workload = WorkloadOptions {
+            client_id: Some(client.client_id.get()),
+            mean_pause,
+            ..self.workload.clone()
+        };
         let (access, recorder) = (self.access.clone(), self.recorder.clone());
         let options = generate_client_options(&self.random);
         let environment = client.machine.start_process();

@@ -22,9 +22,10 @@ impl FsckCommand {
         let report = verify_path(client, &self.path, on_progress).await?;
         let printed = options.print_report(&report, &report);
         ensure!(
-            report.is_success(),
+            report.damaged_files.is_empty(),
             "some pieces are damaged; the nodes now repair those that have a valid copy"
         );
+        ensure!(report.is_success(), "full nodes lack pieces; add storage nodes or remove data");
         printed
     }
 }

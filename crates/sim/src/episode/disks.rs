@@ -11,8 +11,11 @@ use tokio::time::sleep;
 use super::{STORAGE_ROLE, Script};
 use crate::node::SimulatedNode;
 
-/// The capacity that a limited store has beyond the space that the fullest store uses.
-const ADDED_CAPACITY_BYTES: u64 = 2 << 20;
+/// The capacity that a limited store has beyond the space that the fullest store uses. It is ten
+/// times the fixed overhead of a simulated store.
+const ADDED_CAPACITY_BYTES: u64 = 8 << 20;
+/// A client with this mean pause retains less than the space of one added node.
+const LIGHT_WORKLOAD_PAUSE: Duration = Duration::from_millis(500);
 /// The time after the retention window within which writes must resume on full disks.
 const RESUMPTION_TIMEOUT: Duration = Duration::from_secs(60);
 const DATA_DIRECTORIES: [&str; 2] = ["/first", "/second"];
@@ -44,7 +47,7 @@ impl Script<'_> {
     pub(super) async fn fill_disks_with_overwrites(&self) -> Result<()> {
         let Self { cluster, inspector, victim } = self;
         self.limit_capacities().await?;
-        let write_bytes = cluster.random().choose_value(&[8_000, 20_000, 50_000]);
+        let write_bytes = cluster.random().choose_value(&[30_000, 70_000, 200_000]);
         let mut filler = inspector.fill_stores(write_bytes, write_bytes / 8).await?;
         if cluster.random().sample_bool(0.5) {
             victim.cut_power();
@@ -61,10 +64,10 @@ impl Script<'_> {
     pub(super) async fn add_nodes_to_full_cluster(&self) -> Result<()> {
         let Self { cluster, inspector, .. } = self;
         let (random, capacity_bytes) = (cluster.random(), self.limit_capacities().await?);
-        let filler = inspector.fill_stores(32 << 10, 32 << 10).await?;
+        let filler = inspector.fill_stores(128 << 10, 128 << 10).await?;
         let node_count = self.list_storage_nodes().count();
         let added_count = if node_count <= 6 { random.choose_value(&[1, node_count]) } else { 1 };
-        cluster.clients.start_processes();
+        cluster.clients.start_process_with_pause(cluster.choose_client(), LIGHT_WORKLOAD_PAUSE);
         self.add_transient_faults(async {
             for _ in 0..added_count {
                 let capacity_bytes = capacity_bytes * random.sample_range(3..=4) / 4;
