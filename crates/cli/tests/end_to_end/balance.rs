@@ -72,7 +72,8 @@ impl GrowingCluster {
                 piece_bytes.unwrap_or(0.0) / (capacity << 20) as f64
             });
             let spread = shares.clone().fold(0.0, f64::max) - shares.fold(1.0, f64::min);
-            status["health"] == "healthy" && spread <= 0.1
+            let mut groups = status["storage_groups"].as_array().unwrap().iter();
+            spread <= 0.1 && groups.all(|group| group["is_changing"] == false)
         });
         wait_until("no piece is pending", || cli.read_json("fsck")["pending_piece_count"] == 0);
         assert_bytes_equal(&cli.read_bytes("read /file"), &self.content);

@@ -24,8 +24,8 @@ const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 /// A follower is presumed to be downloading the snapshot for this long after each offer.
 const OFFER_DURATION: Duration = Duration::from_millis(500);
-/// A download delays the next snapshot for as long as it would take at this rate, in bytes/s.
-const MIN_DOWNLOAD_RATE: u64 = 10 << 20;
+/// A download delays the next snapshot for as long as it would take at this rate, in frames/s.
+const MIN_DOWNLOAD_RATE: u64 = 10;
 /// A snapshot is due once a restart would spend this long on applying the entries after the last.
 const MAX_REPLAY_DURATION: Duration = Duration::from_millis(2500);
 /// A large snapshot of a state that changes is refreshed at this average rate, in bytes/s. The disk
@@ -83,9 +83,9 @@ impl<S> SnapshotActivity<S> {
     }
 
     /// Returns whether a new snapshot would make a follower start its download again.
-    fn is_file_in_use(&self) -> bool {
-        let max_duration =
-            FETCH_TIMEOUT + Duration::from_secs(self.file_length / MIN_DOWNLOAD_RATE);
+    fn is_file_in_use(&self, options: &RaftOptions) -> bool {
+        let frame_count = self.file_length / options.snapshot_frame_bytes as u64;
+        let max_duration = FETCH_TIMEOUT + Duration::from_secs(frame_count / MIN_DOWNLOAD_RATE);
         self.get_download_start_time().is_some_and(|time| time.elapsed() < max_duration)
     }
 }
@@ -102,7 +102,9 @@ impl<S: StateMachine> Driver<S> {
             Duration::from_nanos(self.replica.replay_nanoseconds.load(Ordering::Relaxed));
         let is_outdated = replay_duration > MAX_REPLAY_DURATION
             || self.snapshots.is_file_outdated(&self.host.options);
-        if store.is_snapshot_requested.get() || (is_outdated && !self.snapshots.is_file_in_use()) {
+        if store.is_snapshot_requested.get()
+            || (is_outdated && !self.snapshots.is_file_in_use(&self.host.options))
+        {
             return self.start_snapshot();
         }
         if !self.host.wal.is_release_due(self.replica.group) {
@@ -116,7 +118,7 @@ impl<S: StateMachine> Driver<S> {
             });
         if unused_bytes.is_some() || self.dispatched_position.index <= previous.index {
             self.submit_write(previous, true);
-        } else if !self.snapshots.is_file_in_use() {
+        } else if !self.snapshots.is_file_in_use(&self.host.options) {
             self.start_snapshot();
         }
     }

@@ -11,9 +11,8 @@ use tokio::time::sleep;
 use super::{STORAGE_ROLE, Script};
 use crate::node::SimulatedNode;
 
-/// The capacity that a limited store has beyond the space that the fullest store uses. It is ten
-/// times the fixed overhead of a simulated store.
-const ADDED_CAPACITY_BYTES: u64 = 8 << 20;
+/// Eight times the fixed overhead of a simulated store, and twice what the workload retains.
+const CAPACITY_BYTES: u64 = 6 << 20;
 /// A client with this mean pause retains less than the space of one added node.
 const LIGHT_WORKLOAD_PAUSE: Duration = Duration::from_millis(500);
 /// The time after the retention window within which writes must resume on full disks.
@@ -25,16 +24,12 @@ impl Script<'_> {
         self.cluster.list_nodes().into_iter().filter(|node| node.config.roles.storage)
     }
 
-    /// Restarts the storage nodes with a small capacity, and returns it. It stops the workload,
-    /// whose retained versions alone can exceed that capacity.
-    async fn limit_capacities(&self) -> Result<u64> {
+    /// Restarts the storage nodes with a small capacity. It stops the workload, which would take any
+    /// space that becomes free.
+    async fn limit_capacities(&self) -> Result<()> {
         self.cluster.clients.kill_processes();
-        let statuses = self.inspector.fetch_storage_statuses().await?;
-        let used_bytes = statuses.values().map(|status| status.used_bytes).max();
-        let capacity_bytes = used_bytes.unwrap_or(0) + ADDED_CAPACITY_BYTES;
-        self.list_storage_nodes().for_each(|node| node.restart_with_capacity(Some(capacity_bytes)));
-        self.inspector.wait_until_healthy(self.cluster).await?;
-        Ok(capacity_bytes)
+        self.list_storage_nodes().for_each(|node| node.restart_with_capacity(Some(CAPACITY_BYTES)));
+        self.inspector.wait_until_healthy(self.cluster).await
     }
 
     async fn restore_capacities(&self) -> Result<()> {
@@ -63,14 +58,17 @@ impl Script<'_> {
 
     pub(super) async fn add_nodes_to_full_cluster(&self) -> Result<()> {
         let Self { cluster, inspector, .. } = self;
-        let (random, capacity_bytes) = (cluster.random(), self.limit_capacities().await?);
+        let random = cluster.random();
+        self.limit_capacities().await?;
         let filler = inspector.fill_stores(128 << 10, 128 << 10).await?;
         let node_count = self.list_storage_nodes().count();
-        let added_count = if node_count <= 6 { random.choose_value(&[1, node_count]) } else { 1 };
+        // Fewer nodes might not even hold the copies and shards that the full ones lack.
+        let is_doubled = node_count <= 6 && random.sample_bool(0.5);
+        let added_count = if is_doubled { node_count } else { node_count.div_ceil(6) };
         cluster.clients.start_process_with_pause(cluster.choose_client(), LIGHT_WORKLOAD_PAUSE);
         self.add_transient_faults(async {
             for _ in 0..added_count {
-                let capacity_bytes = capacity_bytes * random.sample_range(3..=4) / 4;
+                let capacity_bytes = CAPACITY_BYTES * random.sample_range(3..=4) / 4;
                 cluster.add_node(STORAGE_ROLE)?.restart_with_capacity(Some(capacity_bytes));
                 sleep(Duration::from_millis(random.choose_value(&[0, 2000]))).await;
             }

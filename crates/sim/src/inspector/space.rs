@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use piecelog_client::{ErrorKind, File, VersionSelector};
+use piecelog_proto::checksum::CHUNK_BYTES;
 use piecelog_proto::storage::{GetStorageStatus, StorageStatus};
 use tokio::time::sleep;
 
@@ -76,7 +77,7 @@ impl Inspector {
     }
 
     /// Returns the status of each storage node, by name.
-    pub(crate) async fn fetch_storage_statuses(&self) -> Result<BTreeMap<String, StorageStatus>> {
+    async fn fetch_storage_statuses(&self) -> Result<BTreeMap<String, StorageStatus>> {
         let mut statuses = BTreeMap::new();
         for (&node, info) in &self.client.router().get_map().nodes {
             if info.roles.storage {
@@ -91,16 +92,19 @@ impl Inspector {
         wait_until("the stores are balanced", async || {
             super::check_map(&*self.fetch_map(cluster).await?, cluster)?;
             let statuses = self.fetch_storage_statuses().await?;
-            let compute_utilization = |node: &SimulatedNode| {
-                let piece_bytes = statuses.get(&node.config.name)?.piece_bytes;
-                Some(piece_bytes as f64 / node.get_capacity_bytes()? as f64)
+            // The status omits the padding, which is below one chunk per piece.
+            let compute_bounds = |node: &SimulatedNode| {
+                let status = statuses.get(&node.config.name)?;
+                let capacity_bytes = node.get_capacity_bytes()? as f64;
+                let padding = [0, status.piece_count * CHUNK_BYTES as u64];
+                Some(padding.map(|bytes| (status.piece_bytes + bytes) as f64 / capacity_bytes))
             };
             let nodes = cluster.list_nodes();
-            let shares = Vec::from_iter(nodes.iter().filter_map(|node| compute_utilization(node)));
-            let min_share = shares.iter().copied().fold(1.0, f64::min);
+            let bounds = Vec::from_iter(nodes.iter().filter_map(|node| compute_bounds(node)));
+            let least_upper_bound = bounds.iter().map(|bounds| bounds[1]).fold(1.0, f64::min);
             ensure!(
-                shares.iter().all(|share| share - min_share <= MAX_SPREAD),
-                "the utilizations are {shares:.3?}"
+                bounds.iter().all(|bounds| bounds[0] - least_upper_bound <= MAX_SPREAD),
+                "the utilizations are within {bounds:.3?}"
             );
             Ok(())
         })
