@@ -6,7 +6,7 @@ use std::time::Duration;
 use piecelog_client::Client;
 use piecelog_proto::cluster::{Endpoint, NodeInfo, NodeRoles, NodeState};
 use piecelog_proto::consensus::{GetReplicaStatus, ReplicaStatus};
-use piecelog_proto::disks::ListDisks;
+use piecelog_proto::disks::{DiskStatus, ListDisks};
 use piecelog_proto::log::inline::CommitInline;
 use piecelog_proto::log::{Commit, GetLogStatus, LogGroupStatus};
 use piecelog_proto::statistics::{GetRequestStatistics, RequestSample};
@@ -35,6 +35,8 @@ pub struct NodeStatus {
     pub storage: Option<StorageStatus>,
     /// The directory and the error of each disk that the node no longer uses.
     pub failed_disks: Vec<(String, String)>,
+    #[serde(skip)]
+    pub disks: Vec<DiskStatus>,
     /// The durations of the commits that the node has served since it started.
     #[serde(skip)]
     pub commits: RequestSample,
@@ -58,6 +60,7 @@ impl NodeStatus {
             awaited_nodes: BTreeSet::new(),
             storage: None,
             failed_disks: Vec::new(),
+            disks: Vec::new(),
             commits: RequestSample::default(),
             replicas: Vec::new(),
             logs: Vec::new(),
@@ -80,6 +83,7 @@ impl NodeStatus {
         }
         // A node of format version 1 does not serve this method.
         let disks = router.call_node(&endpoint, &ListDisks, deadline).await.unwrap_or_default();
+        self.disks.clone_from(&disks);
         self.failed_disks =
             disks.into_iter().filter_map(|disk| Some((disk.directory, disk.failure?))).collect();
         if self.roles.log {

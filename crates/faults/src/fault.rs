@@ -19,6 +19,8 @@ use crate::proxy::{LinkFaults, Peer};
 
 const SLOW_LINK_DELAY: Duration = Duration::from_millis(200);
 const RESET_INTERVAL: Duration = Duration::from_millis(200);
+/// Members copy the pieces that they have missed well within this time.
+const CATCH_UP_DURATION: Duration = Duration::from_secs(8);
 const FLIPPED_BIT_COUNT: usize = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
@@ -47,6 +49,8 @@ pub enum Fault {
     KillAll,
     /// Restart a node with an empty disk
     Wipe,
+    /// Kill two storage nodes at once, and restart them with empty disks. It needs --log-nodes
+    WipeTwo,
     /// Restart a node from an earlier file-level copy of its disk
     RollBack,
     /// Commit on nodes A and B only, then wipe B and stop A
@@ -109,6 +113,7 @@ impl Injection<'_> {
             Fault::PauseClient => self.pause_recorder(),
             Fault::KillAll => self.kill_all_nodes(),
             Fault::Wipe => self.replace_disk(false, false),
+            Fault::WipeTwo => self.wipe_two_nodes(),
             Fault::RollBack => self.replace_disk(true, false),
             Fault::WipeWithoutPeer => self.replace_disk(false, true),
             Fault::RollBackWithoutPeer => self.replace_disk(true, true),
@@ -271,6 +276,30 @@ impl Injection<'_> {
             self.cluster.start_node(peer_index)?;
         }
         Ok(())
+    }
+
+    /// A new piece survives only one loss, so the two nodes first acknowledge no client for a while.
+    fn wipe_two_nodes(&mut self) -> anyhow::Result<()> {
+        let (status, nodes) = (self.cluster.get_status(), self.cluster.nodes.nodes());
+        let has_no_log = |&index: &usize| {
+            status.nodes.iter().any(|node| node.name == nodes[index].name && !node.roles.log)
+        };
+        let indexes = Vec::from_iter(self.targets.iter().copied().filter(has_no_log).take(2));
+        ensure!(indexes.len() == 2, "wipe-two needs two nodes without the log role");
+        self.start_blocking(|sender, recipient| match (sender, recipient) {
+            (Peer::Recorder(_) | Peer::Other, Peer::Node(index)) => indexes.contains(&index),
+            _ => false,
+        });
+        sleep(CATCH_UP_DURATION);
+        indexes.iter().try_for_each(|&index| self.cluster.nodes.kill_node(index))?;
+        self.heal_links();
+        self.hold_fault()?;
+        indexes.into_iter().try_for_each(|index| {
+            let directory = self.cluster.get_data_directory(index)?;
+            std::fs::remove_dir_all(&directory)?;
+            std::fs::create_dir(&directory)?;
+            self.cluster.start_node(index)
+        })
     }
 
     fn damage_disk(&mut self, index: usize) -> anyhow::Result<()> {

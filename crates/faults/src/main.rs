@@ -4,6 +4,7 @@
 mod child_process;
 mod clock;
 mod cluster;
+mod coverage;
 mod disk;
 mod fault;
 mod interfaces;

@@ -96,6 +96,15 @@ fn list_workloads(arguments: &RecordArguments) -> Vec<WorkloadOptions> {
         ..Default::default()
     };
     let mut workloads = vec![options.clone(); arguments.clients];
+    // These pieces are large enough for coding, and stay partly visible for several seconds.
+    workloads.push(WorkloadOptions {
+        directory: format!("{}/forecast", arguments.directory),
+        file_count: 16,
+        max_file_bytes: 1 << 20,
+        max_write_bytes: 215_000,
+        mean_pause: 4 * arguments.mean_pause,
+        ..options.clone()
+    });
     if !arguments.interfaces.interfaces.is_empty() {
         workloads.push(WorkloadOptions {
             directory: format!("{}/large", arguments.directory),

@@ -21,6 +21,7 @@ use rustix::process::Signal;
 use crate::child_process::ChildProcess;
 use crate::clock::TimeArguments;
 use crate::cluster::{Cli, Cluster, ClusterArguments};
+use crate::coverage::Coverage;
 use crate::fault::{Fault, Injection};
 use crate::interfaces::InterfaceArguments;
 use crate::load::Benchmark;
@@ -47,9 +48,18 @@ pub struct RunArguments {
     seed: u64,
     #[arg(long, default_value_t = 3)]
     nodes: usize,
+    /// Give this many nodes only the log role, and the others only the storage role
+    #[arg(long)]
+    log_nodes: Option<usize>,
     /// Writes per second of the benchmark
     #[arg(long, default_value_t = 1000)]
     rate: u32,
+    /// As for `piecelog bench forecast`
+    #[arg(long, default_value = "512..32KiB")]
+    write_size: String,
+    /// As for `piecelog bench forecast`
+    #[arg(long, default_value = "8MiB")]
+    file_size: String,
     #[command(flatten)]
     cluster: ClusterArguments,
     #[command(flatten)]
@@ -111,7 +121,11 @@ impl Drop for RecorderProcess {
 }
 
 pub fn run_faults(arguments: &RunArguments) -> anyhow::Result<()> {
-    let options = ClusterOptions { node_count: arguments.nodes, ..Default::default() };
+    let options = ClusterOptions {
+        node_count: arguments.nodes,
+        log_node_count: arguments.log_nodes,
+        ..Default::default()
+    };
     arguments.cluster.run_with_cluster(options, |cluster| {
         let start_recorder = |index| RecorderProcess::start(cluster, index, &arguments.interfaces);
         let mut recorders: Vec<_> =
@@ -145,7 +159,11 @@ fn inject_faults(
         faults.extend(Fault::value_variants());
         faults.retain(|fault| arguments.cluster.disk_size.is_some() || !fault.needs_small_disks());
         faults.retain(|&fault| arguments.nodes > REPLICA_COUNT || fault != Fault::Drain);
+        let has_spare_nodes =
+            arguments.log_nodes.is_some_and(|count| arguments.nodes >= count + REPLICA_COUNT + 2);
+        faults.retain(|&fault| has_spare_nodes || fault != Fault::WipeTwo);
     }
+    let mut coverage = Coverage::default();
     let mut rng = SmallRng::seed_from_u64(arguments.seed);
     for _ in 0..arguments.rounds {
         faults.shuffle(&mut rng);
@@ -174,8 +192,10 @@ fn inject_faults(
             let end_time = Instant::now();
             cluster.wait_until_redundant().with_context(|| format!("after {description}"))?;
             eprintln!("  fully redundant after {:.1?}", end_time.elapsed());
+            coverage.add_sample(&cluster.get_status());
         }
     }
+    println!("volumes: {coverage}");
     Ok(())
 }
 
@@ -186,10 +206,12 @@ fn run_benchmarks(
     is_finished: &AtomicBool,
 ) -> anyhow::Result<()> {
     let bench_arguments = format!(
-        "--rate {} --duration {}ms --warmup 0s --clients 32 --processes 2 --write-size 512..32KiB \
-         --file-size 8MiB --scan-rate 20MB --read-size 64KiB --read-back-duration 10m",
+        "--rate {} --duration {}ms --warmup 0s --clients 32 --processes 2 --write-size {} \
+         --file-size {} --scan-rate 20MB --read-size 64KiB --read-back-duration 10m",
         arguments.rate,
-        2 * arguments.max_fault_duration.as_millis()
+        2 * arguments.max_fault_duration.as_millis(),
+        arguments.write_size,
+        arguments.file_size
     );
     let (mut write_count, mut verified_bytes, mut error_count) = (0, 0, 0);
     while !is_finished.load(Ordering::Relaxed) {

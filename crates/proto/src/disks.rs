@@ -18,6 +18,20 @@ pub struct DiskStatus {
     pub failure: Option<String>,
     /// The bytes that the piece store has written since the process started.
     pub written_bytes: Vec<(WriteCause, u64)>,
+    pub volumes: VolumeCounters,
+}
+
+/// What has happened to the blocks of a disk's volumes since the process started.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VolumeCounters {
+    /// The length of the shards that were written.
+    pub shard_bytes: u64,
+    /// The dead chunks of live pieces that have given up their blocks.
+    pub released_bytes: u64,
+    /// The blocks that were written to reopened volumes.
+    pub reused_bytes: u64,
+    /// The blocks that were returned to the file system.
+    pub trimmed_bytes: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicI64, AtomicU64};
 use std::{fmt, io};
 
 use parking_lot::Mutex;
-use piecelog_proto::disks::{DiskStatus, WriteCause};
+use piecelog_proto::disks::{DiskStatus, VolumeCounters, WriteCause};
 use piecelog_runtime::{DiskReadLimit, DiskSpace, Environment, File, OpenMode};
 use piecelog_segment::SegmentDirectory;
 use rustc_hash::FxHashMap;
@@ -53,6 +53,7 @@ pub(crate) struct Disk {
     pub readahead: Readahead,
     pub scheduler: DiskScheduler,
     pub health: DiskHealth,
+    pub volume_counters: Mutex<VolumeCounters>,
     /// The bytes written since the store was opened, indexed by their cause.
     written_bytes: [AtomicU64; WriteCause::ALL.len()],
     /// The highest put number on all disks of the store.
@@ -95,6 +96,7 @@ impl Disk {
             readahead: Readahead::default(),
             scheduler: DiskScheduler::new(),
             health: DiskHealth::default(),
+            volume_counters: Mutex::default(),
             written_bytes: Default::default(),
             last_put_number,
             free_bytes: AtomicI64::new(0),
@@ -137,6 +139,7 @@ impl Disk {
             directory: self.to_string(),
             failure: self.health.get_failure(),
             written_bytes,
+            volumes: *self.volume_counters.lock(),
         }
     }
 

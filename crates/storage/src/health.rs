@@ -40,7 +40,7 @@ pub fn is_disk_failure(error: &io::Error) -> bool {
 pub fn report_unusable_disk(directory: &Path, error: &io::Error) -> DiskStatus {
     let directory = directory.display().to_string();
     tracing::error!(directory, %error, "a disk has failed, and the node starts without it");
-    DiskStatus { directory, failure: Some(error.to_string()), written_bytes: Vec::new() }
+    DiskStatus { directory, failure: Some(error.to_string()), ..Default::default() }
 }
 
 #[derive(Default)]

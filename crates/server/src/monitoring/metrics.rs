@@ -97,6 +97,21 @@ const WRITE_COUNTER: Metric<(WriteCause, u64)> =
         byte_count
     });
 
+const VOLUME_COUNTERS: &[Metric<Vec<DiskStatus>>] = &[
+    ("storage_shard_bytes", "Shards written", |disks| {
+        disks.iter().map(|disk| disk.volumes.shard_bytes).sum()
+    }),
+    ("storage_released_bytes", "Dead chunks of live pieces that were freed", |disks| {
+        disks.iter().map(|disk| disk.volumes.released_bytes).sum()
+    }),
+    ("storage_reused_bytes", "Writes to reopened volumes", |disks| {
+        disks.iter().map(|disk| disk.volumes.reused_bytes).sum()
+    }),
+    ("storage_trimmed_bytes", "Dead space of volumes returned to the file system", |disks| {
+        disks.iter().map(|disk| disk.volumes.trimmed_bytes).sum()
+    }),
+];
+
 const METHOD_COUNTERS: &[Metric<MethodStatistics>] = &[
     ("requests", "Received requests", |method| method.request_count),
     ("request_payload_bytes", "Bulk data in the requests", |method| method.payload_bytes),
@@ -146,6 +161,8 @@ impl Collector for Metrics {
             &sum_written_bytes(&report.disks),
             |(cause, _)| Some(("cause", cause.get_name().into())),
         )?;
+        let disks = std::slice::from_ref(&report.disks);
+        encode_table(encoder, counter, VOLUME_COUNTERS, disks, |_| None)?;
         encode_table(encoder, counter, METHOD_COUNTERS, &self.methods, |method| {
             Some(("method", method.name.clone()))
         })?;

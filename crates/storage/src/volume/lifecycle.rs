@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use piecelog_runtime::{OpenMode, Writeback};
 
-use super::format::get_block_offset;
+use super::format::{BLOCK_BYTES, get_block_offset};
 use super::recovery::VolumeLoader;
 use super::state::Volume;
 use crate::Piece;
@@ -24,11 +24,12 @@ pub(crate) struct OwnedVolume {
     catalog: SharedCatalog,
     pub id: ContainerId,
     volume: Volume,
+    is_reopened: bool,
 }
 
 impl OwnedVolume {
     pub fn new(catalog: SharedCatalog, id: ContainerId, volume: Volume) -> Self {
-        Self { catalog, id, volume }
+        Self { catalog, id, volume, is_reopened: false }
     }
 
     /// Durably creates an open volume in which a piece of `piece_bytes` fits.
@@ -80,6 +81,7 @@ impl OwnedVolume {
             owned.remove_dead_records().await;
             owned.volume.write_directory(is_open).await?;
             owned.volume.reset_free_space();
+            owned.is_reopened = is_open;
             io::Result::Ok(owned)
         };
         let result = acquisition.await;
@@ -114,8 +116,10 @@ impl OwnedVolume {
             tokio::task::yield_now().await;
         }
         self.volume.layout = self.catalog.lock().get_layout_mut(self.id).clone();
-        let Volume { records, layout, .. } = &mut self.volume;
-        records.iter_mut().for_each(|record| record.clear_released(layout));
+        let Volume { disk, records, layout, .. } = &mut self.volume;
+        let block_count: usize =
+            records.iter_mut().map(|record| record.clear_released(layout)).sum();
+        disk.volume_counters.lock().released_bytes += (block_count * BLOCK_BYTES) as u64;
     }
 
     /// Durably writes a prefix of `pieces`, which is empty if the volume is full. The caller must add
@@ -129,12 +133,17 @@ impl OwnedVolume {
         let result = self.volume.append_batch(pieces, writeback).await;
         let mut catalog = self.catalog.lock();
         let container = catalog.get_container_mut(self.id);
-        container.written_bytes += free_bytes - self.count_free_bytes();
+        let written_bytes = free_bytes - self.count_free_bytes();
+        container.written_bytes += written_bytes;
         container.is_allocation_stale = true;
         let records = &self.volume.records[self.volume.records.len() - result?..];
         let layout = catalog.get_layout_mut(self.id);
         layout.row_blocks.extend(&self.volume.layout.row_blocks[layout.row_blocks.len()..]);
         records.iter().for_each(|record| record.mark_released(layout));
+        let shards = pieces[..records.len()].iter().filter(|piece| piece.shard.is_some());
+        let mut counters = self.volume.disk.volume_counters.lock();
+        counters.shard_bytes += shards.map(|piece| piece.data.len() as u64).sum::<u64>();
+        counters.reused_bytes += if self.is_reopened { written_bytes } else { 0 };
         Ok(records.iter().map(|record| record.entry.locate_in(self.id)).collect())
     }
 
@@ -206,8 +215,11 @@ impl OwnedVolume {
         let mut catalog = self.catalog.lock();
         let container = catalog.get_container_mut(self.id);
         (container.state, container.is_allocation_stale) = (ContainerState::Closed, true);
-        container.allocated_bytes =
+        let allocated_bytes =
             result.inspect_err(|_| container.postpone_maintenance())?.allocated_bytes;
+        disk.volume_counters.lock().trimmed_bytes +=
+            container.allocated_bytes.saturating_sub(allocated_bytes);
+        container.allocated_bytes = allocated_bytes;
         // What the file system keeps for its own metadata is no reason to trim again.
         container.overhead_bytes = self.volume.count_metadata_bytes()
             + container.allocated_bytes.saturating_sub(used_bytes);

@@ -39,14 +39,17 @@ impl Record {
         }
     }
 
-    /// Takes the blocks from the chunks whose bits are set.
-    pub fn clear_released(&mut self, layout: &Layout) {
+    /// Takes the blocks from the chunks whose bits are set, and returns their number.
+    pub fn clear_released(&mut self, layout: &Layout) -> usize {
+        let mut block_count = 0;
         let piece = self.entry.locate_in(ContainerId::default());
         for (index, row) in (0..).zip(&mut self.rows) {
             if layout.is_released(&piece, index) {
+                block_count += usize::from(row.block != NO_BLOCK);
                 *row = Row::default();
             }
         }
+        block_count
     }
 }
 
