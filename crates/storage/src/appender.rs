@@ -3,10 +3,13 @@
 use std::io;
 use std::sync::Arc;
 
+use piecelog_proto::checksum::CHUNK_BYTES;
+
 use crate::catalog::SharedCatalog;
 use crate::disk::Disk;
 use crate::index::StoredPiece;
 use crate::segment::appender::{SegmentAppender, SpareSegment};
+use crate::segment::record::compute_stored_bytes;
 use crate::volume::appender::VolumeAppender;
 use crate::{Piece, StoreOptions};
 
@@ -27,6 +30,12 @@ pub(crate) fn needs_volume(piece: &Piece, options: &StoreOptions) -> bool {
 pub(crate) fn is_large(piece: &Piece, options: &StoreOptions) -> bool {
     let length = piece.shard.map_or(piece.data.len() as u64, |shard| shard.piece_length.into());
     length >= options.large_piece_bytes
+}
+
+/// Returns the space that a put of `piece` takes, with its metadata and its padding in a volume.
+pub(crate) fn compute_disk_bytes(piece: &Piece, options: &StoreOptions) -> u64 {
+    let alignment = if needs_volume(piece, options) { CHUNK_BYTES } else { 1 };
+    compute_stored_bytes(piece.data.len().next_multiple_of(alignment) as u32)
 }
 
 pub(crate) struct Appender {

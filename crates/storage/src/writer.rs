@@ -13,7 +13,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, MissedTickBehavior};
 
 use crate::StoreOptions;
-use crate::appender::{Appender, Priority, is_large, needs_volume};
+use crate::appender::{Appender, Priority, compute_disk_bytes, is_large, needs_volume};
 use crate::catalog::SharedCatalog;
 use crate::disk::{Disk, is_out_of_resources, is_out_of_space};
 use crate::piece::{Piece, PieceInfo, PutCause};
@@ -179,7 +179,7 @@ impl Admission {
         let stored_bytes = compute_stored_bytes(info.length);
         let queue = select_queue(&mut self.queues, piece, cause)?;
         queue.queued_bytes += stored_bytes;
-        queue.disk.consume_free_bytes(stored_bytes);
+        queue.disk.consume_free_bytes(compute_disk_bytes(piece, &queue.disk.options));
         self.pending_pieces.entry(id).or_insert((info, 0)).1 += 1;
         Ok(Some(queue.sender.clone()))
     }
@@ -199,7 +199,7 @@ fn select_queue<'a>(
     piece: &Piece,
     cause: PutCause,
 ) -> Result<&'a mut Queue, RpcError> {
-    let stored_bytes = compute_stored_bytes(piece.data.len() as u32);
+    let stored_bytes = compute_disk_bytes(piece, &queues[0].disk.options);
     let kind = QueueKind::select(piece, cause, &queues[0].disk.options);
     let is_eligible = |queue: &&mut Queue| {
         (queue.kind == kind || (queue.kind == QueueKind::Overflow && cause == PutCause::Upload))

@@ -128,16 +128,18 @@ fn a_piece_length_beyond_its_batch_counts_as_corruption() {
 
 #[test]
 fn a_transient_read_error_destroys_nothing() {
-    Setup::without_volumes().run(1, async |mut fixture| {
-        assert_eq!(fixture.put_pieces(0..200).await, []);
-        let disk = fixture.machine.disk().clone();
-        disk.set_faults(DiskFaults { read_error_rate: 1.0, ..DiskFaults::default() });
-        fixture.delete_pieces(|number| number % 2 == 0);
-        wait_for_cleaner().await;
-        assert_eq!(fixture.store.read_piece(build_id(1)).await, Err(PieceError::Corrupt));
-        disk.set_faults(DiskFaults::default());
-        fixture.verify_pieces().await;
-    });
+    for setup in Setup::list_formats() {
+        setup.run(1, async |mut fixture| {
+            assert_eq!(fixture.put_pieces(0..200).await, []);
+            let disk = fixture.machine.disk().clone();
+            disk.set_faults(DiskFaults { read_error_rate: 1.0, ..DiskFaults::default() });
+            fixture.delete_pieces(|number| number % 2 == 0);
+            wait_for_cleaner().await;
+            assert_eq!(fixture.store.read_piece(build_id(1)).await, Err(PieceError::Corrupt));
+            disk.set_faults(DiskFaults::default());
+            fixture.verify_pieces().await;
+        });
+    }
 }
 
 #[test]

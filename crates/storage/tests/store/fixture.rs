@@ -91,6 +91,10 @@ impl Setup {
         setup
     }
 
+    pub fn list_formats() -> [Self; 2] {
+        [Self::without_volumes(), Self::default()]
+    }
+
     pub fn run<T>(self, seed: u64, scenario: impl AsyncFnOnce(Fixture) -> T) -> T {
         Simulation::run(seed, async |simulation| {
             let machine = simulation.add_machine("node");

@@ -100,49 +100,61 @@ fn the_cleaner_copies_at_most_one_byte_per_byte_that_it_frees() {
 
 #[test]
 fn a_full_disk_refuses_puts_until_pieces_are_deleted() {
-    let capacity_bytes = 16 << 20;
-    let faults = DiskFaults { capacity_bytes, ..DiskFaults::default() };
-    Setup { faults, ..Setup::without_volumes() }.run(1, async |mut fixture| {
-        for error in fixture.put_pieces(0..2000).await {
-            assert_eq!(get_error_kind(Err(error)), ErrorKind::NoSpace);
-        }
-        wait_for_cleaner().await;
-        let used_bytes = fixture.machine.disk().count_used_bytes();
-        assert!((80..97).contains(&(used_bytes * 100 / capacity_bytes)), "{used_bytes}");
+    for setup in Setup::list_formats() {
+        let capacity_bytes = 16 << 20;
+        let faults = DiskFaults { capacity_bytes, ..DiskFaults::default() };
+        Setup { faults, ..setup }.run(1, async |mut fixture| {
+            for error in fixture.put_pieces(0..2000).await {
+                assert_eq!(get_error_kind(Err(error)), ErrorKind::NoSpace);
+            }
+            wait_for_cleaner().await;
+            let used_bytes = fixture.machine.disk().count_used_bytes();
+            assert!((80..97).contains(&(used_bytes * 100 / capacity_bytes)), "{used_bytes}");
 
-        fixture.restart_process().await;
-        fixture.verify_pieces().await;
-        fixture.delete_pieces(|number| number % 2 == 0);
-        wait_for_cleaner().await;
-        assert_eq!(fixture.put_pieces(2000..2400).await, []);
-        fixture.verify_pieces().await;
-    });
+            fixture.restart_process().await;
+            fixture.verify_pieces().await;
+            fixture.delete_pieces(|number| number % 2 == 0);
+            wait_for_cleaner().await;
+            assert_eq!(fixture.put_pieces(2000..2400).await, []);
+            fixture.verify_pieces().await;
+        });
+    }
 }
 
 #[test]
 fn cleaning_works_after_another_program_has_filled_the_disk() {
-    Setup::without_volumes().run(1, async |mut fixture| {
-        assert_eq!(fixture.put_pieces(0..1500).await, []);
-        wait_for_cleaner().await;
-        let capacity_bytes = fixture.machine.disk().count_used_bytes();
-        fixture.machine.disk().set_faults(DiskFaults { capacity_bytes, ..DiskFaults::default() });
-        fixture.restart_process().await;
-        assert_eq!(get_error_kind(fixture.put_piece(build_piece(1500)).await), ErrorKind::NoSpace);
+    for setup in Setup::list_formats() {
+        setup.run(1, async |mut fixture| {
+            assert_eq!(fixture.put_pieces(0..1500).await, []);
+            wait_for_cleaner().await;
+            let capacity_bytes = fixture.machine.disk().count_used_bytes();
+            fixture
+                .machine
+                .disk()
+                .set_faults(DiskFaults { capacity_bytes, ..DiskFaults::default() });
+            fixture.restart_process().await;
+            assert_eq!(
+                get_error_kind(fixture.put_piece(build_piece(1500)).await),
+                ErrorKind::NoSpace
+            );
 
-        fixture.delete_pieces(|number| number % 2 == 0);
-        wait_for_cleaner().await;
-        assert_eq!(fixture.put_pieces(1500..1700).await, []);
-        fixture.verify_pieces().await;
-    });
+            fixture.delete_pieces(|number| number % 2 == 0);
+            wait_for_cleaner().await;
+            assert_eq!(fixture.put_pieces(1500..1700).await, []);
+            fixture.verify_pieces().await;
+        });
+    }
 }
 
 #[test]
 fn a_file_system_that_grows_accepts_more_pieces() {
-    let faults = DiskFaults { capacity_bytes: 2 << 20, ..DiskFaults::default() };
-    Setup { faults, ..Setup::without_volumes() }.run(1, async |mut fixture| {
-        assert_ne!(fixture.put_pieces(0..500).await, []);
-        fixture.machine.disk().set_faults(DiskFaults::default());
-        wait_for_cleaner().await;
-        assert_eq!(fixture.put_pieces(0..500).await, []);
-    });
+    for setup in Setup::list_formats() {
+        let faults = DiskFaults { capacity_bytes: 2 << 20, ..DiskFaults::default() };
+        Setup { faults, ..setup }.run(1, async |mut fixture| {
+            assert_ne!(fixture.put_pieces(0..500).await, []);
+            fixture.machine.disk().set_faults(DiskFaults::default());
+            wait_for_cleaner().await;
+            assert_eq!(fixture.put_pieces(0..500).await, []);
+        });
+    }
 }

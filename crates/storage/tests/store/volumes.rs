@@ -226,3 +226,32 @@ fn a_flipped_bit_anywhere_in_a_volume_is_harmless_or_reported() {
     }
     assert!(outcome_counts.iter().all(|&count| count >= 10), "{outcome_counts:?}");
 }
+
+#[test]
+fn slow_reads_are_exact_while_their_volume_is_sealed_and_reused() {
+    Setup::default().run(1, async |mut fixture| {
+        assert_eq!(fixture.put_pieces(0..100).await, []);
+        let store = &fixture.store;
+        let mut reads = Vec::new();
+        for number in 0..100 {
+            store.read_piece(build_id(number)).await.unwrap();
+            let mut read = Box::pin(store.read_piece(build_id(number)));
+            assert!(futures::poll!(&mut read).is_pending());
+            reads.push(read);
+        }
+        store.delete_pieces((0..100).filter(|number| number % 10 > 0).map(build_id));
+        for number in 100..1000 {
+            store.put_piece(build_piece_with_length(number, 20_000)).await.unwrap();
+        }
+        assert!(store.list_disks()[0].volumes.reused_bytes > 0);
+        for (number, read) in (0..).zip(reads) {
+            match read.await {
+                Err(PieceError::NotFound) if number % 10 > 0 => {}
+                result => {
+                    assert_eq!(result.map(|piece| piece == fixture.expected[&number]), Ok(true))
+                }
+            }
+        }
+        assert_eq!(store.list_corrupt_pieces(), []);
+    });
+}
