@@ -6,8 +6,9 @@ use std::ops::Range;
 use std::thread::sleep;
 use std::time::Duration;
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use clap::ValueEnum;
+use piecelog_proto::cluster::NodeRoles;
 use rand::prelude::*;
 use rustix::process::Signal;
 
@@ -118,7 +119,7 @@ impl Injection<'_> {
             Fault::WipeWithoutPeer => self.replace_disk(false, true),
             Fault::RollBackWithoutPeer => self.replace_disk(true, true),
             Fault::FlipBits => self.damage_disk(index),
-            Fault::Drain => self.drain_node(index),
+            Fault::Drain => self.drain_node(),
             Fault::FillDisk => self.fill_disks(index..index + 1),
             Fault::FillAllDisks => self.fill_disks(0..self.targets.len()),
         }?;
@@ -129,6 +130,14 @@ impl Injection<'_> {
     fn hold_fault(&self) -> anyhow::Result<()> {
         sleep(self.duration);
         self.cluster.probe_writes()
+    }
+
+    fn list_targets(&self, has_roles: impl Fn(NodeRoles) -> bool) -> Vec<usize> {
+        let (status, nodes) = (self.cluster.get_status(), self.cluster.nodes.nodes());
+        let is_selected = |&index: &usize| {
+            status.nodes.iter().any(|node| node.name == nodes[index].name && has_roles(node.roles))
+        };
+        self.targets.iter().copied().filter(is_selected).collect()
     }
 
     fn kill_node(&mut self, index: usize) -> anyhow::Result<()> {
@@ -143,13 +152,14 @@ impl Injection<'_> {
         self.cluster.start_node(index)
     }
 
-    fn drain_node(&mut self, index: usize) -> anyhow::Result<()> {
+    fn drain_node(&mut self) -> anyhow::Result<()> {
+        let targets = self.list_targets(|roles| roles.storage);
         let (cli, name) =
-            (self.cluster.cli.clone(), self.cluster.nodes.nodes()[index].name.clone());
+            (self.cluster.cli.clone(), self.cluster.nodes.nodes()[targets[0]].name.clone());
         let change_node =
             |action| run_command(&mut cli.create_command(&format!("node {action} {name}")));
         change_node("drain --no-wait")?;
-        self.kill_node(self.targets[1])?;
+        self.kill_node(targets[1])?;
         change_node("drain")?;
         change_node("activate")
     }
@@ -280,12 +290,9 @@ impl Injection<'_> {
 
     /// A new piece survives only one loss, so the two nodes first acknowledge no client for a while.
     fn wipe_two_nodes(&mut self) -> anyhow::Result<()> {
-        let (status, nodes) = (self.cluster.get_status(), self.cluster.nodes.nodes());
-        let has_no_log = |&index: &usize| {
-            status.nodes.iter().any(|node| node.name == nodes[index].name && !node.roles.log)
-        };
-        let indexes = Vec::from_iter(self.targets.iter().copied().filter(has_no_log).take(2));
-        ensure!(indexes.len() == 2, "wipe-two needs two nodes without the log role");
+        let indexes = self.list_targets(|roles| !roles.log);
+        let indexes: [usize; 2] =
+            *indexes.first_chunk().context("wipe-two needs two nodes without the log role")?;
         self.start_blocking(|sender, recipient| match (sender, recipient) {
             (Peer::Recorder(_) | Peer::Other, Peer::Node(index)) => indexes.contains(&index),
             _ => false,
