@@ -65,6 +65,9 @@ class PythonActor(Actor):
         }
 
     def classify_error(self, error: Exception, call: Json) -> str:
+        # The error of fsspec for an unknown selector is also a NotFoundError.
+        if isinstance(error, piecelog.VersionNotFoundError):
+            return "VersionNotFound"
         return type(error).__name__.removesuffix("Error")
 
     def open_file(self, file: SharedFile) -> piecelog.File:
