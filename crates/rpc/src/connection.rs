@@ -32,6 +32,8 @@ use crate::shared_stream::SharedStream;
 const KEEPALIVE_TICK: Duration = Duration::from_secs(2);
 /// An idle connection sends a keepalive after this many silent ticks.
 const IDLE_TICK_COUNT: u32 = 15;
+/// So does one that awaits a response. Only a sent frame reveals that the peer has rebooted.
+const WAITING_TICK_COUNT: u32 = 2;
 /// A connection fails after this many silent ticks that follow a sent frame.
 const TIMEOUT_TICK_COUNT: u32 = 5;
 /// On a single thread, the caller of a response this large runs next, while it is in the CPU cache.
@@ -258,7 +260,8 @@ impl Connection {
                 (true, TIMEOUT_TICK_COUNT) => {
                     return Err(io::Error::new(io::ErrorKind::TimedOut, "keepalive timed out"));
                 }
-                (true, 2) | (false, IDLE_TICK_COUNT) => {
+                (false, WAITING_TICK_COUNT) if state.pending_calls.is_empty() => {}
+                (_, WAITING_TICK_COUNT) | (false, IDLE_TICK_COUNT) => {
                     state.record_sent_frame();
                     self.queue.push_frame(OutboundFrame::encode_keepalive());
                 }

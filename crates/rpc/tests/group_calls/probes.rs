@@ -192,6 +192,24 @@ fn a_node_is_silent_only_while_it_answers_no_keepalive() {
 }
 
 #[test]
+fn a_held_call_fails_soon_after_its_node_has_lost_power() {
+    run_cluster(MEMBER_COUNT, async |cluster| {
+        let (pool, endpoint) =
+            (cluster.client.pool(), cluster.client.get_endpoint(get_node_id(0)).unwrap());
+        let response_delay = Duration::from_secs(60);
+        cluster.group.lock().response_delay = response_delay;
+        let (request, start_time) =
+            (OpenLease { group: GROUP, client: Default::default() }, Instant::now());
+        let call = pool.call(&endpoint, &request, start_time + response_delay);
+        // The node answers a keepalive meanwhile.
+        sleep(Duration::from_secs(5)).await;
+        cluster.machines[0].cut_power();
+        assert!(matches!(call.await, Err(RpcError::Interrupted(_))));
+        assert!(start_time.elapsed() < Duration::from_secs(20), "{:?}", start_time.elapsed());
+    });
+}
+
+#[test]
 fn a_call_that_has_left_its_relay_finds_a_new_leader_quickly() {
     run_cluster(MIN_RELAY_NODE_COUNT, async |cluster| {
         let relay_index = cluster.list_connected_nodes()[0];
