@@ -82,3 +82,9 @@ Inline writes remove the cause, because recent writes arrive in the plan and old
 |---|---|---|---|
 | One piece per write | 828 to 10,265 | | |
 | Inline writes | 6 | 353 | 3,539 |
+| Inline writes, under twice the load from other work | 8 to 18, once 624 | 633 to 2,839 | 8,016 |
+
+Three alternating runs at the lowest rate gave 8,651, 4,028 and 4,522 for df28858, and 18, 12 and 8 now. At 3,000 reads/s the
+target is missed. A read then costs about 0.8 ms of CPU time, including its share of the writes, and half of that is in the
+benchmark's processes. The guess was that compaction's own query waited behind those of the readers. It now has its own queue,
+as each file has, but the noise hid any gain. Merging the runs of a plan on the log replica has not been tried.
