@@ -65,7 +65,7 @@ pub struct SpaceStatus {
     pub retained_bytes: u64,
     /// An estimate of one copy of the other stored pieces: dead, orphaned or not yet committed.
     pub awaiting_reclamation_bytes: u64,
-    /// All copies of all pieces that have not been reclaimed.
+    /// All copies and shards of all pieces that have not been reclaimed.
     pub stored_bytes: u64,
     /// The size of all segment files.
     pub used_bytes: u64,
@@ -181,10 +181,13 @@ impl SpaceStatus {
     fn new(nodes: &[NodeStatus], groups: &[RaftGroupStatus]) -> Self {
         let retained_bytes = sum_logs(groups, |log| log.live_piece_bytes);
         let stored_bytes = sum_storage(nodes, |storage| storage.piece_bytes);
+        let shard_bytes = nodes.iter().map(|node| node.shard_bytes).sum::<u64>().min(stored_bytes);
+        let coded = RedundancyScheme::CODED;
+        let unique_bytes = (stored_bytes - shard_bytes) / REPLICA_COUNT as u64
+            + shard_bytes * u64::from(coded.data_count) / coded.member_count() as u64;
         Self {
             retained_bytes,
-            awaiting_reclamation_bytes: (stored_bytes / REPLICA_COUNT as u64)
-                .saturating_sub(retained_bytes),
+            awaiting_reclamation_bytes: unique_bytes.saturating_sub(retained_bytes),
             stored_bytes,
             used_bytes: sum_storage(nodes, |storage| storage.used_bytes),
             free_bytes: sum_storage(nodes, |storage| storage.free_bytes),

@@ -9,6 +9,7 @@ use piecelog_proto::consensus::{GetReplicaStatus, ReplicaStatus};
 use piecelog_proto::disks::{DiskStatus, ListDisks};
 use piecelog_proto::log::inline::CommitInline;
 use piecelog_proto::log::{Commit, GetLogStatus, LogGroupStatus};
+use piecelog_proto::repair::GetShardBytes;
 use piecelog_proto::statistics::{GetRequestStatistics, RequestSample};
 use piecelog_proto::storage::{GetStorageStatus, StorageStatus};
 use piecelog_proto::{GroupId, NodeId, Request, RpcError};
@@ -33,6 +34,8 @@ pub struct NodeStatus {
     /// The nodes that must answer, or be declared lost, before this one completes its recovery.
     pub awaited_nodes: BTreeSet<NodeId>,
     pub storage: Option<StorageStatus>,
+    /// An estimate of the part of `storage.piece_bytes` that belongs to shards.
+    pub shard_bytes: u64,
     /// The directory and the error of each disk that the node no longer uses.
     pub failed_disks: Vec<(String, String)>,
     #[serde(skip)]
@@ -59,6 +62,7 @@ impl NodeStatus {
             error: None,
             awaited_nodes: BTreeSet::new(),
             storage: None,
+            shard_bytes: 0,
             failed_disks: Vec::new(),
             disks: Vec::new(),
             commits: RequestSample::default(),
@@ -80,6 +84,9 @@ impl NodeStatus {
             let storage = router.call_node(&endpoint, &GetStorageStatus, deadline).await?;
             self.awaited_nodes.extend(&storage.awaited_nodes);
             self.storage = Some(storage);
+            if router.get_map().has_format_version(2) {
+                self.shard_bytes = router.call_node(&endpoint, &GetShardBytes, deadline).await?;
+            }
         }
         // A node of format version 1 does not serve this method.
         let disks = router.call_node(&endpoint, &ListDisks, deadline).await.unwrap_or_default();

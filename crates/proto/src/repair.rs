@@ -14,6 +14,7 @@ define_methods! {
     803, Node: FetchPieces => Vec<PieceCopy>;
     804, Reader: VerifyPieces => Vec<CopyStatus>;
     805, Node: FetchStoredParts => StoredParts;
+    809, Reader: GetShardBytes => u64;
 }
 
 /// The most pieces in one request that reads whole pieces.
@@ -178,3 +179,7 @@ pub enum CopyStatus {
     Corrupt,
     ValidShard(Shard),
 }
+
+/// Estimates how many of the recipient's `StorageStatus::piece_bytes` belong to shards.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetShardBytes;

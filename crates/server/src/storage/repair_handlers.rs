@@ -6,7 +6,7 @@ use std::sync::{Arc, Weak};
 use piecelog_proto::RpcError;
 use piecelog_proto::cluster::Endpoint;
 use piecelog_proto::repair::{
-    CopyStatus, ListPieces, ListRecentPieces, PiecePage, RecentPieces, VerifyPieces,
+    CopyStatus, GetShardBytes, ListPieces, ListRecentPieces, PiecePage, RecentPieces, VerifyPieces,
 };
 use piecelog_proto::storage::{GetStorageStatus, StorageStatus};
 use piecelog_rpc::Router;
@@ -20,6 +20,9 @@ pub fn register_handlers(node: &Arc<StorageNode>, router: &mut Router) {
     add_payload_handler(router, node, serve_copies);
     add_payload_handler(router, node, serve_stored_parts);
     router.add_async_handler(node, verify_pieces);
+    router.add_handler(node, |node, GetShardBytes, _, responder| {
+        responder.respond(Ok(estimate_shard_bytes(node)));
+    });
     router.add_handler(node, |node, GetStorageStatus, _, responder| {
         responder.respond(Ok(get_status(node)));
     });
@@ -71,6 +74,16 @@ fn list_recent_pieces(
     let synchronizer = node.synchronizers.lock().get(&storage_group).and_then(Weak::upgrade);
     let is_synchronized = synchronizer.is_some_and(|group| group.is_synchronized(epoch));
     Ok(RecentPieces { pieces, is_synchronized })
+}
+
+/// Divides the length of all pieces like their space, which includes padding.
+fn estimate_shard_bytes(node: &StorageNode) -> u64 {
+    let (map, mut group_bytes) = (node.cluster_router.get_map(), node.store.get_group_bytes());
+    let total_bytes: u64 = group_bytes.values().sum();
+    let is_coded = |id| map.storage_groups.get(&id).is_some_and(|group| group.scheme.is_coded());
+    group_bytes.retain(|&origin, _| map.list_successors(origin).into_iter().all(is_coded));
+    let coded_share = group_bytes.values().sum::<u64>() as f64 / total_bytes.max(1) as f64;
+    (node.store.get_statistics().piece_bytes as f64 * coded_share) as u64
 }
 
 pub fn get_status(node: &StorageNode) -> StorageStatus {

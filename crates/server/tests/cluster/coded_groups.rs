@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use piecelog_admin::{
-    FsckReport, collect_cluster_status, fetch_settings, set_settings, verify_path,
+    FsckReport, Health, collect_cluster_status, fetch_settings, set_settings, verify_path,
 };
 use piecelog_client::{Bytes, Client, File};
 use piecelog_erasure::encode_piece;
@@ -120,6 +120,19 @@ fn the_setting_replicated_applies_only_to_new_pieces() {
         assert_eq!(fetch_settings(client).await.unwrap(), settings);
         file.append(create_content()).await.unwrap();
         assert_eq!(wait_for_stored_percent(client).await, 153 + 300);
+    });
+}
+
+#[test]
+fn the_status_counts_the_shards_of_an_orphan_once() {
+    run_coded_cluster(6, async |_, client, file| {
+        file.upload_orphan(create_content().slice(..2 << 20)).await.unwrap();
+        tokio::time::sleep(Duration::from_millis(50)).await;
+        let status = collect_cluster_status(client).await;
+        assert_eq!(status.health, Health::Healthy);
+        // A last stripe within one chunk is stored three times, so the estimate counts it twice.
+        let tail_bytes = FILE_BYTES / PIECE_BYTES * (PIECE_BYTES % (16 << 10));
+        assert_eq!(status.space.awaiting_reclamation_bytes as usize, (2 << 20) + tail_bytes);
     });
 }
 
