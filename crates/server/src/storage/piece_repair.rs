@@ -121,11 +121,15 @@ impl<'a> PieceRepair<'a> {
         })
     }
 
-    /// Returns whether completion would drop an unreadable part that may still save the piece.
+    /// Returns whether the unreadable parts may still save the piece, but not after completion. That
+    /// drops the unreadable parts of former members, and in a conversion also their valid shards.
     fn needs_former_member(&self) -> bool {
-        let mut corrupt = self.answers.iter().filter(|(_, answer)| answer.is_corrupt);
-        corrupt.clone().count() >= self.count_missing_shards()
-            && corrupt.any(|(holder, _)| !self.group.current.members.contains(holder))
+        let corrupt_count = self.answers.values().filter(|answer| answer.is_corrupt).count();
+        corrupt_count >= self.count_missing_shards().max(1)
+            && self.answers.iter().any(|(holder, answer)| {
+                !self.group.current.members.contains(holder)
+                    && (answer.is_corrupt || (answer.part.is_some() && self.target == Part::Copy))
+            })
     }
 
     /// Returns the slot and the data count of each returned shard.
@@ -226,6 +230,21 @@ mod tests {
             assert_eq!(record_absence(repair, 5, Listing::Damaged), Step::Defer);
             assert_eq!(record_absence(repair, 3, INTACT), Step::Skip);
         });
+    }
+
+    #[test]
+    fn a_conversion_keeps_the_shards_that_an_unreadable_one_would_complete() {
+        let members = Vec::from_iter((0..6).map(NodeId));
+        let mut group = StorageGroup::new(RedundancyScheme::CODED, Epoch(1), members);
+        group.scheme = RedundancyScheme::REPLICATED;
+        begin_epoch(&mut group, Epoch(2), [0, 1, 2].map(NodeId).into());
+        let holders = group.list_holders();
+        let repair = &mut PieceRepair::new(&group, Part::Copy, &holders);
+        repair.record_answer(NodeId(0), Answer { listing: INTACT, part: None, is_corrupt: true });
+        (1..=3).for_each(|slot| drop(record_shard(repair, slot.into(), slot)));
+        record_absence(repair, 4, INTACT);
+        assert_eq!(record_absence(repair, 5, Listing::Damaged), Step::Defer);
+        assert_eq!(record_shard(repair, 0, 0), Step::Decode);
     }
 
     #[test]
