@@ -162,7 +162,7 @@ impl DeadChunkFinder {
         };
         let Some(block) = file.index.blocks.get(key.1) else { return };
         self.overwrites.analyze_block(block, &file.versions, &mut self.owner_map);
-        let Overwrites { entries, dead_entries, dead_ranges, holds } = &self.overwrites;
+        let Overwrites { entries, dead_entries, dead_ranges, holds, .. } = &self.overwrites;
         holds.iter().for_each(|&hold| self.schedule.wait_for_release(key, hold));
         if let Some(version) = block.find_version_after(file.versions.get_floor()) {
             self.schedule.wait_for_floor(key, version);

@@ -3,6 +3,7 @@
 //! Only entries up to the retention floor take part. An image above the floor may be removed
 //! again, which makes its inputs visible.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use piecelog_proto::Version;
@@ -20,14 +21,18 @@ pub(crate) struct Overwrites {
     pub dead_entries: Vec<Entry>,
     /// Disjoint, and sorted by entry and offset.
     pub dead_ranges: Vec<DeadRange>,
-    /// The holds whose release may end the retention of further bytes, with duplicates.
-    pub holds: Vec<Version>,
+    /// The holds whose release may end the retention of further bytes.
+    pub holds: BTreeSet<Version>,
+    /// For each entry, the index of its newest dead range, which an adjacent one extends. Otherwise
+    /// each overwritten row of a strided entry would take more memory than its data.
+    last_range_indexes: Vec<Option<usize>>,
 }
 
 pub(crate) struct DeadRange {
     /// An index into [`Overwrites::entries`].
     pub entry_index: usize,
     pub piece_offsets: Range<u32>,
+    /// The highest version that overwrote a byte of the range.
     pub overwritten_at: Version,
 }
 
@@ -48,9 +53,11 @@ impl Overwrites {
         owner_map: &mut OwnerMap,
     ) {
         self.select_entries(block, versions);
-        let Self { entries, dead_ranges, holds, .. } = self;
+        let Self { entries, dead_ranges, holds, last_range_indexes, .. } = self;
         dead_ranges.clear();
         holds.clear();
+        last_range_indexes.clear();
+        last_range_indexes.resize(entries.len(), None);
         let has_holds = versions.find_hold(Version(0)..versions.get_floor()).is_some();
         // With an owner for every byte, the overwritten lengths of a row add up to offsets.
         owner_map.assign_all(entries.len());
@@ -63,13 +70,20 @@ impl Overwrites {
                     let Some(owner) = owner.filter(|owner| owner.get_piece().is_some()) else {
                         return;
                     };
-                    match has_holds
-                        .then(|| versions.find_hold(owner.version..entry.version))
-                        .flatten()
+                    if has_holds
+                        && let Some(hold) = versions.find_hold(owner.version..entry.version)
                     {
-                        Some(hold) => holds.push(hold),
-                        None => {
-                            let start = compute_piece_offset(owner, end - length);
+                        holds.insert(hold);
+                        return;
+                    }
+                    let start = compute_piece_offset(owner, end - length);
+                    match last_range_indexes[entry_index].map(|index| &mut dead_ranges[index]) {
+                        Some(last) if last.piece_offsets.end == start => {
+                            last.piece_offsets.end += length;
+                            last.overwritten_at = entry.version;
+                        }
+                        _ => {
+                            last_range_indexes[entry_index] = Some(dead_ranges.len());
                             dead_ranges.push(DeadRange {
                                 entry_index,
                                 piece_offsets: start..start + length,
@@ -81,7 +95,6 @@ impl Overwrites {
             }
         }
         dead_ranges.sort_unstable_by_key(|range| (range.entry_index, range.piece_offsets.start));
-        holds.dedup();
     }
 
     fn select_entries(&mut self, block: &Block, versions: &VersionLog) {
@@ -105,4 +118,50 @@ impl Overwrites {
 fn compute_piece_offset(entry: &Entry, block_offset: u32) -> u32 {
     let distance = block_offset - entry.start;
     entry.piece_offset + distance / entry.stride * entry.length + distance % entry.stride
+}
+
+#[cfg(test)]
+mod tests {
+    use piecelog_proto::cluster::RetentionPolicy;
+    use piecelog_proto::publication::ChangeKind;
+    use piecelog_proto::{LeaseId, Sequence, StridedRange};
+
+    use super::*;
+    use crate::HistoryOptions;
+    use crate::block::split_run;
+    use crate::context::Context;
+    use crate::pieces::PieceAddress;
+
+    /// Entries with this many rows exceed `max_analysis_rows`, so a block keeps all until an image.
+    const ROW_COUNT: u32 = 1 << 17;
+
+    #[test]
+    fn repeated_strided_writes_need_no_memory_per_row() {
+        let context = &mut Context::new(HistoryOptions::default());
+        let block_bytes = context.options.block_bytes;
+        let mut versions = VersionLog::new(RetentionPolicy::default(), context);
+        let mut block = Block::default();
+        for number in 1..=4 {
+            let rows = StridedRange { offset: 0, length: 4, stride: 8, count: ROW_COUNT };
+            let piece = PieceAddress { key: (LeaseId(1), Sequence(number)), ..Default::default() };
+            for (_, entry) in split_run(rows, piece, 0, block_bytes) {
+                block.append_entry(entry, Version(number), context);
+            }
+            versions.push_version(ChangeKind::Write, block_bytes.into(), 0, context);
+        }
+        versions.acquire_hold(Version(2)).unwrap();
+        versions.raise_floor(Version(4), context);
+
+        let mut overwrites = Overwrites::default();
+        overwrites.analyze_block(&block, &versions, &mut OwnerMap::new(block_bytes));
+        assert_eq!(overwrites.dead_ranges.len(), 2);
+        for (range, entry_index) in overwrites.dead_ranges.iter().zip([0, 2]) {
+            assert_eq!(
+                (range.entry_index, &range.piece_offsets),
+                (entry_index, &(0..4 * ROW_COUNT))
+            );
+        }
+        assert_eq!(overwrites.holds, BTreeSet::from([Version(2)]));
+        assert!(overwrites.dead_ranges.capacity() <= 16);
+    }
 }
