@@ -29,6 +29,7 @@ impl Script<'_> {
     async fn limit_capacities(&self) -> Result<()> {
         self.cluster.clients.kill_processes();
         self.list_storage_nodes().for_each(|node| node.restart_with_capacity(Some(CAPACITY_BYTES)));
+        self.inspector.wait_for_stores_below(CAPACITY_BYTES * 2 / 3).await?;
         self.inspector.wait_until_healthy(self.cluster).await
     }
 

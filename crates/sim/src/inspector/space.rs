@@ -1,6 +1,7 @@
 //! Fills the piece stores, and checks how the cluster uses its disks.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
@@ -14,6 +15,8 @@ use crate::cluster::Cluster;
 use crate::node::SimulatedNode;
 
 const FILLER_PATH: &str = "/filler";
+/// Like real disks, the stores take many usage reports to fill up.
+const FILL_BYTES_PER_SECOND: f64 = 1e6;
 /// The promised limit for the difference between the utilizations of two nodes.
 const MAX_SPREAD: f64 = 0.1;
 
@@ -67,6 +70,7 @@ impl Inspector {
             || self.environment.generate_random().to_le_bytes().repeat(write_bytes / 8);
         while filler.try_write(snapshots.len() * stride_bytes, generate_data()).await? {
             snapshots.push(filler.file.pin(VersionSelector::Latest).await?);
+            sleep(Duration::from_secs_f64(write_bytes as f64 / FILL_BYTES_PER_SECOND)).await;
         }
         tracing::info!(write_count = snapshots.len(), write_bytes, "the stores are full");
         Ok(filler)
@@ -85,6 +89,16 @@ impl Inspector {
             }
         }
         Ok(statuses)
+    }
+
+    pub(crate) async fn wait_for_stores_below(&self, max_used_bytes: u64) -> Result<()> {
+        wait_until("the stores have reclaimed their garbage", async || {
+            for (name, status) in self.fetch_storage_statuses().await? {
+                ensure!(status.used_bytes <= max_used_bytes, "{name}: {status:?}");
+            }
+            Ok(())
+        })
+        .await
     }
 
     /// Waits until the limited stores are equally full, and the filler is fully redundant.
