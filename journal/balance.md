@@ -60,3 +60,12 @@ job to a few nodes, so we chose the last design. Changing groups without steerin
 On disks that are overwritten within seconds, the simulator showed a move in nearly every second. The tolerance
 therefore widens by the share overwritten in the last 20 s. It also showed targets that had space by their live
 bytes but not after the overhead of their store, so a target's free bytes now limit a move.
+
+## Real processes
+
+Single runs of a debug build on one machine.
+
+- Three full nodes of 256 MiB, written by the release, were upgraded and joined by three more. Within 10 s they held
+  42 to 47% each, and had copied 351 MiB against an ideal of 339.
+- Eight nodes took 400 forecast writes a second to a file of 250 MB for 80 s. With disks of 512 MiB, they copied less than
+  1 MiB of the 2,496 that they stored. With disks of 256 MiB, they copied 42 of 2,570.
