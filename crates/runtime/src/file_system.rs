@@ -28,8 +28,8 @@ pub enum Writeback {
     Concurrent,
     /// One small request at a time. That takes longer, and lets the requests of other files pass.
     Stepped,
-    /// Like `Stepped`, with requests that are just large enough to keep the disk busy.
-    Adaptive,
+    /// Like `Stepped`, with requests that are large enough for the full bandwidth of the disk.
+    LargeSteps,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

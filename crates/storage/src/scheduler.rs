@@ -21,7 +21,7 @@ const MAX_PAUSE: Duration = Duration::from_millis(200);
 const FOREGROUND_INTERVAL: Duration = Duration::from_millis(100);
 /// Other batches use [`Writeback::Stepped`] for this long after an urgent one.
 const URGENT_INTERVAL: Duration = Duration::from_millis(5);
-/// A larger batch indicates a backlog, and uses [`Writeback::Adaptive`].
+/// A larger batch indicates a backlog, and uses [`Writeback::LargeSteps`].
 const MAX_STEPPED_BYTES: u64 = 3 << 20;
 
 pub(crate) struct DiskScheduler {
@@ -115,7 +115,7 @@ impl DiskScheduler {
             Writeback::Stepped
         } else {
             // The Raft log may share the disk, and this scheduler does not see its writes.
-            Writeback::Adaptive
+            Writeback::LargeSteps
         }
     }
 }
@@ -158,9 +158,9 @@ mod tests {
         let scheduler = DiskScheduler::new();
         assert_eq!(scheduler.select_writeback(true, 40_000), Writeback::Concurrent);
         assert_eq!(scheduler.select_writeback(false, 1 << 20), Writeback::Stepped);
-        assert_eq!(scheduler.select_writeback(false, 8 << 20), Writeback::Adaptive);
+        assert_eq!(scheduler.select_writeback(false, 8 << 20), Writeback::LargeSteps);
         sleep(URGENT_INTERVAL).await;
-        assert_eq!(scheduler.select_writeback(false, 1 << 20), Writeback::Adaptive);
+        assert_eq!(scheduler.select_writeback(false, 1 << 20), Writeback::LargeSteps);
     }
 
     #[tokio::test(start_paused = true)]

@@ -1,6 +1,5 @@
 //! Buffered files, with blocking system calls on Tokio's blocking thread pool.
 
-use std::collections::BTreeMap;
 use std::fs;
 use std::io::{self, IoSlice};
 use std::ops::Range;
@@ -11,13 +10,12 @@ use std::sync::{Arc, OnceLock};
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use parking_lot::Mutex;
 use rustix::fs::{FallocateFlags, fallocate};
 use rustix::io::{Errno, retry_on_intr};
 
 use super::direct_write::{DirectWriter, WriteRing};
 use super::file_read::{self, DiskReadLimit, LimitedFile};
-use super::writeback::{StepSize, write_in_steps};
+use super::writeback::write_in_steps;
 use crate::{DiskSpace, File, FileMetadata, FileSystem, OpenMode, Writeback};
 
 pub(super) async fn run_system_call<T: Send + 'static>(
@@ -42,13 +40,11 @@ async fn run_on_path<T: Send + 'static>(
 
 pub(super) struct LocalFileSystem {
     ring: Option<Arc<WriteRing>>,
-    /// By device number.
-    step_sizes: Mutex<BTreeMap<u64, Arc<Mutex<StepSize>>>>,
 }
 
 impl LocalFileSystem {
     pub(super) fn new(ring: Option<Arc<WriteRing>>) -> Self {
-        Self { ring, step_sizes: Mutex::default() }
+        Self { ring }
     }
 }
 
@@ -57,16 +53,11 @@ impl FileSystem for LocalFileSystem {
     async fn open_file(&self, path: &Path, mode: OpenMode) -> io::Result<Arc<dyn File>> {
         let mut options = fs::OpenOptions::new();
         options.read(true).write(true).create(mode == OpenMode::Create).mode(0o600);
-        let (device, file) = run_on_path(path, move |path| {
-            let file = options.open(path)?;
-            Ok((file.metadata()?.dev(), file))
-        })
-        .await?;
+        let file = run_on_path(path, move |path| options.open(path)).await?;
         Ok(Arc::new(LocalFile {
             file: Arc::new(file),
             direct_writer: self.ring.clone().map(DirectWriter::new),
             read_limit: OnceLock::new(),
-            step_size: self.step_sizes.lock().entry(device).or_default().clone(),
         }))
     }
 
@@ -126,7 +117,6 @@ struct LocalFile {
     file: Arc<fs::File>,
     direct_writer: Option<DirectWriter>,
     read_limit: OnceLock<LimitedFile>,
-    step_size: Arc<Mutex<StepSize>>,
 }
 
 impl LocalFile {
@@ -172,17 +162,8 @@ impl File for LocalFile {
         writes: Vec<(u64, Vec<Bytes>)>,
         writeback: Writeback,
     ) -> io::Result<()> {
-        let step_size = self.step_size.clone();
         self.run_on_file(move |file| {
-            match writeback {
-                Writeback::Concurrent => {
-                    for (offset, buffers) in writes {
-                        write_buffers(file, offset, &buffers)?;
-                    }
-                }
-                Writeback::Stepped => write_in_steps(file, writes, None)?,
-                Writeback::Adaptive => write_in_steps(file, writes, Some(&step_size))?,
-            }
+            write_in_steps(file, writes, writeback)?;
             file.sync_data()
         })
         .await

@@ -1,63 +1,38 @@
 //! Passes the data of a large write to the disk in steps.
 //!
 //! An fdatasync puts all dirty pages of its file into the disk's queue at once. A small write needs
-//! about five disk requests in sequence, and each would wait for all of those pages. Here a writer
+//! several disk requests in sequence, and each would wait for all of those pages. Here a writer
 //! has only one step in that queue, which keeps it short (`journal/overload.md`).
 
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::os::fd::AsRawFd;
-use std::time::{Duration, Instant};
 use std::{fs, io};
 
 use bytes::Bytes;
-use parking_lot::Mutex;
 
 use super::file_system::write_buffers;
-
-/// Steps are multiples of this size, so that no page is written twice.
-const PAGE_BYTES: usize = 4096;
-const MIN_STEP_BYTES: usize = 128 << 10;
-const MAX_STEP_BYTES: usize = 4 << 20;
-/// A step should take this time plus twice that of the fastest. Less costs bulk throughput.
-const TARGET_QUEUEING_DELAY: Duration = Duration::from_micros(1000);
+use crate::Writeback;
 
 type Write = (u64, Vec<Bytes>);
 
-/// The adaptive step size of all files on one device.
-pub(super) struct StepSize {
-    byte_count: usize,
-    min_latency: Duration,
-}
-
-impl Default for StepSize {
-    fn default() -> Self {
-        Self { byte_count: MIN_STEP_BYTES, min_latency: Duration::MAX }
-    }
-}
-
-impl StepSize {
-    /// Moves an eighth of the way to the size at which the step would have had the target latency.
-    fn record_step(&mut self, step_bytes: usize, latency: Duration) {
-        self.min_latency = self.min_latency.min(latency);
-        let target_latency = 2 * self.min_latency + TARGET_QUEUEING_DELAY;
-        let target_bytes = step_bytes as f64 * target_latency.div_duration_f64(latency).min(2.0);
-        self.byte_count = ((7 * self.byte_count + target_bytes as usize) / 8)
-            .next_multiple_of(PAGE_BYTES)
-            .clamp(MIN_STEP_BYTES, MAX_STEP_BYTES);
-    }
-}
-
 /// Writes each `(offset, buffers)`. The last step is left to the fdatasync that must follow.
-/// Without `step_size`, every step has the minimum size.
 pub(super) fn write_in_steps(
     file: &fs::File,
     writes: Vec<Write>,
-    step_size: Option<&Mutex<StepSize>>,
+    writeback: Writeback,
 ) -> io::Result<()> {
+    let step_bytes = match writeback {
+        Writeback::Concurrent => {
+            return writes
+                .iter()
+                .try_for_each(|(offset, buffers)| write_buffers(file, *offset, buffers).map(drop));
+        }
+        Writeback::Stepped => 128 << 10,
+        Writeback::LargeSteps => 1 << 20,
+    };
     let mut writes = VecDeque::from(writes);
     loop {
-        let step_bytes = step_size.map_or(MIN_STEP_BYTES, |size| size.lock().byte_count);
         let (mut start, mut end) = (u64::MAX, 0);
         for (offset, buffers) in take_step(&mut writes, step_bytes) {
             start = start.min(offset);
@@ -66,12 +41,7 @@ pub(super) fn write_in_steps(
         if writes.is_empty() {
             return Ok(());
         }
-        let start_time = Instant::now();
         write_back_range(file, start..end)?;
-        let latency = start_time.elapsed();
-        if let Some(size) = step_size {
-            size.lock().record_step(step_bytes, latency);
-        }
     }
 }
 
@@ -134,23 +104,10 @@ mod tests {
             let mut rest = content.slice(range.clone());
             (range.start as u64, vec![rest.split_to(100), rest])
         });
-        let file = tempfile::NamedTempFile::new().unwrap();
-        write_in_steps(file.as_file(), writes.into(), Some(&Mutex::default())).unwrap();
-        assert!(fs::read(&file).unwrap() == content);
-    }
-
-    #[test]
-    fn three_writers_saturate_a_disk_with_a_short_queue_at_any_latency() {
-        for (latency_us, bytes_per_second) in [(20, 6e9), (100, 5e8), (1000, 1e9), (5000, 2e8)] {
-            let (base_latency, mut size) = (Duration::from_micros(latency_us), StepSize::default());
-            let (mut transfer_time, mut latency) = (Duration::ZERO, Duration::ZERO);
-            for _ in 0..200 {
-                transfer_time = Duration::from_secs_f64(size.byte_count as f64 / bytes_per_second);
-                latency = (base_latency + transfer_time).max(3 * transfer_time);
-                size.record_step(size.byte_count, latency);
-            }
-            assert_eq!(latency, 3 * transfer_time, "the disk is idle at {base_latency:?}");
-            assert!(latency < (2 * size.min_latency + TARGET_QUEUEING_DELAY).mul_f64(1.2));
+        for writeback in [Writeback::Concurrent, Writeback::Stepped, Writeback::LargeSteps] {
+            let file = tempfile::NamedTempFile::new().unwrap();
+            write_in_steps(file.as_file(), writes.to_vec(), writeback).unwrap();
+            assert!(fs::read(&file).unwrap() == content, "{writeback:?}");
         }
     }
 }
