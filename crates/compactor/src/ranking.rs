@@ -13,9 +13,10 @@ use crate::SchedulerOptions;
 
 /// The fixed cost of rewriting a block, in fetches.
 const REWRITE_FETCH_COUNT: u64 = 16;
-/// Fetches overlap with the transfer of large pieces, and limit the read of small ones. A fetch
-/// costs `fetch_cost_bytes` at this many visible bytes per piece, and in inverse proportion at others.
-const NOMINAL_PIECE_BYTES: f64 = 20_000.0;
+/// Fetches overlap with the transfer of larger pieces, and limit the read of smaller ones. A fetch
+/// costs `fetch_cost_bytes` at this many visible bytes per piece, and four times as much at half.
+const NOMINAL_PIECE_BYTES: f64 = 13_000.0;
+const MIN_FETCH_WEIGHT: f64 = 0.25;
 const MAX_FETCH_WEIGHT: f64 = 4.0;
 /// The share of `stabilization_time` after which the writes to a file count as ended.
 const ENDED_WRITES_STABILITY: f64 = 0.25;
@@ -42,8 +43,9 @@ impl Rating {
     ) -> Self {
         let cost_bytes = inputs.visible_bytes + REWRITE_FETCH_COUNT * options.fetch_cost_bytes;
         let additional_count = f64::from(inputs.piece_count.saturating_sub(1));
-        let fetch_weight = f64::from(inputs.piece_count) * NOMINAL_PIECE_BYTES / cost_bytes as f64;
-        let fetch_bytes = options.fetch_cost_bytes as f64 * fetch_weight.min(MAX_FETCH_WEIGHT);
+        let density = f64::from(inputs.piece_count) * NOMINAL_PIECE_BYTES / cost_bytes as f64;
+        let fetch_weight = density.powi(2).clamp(MIN_FETCH_WEIGHT, MAX_FETCH_WEIGHT);
+        let fetch_bytes = options.fetch_cost_bytes as f64 * fetch_weight;
         // Much data is read exactly once, so the first read predicts no other.
         let read_bytes = (fetch_count - additional_count).max(0.0) * fetch_bytes;
         // Each end of a visible row keeps half a chunk on average.

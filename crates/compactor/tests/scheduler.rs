@@ -170,7 +170,7 @@ async fn reads_count_only_for_the_pieces_that_they_fetch_and_that_survive() {
         (0..100).for_each(|_| fixture.read_range(ByteRange::new(0, 4096)));
         assert_eq!(fixture.take_blocks(1, 10).await, []);
     }
-    (0..20).for_each(|_| fixture.read_range(get_block_range(0)));
+    (0..40).for_each(|_| fixture.read_range(get_block_range(0)));
     assert_eq!(fixture.take_blocks(1, 10).await, [0]);
 
     fixture.fragment_block(0, 100);
