@@ -113,10 +113,19 @@ impl<'a, 'b> Balancer<'a, 'b> {
             let (group, slot_bytes) = (&self.map.storage_groups[&id], space.get_slot_bytes(id));
             for target in self.list_targets(group, source, purpose) {
                 let target_space = space.nodes[&target];
+                // A former member may be full, but needs no space to resume its slot.
+                if purpose == Purpose::Redundancy
+                    && group.find_slot(target).is_some()
+                    && target_space.get_stored_bytes(id) >= slot_bytes
+                {
+                    self.move_slot(id, source, target);
+                    return true;
+                }
                 let min_bytes =
                     NEGLIGIBLE_SHARE * source_space.capacity_bytes.min(target_space.capacity_bytes);
                 let max_bytes = self.compute_max_bytes(source_space, target_space, purpose);
                 if (slot_bytes < min_bytes && purpose == Purpose::Balance)
+                    || target_space.is_full()
                     || !target_space.has_space(id, slot_bytes.min(max_bytes))
                 {
                     continue;
@@ -161,7 +170,7 @@ impl<'a, 'b> Balancer<'a, 'b> {
             .take_while(|rank| f64::from_bits(rank.utilization_bits) < max_utilization)
             .filter(|rank| !closed_domains.contains(&rank.domain))
             .map(|rank| rank.node)
-            .filter(|&node| may_take_slot(group, node, slot) && !nodes[&node].is_full())
+            .filter(|&node| may_take_slot(group, node, slot))
             .take(MAX_TARGET_COUNT)
             .collect()
     }
@@ -170,7 +179,8 @@ impl<'a, 'b> Balancer<'a, 'b> {
     /// reverses at most half of the difference between them, so that the moves end.
     fn compute_max_bytes(&self, source: NodeSpace, target: NodeSpace, purpose: Purpose) -> f64 {
         if purpose == Purpose::Redundancy {
-            return target.get_assignable_bytes();
+            // The overhead of the target's store grows with its pieces, by an unknown amount.
+            return target.get_assignable_bytes() / 2.0;
         }
         let excess = source.get_utilization() - self.plan.space.mean_utilization;
         let deficit = self.plan.space.mean_utilization - target.get_utilization();

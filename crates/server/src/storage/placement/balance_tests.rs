@@ -228,3 +228,29 @@ fn a_full_member_that_lacks_pieces_is_avoided_and_replaced_within_the_tolerance(
     assert!(commands.contains(&StorageCommand::SetPressure { storage_group: id, pressure }));
     assert!(matches!(commands.last(), Some(StorageCommand::SplitGroup { .. })), "{commands:?}");
 }
+
+#[test]
+fn a_full_former_member_resumes_the_slot_that_its_successor_has_no_space_for() {
+    let mut model = Model::new(Redundancy::Auto, 100, &[1; 4]);
+    let storage_group = StorageGroupId(0);
+    model.slot_bytes.insert(storage_group, 0.01 * DISK_BYTES);
+    let (mut usage, current) =
+        (model.get_usage(), &model.map.storage_groups[&storage_group].current);
+    let spare = *usage.keys().find(|node| !current.members.contains(node)).unwrap();
+    let (member, epoch) = (current.members[0], current.epoch);
+    let create_command = |epoch, old_member, new_member| StorageCommand::ReplaceMember {
+        storage_group,
+        epoch,
+        old_member,
+        new_member,
+    };
+    // The restarts keep the other groups from evening the loads.
+    let restarts = usage.keys().map(|&node| StorageCommand::Rejoin { node });
+    let commands =
+        Vec::from_iter([create_command(epoch, member, spare)].into_iter().chain(restarts));
+    let epoch = apply_storage_commands(&mut model.map, &commands);
+    usage.values_mut().for_each(|usage| usage.free_bytes = 0);
+    usage.get_mut(&spare).unwrap().blocked_groups.insert(storage_group);
+    let commands = plan_storage_commands(&model.map, &BTreeSet::new(), &usage);
+    assert_eq!(commands.last(), Some(&create_command(epoch, spare, member)));
+}
