@@ -75,12 +75,17 @@ impl SimulatedNode {
     }
 
     pub(crate) fn get_capacity_bytes(&self) -> Option<u64> {
-        self.options.borrow().storage.store.capacity_bytes
+        Some(self.options.borrow().storage.store.capacity_bytes? * self.count_disks())
+    }
+
+    fn count_disks(&self) -> u64 {
+        self.config.data_directories.len() as u64
     }
 
     pub(crate) fn restart_with_capacity(&self, capacity_bytes: Option<u64>) {
         self.kill_process();
-        self.options.borrow_mut().storage.store.capacity_bytes = capacity_bytes;
+        self.options.borrow_mut().storage.store.capacity_bytes =
+            capacity_bytes.map(|total_bytes| total_bytes / self.count_disks());
         self.start_process();
     }
 
