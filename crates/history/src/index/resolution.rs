@@ -75,15 +75,20 @@ impl<'a> PlanBuilder<'a> {
             self.cost += 1;
             may_overlap(entry.get_rows(block_start), window, ranges)
         });
+        let remove_covered = |entries: &mut Vec<Entry>, window: ByteRange| {
+            let base = entries
+                .iter()
+                .rposition(|entry| covers_window(entry.get_rows(block_start), window));
+            entries.drain(..base.unwrap_or(0));
+        };
+        // The plan of a header that is often overwritten would carry many inline copies of it.
+        remove_covered(&mut entries, window);
         while entries.len() > self.options.max_plan_runs {
             // The plan must end here, because runs of the next window could extend into this one.
             self.cost += self.options.max_plan_runs * RUN_COST;
             window.end = window.start + window.len().div_ceil(2);
             entries.retain(|entry| may_overlap(entry.get_rows(block_start), window, ranges));
-            let base = entries
-                .iter()
-                .rposition(|entry| covers_window(entry.get_rows(block_start), window));
-            entries.drain(..base.unwrap_or(0));
+            remove_covered(&mut entries, window);
         }
         self.cost += entries.len() * RUN_COST;
         self.plan.runs.reserve(entries.len());
@@ -134,7 +139,9 @@ fn may_overlap(rows: StridedRange, window: ByteRange, ranges: &[ByteRange]) -> b
 }
 
 fn covers_window(rows: StridedRange, window: ByteRange) -> bool {
-    rows.find_rows(window)
-        .next()
-        .is_some_and(|index| rows.get_row(index).intersect(window) == window)
+    rows.length >= window.len()
+        && rows
+            .find_rows(window)
+            .next()
+            .is_some_and(|index| rows.get_row(index).intersect(window) == window)
 }

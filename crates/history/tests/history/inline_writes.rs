@@ -239,6 +239,17 @@ fn overwritten_chunks_of_a_pack_are_released_and_the_last_releases_its_piece() {
 }
 
 #[test]
+fn the_plan_of_an_overwritten_header_carries_only_its_last_data() {
+    let mut cluster = Cluster::new(HistoryOptions::default());
+    for value in 1..=5 {
+        cluster.write_data(0, &[value; 100]);
+    }
+    let plan = cluster.harness.resolve_range(FILE, Version(5), ByteRange::new(0, 100)).unwrap();
+    let sources = Vec::from_iter(plan.runs.into_iter().map(|run| run.source));
+    assert_eq!(sources, [RunSource::Inline(Bytes::from_static(&[5; 100]).into())]);
+}
+
+#[test]
 fn a_full_budget_declines_a_request_for_good() {
     let options = HistoryOptions { pack_bytes: 4, max_inline_bytes: 8, ..Default::default() };
     let mut cluster = Cluster::new(options);
