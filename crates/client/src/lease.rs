@@ -125,12 +125,6 @@ impl Lease {
         Ok((self.send_with_settlement(deadline, build_request).await?, guard))
     }
 
-    pub(crate) fn take_settled(&self) -> SettledSequences {
-        let mut state = self.state.lock();
-        state.renewal_time = Instant::now();
-        compress_sequences(&mut mem::take(&mut state.unreported))
-    }
-
     pub(crate) async fn wait_until_ended(&self) {
         self.end.wait().await;
     }

@@ -48,7 +48,7 @@ impl Default for ClientOptions {
             name: String::new(),
             timeout: Duration::from_secs(60),
             piece_bytes: 1 << 20,
-            max_inline_bytes: piecelog_runtime::get_variant!("INLINE", 4096) as usize,
+            max_inline_bytes: MAX_INLINE_BYTES,
             min_coded_bytes: 16 << 10,
             max_concurrent_uploads: 16,
             read_window_bytes: 4 << 20,

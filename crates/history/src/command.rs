@@ -118,8 +118,6 @@ pub enum Command {
     /// Replaces a [`CommitInline`] whose data the leader does not log, and has the same outputs.
     DeclineInline(RequestHeader),
     StorePack(StorePack),
-    /// Prototype: like `Commit`, for pieces of another lease.
-    CommitCombined(LeaseId, Commit),
 }
 
 impl Command {

@@ -109,9 +109,6 @@ impl LogState {
             Command::Commit(request) => return self.apply_commit(&request),
             Command::CommitInline(request) => return self.apply_inline_commit(request),
             Command::DeclineInline(header) => return self.decline_inline_commit(&header),
-            Command::CommitCombined(owner, commit) => {
-                return self.apply_combined_commit(owner, commit);
-            }
             Command::StorePack(request) => return self.store_pack(&request),
             Command::CommitStep(step) => return self.apply_commit_step(step),
             Command::AdvanceCopies { file } => self.advance_copies(file),

@@ -76,7 +76,6 @@ struct Driver<S: StateMachine> {
     replica: Arc<SharedReplica<S>>,
     node: RawNode<LogStore>,
     is_stopping: bool,
-    proposal_time: Option<Instant>,
 
     applier_jobs: mpsc::UnboundedSender<ApplierJob<S>>,
     _applier_task: Task,
@@ -185,7 +184,6 @@ impl<S: StateMachine> Driver<S> {
         let mut driver = Self {
             node: create_raft_node(host.node, &host.options, initial.store),
             is_stopping: false,
-            proposal_time: None,
             applier_jobs,
             _applier_task: host.environment.spawn(run_applier(replica.clone(), job_receiver)),
             dispatched_position: snapshot.position,
@@ -233,7 +231,6 @@ impl<S: StateMachine> Driver<S> {
                 Some(outcome) = OptionFuture::from(self.snapshots.job.as_mut()) => {
                     self.finish_snapshot_job(outcome);
                 }
-                Some(()) = OptionFuture::from(self.proposal_time.take().map(tokio::time::sleep_until)) => {}
                 Some(event) = events.recv() => self.handle_event(event),
                 Some(envelope) = envelopes.recv() => self.handle_envelope(envelope),
             }

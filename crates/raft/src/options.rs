@@ -40,7 +40,7 @@ impl Default for RaftOptions {
             slow_leader_timeout: Duration::from_millis(1500),
             slow_round_trip: Duration::from_millis(40),
             segment_bytes: 8 << 20,
-            log_bytes: piecelog_runtime::get_variant!("LOG", 48) << 20,
+            log_bytes: 48 << 20,
             retained_entry_bytes: 4 << 20,
             snapshot_frame_bytes: 1 << 20,
             max_entry_bytes: 256 << 10,

@@ -103,10 +103,6 @@ impl<T> RequestQueue<T> {
         Ok(self.byte_count == length)
     }
 
-    pub fn has_full_batch(&self) -> bool {
-        self.batches.len() > 1
-    }
-
     pub fn pop_batch(&mut self) -> Option<CommandBatch<T>> {
         self.batches.pop_front().inspect(|batch| self.byte_count -= batch.data.len())
     }

@@ -23,15 +23,3 @@ pub use system::file_read::DiskReadLimit;
 pub use system::network::{poll_send_file, set_read_threshold};
 pub use task::{AbortHandle, Task};
 pub use throttle::Throttle;
-
-/// Prototype: returns the number in the environment variable `VARIANT_<name>`, or `default`.
-#[macro_export]
-macro_rules! get_variant {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
-            let text = std::env::var(concat!("VARIANT_", $name));
-            text.ok().and_then(|text| text.parse().ok()).unwrap_or($default)
-        });
-        *VALUE
-    }};
-}

@@ -4,7 +4,6 @@
 //! one. Nodes form the cluster, join it and replace failed members without an operator.
 
 mod authentication;
-mod combiner;
 mod compaction;
 mod config;
 mod context;

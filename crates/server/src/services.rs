@@ -98,7 +98,6 @@ impl Services {
             },
         );
         piecelog_rpc::register_relay(&mut router, &self.context.cluster_router);
-        crate::combiner::register_combiner(&mut router, &self.context.cluster_router);
         self.formation.register(&mut router);
         self.maps.register(&mut router);
         if let Some(replicas) = &self.replicas {

@@ -54,23 +54,6 @@ impl LogState {
         })
     }
 
-    pub(super) fn apply_combined_commit(
-        &mut self,
-        owner: piecelog_proto::LeaseId,
-        mut commit: piecelog_proto::log::Commit,
-    ) -> Result<Output, RpcError> {
-        if !self.context.leases.get(owner).is_some_and(|lease| lease.is_active()) {
-            return Err(RpcError::Overloaded);
-        }
-        let header = commit.header.clone();
-        commit.header.lease.id = owner;
-        self.execute_once(&header, |state| {
-            let result = state
-                .update_file(commit.file.id, |file, context| file.apply_commit(&commit, context))?;
-            Ok(StoredResult::Succeeded(result.map_or(Output::Pending, Output::Committed)))
-        })
-    }
-
     pub(super) fn decline_inline_commit(
         &mut self,
         header: &RequestHeader,

@@ -8,12 +8,10 @@ use serde::{Deserialize, Serialize};
 
 use super::{Commit, CommitResult, RequestHeader};
 use crate::record::UploadedPiece;
-use crate::{GroupId, LeaseId, RpcError, define_methods};
+use crate::{GroupId, define_methods};
 
 define_methods! {
     360, Writer: CommitInline => Option<CommitResult>;
-    362, Writer: CombineWrite => Option<CommitResult>;
-    363, Node: CommitCombined => Vec<Result<CommitResult, RpcError>>;
     361, Node: StorePack => ();
 }
 
@@ -28,18 +26,6 @@ pub const MAX_INLINE_BYTES: usize = 4096;
 pub struct CommitInline {
     pub commit: Commit,
     pub data: Bytes,
-}
-
-/// Prototype: asks a relay to upload and commit the write together with those of other clients.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct CombineWrite(pub CommitInline);
-
-/// Prototype: commits whose records name a piece of the relay's lease `owner`.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct CommitCombined {
-    pub group: GroupId,
-    pub owner: LeaseId,
-    pub commits: Vec<Commit>,
 }
 
 /// States that `piece` has the data of a full pack. It has no effect if the pack is stored or dead.

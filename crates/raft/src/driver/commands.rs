@@ -100,15 +100,6 @@ impl<S: StateMachine> Driver<S> {
         }
         let log = &self.node.raft.raft_log;
         let mut max_index = log.committed + self.host.options.max_uncommitted_entries;
-        if !self.replica.requests.lock().has_full_batch() {
-            max_index = max_index.min(log.committed + piecelog_runtime::get_variant!("DEPTH", 4));
-            let min_time = requests.last_proposal_time
-                + Duration::from_micros(piecelog_runtime::get_variant!("PACE", 0));
-            if Instant::now() < min_time {
-                self.proposal_time = Some(min_time);
-                return;
-            }
-        }
         if requests.last_proposal_time.elapsed() >= MAX_BATCHING_DELAY {
             max_index = max_index
                 .max(log.last_index() + 1)

@@ -25,9 +25,7 @@ use super::run_queue::RunQueue;
 use crate::{AbortHandle, Environment};
 
 /// A few times the cost of waking a thread. A task that waits for longer justifies that cost.
-fn get_max_delay() -> Duration {
-    Duration::from_micros(crate::get_variant!("TASK_DELAY", 150))
-}
+const MAX_TASK_DELAY: Duration = Duration::from_micros(150);
 /// A task that blocks its thread unexpectedly delays the others by about this long.
 const MONITOR_INTERVAL: Duration = Duration::from_millis(2);
 /// A busy pool never shrinks, and each of its threads holds about 1 MB. Reads take at most 32.
@@ -59,8 +57,7 @@ impl Executor {
                 .build()?,
             state: Mutex::new(State { last_poll_time: Some(Instant::now()), ..State::default() }),
             task_started: Condvar::new(),
-            allows_busy_polling: crate::get_variant!("BUSY", 1) > 0
-                && thread_count.get() >= MIN_BUSY_POLLING_THREAD_COUNT,
+            allows_busy_polling: thread_count.get() >= MIN_BUSY_POLLING_THREAD_COUNT,
         });
         let spawn_thread = |name: &str, run: fn(&Scheduler)| {
             let scheduler = scheduler.clone();
@@ -75,21 +72,6 @@ impl Executor {
 
     /// Runs `main` on the calling thread, with an environment whose tasks run on the executor.
     pub fn run_main<T>(self, main: impl AsyncFnOnce(Environment) -> T) -> T {
-        if let thread_count @ 1.. = crate::get_variant!("TOKIO", 0) {
-            let mut builder = Builder::new_multi_thread();
-            builder
-                .worker_threads(thread_count as usize)
-                .max_blocking_threads(MAX_BLOCKING_THREAD_COUNT);
-            let runtime =
-                mem::ManuallyDrop::new(builder.enable_all().build().expect("threads start"));
-            return runtime.block_on(async {
-                let mut platform = SystemPlatform::new(runtime.handle().clone());
-                let (ring, completion_task) = super::WriteRing::create().expect("io_uring works");
-                runtime.spawn(completion_task);
-                platform.file_system.ring = Some(ring);
-                main(Environment::new(Arc::new(platform))).await
-            });
-        }
         let runtime = self.0.runtime.handle();
         runtime.block_on(async {
             let platform = SystemPlatform::with_scheduler(runtime.clone(), self.0.clone());
@@ -139,8 +121,8 @@ impl QueuedTask {
         runtime.handle().block_on(async { self.runnable.run() });
         IS_RUNNING_SHORT_TASK.set(false);
         let duration = start_time.elapsed();
-        is_long.store(duration > get_max_delay(), Relaxed);
-        (duration > get_max_delay(), duration)
+        is_long.store(duration > MAX_TASK_DELAY, Relaxed);
+        (duration > MAX_TASK_DELAY, duration)
     }
 }
 
@@ -188,7 +170,7 @@ impl Scheduler {
         let is_needed = Arc::new(Condvar::new());
         let mut state = self.state.lock();
         loop {
-            let is_due = |time: Instant| state.queue.is_empty() || time.elapsed() > get_max_delay();
+            let is_due = |time: Instant| state.queue.is_empty() || time.elapsed() > MAX_TASK_DELAY;
             if state.last_poll_time.is_some_and(is_due) {
                 self.poll_events(&mut state);
             }
@@ -244,7 +226,7 @@ impl Scheduler {
         if !mem::replace(&mut state.has_started_task, true) {
             self.task_started.notify_one();
         }
-        let is_delayed = |task: &QueuedTask| was_long || task.wake_time.elapsed() > get_max_delay();
+        let is_delayed = |task: &QueuedTask| was_long || task.wake_time.elapsed() > MAX_TASK_DELAY;
         let is_work_delayed = state.queue.iter_oldest().any(is_delayed)
             || (was_long && state.last_poll_time.is_some());
         if is_work_delayed {
@@ -277,7 +259,7 @@ impl Scheduler {
             let wake_times = state.queue.iter_oldest().map(|task| task.wake_time);
             if wake_times
                 .chain(state.last_poll_time)
-                .any(|time| time.elapsed() > 2 * get_max_delay())
+                .any(|time| time.elapsed() > 2 * MAX_TASK_DELAY)
             {
                 wake_worker(&mut state);
             }

@@ -73,7 +73,6 @@ impl GroupRoutes<'_> {
     pub(super) fn add_commands(&mut self) {
         self.add_handler(handle_commit, |request| request.file.group);
         self.add_handler(handle_inline_commit, |request| request.commit.file.group);
-        self.add_async_handler(commit_combined, |request| request.group);
         self.add_handler(store_pack, |request| request.group);
         add_lease_requests!(self, AcquirePin, CommitImage, AddTag, RemoveTag, SetRetention);
         self.add_handler(
@@ -115,25 +114,6 @@ impl LogGroup {
         self.refresh_clock();
         self.replica.propose(command, |result| on_result(result.flatten()));
     }
-}
-
-async fn commit_combined(
-    group: Arc<LogGroup>,
-    request: piecelog_proto::log::inline::CommitCombined,
-) -> Result<Vec<Result<CommitResult, RpcError>>, RpcError> {
-    let leadership = group.replica.get_leadership();
-    if !leadership.is_leading {
-        return Err(RpcError::NotLeader { leader: leadership.leader });
-    }
-    group.refresh_clock();
-    let (group, owner) = (&group, request.owner);
-    let executions = request.commits.into_iter().map(|commit| async move {
-        group.renew_lease(commit.header.lease)?;
-        CommitResult::from_output(
-            group.replica.execute(Command::CommitCombined(owner, commit)).await??,
-        )
-    });
-    Ok(futures::future::join_all(executions).await)
 }
 
 fn store_pack(group: Arc<LogGroup>, request: StorePack, responder: Responder<StorePack>) {
