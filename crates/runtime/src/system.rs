@@ -2,76 +2,76 @@
 #![expect(clippy::disallowed_methods, reason = "this module implements the injected interfaces")]
 
 mod direct_write;
-mod executor;
 pub(crate) mod file_read;
 mod file_system;
 pub(crate) mod network;
 mod page_residency;
-mod run_queue;
 mod writeback;
 
+use std::io;
+use std::mem::ManuallyDrop;
+use std::num::NonZero;
 use std::sync::Arc;
 use std::time::SystemTime;
 
 use futures::future::BoxFuture;
 use rand::TryRngCore;
 use rand::rngs::OsRng;
-use tokio::runtime::Handle;
+use tokio::runtime::{Builder, Handle};
 
 use self::direct_write::WriteRing;
-pub use self::executor::Executor;
-use self::executor::Scheduler;
 use self::file_system::LocalFileSystem;
-use crate::{AbortHandle, FileSystem, Network, Platform};
+use crate::{AbortHandle, Environment, FileSystem, Network, Platform};
+
+/// A busy pool never shrinks, and each of its threads holds about 1 MB. Reads take at most 32.
+const MAX_BLOCKING_THREAD_COUNT: usize = 56;
+
+/// Runs `main` on the calling thread, with an environment that writes through io_uring. Its tasks run
+/// on `thread_count` threads until the process ends.
+pub fn run_node_runtime<T>(
+    thread_count: NonZero<usize>,
+    main: impl AsyncFnOnce(Environment) -> T,
+) -> io::Result<T> {
+    let runtime = Builder::new_multi_thread()
+        .worker_threads(thread_count.get())
+        .max_blocking_threads(MAX_BLOCKING_THREAD_COUNT)
+        .enable_all()
+        .build()?;
+    // Dropping the runtime would wait for any thread that a failed disk blocks.
+    Ok(ManuallyDrop::new(runtime).block_on(async {
+        let mut platform = SystemPlatform::new(Handle::current());
+        match WriteRing::create() {
+            Ok((ring, completion_task)) => {
+                platform.runtime.spawn(completion_task);
+                platform.file_system = LocalFileSystem::new(Some(ring));
+            }
+            Err(error) => {
+                tracing::info!(%error, "io_uring is unavailable, so all writes use the page cache");
+            }
+        }
+        main(Environment::new(Arc::new(platform))).await
+    }))
+}
 
 pub(crate) struct SystemPlatform {
     runtime: Handle,
-    /// Without one, tasks run on `runtime`.
-    scheduler: Option<Arc<Scheduler>>,
     file_system: LocalFileSystem,
     network: network::TcpNetwork,
 }
 
 impl SystemPlatform {
     pub(crate) fn new(runtime: Handle) -> Self {
-        Self {
-            runtime,
-            scheduler: None,
-            file_system: LocalFileSystem::new(None),
-            network: Default::default(),
-        }
-    }
-
-    fn with_scheduler(runtime: Handle, scheduler: Arc<Scheduler>) -> Self {
-        let ring = match WriteRing::create() {
-            Ok((ring, completion_task)) => {
-                scheduler.spawn(Box::pin(completion_task));
-                Some(ring)
-            }
-            Err(error) => {
-                tracing::info!(%error, "io_uring is unavailable, so all writes use the page cache");
-                None
-            }
-        };
-        Self {
-            runtime,
-            scheduler: Some(scheduler),
-            file_system: LocalFileSystem::new(ring),
-            network: Default::default(),
-        }
+        Self { runtime, file_system: LocalFileSystem::new(None), network: Default::default() }
     }
 }
 
 impl Platform for SystemPlatform {
     fn spawn(&self, future: BoxFuture<'static, ()>) -> AbortHandle {
-        match &self.scheduler {
-            Some(scheduler) => scheduler.spawn(future),
-            None => AbortHandle::Tokio(self.runtime.spawn(future).abort_handle()),
-        }
+        self.runtime.spawn(future).abort_handle()
     }
 
     fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>) -> AbortHandle {
-        AbortHandle::Tokio(self.runtime.spawn_blocking(job).abort_handle())
+        self.runtime.spawn_blocking(job).abort_handle()
     }
 
     fn get_system_time(&self) -> SystemTime {

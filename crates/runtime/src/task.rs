@@ -6,12 +6,7 @@ use std::task::{Context, Poll};
 use futures::FutureExt;
 use futures::future::Fuse;
 use tokio::sync::oneshot;
-
-/// Cancels a task that a [`Platform`](crate::Platform) has spawned.
-pub enum AbortHandle {
-    Tokio(tokio::task::AbortHandle),
-    Executor(futures::future::AbortHandle),
-}
+pub use tokio::task::AbortHandle;
 
 /// Resolves to the output of a task, and cancels the task when dropped.
 ///
@@ -46,10 +41,8 @@ impl<T> Future for Task<T> {
 
 impl<T> Drop for Task<T> {
     fn drop(&mut self) {
-        match &self.abort_handle {
-            Some(AbortHandle::Tokio(handle)) => handle.abort(),
-            Some(AbortHandle::Executor(handle)) => handle.abort(),
-            None => {}
+        if let Some(handle) = &self.abort_handle {
+            handle.abort();
         }
     }
 }

@@ -130,7 +130,7 @@ struct Process {
 }
 
 impl Platform for Process {
-    fn spawn(&self, mut future: BoxFuture<'static, ()>) -> piecelog_runtime::AbortHandle {
+    fn spawn(&self, mut future: BoxFuture<'static, ()>) -> AbortHandle {
         let task_number = {
             let mut scheduler = self.scheduler.lock();
             scheduler.last_task_number += 1;
@@ -151,10 +151,10 @@ impl Platform for Process {
         } else {
             scheduler.tasks.insert(task_number, task.abort_handle());
         }
-        piecelog_runtime::AbortHandle::Tokio(task.abort_handle())
+        task.abort_handle()
     }
 
-    fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>) -> piecelog_runtime::AbortHandle {
+    fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>) -> AbortHandle {
         let latency = self.hardware.simulation.random.sample_latency(Duration::from_millis(3));
         self.spawn(Box::pin(async move {
             tokio::time::sleep(latency).await;

@@ -165,11 +165,11 @@ struct QueuePlatform {
 impl Platform for QueuePlatform {
     fn spawn(&self, future: BoxFuture<'static, ()>) -> AbortHandle {
         // The Tokio task only owns the queued one, which is cancelled when it is dropped.
-        AbortHandle::Tokio(self.runtime.spawn(self.tasks.spawn(future)).abort_handle())
+        self.runtime.spawn(self.tasks.spawn(future)).abort_handle()
     }
 
     fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>) -> AbortHandle {
-        AbortHandle::Tokio(self.runtime.spawn_blocking(job).abort_handle())
+        self.runtime.spawn_blocking(job).abort_handle()
     }
 
     fn get_system_time(&self) -> SystemTime {

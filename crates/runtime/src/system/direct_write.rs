@@ -173,13 +173,13 @@ mod tests {
     use std::num::NonZero;
 
     use super::*;
-    use crate::{Executor, OpenMode};
+    use crate::{OpenMode, run_node_runtime};
 
     #[test]
     fn a_read_sees_a_direct_write_over_cached_data() {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join("file");
-        Executor::start(NonZero::<usize>::MIN).unwrap().run_main(async |environment| {
+        run_node_runtime(NonZero::<usize>::MIN, async |environment| {
             let open_file = || environment.file_system().open_file(&path, OpenMode::Create);
             let (writer, reader) = (open_file().await.unwrap(), open_file().await.unwrap());
             let mut expected = vec![0; 3 * BLOCK_BYTES];
@@ -194,6 +194,7 @@ mod tests {
             }
             drop(writer);
             reader.wait_for_direct_writer().await.unwrap();
-        });
+        })
+        .unwrap();
     }
 }

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use clap::Args;
 use piecelog_launcher::config_files::read_node_config;
-use piecelog_runtime::{Environment, Executor};
+use piecelog_runtime::{Environment, run_node_runtime};
 use piecelog_server::{Node, NodeConfig, NodeError, NodeOptions};
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -46,8 +46,9 @@ impl RunCommand {
             UsageError("`node run` needs a node configuration; `init` generates one".to_owned())
         })?;
         let core_count = std::thread::available_parallelism()?;
-        let executor = Executor::start(self.thread_count.map_or(core_count, Into::into))?;
-        match executor.run_main(async |environment| self.run_node(environment, path).await)? {
+        let thread_count = self.thread_count.map_or(core_count, Into::into);
+        let run_node = async |environment| self.run_node(environment, path).await;
+        match run_node_runtime(thread_count, run_node)?? {
             None => Ok(()),
             Some(failure @ NodeError::Removed) => {
                 tracing::warn!("{failure}");
