@@ -4,6 +4,7 @@
 //! through an [`Environment`], so that the simulator runs the same code as production. Monotonic
 //! time is `tokio::time`, which the simulator's runtime replaces with virtual time.
 
+mod computation;
 pub mod control_file;
 mod environment;
 mod file_range;

@@ -23,7 +23,7 @@ use crate::volume::layout::Layout;
 /// The time for which background work skips a container after it has failed on it.
 const RETRY_DELAY: Duration = Duration::from_secs(5);
 /// A bulk operation releases the lock after this many items, so that it does not delay puts.
-pub(crate) const ITEMS_PER_LOCK: usize = 256;
+pub(crate) const ITEMS_PER_LOCK: usize = 64;
 
 pub(crate) type SharedCatalog = Arc<Mutex<Catalog>>;
 
@@ -229,7 +229,7 @@ impl Catalog {
     /// Points each original that is still current to its rows in a new table.
     pub fn move_rows(&mut self, moves: &[(StoredPiece, StoredPiece)]) {
         for (original, moved) in moves {
-            if self.is_current(original) {
+            if self.get_layout_mut(original.location.container).is_indexed(original) {
                 self.account_piece(original, -1);
                 self.index.update(*moved);
                 self.mark_released(
@@ -248,8 +248,9 @@ impl Catalog {
 
     /// Adds `piece` to the totals if `sign` is 1, and subtracts it if `sign` is -1.
     fn account_piece(&mut self, piece: &StoredPiece, sign: i64) {
-        let (length, stored_bytes) = match self.get_layout(piece.location.container) {
+        let (length, stored_bytes) = match self.layouts.get_mut(&piece.location.container) {
             Some(layout) => {
+                layout.set_indexed(piece, sign > 0);
                 let length = layout.count_retained_bytes(piece);
                 (length, u64::from(length).next_multiple_of(CHUNK_BYTES as u64).max(1))
             }

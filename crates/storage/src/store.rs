@@ -72,11 +72,17 @@ impl PieceStore {
     ) -> io::Result<Self> {
         let RecoveredStore { catalog, disks, open_volumes, unusable_disks } =
             recover_store(environment, directories, &options).await?;
-        let mut tasks =
-            Vec::from_iter(open_volumes.into_iter().map(|volume| environment.spawn(volume.seal())));
+        let mut tasks = Vec::from_iter(
+            open_volumes.into_iter().map(|volume| environment.spawn_computation(volume.seal())),
+        );
         for disk in &disks {
-            tasks.push(environment.spawn(Cleaner::new(disk.clone(), catalog.clone()).run()));
-            tasks.push(environment.spawn(SpaceManager::new(disk.clone(), catalog.clone()).run()));
+            tasks.push(
+                environment.spawn_computation(Cleaner::new(disk.clone(), catalog.clone()).run()),
+            );
+            tasks.push(
+                environment
+                    .spawn_computation(SpaceManager::new(disk.clone(), catalog.clone()).run()),
+            );
             tasks.push(environment.spawn(monitor_disk(
                 disk.clone(),
                 disks.clone(),

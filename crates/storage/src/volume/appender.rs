@@ -61,7 +61,7 @@ impl VolumeAppender {
                         && volume.count_free_bytes() < self.disk.options.volume_bytes / 4
                     {
                         let opening = open_volume(self.disk.clone(), self.catalog.clone());
-                        self.next_volume = Some(self.disk.environment.spawn(opening));
+                        self.next_volume = Some(self.disk.environment.spawn_computation(opening));
                     }
                     self.volume = Some(volume);
                     return Ok(stored_pieces);
@@ -85,7 +85,7 @@ impl VolumeAppender {
 
     fn start_sealing(&mut self, volume: OwnedVolume) {
         self.sealing_tasks.retain_mut(|task| task.now_or_never().is_none());
-        self.sealing_tasks.push(self.disk.environment.spawn(volume.seal()));
+        self.sealing_tasks.push(self.disk.environment.spawn_computation(volume.seal()));
     }
 
     /// Seals the volumes whose dead space would otherwise never return to the file system.

@@ -88,8 +88,9 @@ impl Entry {
         PieceInfo { shard: self.shard, ..self.info }
     }
 
+    /// An empty shard has one unused row, so that each entry has its own offset.
     pub fn count_row_bytes(&self) -> usize {
-        self.info.count_chunks() as usize * get_row_length(&self.get_info())
+        self.info.count_chunks().max(1) as usize * get_row_length(&self.get_info())
     }
 
     pub fn locate_in(&self, container: ContainerId) -> StoredPiece {
@@ -113,8 +114,8 @@ pub(super) fn get_row_length(info: &PieceInfo) -> usize {
 /// The stored checksum is masked with the piece ID, the chunk index and the stripe checksum. The
 /// verification of a chunk therefore also detects a damaged, stale or misplaced row.
 pub(super) fn encode_rows(info: &PieceInfo, rows: &[Row], output: &mut Vec<u8>) {
-    let mask = compute_mask(info.id);
-    for (chunk_index, row) in (0..).zip(rows) {
+    let (mask, unused_rows) = (compute_mask(info.id), [Row::default()]);
+    for (chunk_index, row) in (0..).zip(if rows.is_empty() { &unused_rows } else { rows }) {
         output.put_u16_le(row.block);
         output.put_u32_le(row.checksum ^ mask ^ chunk_index ^ row.stripe_checksum);
         if info.shard.is_some() {
@@ -131,7 +132,11 @@ pub(super) fn decode_rows(info: &PieceInfo, first_chunk_index: u32, bytes: &[u8]
         let checksum = masked_checksum ^ mask ^ chunk_index ^ stripe_checksum;
         Row { block, checksum, stripe_checksum }
     };
-    bytes.chunks_exact(get_row_length(info)).zip(first_chunk_index..).map(decode_row).collect()
+    bytes
+        .chunks_exact(get_row_length(info))
+        .zip(first_chunk_index..info.count_chunks())
+        .map(decode_row)
+        .collect()
 }
 
 pub(super) fn get_block_offset(block: BlockIndex) -> u64 {

@@ -1,4 +1,4 @@
-//! What the catalog keeps of a volume: where its rows are, and which chunks are released.
+//! What the catalog keeps of a volume: where its rows are, and which pieces and chunks remain.
 
 use std::ops::Range;
 
@@ -14,6 +14,8 @@ pub(crate) struct Layout {
     pub(super) row_blocks: Vec<BlockIndex>,
     /// Bit `offset / MIN_ROW_BYTES + i` is set if chunk `i` of the piece at `offset` is released.
     pub(super) released_bits: Vec<u8>,
+    /// Bit `offset / MIN_ROW_BYTES` is set while the index refers to the piece at `offset`.
+    indexed_bits: Vec<u8>,
 }
 
 fn locate_bit(piece: &StoredPiece, chunk_index: u32) -> (usize, u8) {
@@ -21,18 +23,37 @@ fn locate_bit(piece: &StoredPiece, chunk_index: u32) -> (usize, u8) {
     (bit_index / 8, 1 << (bit_index % 8))
 }
 
+fn get_bit(bits: &[u8], (index, mask): (usize, u8)) -> bool {
+    bits.get(index).is_some_and(|byte| byte & mask != 0)
+}
+
+fn set_bit(bits: &mut Vec<u8>, (index, mask): (usize, u8), value: bool) {
+    bits.resize(bits.len().max(index + 1), 0);
+    bits[index] = if value { bits[index] | mask } else { bits[index] & !mask };
+}
+
 impl Layout {
+    pub(super) fn new(row_blocks: Vec<BlockIndex>, released_bits: Vec<u8>) -> Self {
+        Self { row_blocks, released_bits, indexed_bits: Vec::new() }
+    }
+
+    /// Answers like the index, without its cache misses.
+    pub fn is_indexed(&self, piece: &StoredPiece) -> bool {
+        get_bit(&self.indexed_bits, locate_bit(piece, 0))
+    }
+
+    pub fn set_indexed(&mut self, piece: &StoredPiece, is_indexed: bool) {
+        set_bit(&mut self.indexed_bits, locate_bit(piece, 0), is_indexed);
+    }
+
     pub fn is_released(&self, piece: &StoredPiece, chunk_index: u32) -> bool {
-        let (index, mask) = locate_bit(piece, chunk_index);
-        self.released_bits.get(index).is_some_and(|bits| bits & mask != 0)
+        get_bit(&self.released_bits, locate_bit(piece, chunk_index))
     }
 
     /// Ignores chunk indexes beyond the end of the piece.
     pub fn mark_released(&mut self, piece: &StoredPiece, chunks: Range<u32>) {
         for chunk_index in chunks.start..chunks.end.min(piece.info.count_chunks()) {
-            let (index, mask) = locate_bit(piece, chunk_index);
-            self.released_bits.resize(self.released_bits.len().max(index + 1), 0);
-            self.released_bits[index] |= mask;
+            set_bit(&mut self.released_bits, locate_bit(piece, chunk_index), true);
         }
     }
 

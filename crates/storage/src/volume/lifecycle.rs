@@ -1,16 +1,19 @@
 //! Creates, reopens, seals and trims volumes, and keeps the catalog consistent with them.
+//!
+//! Reopening and sealing compute for milliseconds, so callers use `Environment::spawn_computation`.
 
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::MutexGuard;
 use piecelog_runtime::{OpenMode, Writeback};
 
 use super::format::{BLOCK_BYTES, get_block_offset};
 use super::recovery::VolumeLoader;
 use super::state::Volume;
 use crate::Piece;
-use crate::catalog::{ContainerState, ITEMS_PER_LOCK, SharedCatalog};
+use crate::catalog::{ContainerState, SharedCatalog};
 use crate::disk::{Disk, is_out_of_resources, is_out_of_space};
 use crate::index::{ContainerId, StoredPiece};
 
@@ -18,6 +21,8 @@ use crate::index::{ContainerId, StoredPiece};
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// The extents that one step of background work returns to the file system.
 const EXTENTS_PER_STEP: usize = 16;
+/// Sealing updates this many pieces at a time, so that a put waits at most about 50 µs for the lock.
+const MOVES_PER_LOCK: usize = 16;
 
 /// A volume whose container is `Open` on behalf of one task.
 pub(crate) struct OwnedVolume {
@@ -78,7 +83,7 @@ impl OwnedVolume {
                     container.name
                 )));
             }
-            owned.remove_dead_records().await;
+            owned.remove_dead_records();
             owned.volume.write_directory(is_open).await?;
             owned.volume.reset_free_space();
             owned.is_reopened = is_open;
@@ -104,19 +109,10 @@ impl OwnedVolume {
         self.volume.count_free_bytes()
     }
 
-    async fn remove_dead_records(&mut self) {
-        let mut records = std::mem::take(&mut self.volume.records).into_iter();
-        while records.len() > 0 {
-            {
-                let (catalog, page) = (self.catalog.lock(), records.by_ref().take(ITEMS_PER_LOCK));
-                let live =
-                    page.filter(|record| catalog.is_current(&record.entry.locate_in(self.id)));
-                self.volume.records.extend(live);
-            }
-            tokio::task::yield_now().await;
-        }
+    fn remove_dead_records(&mut self) {
         self.volume.layout = self.catalog.lock().get_layout_mut(self.id).clone();
         let Volume { disk, records, layout, .. } = &mut self.volume;
+        records.retain(|record| layout.is_indexed(&record.entry.locate_in(self.id)));
         let block_count: usize =
             records.iter_mut().map(|record| record.clear_released(layout)).sum();
         disk.volume_counters.lock().released_bytes += (block_count * BLOCK_BYTES) as u64;
@@ -154,7 +150,7 @@ impl OwnedVolume {
 
     /// Replaces the headers with a table, so that a restart reads only the directory.
     pub async fn seal(mut self) {
-        self.remove_dead_records().await;
+        self.remove_dead_records();
         let originals = self.volume.list_pieces(self.id);
         if let Err(error) = self.write_sealed_metadata().await {
             tracing::warn!(disk = %self.volume.disk, %error, "failed to seal a volume");
@@ -165,9 +161,10 @@ impl OwnedVolume {
         let Volume { disk, sequence, layout, .. } = &self.volume;
         let id = self.catalog.lock().add_container(disk.clone(), *sequence, Some(layout.clone()));
         let moves = Vec::from_iter(originals.into_iter().zip(self.volume.list_pieces(id)));
-        for page in moves.chunks(ITEMS_PER_LOCK) {
-            self.catalog.lock().move_rows(page);
-            tokio::task::yield_now().await;
+        for page in moves.chunks(MOVES_PER_LOCK) {
+            let mut catalog = self.catalog.lock();
+            catalog.move_rows(page);
+            MutexGuard::unlock_fair(catalog);
         }
         let mut catalog = self.catalog.lock();
         let previous = catalog.remove_container(self.id);

@@ -104,7 +104,7 @@ impl VolumeLoader {
                 next_copy_index: 1 - index,
                 block_count,
                 table_nonce,
-                layout: Layout { row_blocks: table_blocks, released_bits },
+                layout: Layout::new(table_blocks, released_bits),
                 records: entries
                     .into_iter()
                     .map(|entry| Record { entry, rows: Vec::new() })

@@ -341,7 +341,7 @@ impl Volume {
 
         (self.free_space, self.table_nonce) = (free_space, nonce);
         self.superblock.directory_blocks = [first_blocks, second_blocks];
-        self.layout = Layout { row_blocks, released_bits: Vec::new() };
+        self.layout = Layout::new(row_blocks, Vec::new());
         for (record, entry) in self.records.iter_mut().zip(entries) {
             record.entry = entry;
             record.mark_released(&mut self.layout);

@@ -21,7 +21,7 @@ async fn run_overwrite(fixture: &mut Fixture, number: u64, max_piece_count: usiz
     let random = fixture.simulation.random.clone();
     let piece = match number % 2 {
         0 => build_piece_with_length(number, random.sample_range(8192..100_000)),
-        _ => build_shard(number, random.sample_range(0..6), random.sample_range(16_384..200_000)),
+        _ => build_shard(number, random.sample_range(0..6), random.sample_range(1..200_000)),
     };
     if fixture.put_piece(piece).await.is_ok() {
         let numbers = Vec::from_iter(fixture.expected.keys().copied());
