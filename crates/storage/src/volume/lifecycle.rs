@@ -83,6 +83,9 @@ impl OwnedVolume {
                     container.name
                 )));
             }
+            // A killed process may have left the loaded directory only in the page cache. It must be
+            // durable before the other copy is overwritten.
+            owned.volume.file.sync().await?;
             owned.remove_dead_records();
             owned.volume.write_directory(is_open).await?;
             owned.volume.reset_free_space();

@@ -91,6 +91,34 @@ fn power_loss_at_each_step_of_reuse_and_trimming_loses_and_corrupts_nothing() {
     assert!((300..1400).contains(&step_count), "the scenario took {step_count} operations");
 }
 
+/// A killed process may leave one superblock and its directory only in the page cache.
+#[test]
+fn a_crash_and_a_power_loss_in_consecutive_trims_lose_nothing() {
+    const STEP_COUNT: u64 = 20;
+    for seed in 0..10 * STEP_COUNT * STEP_COUNT {
+        let mut setup = Setup::default();
+        setup.options.volume_bytes = 256 << 10;
+        setup.run(seed, async |mut fixture| {
+            let disk = fixture.machine.disk().clone();
+            for number in 0..3 {
+                fixture.put_piece(build_piece_with_length(number, 20_000)).await.unwrap();
+            }
+            fixture.restart_process().await;
+            sleep(Duration::from_secs(1)).await;
+            fixture.restart_process().await;
+            for (round, step) in (0..).zip([seed % STEP_COUNT, seed / STEP_COUNT % STEP_COUNT]) {
+                fixture.delete_pieces(|number| number == round);
+                disk.wait_for_operation_count(disk.count_operations() + step).await;
+                if round == 1 {
+                    fixture.machine.cut_power();
+                }
+                fixture.restart_process().await;
+            }
+            fixture.verify_pieces().await;
+        });
+    }
+}
+
 #[test]
 fn shards_and_released_chunks_survive_write_errors_and_crashes() {
     for seed in 0..40 {
