@@ -436,3 +436,54 @@ The test of corrupt copies is stricter than at 4794568 on three planted bugs. Th
 | `copy_pieces` counts a corrupt copy as missing | 20 of 20 | 20 of 20 | 20 of 20 |
 | `replace_from_source` replaces nothing | 20 of 20 | 20 of 20 | 20 of 20 |
 | `compare_page` drops `corrupt_count` between pages | 0 of 20 | 0 of 20 | 20 of 20 |
+
+## An independent check of format version 2
+
+**The recorded workload reached little of it.** The Rust clients wrote at most 8 KiB, unless other interfaces ran, so no piece was
+coded and hardly any could be partly released. Each recorder now also writes up to 215 KB to 16 files of about 1 MiB, with the same pins, tags,
+clones and restores. Four new counters show what a run has exercised. They are lower bounds, since a killed node loses its last counts.
+
+The separate machines were 8 servers of 2 cores, three of them with the log role, 2 clients of 4 cores with all four interfaces, and a
+time server. Each client also ran the forecast benchmark at 600 writes/s; in the second run, one wrote 16 B to 4 KiB. Both runs had full disks on
+all servers with a power loss meanwhile, clients on both sides of a partition, and two storage nodes that lost their disks together. Each row ran once.
+
+| Run | Product | Operations | Reads verified | GB of shards; released; reused; trimmed | Violations |
+|---|---|---|---|---|---|
+| Machines: 16 power losses, 9 of all servers | a79fb68 | 190,073 | 64,167 | 17.6; 10.1; 38.9; 20.5 | 0 |
+| Machines: 13 power losses, 8 of all; a wiped log node; debug build | 7841061 | 167,327 | 57,568 | 6.9; 3.7; 13.5; 11.3 | 0 |
+| `--nodes 7 --disk-size 512MiB --seed 702` | a79fb68 | 87,641 | 29,614 | 2.0; 0.9; 4.9; 3.4 | 0 |
+| `--nodes 6 --seed 703`, four drains below six nodes | 517b8e2 | 55,699 | 19,161 | 1.1; 0.6; 4.7; 4.3 | 0 |
+| `--nodes 11 --log-nodes 3 --disk-size 512MiB --seed 701` | 7841061 | 160,182 | 55,543 | 1.6; 0.6; 3.0; 2.0 | 0 |
+| `scripts/test-upgrade` from df28858, with recorders of both releases | a6f8621 | 38,280 | 14,146 | not sampled | 0 |
+| Three runs that add nodes under load, with 9 kills each, 2 of all nodes: 118 replaced members, 1 split | a6f8621 | 99,067 | 33,929 | not sampled | 0 |
+
+Every read and write was verified, and `fsck` was clean. The benchmarks had no mismatch. Their listed errors were full disks and, in the first
+row, one expired version on each client, whose partition had outlasted its lease.
+
+The checker accepts a failed read during the run, which is how a wrongly released chunk would show. We therefore examined the failed reads on the
+machines. None was `Corruption`, none had more than one holder that lacked the piece, and those of Rust and Python were all within 6 s of a fault.
+None of these failed while the two nodes were lost.
+
+| Finding | Result |
+|---|---|
+| After two power losses within 4 s, one read took 34 s while other clients were served. A connection that has answered a keepalive counted as idle for 30 s although a call was pending, and only a sent frame reveals a reboot. We inferred that cause, and reproduced it in simulation | It sends a keepalive within 4 s. The test's call fails within 20 s, and took 44 s before |
+| Eleven tests of the store had been limited to segments. On volumes, the test of a full disk failed: a burst took 99.7% of it, including the logs' reserve | Admission counts padding. Four of the tests now run on both formats. That of slow reads has a new counterpart for volumes |
+| No test has an unreadable block in a volume. In a trial with 600 positions, the store recovered from all if a write heals the block. If it does not, a piece later reads as corrupt, presumably because the block is reused | Unchanged |
+| The Python recorder wrote the name of a new exception, so no history with Python could be parsed. The first row was checked after replacing that name | Fixed |
+| Five lost backups in a first upgrade run, all before `piecelog upgrade`, which enables them | The workload waits for format version 2 |
+| Four of about 300 coded seeds never balanced, with one node at 100% to 120%. We first blamed the planner, but each such node had two disks, and the check divided by the capacity of one | Fixed in the check. 250 coded seeds from 9,710,000 then passed |
+| `an_idle_store_returns_its_garbage` got larger pieces. With its earlier ones, of up to 20 KB, padding makes it fail at 1.32 times the piece bytes | Unchanged |
+| During an ordinary repair, `status` says that each node waits for the dead one, and suggests declaring it lost | Unchanged |
+
+**Stalls,** on the same machines at a79fb68, with 1,000 forecast writes/s. Without a fault, the longest write of a second was 13 to 37 ms. Each fault
+lasted 5 s and ran twice, and the figures include the node's return.
+
+| Storage node | Longest write |
+|---|---|
+| Killed | 38 and 59 ms |
+| Paused | 72 and 24 ms |
+| Cut off | 37 and 43 ms |
+| Lost, with 811 MiB in 22,145 pieces | 45 ms at the loss, but 233 ms in the second in which its replacement began |
+
+Redundancy was full 25 s after that loss, of which 15 s were the replacement timeout. During the repair, the p99 per second was 187 ms at first, and
+then 18 to 46 ms, against about 15 ms before.
