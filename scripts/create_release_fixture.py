@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Writes a small cluster with a given binary, and archives it for the test `release_fixtures`.
 
-The archive holds the configurations and data directories of three killed nodes, and `expected.toml`
+The archive holds the configurations and data directories of nine killed nodes, and `expected.toml`
 with the SHA-256 of every version that must be readable. The same workload runs before and after
 the Raft snapshots, so both they and the write-ahead logs hold each kind of state.
 """
@@ -25,6 +25,9 @@ from typing import IO, Any
 
 MIB = 1 << 20
 TIMEOUT_SECONDS = 300
+LOG_NODE_COUNT = 3
+# Six storage nodes form coded groups.
+NODE_COUNT = LOG_NODE_COUNT + 6
 
 
 def wait_until(description: str, condition: Callable[[], bool]) -> None:
@@ -45,7 +48,10 @@ class Cluster:
         self.command = [str(binary), "--config", str(directory / "client.toml")]
         self.directory, self.cleanup = directory, cleanup
         # Certificates would expire. Without retention, only pins and tags keep old versions.
-        self.start_nodes("--no-tls --retention 0s --history-size 0 --lease-timeout 1h")
+        self.start_nodes(
+            f"--nodes {NODE_COUNT} --log-nodes {LOG_NODE_COUNT} "
+            "--no-tls --retention 0s --history-size 0 --lease-timeout 1h"
+        )
         cleanup.callback(self.run_command, f"cluster down --dir {directory}")
         self.gateway_url = self.spawn_command("gateway --listen 127.0.0.1:0").readline().decode()
 
@@ -179,22 +185,49 @@ def write_compacted_file(cluster: Cluster, directory: str) -> None:
     file.expect_content()
 
 
+def write_partly_released_piece(cluster: Cluster) -> None:
+    """The cluster must be empty."""
+
+    def is_released() -> bool:
+        space = json.loads(cluster.run_command("status --json"))["space"]
+        return bool(space["stored_bytes"] == MIB * 3 // 2)
+
+    file = File(cluster, "/released")
+    file.write_range(0, MIB)
+    file.write_range(MIB // 4, MIB // 2)
+    wait_until("only the shards of the visible bytes remain", is_released)
+    file.expect_content()
+
+
+def write_replaced_file(cluster: Cluster, directory: str) -> None:
+    file, replacement = File(cluster, f"{directory}-replaced"), File(cluster, "/replacement")
+    file.write_range(0, 50_001)
+    # An inline write, whose pack stays open.
+    file.write_range(100, 100)
+    cluster.run_command(f"tag add {file.path} kept")
+    cluster.run_command(f"mv {replacement.path} {file.path} --replace")
+    file.expect_content(".~1~@kept")
+
+
 def write_cluster(cluster: Cluster) -> None:
     def run_workload(name: str) -> None:
         for write_files in [write_held_versions, write_retained_history, write_compacted_file]:
             write_files(cluster, f"/{name}")
+        write_replaced_file(cluster, f"/{name}")
         cluster.run_command(f"token create {name} --role reader")
         cluster.run_command(f"token revoke {name}")
 
+    write_partly_released_piece(cluster)
     run_workload("snapshot")
-    # A replacement node receives a snapshot of every Raft group.
-    for index in range(3):
+    # A new log node receives a snapshot of every Raft group, and a new storage node stores
+    # rebuilt shards without their released chunks.
+    for index in range(LOG_NODE_COUNT + 1):
         cluster.kill_node(index).rename(cluster.directory / f"replaced-{index}")
         wait_until("the node is down", lambda: not cluster.is_successful("status --check"))
         cluster.start_nodes()
     run_workload("log")
     cluster.wait_until_healthy()
-    for index in range(3):
+    for index in range(NODE_COUNT):
         cluster.kill_node(index)
 
 

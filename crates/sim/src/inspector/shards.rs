@@ -107,8 +107,9 @@ impl Inspector {
                 for (slot, expected) in piece.shards.iter().enumerate() {
                     ensure!(
                         Some(slot) == piece.wrong_slot || shards[slot].as_ref() == Some(expected),
-                        "slot {slot} has a wrong shard of {}, or none",
-                        piece.id
+                        "slot {slot} has a wrong shard of {}, or none; {} members have one",
+                        piece.id,
+                        shards.iter().flatten().count()
                     );
                 }
             }
