@@ -116,4 +116,13 @@ host was overloaded, unevenly, and the idle p99 rose up to fourfold.
 
 The bulk rate fell by far more than 10%. The probable cause is that the controller takes any slowness for its own
 queue, and shrinks the steps when the disk needs larger ones. "Use fixed steps of 1 MiB for a backlog" removed it.
-By calculation, 1 MiB is the size that the rows with 2 to 2.5 ms reached; it was not timed on an idle machine.
+Three alternating runs with 200 light writes/s, all with the client's changes, give the steps' own effect. Cells
+are the p99 of 100 B and of 40 KB from their own client.
+
+| Steps | 4 MiB writes: p99, ms | MiB/s | 330 KB writes: p99, ms | MiB/s |
+|---|---|---|---|---|
+| None | 38 to 47; 60 to 72 | 849, 958, 1,002 | 33 to 44; 53 to 60 | 965, 1,004, 1,057 |
+| 1 MiB (chosen) | 16 to 18; 26 to 31 | 882, 905, 980 | 23 to 24; 31 to 42 | 808, 849, 867 |
+| 512 KiB | 10 to 20; 22 to 27 | 531, 765, 786 | 16 to 17; 23 to 28 | 729, 801, 807 |
+
+Nodes with their own disks, a separate disk for the Raft log, and reused volumes were not measured.
