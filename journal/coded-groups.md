@@ -62,6 +62,10 @@ The simulator first missed an acknowledgement at four shards in 270 seeds, becau
 and then lost a third disk. `lost-fifth-shard` does. Its first version missed the bug too, because it used a
 partition, which spares the client that writes the long-lived pieces.
 
+`incomplete-pieces` first required every piece with four shards to be rebuilt, and failed in about one seed of 4,000. Such a piece is
+not acknowledged: five answers can show three shards, and the fourth then leaves with a former member. The episode now
+requires the rebuild whenever four shards remain, and always for five.
+
 ## Placement
 
 A cluster of n nodes has n coded groups, so each node has exactly six. Five per node would leave most cluster sizes with

@@ -28,7 +28,7 @@ pub(crate) struct IncompletePiece {
     id: PieceId,
     storage_group: StorageGroupId,
     shards: Vec<ShardData>,
-    is_recoverable: bool,
+    uploaded_count: usize,
     /// The slot that received wrong bytes, with chunk checksums that match them.
     wrong_slot: Option<usize>,
 }
@@ -91,8 +91,8 @@ impl Inspector {
                 let member = group.current.members[slot];
                 uploads.push(self.call_with_payload(member, request, data.into()));
             }
-            let is_recoverable = slots.len() >= CODED.data_count.into();
-            pieces.push(IncompletePiece { id, storage_group, shards, is_recoverable, wrong_slot });
+            let uploaded_count = slots.len();
+            pieces.push(IncompletePiece { id, storage_group, shards, uploaded_count, wrong_slot });
         }
         ensure!(!pieces.is_empty(), "the cluster has no coded group");
         try_join_all(uploads).await.context("cannot upload the incomplete pieces")?;
@@ -100,16 +100,22 @@ impl Inspector {
     }
 
     /// Waits until repair has completed the recoverable `pieces`, and then lets all of them die.
+    /// A piece with four shards is not acknowledged, so it may have lost one with a former member (I8).
     pub(crate) async fn check_incomplete_pieces(&self, pieces: &[IncompletePiece]) -> Result<()> {
+        let data_count = usize::from(CODED.data_count);
         wait_until("the incomplete pieces are rebuilt", async || {
-            for piece in pieces.iter().filter(|piece| piece.is_recoverable) {
+            for piece in pieces.iter().filter(|piece| piece.uploaded_count >= data_count) {
                 let shards = self.fetch_shards(piece.id, piece.storage_group).await?;
+                let stored_count = shards.iter().flatten().count();
+                if piece.uploaded_count == data_count && stored_count < data_count {
+                    continue;
+                }
                 for (slot, expected) in piece.shards.iter().enumerate() {
                     ensure!(
                         Some(slot) == piece.wrong_slot || shards[slot].as_ref() == Some(expected),
                         "slot {slot} has a wrong shard of {}, or none; {} members have one",
                         piece.id,
-                        shards.iter().flatten().count()
+                        stored_count
                     );
                 }
             }
