@@ -1,5 +1,7 @@
 # Compaction
 
+[One rule](compaction-rule.md) has since replaced the budget, the ranking and the idle mode below.
+
 Without compaction, uniform unaligned 4 KiB writes reached 465 fragments per MiB within a minute, and
 the pieces took 2.3 times the file.
 
