@@ -42,6 +42,7 @@ that is based on reads can do that and leave the forecast load alone.
 
 By the rule alone, a block that got its last image shortly before the writes ended would keep its few pieces for
 ever. Each image that pays therefore earns the file one that does not. That file has 1 fragment per MiB after 60 s.
+With `--rate 1`, its repeated cold scans reach 99%. Files that are written once get no image, and add 3.12 disk bytes per byte.
 
 ## Idle files
 
