@@ -95,6 +95,11 @@ impl RaftHost {
         Ok(Self(Arc::new(Host { context, witness, groups, _tasks: tasks })))
     }
 
+    /// Returns whether only the reserve is left, which is sized for the groups that the node has.
+    pub async fn is_disk_full(&self) -> bool {
+        self.0.context.wal.is_disk_full().await
+    }
+
     pub fn register_methods(&self, router: &mut Router) {
         let context = &self.0.context;
         router.add_handler(context, |context, envelope: Envelope, _, _| {

@@ -99,7 +99,8 @@ pub(crate) struct VoterChange {
 }
 
 /// Succeeds once the recipient has opened the replicas that `map_version`, or a later version,
-/// assigns to it, and will remove none because of an earlier version.
+/// assigns to it, and will remove none because of an earlier version. If its disk is full, it then
+/// fails with `NoSpace`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct WaitForReplicas {
     pub(crate) map_version: u64,

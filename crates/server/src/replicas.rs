@@ -116,10 +116,17 @@ impl ReplicaManager {
         WaitForReplicas { map_version }: WaitForReplicas,
     ) -> Result<(), RpcError> {
         let mut versions = self.reconciled_version.subscribe();
-        match timeout(CALL_TIMEOUT, versions.wait_for(|&version| version >= map_version)).await {
-            Ok(_) => Ok(()),
-            Err(_) => Err(RpcError::Refused(format!("map version {map_version} has not arrived"))),
+        if timeout(CALL_TIMEOUT, versions.wait_for(|&version| version >= map_version))
+            .await
+            .is_err()
+        {
+            return Err(RpcError::Refused(format!("map version {map_version} has not arrived")));
         }
+        // A new voter with a full disk could exhaust its reserve, and stall the group.
+        if self.host.is_disk_full().await {
+            return Err(piecelog_proto::format_error!(NoSpace, "the log disk is full").into());
+        }
+        Ok(())
     }
 
     /// Returns once other nodes lead all groups.

@@ -62,6 +62,11 @@ impl WriteAheadLog {
         Ok(usable_bytes >= self.compute_reserve_bytes())
     }
 
+    /// Returns whether the log and the snapshots depend on the spare files.
+    pub async fn is_disk_full(&self) -> bool {
+        self.read_available_bytes().await.is_ok_and(|bytes| bytes < self.compute_reserve_bytes())
+    }
+
     async fn read_available_bytes(&self) -> io::Result<u64> {
         let file_system = self.environment.file_system();
         Ok(file_system.get_disk_space(self.directory.path()).await?.available_bytes)
