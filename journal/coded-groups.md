@@ -62,9 +62,10 @@ The simulator first missed an acknowledgement at four shards in 270 seeds, becau
 and then lost a third disk. `lost-fifth-shard` does. Its first version missed the bug too, because it used a
 partition, which spares the client that writes the long-lived pieces.
 
-`incomplete-pieces` first required every piece with four shards to be rebuilt, and failed in about one seed of 4,000. Such a piece is
-not acknowledged: five answers can show three shards, and the fourth then leaves with a former member. The episode now
-requires the rebuild whenever four shards remain, and always for five.
+In 20,233 seeds, `incomplete-pieces` failed 14 times because it required every piece with four shards to be rebuilt. Such a piece is
+not acknowledged, and five answers can show three shards, so repair may skip it. The episode now requires the rebuild from five
+shards, of which one is wrong, and checks every stored shard of the other pieces. Another 17 seeds stalled a Raft group: a drain
+made nodes with full disks voters, and their logs exhausted the reserve. Such a node now refuses to become a voter.
 
 ## Placement
 

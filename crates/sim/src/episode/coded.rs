@@ -3,6 +3,7 @@
 use std::rc::Rc;
 
 use anyhow::Result;
+use piecelog_proto::RpcError;
 use piecelog_proto::cluster::RedundancyScheme;
 use piecelog_proto::membership::NodeChange;
 use piecelog_sim_platform::DiskImage;
@@ -59,7 +60,15 @@ impl Script<'_> {
     pub(super) async fn upload_incomplete_pieces(&self) -> Result<()> {
         let Self { cluster, inspector, .. } = self;
         let nodes = self.prepare_storage_nodes().await?;
-        let pieces = inspector.upload_incomplete_pieces(cluster).await?;
+        let pieces = loop {
+            match inspector.upload_incomplete_pieces(cluster).await {
+                // Rebalancing may begin an epoch at any time.
+                Err(error) if error.downcast_ref() == Some(&RpcError::StaleMap) => {
+                    inspector.wait_until_healthy(cluster).await?;
+                }
+                result => break result?,
+            }
+        };
         self.drain_in_turn(&nodes[..1]).await?;
         inspector.wait_until_healthy(cluster).await?;
         inspector.check_incomplete_pieces(&pieces).await

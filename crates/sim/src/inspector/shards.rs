@@ -99,24 +99,20 @@ impl Inspector {
         Ok(pieces)
     }
 
-    /// Waits until repair has completed the recoverable `pieces`, and then lets all of them die.
-    /// A piece with four shards is not acknowledged, so it may have lost one with a former member (I8).
+    /// Waits until each of `pieces` that reached a quorum is complete, and then lets all of them die.
+    /// Repair may skip the others (I8), but must not store a wrong shard of them.
     pub(crate) async fn check_incomplete_pieces(&self, pieces: &[IncompletePiece]) -> Result<()> {
-        let data_count = usize::from(CODED.data_count);
         wait_until("the incomplete pieces are rebuilt", async || {
-            for piece in pieces.iter().filter(|piece| piece.uploaded_count >= data_count) {
+            for piece in pieces {
                 let shards = self.fetch_shards(piece.id, piece.storage_group).await?;
-                let stored_count = shards.iter().flatten().count();
-                if piece.uploaded_count == data_count && stored_count < data_count {
-                    continue;
-                }
                 for (slot, expected) in piece.shards.iter().enumerate() {
-                    ensure!(
-                        Some(slot) == piece.wrong_slot || shards[slot].as_ref() == Some(expected),
-                        "slot {slot} has a wrong shard of {}, or none; {} members have one",
-                        piece.id,
-                        stored_count
-                    );
+                    let is_expected = match &shards[slot] {
+                        Some(stored) if stored.shard == expected.shard => {
+                            stored == expected || Some(slot) == piece.wrong_slot
+                        }
+                        _ => piece.uploaded_count < CODED.quorum_count(),
+                    };
+                    ensure!(is_expected, "slot {slot} has a wrong shard of {}, or none", piece.id);
                 }
             }
             Ok(())
