@@ -76,11 +76,19 @@ impl<'a, 'b> Balancer<'a, 'b> {
 
     /// Replaces the members that lack pieces for lack of space, and that are not about to gain any.
     pub fn replace_blocked_members(&mut self) {
-        let full_nodes = self.plan.space.nodes.iter().filter(|(_, space)| space.is_full());
-        let full_nodes = Vec::from_iter(full_nodes.map(|(&node, &space)| (node, space)));
+        let mut blocked_nodes = self.plan.space.nodes.clone();
+        blocked_nodes.retain(|_, space| !space.usage.blocked_groups.is_empty());
+        for (&node, space) in &blocked_nodes {
+            for id in self.list_blocked_groups(node, space) {
+                self.return_slot(id, node);
+            }
+        }
+        if !self.plan.commands.is_empty() {
+            return;
+        }
         let blocked_groups: BTreeSet<_> =
-            full_nodes.iter().flat_map(|(_, space)| &space.usage.blocked_groups).collect();
-        for &(node, space) in &full_nodes {
+            blocked_nodes.values().flat_map(|space| &space.usage.blocked_groups).collect();
+        for (&node, space) in &blocked_nodes {
             let will_drop = |id: &StorageGroupId| {
                 let group = self.map.storage_groups.get(id);
                 group.is_none_or(|group| !group.current.members.contains(&node))
@@ -88,10 +96,35 @@ impl<'a, 'b> Balancer<'a, 'b> {
                     && space.get_stored_bytes(*id) >= NEGLIGIBLE_SHARE * space.capacity_bytes
             };
             if !space.usage.group_bytes.keys().any(will_drop) {
-                let mut groups = self.memberships.get(&node).cloned().unwrap_or_default();
-                groups.retain(|id| space.usage.blocked_groups.contains(id));
+                let groups = self.list_blocked_groups(node, space);
                 self.move_or_split(node, &groups, Purpose::Redundancy);
             }
+        }
+    }
+
+    fn list_blocked_groups(&self, node: NodeId, space: &NodeSpace) -> Vec<StorageGroupId> {
+        let groups = self.memberships.get(&node).into_iter().flatten().copied();
+        groups.filter(|id| space.usage.blocked_groups.contains(id)).collect()
+    }
+
+    /// Moves the slot of `source` to the former member that can hold the most of it, if that is more
+    /// than `source` can. That member may be full, because it keeps its pieces until a change completes.
+    fn return_slot(&mut self, id: StorageGroupId, source: NodeId) {
+        let (space, group) = (&self.plan.space, &self.map.storage_groups[&id]);
+        if self.plan.commands.contains_key(&id) || !space.is_measured(id) {
+            return;
+        }
+        let compute_available_bytes = |node: &NodeId| {
+            let space = space.nodes.get(node)?;
+            Some(space.get_stored_bytes(id) as u64 + space.usage.free_bytes)
+        };
+        let may_replace = self.create_target_filter(group, source);
+        let target = (group.list_holders().into_iter())
+            .filter(|&node| may_replace(node, self.domains.get_index(node)))
+            .filter(|node| compute_available_bytes(node) > compute_available_bytes(&source))
+            .max_by_key(compute_available_bytes);
+        if let Some(target) = target {
+            self.move_slot(id, source, target);
         }
     }
 
@@ -113,14 +146,6 @@ impl<'a, 'b> Balancer<'a, 'b> {
             let (group, slot_bytes) = (&self.map.storage_groups[&id], space.get_slot_bytes(id));
             for target in self.list_targets(group, source, purpose) {
                 let target_space = space.nodes[&target];
-                // A former member may be full, but needs no space to resume its slot.
-                if purpose == Purpose::Redundancy
-                    && group.find_slot(target).is_some()
-                    && target_space.get_stored_bytes(id) >= slot_bytes
-                {
-                    self.move_slot(id, source, target);
-                    return true;
-                }
                 let min_bytes =
                     NEGLIGIBLE_SHARE * source_space.capacity_bytes.min(target_space.capacity_bytes);
                 let max_bytes = self.compute_max_bytes(source_space, target_space, purpose);
@@ -153,9 +178,9 @@ impl<'a, 'b> Balancer<'a, 'b> {
 
     /// Returns the emptiest nodes that may replace `source`, or none unless all members are healthy.
     fn list_targets(&self, group: &StorageGroup, source: NodeId, purpose: Purpose) -> Vec<NodeId> {
-        let (nodes, mut others) = (&self.plan.space.nodes, group.current.members.clone());
+        let nodes = &self.plan.space.nodes;
         if group.previous.len() >= MAX_PREVIOUS_EPOCH_COUNT && purpose == Purpose::Balance
-            || !others.iter().all(|member| nodes.contains_key(member))
+            || !group.current.members.iter().all(|member| nodes.contains_key(member))
         {
             return Vec::new();
         }
@@ -163,16 +188,26 @@ impl<'a, 'b> Balancer<'a, 'b> {
             Purpose::Balance => nodes[&source].get_utilization() - self.plan.space.tolerance,
             Purpose::Redundancy => 1.0,
         };
+        let may_replace = self.create_target_filter(group, source);
+        (self.ranking.iter())
+            .take_while(|rank| f64::from_bits(rank.utilization_bits) < max_utilization)
+            .filter(|rank| may_replace(rank.node, rank.domain))
+            .map(|rank| rank.node)
+            .take(MAX_TARGET_COUNT)
+            .collect()
+    }
+
+    /// Returns a predicate for whether a node in a failure domain may replace `source`.
+    fn create_target_filter<'g>(
+        &self,
+        group: &'g StorageGroup,
+        source: NodeId,
+    ) -> impl Fn(NodeId, Option<usize>) -> bool + use<'g> {
+        let mut others = group.current.members.clone();
         let slot = group.find_slot(source).expect("the source has a slot");
         others.remove(slot);
         let closed_domains = self.domains.list_closed(group.scheme, &others);
-        (self.ranking.iter())
-            .take_while(|rank| f64::from_bits(rank.utilization_bits) < max_utilization)
-            .filter(|rank| !closed_domains.contains(&rank.domain))
-            .map(|rank| rank.node)
-            .filter(|&node| may_take_slot(group, node, slot))
-            .take(MAX_TARGET_COUNT)
-            .collect()
+        move |node, domain| !closed_domains.contains(&domain) && may_take_slot(group, node, slot)
     }
 
     /// A balancing move takes neither node far past the mean, so that no data moves twice, and it

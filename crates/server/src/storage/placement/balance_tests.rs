@@ -253,4 +253,17 @@ fn a_full_former_member_resumes_the_slot_that_its_successor_has_no_space_for() {
     usage.get_mut(&spare).unwrap().blocked_groups.insert(storage_group);
     let commands = plan_storage_commands(&model.map, &BTreeSet::new(), &usage);
     assert_eq!(commands.last(), Some(&create_command(epoch, spare, member)));
+
+    // Each node has the given stored and free bytes. Both lack pieces that the other members have.
+    for (member_bytes, spare_bytes, is_return_expected) in
+        [((900, 0), (800, 0), true), ((800, 200), (900, 0), true), ((900, 0), (900, 0), false)]
+    {
+        for (node, (stored_bytes, free_bytes)) in [(member, member_bytes), (spare, spare_bytes)] {
+            let usage = usage.get_mut(&node).unwrap();
+            usage.group_bytes.insert(storage_group, stored_bytes);
+            usage.free_bytes = free_bytes;
+        }
+        let commands = plan_storage_commands(&model.map, &BTreeSet::new(), &usage);
+        assert_eq!(commands.contains(&create_command(epoch, spare, member)), is_return_expected);
+    }
 }
