@@ -44,7 +44,8 @@ pub fn try_corrupt_data(cluster: &TestCluster, index: usize, data: &[u8]) -> boo
 fn run_fsck(cluster: &TestCluster) -> Value {
     let output = cluster.cli.build_command("fsck --json").output().unwrap();
     let report: Value = serde_json::from_slice(&output.stdout).unwrap();
-    assert_eq!(output.status.code(), Some(i32::from(report["damaged_files"] != json!({}))));
+    let has_problem = report["damaged_files"] != json!({}) || report["full_nodes"] != json!({});
+    assert_eq!(output.status.code(), Some(i32::from(has_problem)));
     report
 }
 
