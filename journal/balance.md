@@ -70,3 +70,10 @@ Single runs of a debug build on one machine.
   42 to 47% each, and had copied 351 MiB against an ideal of 339.
 - Eight nodes took 400 forecast writes a second to a file of 250 MB for 80 s. With disks of 512 MiB, they copied less than
   1 MiB of the 2,496 that they stored. With disks of 256 MiB, they copied 42 of 2,570.
+
+## Steering oscillated
+
+On the reference cluster, S4 fell from 17,300 to 12,500 writes/s once steering existed. After 35 s, two sets of
+disks alternated between 100 and 40 MiB/s. The margin of 0.03 applied to the sum of six utilizations, so half a
+point per node closed half of the groups, and the other half then overshot. A group now also needs a member that is
+3 points above the mean. Fuller disks vary by more, so steering may still cost rate there; that was not measured.
