@@ -76,4 +76,5 @@ Single runs of a debug build on one machine.
 On the reference cluster, S4 fell from 17,300 to 12,500 writes/s once steering existed. After 35 s, two sets of
 disks alternated between 100 and 40 MiB/s. The margin of 0.03 applied to the sum of six utilizations, so half a
 point per node closed half of the groups, and the other half then overshot. A group now also needs a member that is
-3 points above the mean. Fuller disks vary by more, so steering may still cost rate there; that was not measured.
+up to 3 points above the mean, depending on the turnover. A fixed 3 points let 40 modelled nodes drift until data moved.
+Fuller disks vary by more, so steering may still cost rate there; that was not measured.
