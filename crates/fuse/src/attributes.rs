@@ -7,7 +7,7 @@ use fuser::asynchronous::{AttrResponse, StatfsResponse};
 use fuser::{Errno, FileAttr, FileHandle, FileType, INodeNo, SetAttr, TimeOrNow};
 use piecelog_admin::collect_cluster_status;
 use piecelog_client::{EntryKind, FileStatus, Snapshot, Version, VersionSelector};
-use piecelog_proto::cluster::REPLICA_COUNT;
+use piecelog_proto::cluster::RedundancyScheme;
 use piecelog_proto::limits::MAX_FILE_BYTES;
 use piecelog_proto::namespace::{Entry, Inode, ModificationTime, NamespaceChange};
 use piecelog_proto::path::StorePath;
@@ -194,7 +194,7 @@ impl Mount {
         }
     }
 
-    /// Reports the space for user data, which is a third of that on the disks.
+    /// Reports the space for user data, at the redundancy of new large pieces.
     pub(crate) async fn get_statistics(&self) -> StatfsResponse {
         let mut cache = self.space_cache.lock().await;
         let entry = match cache.take().filter(|(time, _)| time.elapsed() < SPACE_TTL) {
@@ -202,8 +202,15 @@ impl Mount {
             None => (Instant::now(), collect_cluster_status(&self.client).await.space),
         };
         let (_, space) = cache.insert(entry);
-        let count_blocks =
-            |byte_count| byte_count / REPLICA_COUNT as u64 / u64::from(STATFS_BLOCK_BYTES);
+        let map = self.client.router().get_map();
+        let mut groups = map.storage_groups.values();
+        let coded_group =
+            groups.find(|group| group.scheme.is_coded() && map.accepts_new_pieces(group));
+        let scheme = coded_group.map_or(RedundancyScheme::REPLICATED, |group| group.scheme);
+        let count_blocks = |byte_count| {
+            byte_count / scheme.member_count() as u64 * u64::from(scheme.data_count)
+                / u64::from(STATFS_BLOCK_BYTES)
+        };
         let free_count = count_blocks(space.free_bytes);
         let mut response = StatfsResponse::default();
         response.blocks = count_blocks(space.used_bytes) + free_count;
