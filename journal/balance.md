@@ -78,3 +78,17 @@ disks alternated between 100 and 40 MiB/s. The margin of 0.03 applied to the sum
 point per node closed half of the groups, and the other half then overshot. A group now also needs a member that is
 up to 3 points above the mean, depending on the turnover. A fixed 3 points let 40 modelled nodes drift until data moved.
 Fuller disks vary by more, so steering may still cost rate there; that was not measured.
+
+## Changes that block each other
+
+In the simulator, a node outlasted the replacement timeout in a full cluster. Its slots went to nodes that then
+filled up, and it returned full of pieces that it could not drop. We replayed the failing seeds up to the deadlock and
+switched planners there, because any other change of the code alters a seed's course, and then it passes by chance.
+
+| Rule for returning a blocked slot to a former member | Deadlocks resolved |
+|---|---|
+| It stores at least as much as every other holder | 4 of 5. In the fifth, it stored 1,859 of 1,862 KiB. |
+| Its stored plus free bytes exceed those of the blocked member (chosen) | 19 of 19, including those five |
+
+The second rule orders the holders, so a slot does not alternate between two of them. Refusing a replacement that
+lacks space was not tried, because the pieces that do fit gain a copy.
