@@ -92,3 +92,6 @@ switched planners there, because any other change of the code alters a seed's co
 
 The second rule orders the holders, so a slot does not alternate between two of them. Refusing a replacement that
 lacks space was not tried, because the pieces that do fit gain a copy.
+
+Three other seeds never stopped changing. A nearly empty group moved to a full node to even the numbers of groups,
+was blocked there, and moved back. A full or blocked node therefore receives no optional move.

@@ -267,3 +267,16 @@ fn a_full_former_member_resumes_the_slot_that_its_successor_has_no_space_for() {
         assert_eq!(commands.contains(&create_command(epoch, spare, member)), is_return_expected);
     }
 }
+
+#[test]
+fn a_full_node_receives_no_slot_to_even_the_group_counts() {
+    let mut model = Model::new(Redundancy::Auto, 100, &[1; 4]);
+    add_node(&mut model.map, 5, 5);
+    model.capacities.insert(NodeId(5), DISK_BYTES);
+    for free_bytes in [DISK_BYTES as u64, 0] {
+        let mut usage = model.get_usage();
+        usage.get_mut(&NodeId(5)).unwrap().free_bytes = free_bytes;
+        let space = Space::new(&model.map, &usage);
+        assert_eq!(space.may_gain_slot(StorageGroupId(0), NodeId(5)), free_bytes > 0);
+    }
+}

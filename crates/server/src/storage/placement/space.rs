@@ -148,6 +148,12 @@ impl<'a> Space<'a> {
 
     /// Returns whether `node` can take a slot of `group` without harm to the balance.
     pub fn may_gain_slot(&self, group: StorageGroupId, node: NodeId) -> bool {
+        // Even a negligible slot would be blocked on such a node, and then be moved back.
+        let lacks_space =
+            |node: &NodeSpace| node.is_full() || !node.usage.blocked_groups.is_empty();
+        if self.nodes.get(&node).is_some_and(lacks_space) {
+            return false;
+        }
         self.keeps_balance(group, node, |deviation, share| {
             deviation + share <= OPTIONAL_MOVE_DEVIATION && self.has_space(group, node)
         })
