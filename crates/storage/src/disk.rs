@@ -163,7 +163,7 @@ impl Disk {
     pub async fn measure_free_space(&self, used_bytes: u64) -> io::Result<()> {
         let space = self.environment.file_system().get_disk_space(self.directory.path()).await?;
         let capacity_bytes = compute_capacity(space, &self.options);
-        let reserved_bytes = self.options.reserved_bytes.min(space.total_bytes / 10);
+        let reserved_bytes = self.options.compute_reserved_bytes(space.total_bytes);
         let unreserved_bytes = space.available_bytes as i64 - reserved_bytes as i64;
         let growth_bytes = unreserved_bytes.min(capacity_bytes as i64 - used_bytes as i64);
         let reusable_bytes = self.directory.count_free_bytes() as i64

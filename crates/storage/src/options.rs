@@ -17,7 +17,7 @@ pub struct StoreOptions {
     pub min_reusable_share: f64,
     /// Limits the total size of the segments and volumes. By default, only the file system does.
     pub capacity_bytes: Option<u64>,
-    /// Puts leave this much of the file system, but at most a tenth, to the logs and the cleaner.
+    /// Puts leave this much of a large file system to the logs and the cleaner.
     pub reserved_bytes: u64,
     /// A put fails with `Overloaded` while this many bytes wait for each writer.
     pub max_queued_bytes: u64,
@@ -65,5 +65,15 @@ impl Default for StoreOptions {
             max_disk_read_bytes: 3 << 20,
             max_open_file_count: 2048,
         }
+    }
+}
+
+impl StoreOptions {
+    /// Returns the space that puts leave on a file system of `total_bytes`: a tenth, up to
+    /// `reserved_bytes`. Images, zero filling and the cleaner each take up to a file of it, so it stays
+    /// at three files if `total_bytes` shrinks after the file sizes are chosen, as in a shared pool.
+    pub(crate) fn compute_reserved_bytes(&self, total_bytes: u64) -> u64 {
+        let min_bytes = 3 * self.segment_bytes.max(self.volume_bytes);
+        (total_bytes / 10).max(min_bytes).min(self.reserved_bytes)
     }
 }

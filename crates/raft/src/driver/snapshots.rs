@@ -192,10 +192,12 @@ impl<S: StateMachine> Driver<S> {
             tracing::warn!(%group, %error, "cannot store a snapshot");
             // If these steps fail, the next job repeats them.
             drop(host.snapshots.remove_partial_file(group).await);
-            if error.kind() == io::ErrorKind::StorageFull {
-                drop(host.wal.release_spare_files().await);
+            let has_released_space = error.kind() == io::ErrorKind::StorageFull
+                && host.wal.release_spare_files().await.unwrap_or(false);
+            // Other writers could take the released space during the delay.
+            if !has_released_space {
+                tokio::time::sleep(RETRY_DELAY).await;
             }
-            tokio::time::sleep(RETRY_DELAY).await;
             SnapshotOutcome::Failed
         }));
     }

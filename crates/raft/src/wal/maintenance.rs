@@ -88,9 +88,10 @@ impl WriteAheadLog {
         self.directory.create_free_file(self.options.segment_bytes).await
     }
 
-    /// Returns the space of all free files to the file system.
-    pub async fn release_spare_files(&self) -> io::Result<()> {
-        self.directory.trim_pool(0).await
+    /// Returns the space of all free files to the file system. The result is whether there were any.
+    pub async fn release_spare_files(&self) -> io::Result<bool> {
+        let had_files = self.directory.count_free_files() > 0;
+        self.directory.trim_pool(0).await.map(|()| had_files)
     }
 
     pub(super) async fn recycle_segments(self: Arc<Self>) {

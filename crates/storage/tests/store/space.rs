@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use piecelog_proto::ErrorKind;
 use piecelog_sim_platform::DiskFaults;
+use piecelog_storage::PutCause;
 
 use crate::fixture::{
     Fixture, SEGMENT_BYTES, Setup, build_piece, build_piece_with_length, get_error_kind,
@@ -157,4 +158,19 @@ fn a_file_system_that_grows_accepts_more_pieces() {
             assert_eq!(fixture.put_pieces(0..500).await, []);
         });
     }
+}
+
+#[test]
+fn images_leave_space_to_the_logs_after_the_file_system_has_shrunk() {
+    Setup::default().run(1, async |fixture| {
+        let disk = fixture.machine.disk();
+        let used_bytes = disk.count_used_bytes();
+        disk.update_faults(|faults| faults.capacity_bytes = used_bytes + SEGMENT_BYTES);
+        wait_for_cleaner().await;
+        let (sender, receiver) = tokio::sync::oneshot::channel();
+        let on_completion = |result| drop(sender.send(result));
+        fixture.store.submit_put(build_piece(0), PutCause::Image, on_completion);
+        assert_eq!(get_error_kind(receiver.await.unwrap()), ErrorKind::NoSpace);
+        assert_eq!(disk.count_used_bytes(), used_bytes);
+    });
 }
