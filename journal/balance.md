@@ -75,23 +75,12 @@ Single runs of a debug build on one machine.
 
 On the reference cluster, S4 fell from 17,300 to 12,500 writes/s once steering existed. After 35 s, two sets of
 disks alternated between 100 and 40 MiB/s. The margin of 0.03 applied to the sum of six utilizations, so half a
-point per node closed half of the groups, and the other half then overshot. A group now also needs a member that is
-up to 3 points above the mean, depending on the turnover. A fixed 3 points let 40 modelled nodes drift until data moved.
-Fuller disks vary by more, so steering may still cost rate there; that was not measured.
+point per node closed half of the groups, and the other half then overshot.
 
-## Changes that block each other
-
-In the simulator, a node outlasted the replacement timeout in a full cluster. Its slots went to nodes that then
-filled up, and it returned full of pieces that it could not drop. We replayed the failing seeds up to the deadlock and
-switched planners there, because any other change of the code alters a seed's course, and then it passes by chance.
-
-| Rule for returning a blocked slot to a former member | Deadlocks resolved |
+| Further condition for steering | Result |
 |---|---|
-| It stores at least as much as every other holder | 4 of 5. In the fifth, it stored 1,859 of 1,862 KiB. |
-| Its stored plus free bytes exceed those of the blocked member (chosen) | 19 of 19, including those five |
+| A member is 3 points above the mean | S4 17,800. In S7 at 12,000 writes/s, it closed all groups of the busiest node, other disks reached their cap, and the p99 was 2.9 s. In the model, 40 nodes drifted until data moved |
+| The same, with a margin that follows the turnover | The model passed, but large disks have no turnover and so no margin |
+| The utilizations differ by 2 points, or up to 10 under fast overwrites (kept) | The model passes; with 4 points, it moved data |
 
-The second rule orders the holders, so a slot does not alternate between two of them. Refusing a replacement that
-lacks space was not tried, because the pieces that do fit gain a copy.
-
-Three other seeds never stopped changing. A nearly empty group moved to a full node to even the numbers of groups,
-was blocked there, and moved back. A full or blocked node therefore receives no optional move.
+A closed group still gets nothing, so steering can overload other disks while it is active. Weights would be better.
