@@ -487,3 +487,28 @@ lasted 5 s and ran twice, and the figures include the node's return.
 
 Redundancy was full 25 s after that loss, of which 15 s were the replacement timeout. During the repair, the p99 per second was 187 ms at first, and
 then 18 to 46 ms, against about 15 ms before.
+
+## The same check after the last fixes
+
+The machines repeated the schedule with 13 power losses, on release builds, at 19d2b94 and then at ba93a91, which changes only when uploads are
+steered. Each run was made once per commit.
+
+| Run | Operations at 19d2b94; at ba93a91 | Reads verified | Violations |
+|---|---|---|---|
+| Machines | 132,614; 139,734 | 44,344; 47,947 | 0 |
+| `--nodes 11 --log-nodes 3 --disk-size 512MiB --rate 300 --write-size 16..215KB --file-size 24MiB --seed 704` | 313,047; 325,547 | 109,967; 115,078 | 0 |
+| `scripts/test-upgrade` from df28858 | 60,190; 60,979 | 22,388; 22,601 | 0 |
+| Nodes added under load, with 9 kills | 47,245; 50,591 | 16,430; 17,461 | 0 |
+
+`fsck` was clean. On the machines at ba93a91, the checker left 4 reads unverified, which it does when it would have to consider too many unknown
+outcomes together. The benchmarks had no mismatch. They had errors only in the second row, 5,967 and 6,027, and the listed ones were full disks.
+
+| Simulation | Seeds | Failures |
+|---|---|---|
+| Before the last fixes | 20,233 | 150, all timeouts or errors of an episode: 109 `FullClusterGrowth`, 24 `IncompletePieces`, 17 `EvacuationToFullDisks` |
+| ba93a91, `--coded`, from seed 100,000 | 20,160 | 0 |
+| ba93a91, without `--coded`, from seed 200,000 | 2,400 | 2 timeouts in `OverwritesFillDisks` |
+
+**Seeds 200494 and 201338 are unexplained.** Both fail before the episode fills the disks, while it waits for each store to use at most 4 MiB.
+One store still used 5.34 MB for 2.23 MB in 516 pieces, and the other 4.26 MB for 1.27 MB in 463 pieces. Padding may account for much of that, but we
+have not excluded garbage that is never reclaimed. The earlier run had no failure of this kind.
