@@ -3,14 +3,14 @@
 use piecelog_proto::cluster::{ClusterMap, RedundancyScheme, SpacePressure, StorageGroup};
 use piecelog_proto::repair::StorageCommand;
 
-use super::space::Space;
+use super::space::{Space, TOLERANCE};
 
 /// A group's *score* is the sum of its members' utilizations. Its pressure becomes high when its
 /// score exceeds the reference by this much, and normal again at half of this.
 const HIGH_SCORE_MARGIN: f64 = 0.03;
 /// Steering concentrates the uploads on fewer disks, so it starts only once the utilizations differ
-/// by this share of the tolerance for moves, or by [`MAX_UNSTEERED_SPREAD`]. It ends at half of that.
-const TOLERANCE_SHARE: f64 = 0.25;
+/// by this much plus the recently overwritten share of the capacity. It ends at half of that.
+const MIN_UNSTEERED_SPREAD: f64 = 0.02;
 const MAX_UNSTEERED_SPREAD: f64 = 0.1;
 /// The reference score is that of the group this many ranks below the median. A large cluster thus
 /// keeps half of its groups open. In a small one, a full node is a member of most groups.
@@ -32,7 +32,7 @@ pub fn plan_pressure_commands(
     groups.sort_by(|left, right| left.0.total_cmp(&right.0));
     let utilizations = space.nodes.values().map(|node| node.get_utilization());
     let spread = utilizations.clone().fold(0.0, f64::max) - utilizations.fold(1.0, f64::min);
-    let max_spread = (space.tolerance * TOLERANCE_SHARE).min(MAX_UNSTEERED_SPREAD);
+    let max_spread = (MIN_UNSTEERED_SPREAD + space.tolerance - TOLERANCE).min(MAX_UNSTEERED_SPREAD);
     let reference_index = (groups.len() / 2).saturating_sub(REFERENCE_RANK_OFFSET);
     let commands = groups.iter().filter_map(|&(score, storage_group, group)| {
         let is_normal = group.pressure == SpacePressure::Normal;
