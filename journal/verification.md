@@ -512,3 +512,7 @@ outcomes together. The benchmarks had no mismatch. They had errors only in the s
 **Seeds 200494 and 201338 are unexplained.** Both fail before the episode fills the disks, while it waits for each store to use at most 4 MiB.
 One store still used 5.34 MB for 2.23 MB in 516 pieces, and the other 4.26 MB for 1.27 MB in 463 pieces. Padding may account for much of that, but we
 have not excluded garbage that is never reclaimed. The earlier run had no failure of this kind.
+
+A later run of `promises_hold_when_disks_fail` found a violation of P3: a client listed version 19, and its next stale
+read returned 17. Listing versions, listing tags and removing a tag did not record the versions that they returned,
+also in df28858. All three now do. The check on VMs was not repeated after this fix.

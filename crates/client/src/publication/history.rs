@@ -33,6 +33,9 @@ impl File {
                 break;
             }
         }
+        if let Some(newest) = summaries.first() {
+            self.session.observe_version(self.key, newest.version);
+        }
         Ok(summaries)
     }
 

@@ -74,7 +74,9 @@ impl File {
     pub async fn remove_tag(&self, name: &str) -> Result<Version> {
         validate_tag_name(name)?;
         let build_request = |header| RemoveTag { header, file: self.key, name: name.to_owned() };
-        Ok(self.send_request(build_request).await?.0)
+        let (version, _) = self.send_request(build_request).await?;
+        self.session.observe_version(self.key, version);
+        Ok(version)
     }
 
     /// Returns the tags, ordered by name.
@@ -83,6 +85,7 @@ impl File {
         loop {
             let start_after = tags.last().map(|tag| tag.name.clone());
             let page = self.query_log(&ListTags { file: self.key, start_after }).await?;
+            page.tags.iter().for_each(|tag| self.session.observe_version(self.key, tag.version));
             tags.extend(page.tags);
             if !page.has_more {
                 return Ok(tags);

@@ -201,6 +201,40 @@ fn minority_serves_only_numbered_and_stale_reads() {
 }
 
 #[test]
+fn a_stale_read_is_not_older_than_a_version_that_its_client_was_told() {
+    run_cluster(3, async |cluster, client| {
+        let file = client.create("/file", false).await.unwrap();
+        file.append("old".into()).await.unwrap();
+        let mut handles = Vec::new();
+        for _ in 0..4 {
+            handles.push(cluster.connect_client().await.open("/file").await.unwrap());
+        }
+        sleep(Duration::from_secs(1)).await;
+        let (network, machines) = (cluster.simulation.network.clone(), cluster.machines.clone());
+        let isolate_last_node = |is_blocked| {
+            for machine in &machines[..2] {
+                network.set_link_blocked(machine.host(), machines[2].host(), is_blocked);
+                network.set_link_blocked(machines[2].host(), machine.host(), is_blocked);
+            }
+        };
+        isolate_last_node(true);
+        let version = file.write(0, "new".into()).await.unwrap();
+        file.add_tag(create_tag("new"), VersionSelector::Latest).await.unwrap();
+        assert_eq!(handles[1].list_versions(None, 10).await.unwrap()[0].version, version);
+        assert_eq!(handles[2].list_tags().await.unwrap()[0].version, version);
+        assert_eq!(handles[3].remove_tag("new").await.unwrap(), version);
+
+        (0..2).for_each(|index| cluster.cut_power(index));
+        assert_eq!(handles[0].read_stale(0, 0).await.unwrap().version, Version(1));
+        for handle in &handles[1..] {
+            assert_eq!(handle.read_stale(0, 0).await.unwrap_err().kind, ErrorKind::Unavailable);
+        }
+        isolate_last_node(false);
+        cluster.start_nodes(0..2).await;
+    });
+}
+
+#[test]
 fn tag_and_clone_stay_exact_through_compaction_reclamation_and_a_restart() {
     run_cluster(3, async |cluster, client| {
         let source = client.create("/source", false).await.unwrap();
