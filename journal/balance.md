@@ -81,6 +81,6 @@ point per node closed half of the groups, and the other half then overshot.
 |---|---|
 | A member is 3 points above the mean | S4 17,800. In S7 at 12,000 writes/s, it closed all groups of the busiest node, other disks reached their cap, and the p99 was 2.9 s. In the model, 40 nodes drifted until data moved |
 | The same, with a margin that follows the turnover | The model passed, but large disks have no turnover and so no margin |
-| The utilizations differ by 2 points, or up to 10 under fast overwrites (kept) | The model passes; with 4 points, it moved data |
+| The utilizations differ by 2 points, or up to 10 under fast overwrites (kept) | S4 17,855, and a p99 of 26 to 29 ms at 12,000 writes/s. The model passes; with 3 or 4 points, it fails |
 
 A closed group still gets nothing, so steering can overload other disks while it is active. Weights would be better.
