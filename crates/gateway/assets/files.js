@@ -53,12 +53,10 @@ function renderBreadcrumbs(path) {
 function renderDirectory(path) {
   const formatFileField = (key, format) => (entry) =>
     entry.kind === "file" ? format(entry[key]) : "";
+  const formatName = ({ name, kind, link_target: target }) =>
+    name + { file: "", directory: "/", symlink: ` → ${target}` }[kind];
   const columns = [
-    [
-      "Name",
-      (entry) => createPathLink(entry.path, entry.name + (entry.kind === "file" ? "" : "/")),
-      "wide",
-    ],
+    ["Name", (entry) => createPathLink(entry.path, formatName(entry)), "wide"],
     ["Version", formatFileField("version", formatCount), "number"],
     ["Size", formatFileField("size", formatSize), "number"],
     ["Modified (UTC)", formatFileField("modified_unix_ms", formatTime), "number optional"],
@@ -68,7 +66,7 @@ function renderDirectory(path) {
     const totals = createFigures([
       ["Files", formatCount(files.length)],
       ["Size of these files", formatSize(files.reduce((sum, { size }) => sum + size, 0))],
-      ["Subdirectories", formatCount(entries.length - files.length)],
+      ["Subdirectories", formatCount(entries.filter(({ kind }) => kind === "directory").length)],
     ]);
     return [totals, createPagedTable("page", columns, entries, "The directory is empty.")];
   };

@@ -25,6 +25,7 @@ mod prefetch;
 mod state;
 mod versions;
 
+pub use block::Survivors;
 pub use change_log::IndexChanges;
 pub use command::{Command, MAX_FEATURE_LEVEL, Output};
 pub use dead_chunks::{DeadChunkFinder, IndexSnapshot};

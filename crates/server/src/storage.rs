@@ -20,6 +20,7 @@ mod placement;
 mod reclamation;
 mod repair;
 mod repair_handlers;
+mod repair_limiter;
 mod scrub;
 mod synchronizer;
 mod transfer;

@@ -6,7 +6,8 @@ use futures::future::{join_all, try_join_all};
 use piecelog_client::Client;
 use piecelog_proto::log::GetLogStatus;
 use piecelog_proto::namespace::{
-    ChangeOptions, ExpectedEntry, HoldFiles, MAX_PRECONDITIONS, NamespaceChange, Precondition,
+    ChangeOptions, ExpectedEntry, HoldFiles, MAX_PRECONDITIONS, NamespaceChange, Permissions,
+    Precondition,
 };
 use piecelog_proto::path::StorePath;
 use piecelog_proto::{ErrorKind, GroupId};
@@ -83,14 +84,17 @@ fn preconditions_hold_while_root_leaders_fail() {
                 ExpectedEntry::Directory(client.lookup_inode(&directory).await.unwrap().id);
             let preconditions =
                 vec![Precondition { path: StorePath::parse(&directory).unwrap(), expected }];
-            let options = ChangeOptions { preconditions, creation_mode: Some(0o600) };
+            let options = ChangeOptions {
+                preconditions,
+                creation_permissions: Some(Permissions::from_mode(0o600)),
+            };
             let create_until_failure = async {
                 let mut file_count = 0;
                 loop {
                     let path = StorePath::parse(&format!("{directory}/{file_count}")).unwrap();
                     let change = NamespaceChange::CreateFile { path, exist_ok: false };
                     match client.change_namespace_if(change, options.clone()).await {
-                        Ok(entry) => assert_eq!(entry.mode, 0o600),
+                        Ok(entry) => assert_eq!(entry.permissions.mode, 0o600),
                         Err(error) => break (file_count, error.kind),
                     }
                     file_count += 1;
@@ -121,7 +125,7 @@ fn the_number_of_preconditions_is_limited() {
         let precondition = Precondition { path: path.clone(), expected: ExpectedEntry::AnyFile };
         let options = ChangeOptions {
             preconditions: vec![precondition; MAX_PRECONDITIONS + 1],
-            creation_mode: None,
+            creation_permissions: None,
         };
         let result = client.change_namespace_if(NamespaceChange::Remove { path }, options).await;
         assert_eq!(result.unwrap_err().kind, ErrorKind::InvalidArgument);
