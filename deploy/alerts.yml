@@ -3,18 +3,12 @@
 groups:
   - name: piecelog
     rules:
-      # A group whose replicas are all down has no series, which the last two conditions detect.
       - alert: PiecelogGroupWithoutLeader
-        expr: >
-          max by (group) (piecelog_raft_has_leader) == 0
-          or count(max by (group) (piecelog_raft_has_leader)) < max(piecelog_cluster_raft_groups)
-          or absent(piecelog_raft_has_leader)
+        expr: max by (group) (piecelog_raft_has_leader) == 0
         for: 15s
         labels: { severity: critical }
         annotations:
-          summary: >-
-            {{ with $labels.group }}Raft group {{ . }} has no leader.
-            {{- else }}All replicas of a Raft group are down.{{ end }} Run `piecelog status`.
+          summary: Raft group {{ $labels.group }} has no leader. Run `piecelog status`.
 
       - alert: PiecelogNodeDown
         expr: up{job="piecelog"} == 0 or max(piecelog_cluster_down_nodes) > 0
@@ -34,7 +28,6 @@ groups:
         expr: >
           piecelog_storage_free_bytes
           / (piecelog_storage_free_bytes + piecelog_storage_used_bytes) < 0.1
-          or piecelog_log_disk_free_bytes / piecelog_log_disk_size_bytes < 0.1
         for: 1m
         labels: { severity: critical }
         annotations:
@@ -61,12 +54,8 @@ groups:
         annotations:
           summary: Raft group {{ $labels.group }} keeps changing its leader.
 
-      # A new node has a backlog for as long as it receives its share of the data, which is normal.
       - alert: PiecelogRepairBacklog
-        expr: >
-          piecelog_storage_repair_backlog > 0
-          and rate(piecelog_storage_repaired_bytes_total[5m]) < 1e6
-        for: 15m
+        expr: min_over_time(piecelog_storage_repair_backlog[15m]) > 0
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.instance }} lacks pieces, and repairs less than 1 MB/s."
+          summary: "{{ $labels.instance }} has lacked copies of pieces for 15 minutes."

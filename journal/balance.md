@@ -83,33 +83,4 @@ point per node closed half of the groups, and the other half then overshot.
 | The same, with a margin that follows the turnover | The model passed, but large disks have no turnover and so no margin |
 | The utilizations differ by 2 points, or up to 10 under fast overwrites (kept) | S4 17,855, and a p99 of 26 to 29 ms at 12,000 writes/s. The model passes; with 3 or 4 points, it fails |
 
-A closed group still got nothing. With 3,000 light clients, which see a new map up to 30 s late, the upload rate of a node then swung
-between 0 and twice the mean.
-
-## Proportional weights
-
-A group's weight now halves for each step by which the summed deviation of its members from the mean rises. The dead band, the ranking
-and the reference group are gone. The cells are the worst final spread in the model of steady overwrites, in points.
-
-| Step | Weights within 2x | 4x | 256x |
-|---|---|---|---|
-| 0.01 | 3.1 | 2.7 | 2.5 |
-| 0.02 | 3.6 | 3.7 | 3.7 |
-| 0.03 | 5.6 | 4.3 (kept) | 4.3 |
-| 0.05 | 5.4, and data moved | the same | the same |
-
-A larger step changes the map less often. The share of the capacity that was uploaded in the last 20 s is added to the step, so that the gain
-times the clients' delay stays below one. The turnover would not do, because it is zero while disks fill.
-
-## Faults behind adjusted tests
-
-- **Twice the ideal bytes moved** when a small node joined. The first guess was that nodes below the mean gave up slots; forbidding that changed
-  nothing. The moves were between old nodes, to even their numbers of groups. Such a move may no longer make its target fuller than its source.
-  The worst ratio fell from 2.05 to 1.23, and the test's bound is 1.5 again.
-- **"No pin was granted within the timeout"** had caused a read to be removed from `FullClusterGrowth`. It recurred in one of several hundred
-  seeds, 3 s into a timeout of 60 s. Stalled connections had outlasted the lease and the retention of its results, which makes a request's outcome unknown. A pin
-  ends with its lease, so the client now requests it again. With default settings, that needs an interruption of 15 minutes.
-- **A change never completed** on seven nodes. A full member lacked a few shards, and the only other node had held another slot of that group.
-  The full node now gives up another group.
-- **A node stayed at 95% beside others at 70%,** in one of 20,000 coded seeds from 400,000 at de3b2fd. Its store had exceeded its limit, and reported
-  the used space as its capacity. The limit now bounds that report. The other seeds, and 4,000 without `--coded` from 500,000, passed.
+A closed group still gets nothing, so steering can overload other disks while it is active. Weights would be better.

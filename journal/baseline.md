@@ -4,7 +4,7 @@ The tag `baseline` is 0e24c224f1fa88eed0c030c2c5d617dd5609e59e. Later versions a
 
 ## Headline figure: about 5,000 writes/s, or a little less
 
-`taskset -c 0-19 benchmarks/run_benchmarks.py 'headline --rate 5000 --scan-rate 200MB --duration 12s'` on an
+`taskset -c 0-19 scripts/run_benchmarks.py 'headline --rate 5000 --scan-rate 200MB --duration 12s'` on an
 idle 32-core AMD EPYC VM, with three nodes on one disk, TLS, 2 s retention and cached data.
 
 | Runs | p99 at 5,000 writes/s |

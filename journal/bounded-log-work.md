@@ -25,40 +25,9 @@ version, which no budget counted. Charging a quarter of a unit per entry, and ap
 block in one visit, gave 54 to 328. Charging four times as much, with half the budget, gave 63 to 773 under a
 higher load, so that gain is unproven. The same commands on the state machine alone, with the system allocator,
 never took 8 ms. In the nodes, the largest item of the profile was the kernel clearing new pages (12%), so the rest
-is probably the first touch of memory on a busy virtual machine.
+is probably the first touch of memory on a busy virtual machine. It needs a measurement on an idle machine.
 
 The burst itself took 9 to 17 s instead of 3 to 6 s, because each admitted batch waits for a Raft round trip.
-
-On an otherwise idle VM with 8 cores, it takes 5 to 9 s, and the longest write was still 19 to 138 ms. A trace of every
-command above 8 ms contradicted the guess that the budgets were too large. The longest stalls hit the *other* groups that
-one follower led, all at once, so that whole process was not answering. There were two causes:
-
-- The allocator returns free memory, and the kernel clears a whole huge page at the next touch.
-- While one Tokio worker runs a long poll and the others are parked, no thread polls the sockets.
-
-| Four alternating runs each | Longest write, in ms |
-|---|---|
-| Unchanged | 37, 54, 79, 138 |
-| Memory is returned after 10 s | 45, 49, 69, 87 |
-| No transparent huge pages (kept) | 14, 28, 36, 75 |
-| Another worker takes over the sockets | 26, 29, 38, 61 |
-| The last two together | 17, 17, 21, 22 |
-
-Small pages cost no throughput there. Three alternating runs on tmpfs gave 367,000 to 411,000 commits/s with huge pages
-and 395,000 to 421,000 without, and 9,059 to 9,587 forecast writes/s against 9,772 to 10,566. They may cost latency on a
-saturated machine: single runs with 12,000 clients had a p99 of 109 ms without huge pages and 86 ms with them.
-
-Tokio's handover is an unstable API, so a monitor thread does it instead (`small-writes.md`). With that, on another such VM,
-in four alternating runs:
-
-| Longest write, in ms | Before both changes | After |
-|---|---|---|
-| 4,000 ranks, in 4.2 to 5.7 s | 25, 34, 44, 105 | 12, 15, 27, 44 |
-| 524,288 runs | 9, 10, 19, 27 | 16, 18, 28, 51 |
-| 4,194,304 entries | 11, 16, 16, 18 | 12, 14, 33, 35 |
-
-The two large records got worse, probably because their large vectors now fault in page by page. Single runs gave 14 ms for the
-conditional write and 28 ms for the waiters, with no election, and 22 ms beside a million idle files.
 
 ## Large records
 
@@ -100,8 +69,7 @@ These were changed without a measurement.
 | A page of live pieces visited any number of empty files | 8,192 files |
 
 Three commands still grow with one client's or file's limit: ending a lease with 262,144 pins, completing a collective tag
-of 1,048,576 ranks, and applying a record that has all of its 524,288 runs in one block. Ending a lease with 250,000 pins stalled
-other writes for 46 ms. That block stalled them for 87 and 90 ms, because its insertion and its image each take over 50 ms.
+of 1,048,576 ranks, and applying a record that has all of its 524,288 runs in one block.
 
 ## 300 readers of one hot range
 

@@ -18,7 +18,7 @@ updates a second.
 
 ## Figures
 
-`past-figures-large-clusters.md` has the traffic of 30 to 1,000 nodes. The start is quadratic in total, once, because
+`docs/scale.md` has the traffic of 30 to 1,000 nodes. The start is quadratic in total, once, because
 every node must learn the whole map. So must every client: 12,000 of them fetch 2 GB from a cluster
 of 1,000 nodes. Partial maps for clients would remove that, and have not been built.
 
@@ -46,25 +46,3 @@ about 100 µs per request for both sides. On 16 cores the cluster managed 12,000
 
 The runs of 40,000 and more fell behind in seconds 3 to 6, probably while the clients opened their
 remaining connections.
-
-## Changed addresses
-
-Only the root group can change an address in the map, and Raft found its peers through the map. After two of
-three nodes had moved, no group therefore ever elected a leader again.
-
-| Option | Why not, or why |
-|---|---|
-| An offline command that edits the stored map | One more step, and two maps would share a version |
-| Learn addresses from the handshakes of inbound connections | No new request, but root hosts that are not seeds never meet |
-| **Root hosts without a leader exchange their addresses through the seeds** | Chosen. The result overrides the map for 15 s, and stays outside consensus |
-
-A wrong address is harmless, because each request names its recipient. Three real processes elected leaders 1.1 s
-after all had moved. `cluster up` still timed out: its status client had received the old map in that second, and
-asked only the nodes in it for a newer one.
-
-## Reloading the client configuration
-
-Reading the file again only after a failed connection costs nothing in the steady state, but misses a replaced
-token, because revocation leaves connections open. Clients therefore read it every 5 s. The path is a client option
-and not a field of `ClusterAccess`: the gateway copies that value to verify its users' tokens, and a reload would
-have replaced such a token with the gateway's own.

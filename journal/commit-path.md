@@ -17,7 +17,7 @@ The commit "Forward storage acknowledgements to the log leader" builds forwardin
 
 ## Measurements
 
-`benchmarks/run_benchmarks.py 'single --duration 4s' 'small --duration 4s' 'headline --rate 5000 --duration 4s'`, with three
+`scripts/run_benchmarks.py 'single --duration 4s' 'small --duration 4s' 'headline --rate 5000 --duration 4s'`, with three
 nodes on loopback, TLS, 2 s retention and one shared disk, on an otherwise idle 32-core AMD EPYC VM. The variants ran
 alternately, three times each. Cells give the median and the range.
 

@@ -55,8 +55,6 @@ The cached scan was limited by its one client thread, which spent 28% in `memmov
 4 MiB windows ahead of the consumer. Assembling 256 KiB on demand keeps the copy in the CPU's cache,
 and gave 81% against 62% and 73% in two runs before.
 
-A [third attempt](fragmented-reads.md#deltas-the-third-attempt) was kept.
-
 ### Fewer requests per image
 
 Overwrites above 4 KiB split an image into about 15 fetches. Bridging gaps of up to 16 KiB in a piece that

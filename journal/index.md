@@ -70,7 +70,7 @@ profile of pruning showed mostly cache misses in the leases' bitmaps.
 ### Packed entries
 
 An entry described by its predecessor takes about 5 bytes in an image and 15 for a write, instead of 56. Single runs with
-4 KiB writes on a busy machine; the last two columns are from `benchmarks/measure_restart.py`, before compaction:
+4 KiB writes on a busy machine; the last two columns are from `scripts/measure_restart.py`, before compaction:
 
 | Design | Snapshot before, after compaction | Pruning per commit | Node memory | Restart until all have caught up |
 |---|---|---|---|---|

@@ -1,6 +1,6 @@
 # The mount
 
-Figures are from `benchmarks/measure_mount.py` at 4fc54a0, on an otherwise idle 32-core AMD EPYC VM
+Figures are from `scripts/measure_mount.py` at 4fc54a0, on an otherwise idle 32-core AMD EPYC VM
 with a local three-node cluster, TLS, 1 s retention and cached data.
 
 ## One version per reader
@@ -12,7 +12,7 @@ versions.
 |---|---|
 | One inode per file, direct I/O | `mmap` still uses the shared page cache, and `fstat` names no descriptor |
 | One inode per version | A lookup does not know whether a reader or a writer will open it |
-| **A new inode for every lookup** | Chosen. Each open has its own cache, size and write lock, so appends and extending writes also run in parallel. It costs a second lookup per open, and readers share data only [in the mount](#shared-reads) |
+| **A new inode for every lookup** | Chosen. Each open has its own cache, size and write lock, so appends and extending writes also run in parallel. It costs a second lookup per open, and readers share no pages |
 
 ## Cached or direct reads
 
@@ -280,64 +280,3 @@ Seconds to replay traces of 16 ranks through two mounts, one run each:
 | Collective MPI-IO | 0.20 | 0.20 |
 
 Batching stays optional, because Fortran never calls `fsync` and a tag would miss its writes.
-
-## Metadata
-
-A native `stat` is two requests in sequence. `ls -l` in a directory made eleven per file:
-
-| Cause | Change | Requests saved |
-|---|---|---|
-| After `ENOSYS` for `getxattr`, Linux answers "no ACL", so `ls` asks for every file and resolves each path twice. Only `strace` showed that | Answer `EOPNOTSUPP`, which `ls` remembers. 200 writes caused no `getxattr` | 5 |
-| A lookup that returns a new node is repeated | `stat` and `unlinkat`, recognized in `/proc/TID/syscall`, reuse one node per file | 2 |
-| The final `getattr` fetched the status again | It uses that of the same call's lookup | 1 |
-| The status waited for the name | An open listing predicts the file, so both are fetched at once | 1 overlapped |
-
-These changes were timed only together. What remains is one request for each directory of the path, and one pair for the file. With
-`benchmarks/measure_mount_jobs.py --files 500`, in ms per file, as the range of three alternating runs on a shared 32-core Xeon VM:
-
-| | Native `stat` | `ls -l` | `ls -l DIR` | Six directories | `du` | `rm -r` |
-|---|---|---|---|---|---|---|
-| Before | 0.30-0.40 | 2.7-3.6 | 4.0-5.4 | 7.0-9.9 | 1.9-2.7 | 3.8-5.1 |
-| After | 0.32-0.40 | 1.0-1.2 | 1.4-1.6 | 3.3-3.8 | 1.0-1.1 | 3.4-3.7 |
-
-One run with 20,000 files took 14.7, 21, 27, 80, 18 and 64 s. Its native time fell into a busy period, so its ratios are too low. `rm -r`
-hardly gained, because each `unlink` waits for three log entries in sequence.
-
-Other designs, as multiples of the native time, in three alternating runs with 2,000 files on an 8-core EPYC VM that ran nothing else:
-
-| Design | `ls -l` | `ls -l DIR` | Six directories |
-|---|---|---|---|
-| Before (two separate runs, 1,000 files) | 6.2, 6.4 | 10.2, 12.8 | 19.6, 24.5 |
-| **Confirm each directory before answering its permission check** | 1.9, 2.1, 2.1 | 2.6, 2.9, 3.2 | 6.0, 7.6, 8.7 |
-| The same with one runtime thread (one run) | 2.0 | 2.7 | 7.7 |
-| Answer from memory, and confirm before the call's last response | 1.5, 1.7, 1.6 | 1.8, 2.6, 1.7 | 3.3, 7.7, 3.4 |
-| Lower bound: answer from memory, and never confirm | 1.6, 1.2, 1.4 | 1.9, 1.5, 1.7 | 3.5, 2.3, 2.9 |
-
-That VM later became two to four times slower. The chosen design then gave 1.1, 1.0 and 3.2 with 20,000 files (native: 33 s), and 2.0, 5.4 and
-14.0 with 1,000.
-
-The target was 2. Even the lower bound misses it in deep paths, because the kernel sends one request per directory, at about 0.13 ms. Only a TTL
-avoids those, and the kernel uses the same one for `stat` of the directory.
-
-The late confirmation reaches that bound, and tells a permission check from a `stat` by `/proc/TID/stack`. By reasoning, it is not exact. Its
-response makes the kernel ignore that of a concurrent check, so another process's `open` could pass with a mode that was revoked long ago. A
-path that leaves the mount through `..` is never confirmed. It is in "Prototype overlapped permission checks of directories in the mount", and
-was removed by "Remove the overlapped permission checks, which can use a revoked mode".
-
-## Shared reads
-
-Each open has its own pages, so the mount keeps the fetches of pinned versions in an LRU cache, including those in progress. Sequential readers
-share chunks of 1 MiB. Other reads are cached by their exact range, because rounding them up would multiply the traffic of a random reader.
-Three alternating runs on the shared machine, in which each reader also hashes the 1 GiB file:
-
-| | Before | After |
-|---|---|---|
-| 15 readers: GiB fetched | 15.1, 15.8, 15.1 | 1.01, 1.01, 1.00 |
-| 15 readers: seconds | 4.4, 4.9, 4.4 | 1.9, 1.9, 1.8 |
-| One reader: seconds | 1.7, 1.6, 1.8 | 1.6, 1.6, 1.8 |
-| Peak memory of the mount with 1 and 15 readers, GiB | 0.11, 0.43 | 1.2, 1.2 |
-
-## Capabilities
-
-The mount drops none unless it has `CAP_SYS_PTRACE`. Without that, as in a container, Linux lets it inspect only callers whose capabilities it
-has too, so dropping any would refuse every write of root.

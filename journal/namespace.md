@@ -50,34 +50,3 @@ appears after all. The mode is part of the creation, so no second change can rea
 
 `RecordServedVersion` counts a host that is down as upgraded, so an old binary may return to a log that it
 cannot decode. Preconditions use a replicated feature level instead, like the log groups.
-
-## Owners
-
-An entry is embedded in responses, retained results, intents and snapshots, all of which format version 1 must decode
-until the upgrade. The options were compared by reasoning; only the last was built.
-
-| Option | Consequence |
-|---|---|
-| A second `Entry` type | A second form of seven requests, two commands and three snapshot chunks |
-| A table of owners by inode ID | Each lookup needs a second request, or a second form |
-| **Widen the mode's integer** | Chosen. postcard's variable-length integers are equal for every width, so an entry without an owner keeps its bytes |
-
-The root group applies setgid inheritance, because other clients create missing parents there too. The rule needs an owner
-on the parent or the new entry, so replicas of both releases apply an old log alike without asking for the feature level.
-The kernel checks the sticky bit by itself.
-
-Two checks of the kernel use old attributes. It skips the access check after `create`, which may return a file that another
-user has just created, and it authorizes `fchmod` from the owner at the time of the open. Both now fail with `ESTALE`, so a call
-by path is repeated.
-
-## Symbolic links
-
-A target has up to 4,095 bytes, and the 100,000 retained results would hold up to 400 MB of them. An entry therefore has only
-the link's inode ID, and the targets are a separate map.
-
-Queries follow links on the server, in one request. Changes do not: a link could be replaced between two attempts of one
-creation, whose pending intent is found by path, and the request would create two files. The client resolves the path after
-`NotADirectory` and sends a new request, so paths without links cost nothing more.
-
-`LINK@SELECTOR` in the mount was first a link to `TARGET@SELECTOR`. Then `user@host` existed beside every link `user`. Resolving
-it on the server would skip the permissions of the target's directories, so the mount has no such names.

@@ -1,6 +1,6 @@
 # Overload and fairness
 
-`past-figures.md` has the method and the figures. All runs here used 16 cores of a VM whose
+`docs/performance.md` has the method and the current figures. All runs here used 16 cores of a VM whose
 other cores were compiling. A figure without a range is from one run.
 
 ## Problem
@@ -126,55 +126,3 @@ are the p99 of 100 B and of 40 KB from their own client.
 | 512 KiB | 10 to 20; 22 to 27 | 531, 765, 786 | 16 to 17; 23 to 28 | 729, 801, 807 |
 
 Nodes with their own disks, a separate disk for the Raft log, and reused volumes were not measured.
-
-### Where a light write waits
-
-These runs have 100 writes/s from each of four light writers. The variants are in "Prototype paced entries, delayed
-wakeups, bulk connections and disk step limits".
-
-**On one machine with 32 cores, it waits for the disk,** which serves one request at a time. A durable write needs three
-in sequence (data, inode, flush), and each waits for all queued steps. Limiting a node to one queued step, while its other
-writers copy their next ones, was expected to leave the curve above. It did not. Single runs on two machines, with
-an idle p99 of 1.6 to 2.2 ms for 100 B and 2.9 to 4.1 ms for 40 KB:
-
-| Queued steps per node | p99 of 100 B; 40 KB, ms | MiB/s of 4 MiB writes | MiB/s of 330 KB writes, no light writer |
-|---|---|---|---|
-| No steps | 47; 73 | 1,051 | 848, 947 |
-| Three of 1 MiB (kept) | 22 to 25; 34 to 38 | 929, 960 | 817, 822 |
-| Two of 1 MiB, and a window for 15 ms of delay | 20; 31 | 852 | |
-| One of 1 MiB | 8.8 to 10; 16 to 17 | 826, 831 | 727, 728 |
-| One of 512 KiB | 9.2; 15 | 714 | |
-
-No row is within 3 times the idle p99, and every limit takes the loss far beyond 10%. A limit that adapts to latency could
-only choose among these rows. In a C probe on another disk, one queued `O_DIRECT` write of 1 MiB from huge pages kept 91% of
-the rate of nine buffered steps, at a light p99 of 1.0 instead of 5.3 ms (idle: 0.8). One buffered step kept 51%. That is the
-remaining candidate, but a step's readers would then find nothing in the page cache.
-
-**On 8 cores, it waits for the CPU.** Beside 330 KB writes, disk requests had a p99 of 2 ms, the kernel's run queue
-one of 7 to 13 ms for each wakeup, and the light write one of 57 ms. Beside 4 MiB writes, a tmpfs was no faster than the disk.
-A time slice of 100 µs for the node's threads was within the noise.
-
-**In the bulk writer's client, it waits for whole frames.** Yielding after each 256 KiB sent or 400 KiB received took the median of
-100 B from 29 to 16 ms on 8 cores, and its p99 from 42 to 27 ms on 32, with nodes that yielded too. With 12,000 clients
-and 50,000 writes/s of 2.5 KB, they then collapsed to 6,000 to 18,000/s in all nine runs, but in none of three runs without
-yields. Probably each part of a Raft message waited for a round of all connections. Only a runtime with one thread yields now.
-In three alternating runs on 8 cores, that takes the median from 23 to 25 ms to 15 to 19 ms. The p99 does not improve (58 to 94
-against 64 to 131 ms). Without yields, the 12,000 clients had a p99 of 109 ms, of 86 ms with huge pages, and of 65 ms with
-`MIMALLOC_PURGE_DELAY=10000` instead (one run each).
-
-**On separate VMs, it waits in the network.** Three log nodes, three storage nodes and one client machine, whose link
-limited bulk writes to about 210 MiB/s. The idle p99 was mostly 6 to 8 ms for 100 B and 10 to 14 ms for 40 KB. Cells are p99 in ms,
-in three runs in which nodes still yielded:
-
-| | 100 B, own client | 40 KB, own client | 40 KB, bulk client |
-|---|---|---|---|
-| Eight bulk clients | 38 to 53 | 96 to 799 | 1,010 to 4,370 |
-| A window for 15 instead of 50 ms of delay for large pieces | 45 to 64 | 96 to 125 | 277 to 1,070 |
-| `TCP_NOTSENT_LOWAT` of 128 KiB | 41 to 47 | 83 to 159 | 158 to 2,640 |
-| A second connection for bulk frames (one run) | 37 | 86 | 155 |
-| One bulk client (122 to 171 MiB/s) | 13 to 22 | 24 to 35 | 49 to 103 |
-| The same, with 15 ms and 128 KiB (156 to 193 MiB/s) | 11 to 12 | 20 to 24 | 26 to 33 |
-
-A limit on disk steps changed nothing there. The last row is within 3 times its idle p99, but was not tried with many
-clients or on the connections of the log, so it is not enabled. The seconds in the last column fit the window for small
-pieces: other uploads keep the delay above its threshold, so it shrinks to 80 KiB, which is less than 100 writes/s need.

@@ -3,7 +3,7 @@
 ## Own platform instead of turmoil
 
 The faults that matter most here are disk faults: torn sectors, lost directory entries, an fsync that
-fails and marks its pages clean, a restored copy with a new ctime, a full disk. `testing/sim-platform`
+fails and marks its pages clean, a restored copy with a new ctime, a full disk. `crates/sim-platform`
 models them in about 1,000 lines on Tokio's paused clock. turmoil was not tried. The first run of a
 whole cluster was already deterministic; the rules in `clippy.toml` had been in force from the first commit.
 

@@ -7,7 +7,7 @@ two fdatasync calls in sequence, each about 0.26 ms when three nodes share a dis
 
 ## Options
 
-`benchmarks/run_benchmarks.py 'single --duration 3s --warmup 1s'` on an idle 32-core AMD EPYC VM, with three
+`scripts/run_benchmarks.py 'single --duration 3s --warmup 1s'` on an idle 32-core AMD EPYC VM, with three
 nodes on one disk and TLS. Cells are the medians of three runs, in milliseconds. The variants were
 prototypes behind environment variables in one binary.
 

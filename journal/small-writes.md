@@ -8,7 +8,7 @@ second each, and can batch nothing.
 
 All figures are from an otherwise idle 32-core AMD EPYC VM with one disk and TLS. The data fit the page cache.
 
-- *Light* is the row S10 of `benchmarks/scoreboard.py` with skewed offsets: 2,000 clients, 16 B to 4 KiB, three nodes.
+- *Light* is the row S10 of `scripts/scoreboard.py` with skewed offsets: 2,000 clients, 16 B to 4 KiB, three nodes.
   Unless stated, it ran for 4 s at 20,000/s and 4 s at 60,000/s after a warm-up of 3 to 4 s, so disk usage was not steady.
 - *Large* adds `--nodes 30` and `--clients 12000 --processes 60 --write-size 2500 --readers 8 --rate 50000`, for
   5 to 8 s after a warm-up of 8 to 10 s.
@@ -32,7 +32,7 @@ Combined writes fewer bytes once its batches are large, because the log carries 
 to three logs and then to a storage group. It was chosen because only it shortens a single write and keeps
 60,000/s within 10 ms. Combined was not run with Tokio.
 
-With 1 ms added to each round trip (`benchmarks/run_with_delay.py`), one client made 174 to 181 writes of 100 bytes a
+With 1 ms added to each round trip (`scripts/run_with_delay.py`), one client made 174 to 181 writes of 100 bytes a
 second with uploads and the custom executor, and 249 to 264 inline with Tokio. That is 0.68 of the time, against a
 target of 0.6, and what two round trips instead of three allow.
 
@@ -99,76 +99,3 @@ None of these single runs was kept:
 Inline data makes commands about ten times as large. A group therefore writes a snapshot after commands of its
 size instead of a quarter of it, which would have cost four snapshot bytes per inline byte. That is by
 calculation; the indexes of these runs were too small to show it.
-
-## Where 260 µs and 14 device bytes go
-
-Light at 20,000/s on an 8-core VM, where it costs 181 to 191 µs, made per write 11.6 system calls: 2.8 `sendmsg`,
-2.3 `recvfrom`, 2.3 `futex`, 1.5 `epoll_wait` and 0.4 log writes. Only one `sendmsg` and one `recvfrom` are the
-client's. Page faults were negligible (0.03, with huge pages). On 32 cores, going from 20,000 to 60,000/s adds 42 µs
-per further write. That is the floor of this design, and the other 4.4 cores pay for entries and wakeups.
-
-| Device bytes per user byte | Measured | Floor |
-|---|---|---|
-| Three logs with padding, snapshots and file system metadata | 5.0 to 5.7 | about 3.3 |
-| Packs | 3.04 | 3 |
-| Images | 4.3 to 4.9; 0.12 without readers | 0 |
-| Metadata, padding and zero fill of the stores | 0.37; 0.04 without readers and orphans | 0 |
-
-On ext4 without a journal, each log write also writes its inode, so it takes three disk requests in sequence.
-
-## Batching for light clients
-
-"Prototype paced entries, delayed wakeups, bulk connections and disk step limits" has the variants. Rows are single
-runs of Light on 32 cores, built without LTO, for 5 s per rate. Cells are for 20,000 and 60,000/s.
-
-| Variant | CPU per write, µs | p99, ms | Device ratio |
-|---|---|---|---|
-| None | 261, 115 | 4.3, 8.5 | 12.9, 9.7 |
-| One entry per group every 2 ms | 187, 102 | 5.6, 8.6 | 12.2, 9.5 |
-| A woken worker sleeps 200 µs while another runs | 223, 112 | 4.7, 7.9 | 12.5, 9.7 |
-| Both (chosen) | 166, 100 | 5.9, 7.5 | 12.2, 9.6 |
-| Both, and a sleep of 200 µs before each `epoll_wait` | 169, 105 | 7.2, 9.0 | 12.1, 9.6 |
-| 2 ms, and two threads per node | 165, 91 | 5.5, 53 | 12.1, 9.3 |
-| 2 ms, and no purging in the allocator | 179, 98 | 5.9, 8.5 | 12.2, 9.6 |
-| 2 ms, a log of 192 MiB, and a quarter of the highest price of a fetch | 183, 102 | 5.3, 8.8 | 14.5, 9.6 |
-
-The larger log was probably still being filled with zeros. One thread per node with 2 ms took 108 to 110 µs on 8 cores,
-against 115 to 146 for the chosen pair, at a p99 of 26 to 36 ms.
-
-Either delay would slow clients that write in a loop. A leader therefore turns both on only while at least 100 clients
-each send at most three inline writes in 50 ms. The closed loops `commit`, `small` and `scan` lost nothing.
-
-On two other machines, with the monitor below and without huge pages:
-
-| Variant | CPU per write, µs | p99, ms | Device ratio |
-|---|---|---|---|
-| First machine: chosen | 194, 114 | 6.6, 9.2 | 12.2, 9.5 |
-| 4 ms, and a sixteenth of the highest price of a fetch | 168, 107 | 8.4, 10.5 | 9.6, 8.8 |
-| Second machine: before, with huge pages | 275, 118 | 21, 15.3 | 12.7, 9.5 |
-| Chosen (the machine's first run) | 200, 119 | 7.1, 10.0 | 12.1, 9.2 |
-| Chosen, without the monitor | 179, 112 | 6.8, 8.4 | 12.0, 9.5 |
-
-So 120 µs is missed. The second row meets the device ratio with the same read p99, but 4 ms misses the latency target,
-and its price would halve the images that fragmented files need for their scans. Those scans were not measured with it.
-
-## Nobody polls the sockets
-
-Only a parked Tokio worker polls for I/O. If it wakes for one long task, the other workers stay parked. Beside 330 KB
-writes on 8 cores, such gaps had a p99 of 5.5 ms and a maximum of 22 ms. Tokio's eager handoff fixes that, but needs
-`tokio_unstable`, which `cargo install` does not set. A monitor thread instead wakes a worker after 1 to 2 ms. It costs up
-to the 21 µs above. One 4 KiB write at a time took 0.85 instead of 0.79 ms (one run each).
-
-## One write with a round trip of 1 ms
-
-The 3.9 ms above were partly a fault of the measurement. A trace showed writes of 2.8 to 3.0 ms, and others that were longer
-by whole milliseconds. The delay script polled on the core that received the disk's interrupts, where the kernel's
-completion thread waited for it. Polling with `SCHED_IDLE` was worse. It now polls on other cores.
-That helps the release too. Alternating on 8 cores, its medians were 10.9 (disturbed), 4.39 and 4.61 ms, against 4.04, 3.04 and
-2.99 ms. The ratio is 0.65 to 0.69, and 0.6 is missed.
-
-Of a traced write of 2.98 ms, the network took 2.04, the followers 0.48 (0.28 of it in three disk requests), the
-leader 0.22 and the client 0.2. The leader's own write ends before the entry reaches a follower. One thread per node saved 0.12 ms.
-
-Followers could answer the client directly, once the leader has told them that its copy is durable. By that trace, it
-would save half a round trip and one wakeup: 0.6 ms, or 20%. It would cost each client a second connection and each write a second
-request, and each entry two more messages, for a gain of about 0.15 ms at a round trip of 0.1 ms. It was not built.

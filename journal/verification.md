@@ -122,7 +122,7 @@ renames through the mount, the order of lock waits, the removal of abandoned tem
 and recovery from the loss of a majority. The other speed figures belong to the benchmarks.
 
 **Does the check detect wrong answers?** `test_interfaces.py` changes one reply, repeats one read late and adds one
-lost write in a real history, for each interface. `testing/faults/planted-bugs.toml` has seventeen bugs in the interfaces'
+lost write in a real history, for each interface. `crates/faults/planted-bugs.toml` has seventeen bugs in the interfaces'
 own code.
 
 One was at first not detected: a gateway that resolves the latest version at any replica. Three other steps of a
@@ -516,47 +516,3 @@ have not excluded garbage that is never reclaimed. The earlier run had no failur
 A later run of `promises_hold_when_disks_fail` found a violation of P3: a client listed version 19, and its next stale
 read returned 17. Listing versions, listing tags and removing a tag did not record the versions that they returned,
 also in df28858. All three now do. The check on VMs was not repeated after this fix.
-
-## An independent check at d975115
-
-The promises are those of the table above. The machines were 9 servers of 2 cores, 2 clients with all four interfaces, and a time server.
-In 4 minutes, they had 8 power losses (6 of all servers), an added node with two power losses within 15 s of it, two partitions with a
-client on each side, full disks with a power loss meanwhile, and two storage nodes that lost their disks together. One client also ran the
-forecast benchmark at 600 writes/s, and the other 1,500 writes/s of 16 B to 4 KiB with `--min-relay-nodes 0`. Each row ran once.
-
-| Run | Operations | Reads verified | GB of shards; released; reused; trimmed | Violations |
-|---|---|---|---|---|
-| Machines | 130,280 | 44,231 | 10.3; 3.9; 14.5; 16.5 | 0 |
-| `--nodes 11 --log-nodes 3 --disk-size 512MiB --rate 300 --write-size 16..215KB --file-size 24MiB --seed 801` | 229,056 | 80,035 | 2.3; 0.7; 4.1; 2.5 | 0 |
-| `--nodes 5 --write-size 16..4KiB --interfaces python,mount,http --seed 802` | 286,810 | 97,731 | 0; 0.9; 5.6; 5.3 | 0 |
-| `scripts/test-upgrade` from df28858, with recorders of both releases | 43,502 | 16,317 | not sampled | 0 |
-| Simulation, `--coded`, 300 seeds from 9,810,000 | 476,983 | 152,125 | not sampled | 0 |
-
-On real processes, every read and write was verified, and the benchmarks had no mismatch. `fsck` was clean on the machines. The benchmarks had
-53,900 errors there and 6,777 in the second row. The listed ones were full disks, and one expired version on a client whose partition had outlasted its lease.
-No history covers owners, symbolic links or address changes, and no counter shows whether these runs wrote deltas.
-
-**A moved node was taken for a lost one, which violated P1, P2 and P3.** We suspected this from the code, and reproduced it in a simulated cluster:
-
-1. Version 2 is committed on A and B while C is down.
-2. B is restored from a file-level copy, and A stops for a change of address, with its disk intact.
-3. A new node with another name starts at A's old address.
-
-`find_successor` accepted any responder that the map did not list, so B and C stopped waiting for A. They returned version 1 as the latest, and
-assigned version 2 again. A's return did not restore the write. Without step 3, the write survives. Since 8ca768b, the responder
-must have the awaited node's name, and `address_changes.rs` tests both cases. The recorded runs above precede that fix.
-
-| Other finding | Detail |
-|---|---|
-| `status` said "unavailable" while two of nine storage nodes were down | Both benchmarks kept their rate, without errors |
-| Of 44,231 successful reads on the machines, none was wrong, but 38 other recorded reads failed with `NoSpace` | All came from the mount, whose recorder also records copies as reads |
-
-**Changed tests,** reviewed by reading their differences since d6266eb. The tests of corruption, crashes and clusters keep their cases, and most add
-volumes or inline writes. These are less strict:
-
-| Test | Difference |
-|---|---|
-| The simulator's `limit_capacities` | A store above 4 MiB failed the seed. The capacity now doubles once if the store reports at most 512 KiB of dead space. That figure omits pieces and chunks that were never released, so a bounded leak of those passes this step |
-| `coded_groups.rs` | Its clients now send small writes only inline, and before only as uploads |
-| `small_writes_that_are_read_repeatedly_get_deltas_instead_of_images`, which is new | After an idle minute, it requires only the right bytes and no more fragments. It bounds no idle rewriting |
-| The fuzzer's commands | It skips feature levels above the supported maximum |

@@ -6,10 +6,10 @@ Three nodes on one disk made 33,000 writes of 4 KiB a second at a p99 of 14 ms, 
 and one write at a time took 1.5 ms. On tmpfs the same build reached only 71,000/s and 0.95 ms, so both
 the disk and the software had to get cheaper.
 
-Unless stated, figures are single runs of 3 to 6 s of `benchmarks/run_benchmarks.py` on 20 cores of an idle
+Unless stated, figures are single runs of 3 to 6 s of `scripts/run_benchmarks.py` on 20 cores of an idle
 32-core AMD EPYC VM, with the variants behind environment variables in one binary. Repeated runs differ by
 about 5% in rate and 15% in p99, and machines by more, so compare only within a row.
-`past-figures.md` has the alternating runs of all changes together.
+`docs/performance.md` has the alternating runs of all changes together.
 
 ## Roofline
 

@@ -2,9 +2,8 @@
 """Writes a small cluster with a given binary, and archives it for the test `release_fixtures`.
 
 The archive holds the configurations and data directories of nine killed nodes, and `expected.toml`
-with the SHA-256 of every version that must be readable, and every owner and symbolic link. The same
-workload runs before and after the Raft snapshots, so both they and the write-ahead logs hold each
-kind of state.
+with the SHA-256 of every version that must be readable. The same workload runs before and after
+the Raft snapshots, so both they and the write-ahead logs hold each kind of state.
 """
 
 import argparse
@@ -83,11 +82,6 @@ class Cluster:
         assert process.stdout is not None
         return process.stdout
 
-    def add_expectation(self, table: str, **fields: str | int) -> None:
-        lines = [f"{key} = {json.dumps(value)}\n" for key, value in fields.items()]
-        with (self.directory / "expected.toml").open("a") as output:
-            output.writelines([f"[[{table}]]\n", *lines, "\n"])
-
     def fetch_report(self, url: str) -> Any:
         token = tomllib.loads((self.directory / "client.toml").read_text())["token"]
         headers = {"Authorization": f"Bearer {token}"}
@@ -127,10 +121,11 @@ class File:
 
     def expect_content(self, suffix: str = "") -> None:
         """Records that the path with `suffix` must name the current version."""
-        sha256 = hashlib.sha256(self.content).hexdigest()
-        self.cluster.add_expectation(
-            "versions", path=self.path + suffix, version=self.version, sha256=sha256
-        )
+        with (self.cluster.directory / "expected.toml").open("a") as output:
+            output.write(
+                f'[[versions]]\npath = "{self.path}{suffix}"\nversion = {self.version}\n'
+                f'sha256 = "{hashlib.sha256(self.content).hexdigest()}"\n\n'
+            )
 
 
 def write_held_versions(cluster: Cluster, directory: str) -> None:
@@ -214,27 +209,11 @@ def write_replaced_file(cluster: Cluster, directory: str) -> None:
     file.expect_content(".~1~@kept")
 
 
-def write_owners_and_links(cluster: Cluster, directory: str) -> None:
-    root = f"{directory}-owned"
-    file = File(cluster, f"{root}/run/log")
-    file.append_data(300)
-    link_targets = {f"{root}/latest": "run", f"{root}/table": "/opt/münchen/table"}
-    for path, target in link_targets.items():
-        cluster.run_command(f"symlink {target} {path}")
-    File(cluster, f"{root}/latest/log", file.content).expect_content()
-    for index, path in enumerate([f"{root}/run", file.path, *link_targets]):
-        owner = {"user_id": 1000 * index, "group_id": 4_000_000_000 + index}
-        cluster.run_command(f"chown {owner['user_id']}:{owner['group_id']} {path}")
-        link_field = {"link_target": link_targets[path]} if path in link_targets else {}
-        cluster.add_expectation("entries", path=path, **owner, **link_field)
-
-
 def write_cluster(cluster: Cluster) -> None:
     def run_workload(name: str) -> None:
         for write_files in [write_held_versions, write_retained_history, write_compacted_file]:
             write_files(cluster, f"/{name}")
         write_replaced_file(cluster, f"/{name}")
-        write_owners_and_links(cluster, f"/{name}")
         cluster.run_command(f"token create {name} --role reader")
         cluster.run_command(f"token revoke {name}")
 

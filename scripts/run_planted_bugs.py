@@ -42,7 +42,9 @@ class Bug:
 
 
 def load_bugs() -> dict[str, Bug]:
-    tables = [tomllib.loads(path.read_text()) for path in REPOSITORY.glob("*/*/planted-bugs.toml")]
+    tables = [
+        tomllib.loads(path.read_text()) for path in REPOSITORY.glob("crates/*/planted-bugs.toml")
+    ]
     return {name: Bug(name, **fields) for table in tables for name, fields in table.items()}
 
 

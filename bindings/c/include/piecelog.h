@@ -81,8 +81,6 @@ typedef struct {
 
 typedef void (*piecelog_entry_callback)(void *context, const char *name, bool is_directory);
 
-typedef void (*piecelog_link_callback)(void *context, const char *target);
-
 typedef bool (*piecelog_watch_callback)(void *context, uint64_t version);
 
 // It and its tags are valid only during the callback that receives it.
@@ -153,8 +151,7 @@ void piecelog_close(piecelog_file *file);
 // Describes the latest version.
 piecelog_status piecelog_stat(const piecelog_file *file, piecelog_file_status *status);
 
-// Calls `callback` for each entry of a directory, in the order of their names. A symbolic link
-// is not a directory, and `piecelog_read_link` tells it from a file.
+// Calls `callback` for each entry of a directory, in the order of their names.
 piecelog_status piecelog_list(const piecelog_client *client,
                               piecelog_string path,
                               piecelog_entry_callback callback,
@@ -173,17 +170,6 @@ piecelog_status piecelog_remove(const piecelog_client *client, piecelog_string p
 piecelog_status piecelog_create_directory(const piecelog_client *client,
                                           piecelog_string path,
                                           bool exist_ok);
-
-// Creates a symbolic link at `path`. `target` is relative to the link's directory.
-piecelog_status piecelog_create_symlink(const piecelog_client *client,
-                                        piecelog_string target,
-                                        piecelog_string path);
-
-// Calls `callback` with the target of a symbolic link. Any other entry is an invalid argument.
-piecelog_status piecelog_read_link(const piecelog_client *client,
-                                   piecelog_string path,
-                                   piecelog_link_callback callback,
-                                   void *context);
 
 // Calls `callback` with each version from `min_version` on that `selector` selects, until it
 // returns false. Versions in quick succession coalesce.

@@ -4,7 +4,7 @@ use std::ffi::{c_char, c_void};
 use std::mem::MaybeUninit;
 use std::path::Path;
 
-use piecelog_client::{ClientOptions, EntryKind, Result, blocking, find_config_path, load_config};
+use piecelog_client::{ClientOptions, EntryKind, Result, blocking, load_config};
 
 use crate::arguments::{Text, convert_seconds, convert_to_c_string, require_pointer};
 use crate::status::{Status, run_call, run_call_into};
@@ -26,8 +26,6 @@ pub struct FileStatus {
 pub type EntryCallback =
     Option<extern "C" fn(context: *mut c_void, name: *const c_char, is_directory: bool)>;
 
-pub type LinkCallback = Option<extern "C" fn(context: *mut c_void, target: *const c_char)>;
-
 /// Connects to the cluster that the file `config` describes. NULL selects PIECELOG_CONFIG, or else
 /// the default local cluster. Operations are retried for `timeout_seconds`, or 60 if it is negative.
 #[unsafe(no_mangle)]
@@ -37,12 +35,11 @@ pub extern "C" fn piecelog_connect(
     client: Option<&mut MaybeUninit<Box<Client>>>,
 ) -> Status {
     run_call_into(client, || {
-        let config_path = find_config_path(config.decode_optional("config")?.map(Path::new))?;
-        let access = load_config(Some(&config_path))?;
+        let access = load_config(config.decode_optional("config")?.map(Path::new))?;
         let defaults = ClientOptions::default();
         let timeout =
             convert_seconds("timeout_seconds", timeout_seconds)?.unwrap_or(defaults.timeout);
-        let options = ClientOptions { timeout, config_path: Some(config_path), ..defaults };
+        let options = ClientOptions { timeout, ..defaults };
         Ok(Box::new(Client(blocking::Client::connect(access, options)?)))
     })
 }
@@ -100,8 +97,7 @@ pub extern "C" fn piecelog_stat(
     })
 }
 
-/// Calls `callback` for each entry of a directory, in the order of their names. A symbolic link
-/// is not a directory, and `piecelog_read_link` tells it from a file.
+/// Calls `callback` for each entry of a directory, in the order of their names.
 #[unsafe(no_mangle)]
 pub extern "C" fn piecelog_list(
     client: Option<&Client>,
@@ -146,32 +142,6 @@ pub extern "C" fn piecelog_create_directory(
     exist_ok: bool,
 ) -> Status {
     run_call(|| get_client(client)?.create_directory(path.decode("path")?, exist_ok))
-}
-
-/// Creates a symbolic link at `path`. `target` is relative to the link's directory.
-#[unsafe(no_mangle)]
-pub extern "C" fn piecelog_create_symlink(
-    client: Option<&Client>,
-    target: Text,
-    path: Text,
-) -> Status {
-    run_call(|| get_client(client)?.create_symlink(target.decode("target")?, path.decode("path")?))
-}
-
-/// Calls `callback` with the target of a symbolic link. Any other entry is an invalid argument.
-#[unsafe(no_mangle)]
-pub extern "C" fn piecelog_read_link(
-    client: Option<&Client>,
-    path: Text,
-    callback: LinkCallback,
-    context: *mut c_void,
-) -> Status {
-    run_call(|| {
-        let callback = require_pointer("callback", callback)?;
-        let target = convert_to_c_string(&get_client(client)?.read_link(path.decode("path")?)?);
-        callback(context, target.as_ptr());
-        Ok(())
-    })
 }
 
 pub(crate) fn get_file(file: Option<&File>) -> Result<&blocking::File> {

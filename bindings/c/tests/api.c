@@ -160,20 +160,14 @@ static void format_entry(void *text, const char *name, bool is_directory) {
     sprintf(strchr(text, 0), "%s%s;", name, is_directory ? "/" : "");
 }
 
-static void copy_target(void *text, const char *target) { strcpy(text, target); }
-
 static void test_namespace(piecelog_client *client) {
     EXPECT(OK, piecelog_create_directory(client, "/c/run/output", false));
     EXPECT(OK, piecelog_create(client, "/c/run/a", false, NULL));
     EXPECT(ALREADY_EXISTS, piecelog_create(client, "/c/run/a", false, NULL));
     EXPECT(OK, piecelog_rename(client, "/c/run/a", "/c/run/b", false));
     char text[64] = "";
-    EXPECT(OK, piecelog_create_symlink(client, "output", "/c/run/link"));
     EXPECT(OK, piecelog_list(client, "/c/run", format_entry, text));
-    assert(strcmp(text, "b;link;output/;") == 0);
-    EXPECT(OK, piecelog_read_link(client, "/c/run/link", copy_target, text));
-    assert(strcmp(text, "output") == 0);
-    EXPECT(INVALID_ARGUMENT, piecelog_read_link(client, "/c/run/b", copy_target, text));
+    assert(strcmp(text, "b;output/;") == 0);
     EXPECT(OK, piecelog_remove(client, "/c/run/b"));
     EXPECT(NOT_FOUND, piecelog_open(client, "/c/run/b", false, NULL));
 }

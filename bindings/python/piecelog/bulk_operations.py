@@ -9,7 +9,6 @@ from __future__ import annotations
 import posixpath
 from contextlib import suppress
 from functools import cached_property
-from pathlib import Path
 from typing import Any
 
 from fsspec.callbacks import DEFAULT_CALLBACK
@@ -25,12 +24,6 @@ class BulkOperations(AbstractFileSystem):
     @cached_property
     def client(self) -> piecelog.Client:
         raise NotImplementedError
-
-    def islink(self, path: str) -> bool:
-        return self._find_link_target(path) is not None
-
-    def lexists(self, path: str, **options: Any) -> bool:
-        return bool(self.exists(path)) or self.islink(path)
 
     def glob(self, path: Any, maxdepth: int | None = None, **options: Any) -> Any:
         matches = paths.match_pattern(self, stringify_path(path), maxdepth)
@@ -49,9 +42,8 @@ class BulkOperations(AbstractFileSystem):
         on_error: str | None = None,
         **options: Any,
     ) -> None:
-        sources, targets, links = paths.plan_copy(self, path1, self, path2, recursive, maxdepth)
+        sources, targets = paths.plan_copy(self, path1, self, path2, recursive, maxdepth)
         super().copy(sources, targets, recursive, on_error=on_error, **options)
-        self._create_links(links)
 
     def get(
         self,
@@ -63,13 +55,7 @@ class BulkOperations(AbstractFileSystem):
         **options: Any,
     ) -> None:
         plan = paths.plan_copy(self, rpath, LocalFileSystem(), lpath, recursive, maxdepth)
-        super().get(plan.sources, plan.targets, callback=callback, **options)
-        for path, link_target in plan.links.items():
-            link = Path(path)
-            link.parent.mkdir(parents=True, exist_ok=True)
-            if link.is_symlink():
-                link.unlink()
-            link.symlink_to(link_target)
+        super().get(*plan, callback=callback, **options)
 
     def put(
         self,
@@ -81,8 +67,7 @@ class BulkOperations(AbstractFileSystem):
         **options: Any,
     ) -> None:
         plan = paths.plan_copy(LocalFileSystem(), lpath, self, rpath, recursive, maxdepth)
-        super().put(plan.sources, plan.targets, callback=callback, **options)
-        self._create_links(plan.links)
+        super().put(*plan, callback=callback, **options)
 
     def mv(
         self,
@@ -100,10 +85,10 @@ class BulkOperations(AbstractFileSystem):
         merged_directories: set[str] = set()
         only_source = self._strip_protocol(path1) if paths.is_single_path(path1) else None
         while pending:
-            transfer = source, target, is_directory, depth, _ = pending.pop()
+            transfer = source, target, is_directory, depth = pending.pop()
             if source == target and (source == only_source or not paths.is_single_path(path2)):
                 continue
-            can_merge = is_directory and source != target and not self.islink(source)
+            can_merge = is_directory and source != target
             if can_merge and (depth is not None or (recursive and self.isdir(target))):
                 merged_directories.add(source)
                 pending += paths.list_children(self, transfer)
@@ -123,7 +108,7 @@ class BulkOperations(AbstractFileSystem):
             matches = paths.match_pattern(self, argument, maxdepth, literal_brackets=True)
             if matches is not None:
                 depth_by_path |= dict.fromkeys(matches, paths.reduce_depth(maxdepth))
-            elif not recursive or self.lexists(argument):
+            elif not recursive or self.exists(argument):
                 depth_by_path[self._strip_protocol(argument)] = maxdepth
         if arguments and not depth_by_path:
             raise paths.describe_missing_paths(path)
@@ -131,17 +116,6 @@ class BulkOperations(AbstractFileSystem):
             raise piecelog.InvalidArgumentError(f"cannot remove {path!r}, the root directory")
         for selected_path, depth in sorted(depth_by_path.items(), reverse=True):
             self._remove_tree(selected_path, depth if recursive else 0)
-
-    def _find_link_target(self, path: str) -> str | None:
-        with suppress(FileNotFoundError, NotADirectoryError, piecelog.InvalidArgumentError):
-            return self.client.read_link(self._strip_protocol(path))
-        return None
-
-    def _create_links(self, links: dict[str, str]) -> None:
-        for path, link_target in links.items():
-            if self.islink(path):
-                self.rm_file(path)
-            self.client.create_symlink(link_target, path)
 
     def _remove_tree(self, path: str, maxdepth: int | None) -> None:
         """Remove `path` and `maxdepth` levels below it, including unfinished writes."""

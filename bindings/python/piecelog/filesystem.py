@@ -37,35 +37,7 @@ class SelectorNotFoundError(piecelog.NotFoundError, piecelog.VersionNotFoundErro
 
 
 class PiecelogFileSystem(BulkOperations):
-    """`config` and `timeout` are the arguments of `piecelog.connect`.
-
-    Paths:
-
-    - Every method that reads accepts `PATH@SELECTOR`, and those that take patterns also accept
-      `*.nc@step-3`. In a path that is written, moved or removed, `@` is part of the name.
-    - The part of a path that exists is never a pattern. `rm` and `mv` expand only `*` and `?`.
-      For a character class, use `fs.rm(fs.glob(pattern))`.
-    - `mv` replaces an existing file. With `recursive`, it merges into an existing directory. A
-      pattern does not match the target directory.
-    - `copy` clones to a new path, or writes a new version of an existing file.
-    - `mv`, `copy`, `get` and `put` fail before any change if a target would overwrite another
-      target, or a source that is still needed.
-    - `mv`, `rm` and clones take effect at once, even inside `fs.transaction`.
-    - `info` has `version`, `id` and `mtime`, the commit time of that version.
-
-    Writers:
-
-    - Until a new file is closed, it is named `.piecelog-partial-UUID`, which listings omit. If its
-      process is killed, the cluster removes it within three lease timeouts.
-    - In the modes `wb` and `xb`, a writer can also read and truncate. If it reads or shrinks its
-      data and the path already exists, closing transfers the data a second time.
-    - In the mode `ab`, a writer starts at the file's size.
-    - A forked child neither commits nor discards the writers of its parent.
-
-    Under `blockcache::`, each open file is still one version, but a completely cached file may be
-    outdated unless `check_files` is set. fsspec raises `ValueError` if a file has outgrown its
-    cache file; `pop_from_cache(path)` removes that entry.
-    """
+    """`config` and `timeout` are the arguments of `piecelog.connect`."""
 
     protocol = "piecelog"
     root_marker = "/"
@@ -129,22 +101,14 @@ class PiecelogFileSystem(BulkOperations):
     def ls(self, path: str, detail: bool = True, **options: Any) -> list[Any]:
         path = self._strip_protocol(path)
         try:
-            entries = {
-                posixpath.join(path, entry.name): entry
-                for entry in self.client.list(path)
-                if not is_temporary_name(entry.name)
-            }
+            names = [entry.name for entry in self.client.list(path)]
+            paths = [posixpath.join(path, name) for name in names if not is_temporary_name(name)]
         except (NotADirectoryError, FileNotFoundError):
-            info = self.info(path)
-            return [info if detail else info["name"]]
+            paths = [self.info(path)["name"]]
         if not detail:
-            return list(entries)
-
-        def describe_entry(name: str) -> dict[str, Any] | None:
-            return (self._find_link_info if entries[name].is_symlink else self._find_info)(name)
-
+            return paths
         with ThreadPoolExecutor(_STAT_THREAD_COUNT) as executor:
-            return list(filter(None, executor.map(describe_entry, entries)))
+            return [info for info in executor.map(self._find_info, paths) if info is not None]
 
     def modified(self, path: str) -> datetime:
         info = self.info(path)
@@ -276,15 +240,6 @@ class PiecelogFileSystem(BulkOperations):
         with suppress(FileNotFoundError, piecelog.VersionExpiredError):
             return self.info(path)
         return None
-
-    def _find_link_info(self, path: str) -> dict[str, Any] | None:
-        """Only a link to a file has the type of its target, so that no traversal follows links."""
-        destination, info = self._find_link_target(path), self._find_info(path)
-        if destination is None:
-            return info
-        if info is None or info["type"] != "file":
-            info = {"name": path, "type": "link", "size": 0}
-        return {**info, "islink": True, "destination": destination}
 
     def _find_type(self, path: str) -> str | None:
         return (self._find_info(path) or {}).get("type")

@@ -7,7 +7,6 @@ the part of a path that exists is never a pattern.
 from __future__ import annotations
 
 import glob
-import os
 import posixpath
 from collections.abc import Iterable, Iterator
 from itertools import compress
@@ -29,28 +28,6 @@ class Transfer(NamedTuple):
     is_directory: bool
     maxdepth: int | None
     """The number of levels below a directory that are included. `None` includes all."""
-    link_target: str | None = None
-    """Present for a symbolic link to anything but a file. It is copied as a link."""
-
-    @classmethod
-    def from_info(cls, info: dict[str, Any], target: str, maxdepth: int | None) -> Transfer:
-        if info.get("islink") and not _is_link_to_file(info):
-            return cls(info["name"], target, False, maxdepth, info["destination"])
-        return cls(info["name"], target, info["type"] == "directory", maxdepth)
-
-
-class CopyPlan(NamedTuple):
-    """The files and directories, in lists that fsspec takes as is, and the links to create."""
-
-    sources: list[str]
-    targets: list[str]
-    links: dict[str, str]
-    """The link target by path."""
-
-
-def _is_link_to_file(info: dict[str, Any]) -> bool:
-    # Only the local file system uses the type "other", for every link in a listing.
-    return os.path.isfile(info["name"]) if info["type"] == "other" else info["type"] == "file"
 
 
 def is_single_path(argument: Any) -> bool:
@@ -148,37 +125,38 @@ def pair_paths(
         has_match = has_match or bool(matches)
         prefix = find_literal_prefix(source_fs, path)
         excludes_target = source_fs is target_fs and prefix in list_ancestors(target)
-        info_by_path = {
-            match: info
+        is_directory_by_path = {
+            match: info["type"] == "directory"
             for match, info in matches.items()
             if match != prefix
             and (recursive or info["type"] != "directory")
             and not (excludes_target and target in (match, *list_ancestors(match)))
         }
-        transfers += _pair_matches(info_by_path, target, reduce_depth(maxdepth))
+        transfers += _pair_matches(is_directory_by_path, target, reduce_depth(maxdepth))
     if source_paths and not has_match:
         raise describe_missing_paths(sources)
     return transfers
 
 
 def _pair_matches(
-    info_by_path: dict[str, dict[str, Any]], target_directory: str, maxdepth: int | None
+    is_directory_by_path: dict[str, bool], target_directory: str, maxdepth: int | None
 ) -> Iterator[Transfer]:
     """Keep the paths of the matches relative to the deepest directory that contains all."""
-    if not info_by_path:
+    if not is_directory_by_path:
         return
-    parent = posixpath.commonpath([posixpath.dirname(path) for path in info_by_path])
-    for path, info in info_by_path.items():
-        if maxdepth is not None or info_by_path.keys().isdisjoint(list_ancestors(path)):
+    parent = posixpath.commonpath([posixpath.dirname(path) for path in is_directory_by_path])
+    for path, is_directory in is_directory_by_path.items():
+        if maxdepth is not None or is_directory_by_path.keys().isdisjoint(list_ancestors(path)):
             target = posixpath.join(target_directory, posixpath.relpath(path, parent))
-            yield Transfer.from_info(info, target, maxdepth)
+            yield Transfer(path, target, is_directory, maxdepth)
 
 
 def list_children(fs: AbstractFileSystem, directory: Transfer) -> list[Transfer]:
     return [
-        Transfer.from_info(
-            info,
+        Transfer(
+            info["name"],
             posixpath.join(directory.target, posixpath.basename(info["name"])),
+            info["type"] == "directory",
             reduce_depth(directory.maxdepth),
         )
         for info in ([] if directory.maxdepth == 0 else fs.ls(directory.source, detail=True))
@@ -192,15 +170,13 @@ def plan_copy(
     targets: Any,
     recursive: bool,
     maxdepth: int | None,
-) -> CopyPlan:
+) -> tuple[list[str], list[str]]:
+    """Return the source and target of each file and directory, in lists that fsspec takes as is."""
     pending = pair_paths(source_fs, sources, target_fs, targets, recursive, maxdepth)[::-1]
     includes_directories = (recursive and maxdepth is None) or not is_single_path(sources)
     is_directory_by_pair: dict[tuple[str, str], bool] = {}
-    link_targets: dict[str, str] = {}
     while pending:
         transfer = pending.pop()
-        if transfer.link_target is not None:
-            link_targets[transfer.source] = transfer.link_target
         if includes_directories or not transfer.is_directory:
             is_directory_by_pair[transfer.source, transfer.target] = transfer.is_directory
         if recursive and transfer.is_directory:
@@ -211,14 +187,10 @@ def plan_copy(
         # In fsspec's layout, a directory that is the only match contributes just its content.
         target = target_fs._strip_protocol(targets)
         target_paths = other_paths(source_paths, target, exists=len(source_paths) == 1)
-    pairs = list(zip(source_paths, target_paths, strict=True))
+    pairs = zip(source_paths, target_paths, strict=True)
     is_file_flags = [not is_directory for is_directory in is_directory_by_pair.values()]
     reject_conflicts(compress(pairs, is_file_flags), is_one_file_system=source_fs is target_fs)
-    return CopyPlan(
-        [source for source, _ in pairs if source not in link_targets],
-        [target for source, target in pairs if source not in link_targets],
-        {target: link_targets[source] for source, target in pairs if source in link_targets},
-    )
+    return source_paths, target_paths
 
 
 def _is_single_pattern(fs: AbstractFileSystem, path: Any) -> bool:

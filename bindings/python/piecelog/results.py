@@ -24,15 +24,6 @@ class FileStatus(NamedTuple):
 class DirectoryEntry(NamedTuple):
     name: str
     is_directory: bool
-    """False for every symbolic link."""
-
-    @property
-    def is_symlink(self) -> bool:
-        return isinstance(self, SymlinkEntry)
-
-
-class SymlinkEntry(DirectoryEntry):
-    """A third field would break the programs that unpack an entry."""
 
 
 class Tag(NamedTuple):

@@ -3,7 +3,7 @@
 use std::path::{self, PathBuf};
 
 use piecelog_client::{
-    ClientOptions, FileId, FileKey, GroupId, Owner, blocking, find_config_path, load_config,
+    ClientOptions, FileId, FileKey, GroupId, blocking, find_config_path, load_config,
 };
 use pyo3::prelude::*;
 use pyo3::types::PyTuple;
@@ -24,7 +24,6 @@ pub(crate) fn connect(py: Python<'_>, config: Option<PathBuf>, timeout: f64) -> 
     let config_path = path::absolute(run_detached(py, || find_config_path(config.as_deref()))?)?;
     let options = ClientOptions {
         timeout: convert_seconds("timeout", Some(timeout))?.unwrap_or_default(),
-        config_path: Some(config_path.clone()),
         ..ClientOptions::default()
     };
     let handle = run_detached(py, || {
@@ -93,28 +92,6 @@ impl Client {
     #[pyo3(signature = (path, exist_ok=false))]
     fn create_directory(&self, py: Python<'_>, path: &str, exist_ok: bool) -> PyResult<()> {
         run_detached(py, || self.handle.create_directory(path, exist_ok))
-    }
-
-    /// Create a symbolic link at `path`. `target` is relative to the link's directory.
-    fn create_symlink(&self, py: Python<'_>, target: &str, path: &str) -> PyResult<()> {
-        run_detached(py, || self.handle.create_symlink(target, path))
-    }
-
-    /// Return the target of a symbolic link. Any other entry raises `InvalidArgumentError`.
-    fn read_link(&self, py: Python<'_>, path: &str) -> PyResult<String> {
-        run_detached(py, || self.handle.read_link(path))
-    }
-
-    /// Set the user and the group that own an entry in mounts. `None` keeps the current ID.
-    #[pyo3(signature = (path, user_id=None, group_id=None))]
-    fn set_owner(
-        &self,
-        py: Python<'_>,
-        path: &str,
-        user_id: Option<u32>,
-        group_id: Option<u32>,
-    ) -> PyResult<()> {
-        run_detached(py, || self.handle.set_owner(path, Owner { user_id, group_id }))
     }
 
     /// Release the client's pins and uncommitted data. Later writes and pins fail.

@@ -139,7 +139,6 @@ impl File {
 
     /// Read a range of `version`, by default the latest. The data is short at the end of the file.
     ///
-    /// Without a version number, the read restarts on a newer version if its own expires.
     /// With `allow_stale`, any replica's latest version may be returned, even without a majority.
     #[pyo3(signature = (offset=0, length=None, version=None, allow_stale=false))]
     fn read<'py>(

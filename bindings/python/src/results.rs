@@ -25,9 +25,7 @@ pub(crate) fn convert_status(py: Python<'_>, status: FileStatus) -> PyResult<Nam
 }
 
 pub(crate) fn convert_entry(py: Python<'_>, entry: DirectoryEntry) -> PyResult<NamedTuple<'_>> {
-    let is_symlink = matches!(entry.kind, EntryKind::Symlink(_));
-    let class_name = if is_symlink { "SymlinkEntry" } else { "DirectoryEntry" };
-    build_tuple(py, class_name, (entry.name, entry.kind == EntryKind::Directory))
+    build_tuple(py, "DirectoryEntry", (entry.name, entry.kind == EntryKind::Directory))
 }
 
 pub(crate) fn convert_tag(py: Python<'_>, tag: Tag) -> PyResult<NamedTuple<'_>> {

@@ -92,7 +92,6 @@ async fn list_files(client: &Client, path: &str) -> Result<Vec<(String, FileKey)
     while let Some((path, kind)) = entries.pop() {
         match kind {
             EntryKind::File(key) => files.push((path, key)),
-            EntryKind::Symlink(_) => {}
             EntryKind::Directory => {
                 let children = ignore_removal(client.list(&path).await)?.into_iter();
                 let parent = path.trim_end_matches('/');

@@ -4,7 +4,7 @@ use std::fmt;
 
 use futures::{StreamExt, TryStreamExt};
 use piecelog_client::{
-    Client, DirectoryEntry, EntryKind, ErrorKind, FileKey, FileStatus, Owner, Result, Version,
+    Client, DirectoryEntry, EntryKind, ErrorKind, FileKey, FileStatus, Result, Version,
     VersionSelector,
 };
 use piecelog_proto::path::StorePath;
@@ -18,7 +18,6 @@ const MAX_CONCURRENT_REQUESTS: usize = 256;
 pub enum PathKind {
     File,
     Directory,
-    Symlink,
 }
 
 impl fmt::Display for PathKind {
@@ -33,10 +32,6 @@ pub struct PathStatus {
     /// The last component of `path`.
     pub name: String,
     pub kind: PathKind,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub link_target: Option<String>,
-    #[serde(flatten)]
-    pub owner: Option<Owner>,
     #[serde(flatten)]
     pub file: Option<FileSummary>,
 }
@@ -44,7 +39,7 @@ pub struct PathStatus {
 impl PathStatus {
     fn new(path: &str, kind: PathKind, file: Option<FileSummary>) -> Self {
         let name = path.trim_end_matches('/').rsplit('/').next().unwrap_or_default().to_owned();
-        Self { path: path.to_owned(), name, kind, link_target: None, owner: None, file }
+        Self { path: path.to_owned(), name, kind, file }
     }
 
     pub fn is_directory(&self) -> bool {
@@ -80,18 +75,10 @@ impl FileSummary {
     }
 }
 
-/// Describes a directory, a file or `PATH@SELECTOR`, after following symbolic links.
+/// Describes a directory, a file or `PATH@SELECTOR`.
 pub async fn get_path_status(client: &Client, path: &str) -> Result<PathStatus> {
     let summarize = |key, selector| summarize_version(client, key, selector);
-    let status = describe_path(path, client.run_on_version(path, false, summarize).await)?;
-    let owner = match client.lookup_entry(path, false).await {
-        // The path has a selector.
-        Err(error) if matches!(error.kind, ErrorKind::NotFound | ErrorKind::InvalidArgument) => {
-            None
-        }
-        entry => Some(entry?.permissions.owner),
-    };
-    Ok(PathStatus { owner, ..status })
+    describe_path(path, client.run_on_version(path, false, summarize).await)
 }
 
 /// Describes `path`, given the result of summarizing it as a file.
@@ -121,7 +108,7 @@ pub async fn summarize_version(
 }
 
 /// Lists the entries of a directory by name, or `path` itself if it is a file.
-/// `include_summaries` fills `file` and `link_target`, which takes one request per entry.
+/// `include_summaries` fills [`PathStatus::file`], which takes one request per file.
 pub async fn list_directory(
     client: &Client,
     path: &str,
@@ -142,7 +129,7 @@ pub async fn list_directory(
         .await
 }
 
-/// Returns `None` for an entry that has been removed since it was listed.
+/// Returns `None` for a file that has been removed since it was listed.
 async fn describe_entry(
     client: &Client,
     directory: &StorePath,
@@ -153,7 +140,6 @@ async fn describe_entry(
     let status = match entry.kind {
         EntryKind::Directory => Ok(PathStatus::new(&path, PathKind::Directory, None)),
         EntryKind::File(_) if !include_summary => Ok(PathStatus::new(&path, PathKind::File, None)),
-        EntryKind::Symlink(_) => describe_link(client, &path, include_summary).await,
         EntryKind::File(key) => {
             let summarize = |key| summarize_version(client, key, VersionSelector::Latest);
             describe_path(&path, client.retry_while_replaced(&path, key, summarize).await)
@@ -161,20 +147,6 @@ async fn describe_entry(
     };
     match status {
         Err(error) if error.kind == ErrorKind::NotFound => Ok(None),
-        status => Ok(Some(PathStatus { owner: Some(entry.owner), ..status? })),
-    }
-}
-
-async fn describe_link(client: &Client, path: &str, include_target: bool) -> Result<PathStatus> {
-    let status = PathStatus::new(path, PathKind::Symlink, None);
-    if !include_target {
-        return Ok(status);
-    }
-    match client.read_link(path).await {
-        // A rename has replaced the link with a file.
-        Err(error) if error.kind == ErrorKind::InvalidArgument => {
-            get_path_status(client, path).await
-        }
-        target => Ok(PathStatus { link_target: Some(target?), ..status }),
+        status => status.map(Some),
     }
 }

@@ -80,10 +80,6 @@ pub enum ClientCommand {
     Create(namespace::CreateCommand),
     /// Create a directory
     Mkdir(namespace::MakeDirectoryCommand),
-    /// Create a symbolic link
-    Symlink(namespace::SymlinkCommand),
-    /// Set the user and the group that own an entry in mounts
-    Chown(namespace::ChangeOwnerCommand),
     /// Show the version and size of a file
     Stat(listing::StatCommand),
     /// List a directory
@@ -161,8 +157,6 @@ impl ClientCommand {
             Self::Token(command) => command.run(client, options).await,
             Self::Create(command) => command.run(client, options).await,
             Self::Mkdir(command) => command.run(client, options).await,
-            Self::Symlink(command) => command.run(client, options).await,
-            Self::Chown(command) => command.run(client, options).await,
             Self::Stat(command) => command.run(client, options).await,
             Self::Ls(command) => command.run(client, options).await,
             Self::Rm(command) => command.run(client, options).await,

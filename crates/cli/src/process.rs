@@ -1,6 +1,5 @@
 //! Process-wide setup: panics, resource limits, the Tokio runtime and signals.
 
-use std::convert::Infallible;
 use std::num::NonZero;
 
 use anyhow::Result;
@@ -61,13 +60,10 @@ pub fn listen_for_termination() -> Result<impl Future<Output = ()> + use<>> {
 }
 
 /// Handles SIGHUP from now on, and returns an endless future that calls `reload` at each one.
-pub fn reload_on_hangup(
-    reload: impl Fn() -> Result<()>,
-) -> Result<impl Future<Output = Infallible>> {
+pub fn reload_on_hangup(reload: impl Fn() -> Result<()>) -> Result<impl Future<Output = ()>> {
     let mut hangup = signal(SignalKind::hangup())?;
     Ok(async move {
-        loop {
-            hangup.recv().await;
+        while hangup.recv().await.is_some() {
             log_reload(reload());
         }
     })
@@ -75,7 +71,7 @@ pub fn reload_on_hangup(
 
 pub fn log_reload(result: Result<()>) {
     match result {
-        Ok(()) => tracing::info!("reloaded the configuration"),
-        Err(error) => tracing::error!("keeping the current configuration: {error:#}"),
+        Ok(()) => tracing::info!("reloaded the certificates"),
+        Err(error) => tracing::error!("keeping the current certificates: {error:#}"),
     }
 }

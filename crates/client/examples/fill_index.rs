@@ -1,4 +1,4 @@
-//! Builds the index of a 200 GB file without storing its data, for `benchmarks/measure_restart.py`.
+//! Builds the index of a 200 GB file without storing its data, for `scripts/measure_restart.py`.
 //! The commits name pieces that were never uploaded, so the file cannot be read.
 //!
 //! Usage: `fill_index PATH COUNT` commits random 4 KiB writes, and `fill_index PATH` an image of

@@ -1,5 +1,5 @@
 //! Prints what an idle client costs its process, and times the listing of a large directory, for
-//! `benchmarks/measure_scale.py`.
+//! `scripts/measure_scale.py`.
 //!
 //! Usage: `scale_probes FILE_COUNT`
 

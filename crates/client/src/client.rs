@@ -7,7 +7,7 @@ use piecelog_proto::log::{FileStatus, VersionSelector};
 use piecelog_proto::namespace::{
     ChangeNamespace, ChangeNamespaceIf, ChangeOptions, DirectoryPage, Entry, EntryKind,
     ExpectedEntry, GetNamespaceRevision, Inode, ListDirectory, ListDirectoryIf, LookupChild,
-    LookupInode, LookupPath, NamespaceChange, Owner, Precondition,
+    LookupInode, LookupPath, NamespaceChange, Precondition,
 };
 use piecelog_proto::path::StorePath;
 use piecelog_proto::{ErrorKind, FileKey, GroupId, Request, Result, format_error};
@@ -15,19 +15,16 @@ use piecelog_rpc::{ClusterAccess, ClusterRouter, ConnectionPool, PoolOptions};
 use piecelog_runtime::Environment;
 use tokio::time::Instant;
 
-use crate::config::load_config_again;
 use crate::lease::classify_failed_change;
 use crate::session::Session;
 use crate::{ClientOptions, File, Snapshot};
 
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
-const MAP_FETCH_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct DirectoryEntry {
     pub name: String,
     pub kind: EntryKind,
-    pub owner: Owner,
 }
 
 /// A connection to a cluster. Clones share their network connections and leases.
@@ -49,7 +46,7 @@ impl Client {
             ..Default::default()
         };
         let pool = ConnectionPool::new(environment, &access, pool_options)?;
-        let client = Self::from_router(ClusterRouter::new(pool), options)?;
+        let client = Self::from_router(ClusterRouter::new(pool, &access.seeds), options)?;
         client.router().fetch_first_map(client.session.compute_deadline()).await?;
         Ok(client)
     }
@@ -66,12 +63,6 @@ impl Client {
 
     pub fn options(&self) -> &ClientOptions {
         &self.session.options
-    }
-
-    /// Reads [`ClientOptions::config_path`] at once. It blocks, and changes nothing if it fails.
-    pub fn reload_config(&self) -> Result<()> {
-        let Some(path) = &self.options().config_path else { return Ok(()) };
-        self.router().pool().set_access(load_config_again(path)?)
     }
 
     /// Ends the client's leases, which releases its pins and uncommitted pieces at once instead of
@@ -158,15 +149,13 @@ impl Client {
     /// Returns the entries of a directory, ordered by name. An entry that is added or removed
     /// during the call may be missing.
     pub async fn list(&self, path: &str) -> Result<Vec<DirectoryEntry>> {
-        let mut request = ListDirectory { path: StorePath::parse(path)?, start_after: None };
+        let request = ListDirectory { path: StorePath::parse(path)?, start_after: None };
         let deadline = self.session.compute_deadline();
         while Instant::now() < deadline {
             let page = self.session.query_group(GroupId::ROOT, &request).await?;
             if !page.has_more {
                 return Ok(list_page_entries(page).collect());
             }
-            self.resolve_links(&mut request.path, true).await?;
-            let path = request.path.as_str();
             // All pages must come from one directory, although a rename may replace it.
             let expected = ExpectedEntry::Directory(self.lookup_inode(path).await?.id);
             match self.list_if(path, Precondition { path: request.path.clone(), expected }).await {
@@ -202,85 +191,36 @@ impl Client {
         let has_final_slash = source.ends_with('/') || target.ends_with('/');
         let (source, target) = (StorePath::parse(source)?, StorePath::parse(target)?);
         let directory = has_final_slash.then(|| source.clone());
-        self.change_entry(NamespaceChange::Rename { source, target, replace }, directory)
-            .await
-            .map(drop)
+        self.change_entry(NamespaceChange::Rename { source, target, replace }, directory).await
     }
 
-    /// Removes a file, a symbolic link or an empty directory. With a final slash, `path` must be a
-    /// directory.
+    /// Removes a file or an empty directory. With a final slash, `path` must be a directory.
     pub async fn remove(&self, path: &str) -> Result<()> {
         let (has_final_slash, path) = (path.ends_with('/'), StorePath::parse(path)?);
         let directory = has_final_slash.then(|| path.clone());
-        self.change_entry(NamespaceChange::Remove { path }, directory).await.map(drop)
+        self.change_entry(NamespaceChange::Remove { path }, directory).await
     }
 
     pub async fn create_directory(&self, path: &str, exist_ok: bool) -> Result<()> {
-        let change = NamespaceChange::CreateDirectory { path: StorePath::parse(path)?, exist_ok };
-        match self.change_namespace(change).await {
-            // The path may be a link to a directory.
-            Err(error)
-                if exist_ok
-                    && error.kind == ErrorKind::AlreadyExists
-                    && self.lookup(path).await == Ok(EntryKind::Directory) =>
-            {
-                Ok(())
-            }
-            result => result.map(drop),
-        }
-    }
-
-    /// Sets the IDs of `owner` that are not `None`. For a symbolic link, it changes the link itself.
-    pub async fn set_owner(&self, path: &str, owner: Owner) -> Result<()> {
         let path = StorePath::parse(path)?;
-        self.change_namespace(NamespaceChange::SetOwner { path, owner }).await.map(drop)
-    }
-
-    /// Returns whether the cluster has format version 2. Until it does, each call fetches the map.
-    pub async fn supports_owners_and_links(&self) -> bool {
-        let router = self.router();
-        if !router.get_map().has_format_version(2)
-            && let Some(leader) = router.get_presumed_leader(GroupId::ROOT)
-            && let Some(endpoint) = router.get_endpoint(leader)
-        {
-            // After a failure, the known map applies.
-            let _ = router.fetch_node_map(&endpoint, Instant::now() + MAP_FETCH_TIMEOUT).await;
-        }
-        router.get_map().has_format_version(2)
-    }
-
-    pub async fn require_owners_and_links(&self) -> Result<()> {
-        if self.supports_owners_and_links().await {
-            return Ok(());
-        }
-        Err(format_error!(
-            InvalidArgument,
-            "owners and symbolic links need format version 2: run `piecelog upgrade`"
-        ))
+        self.change_namespace(NamespaceChange::CreateDirectory { path, exist_ok }).await.map(drop)
     }
 
     /// Applies `change` at most once, and returns the entry that it created, moved or removed.
     pub async fn change_namespace(&self, change: NamespaceChange) -> Result<Entry> {
-        self.change_entry(change, None).await
+        self.send_change(change, |request| request).await
     }
 
-    /// Like [`Self::change_namespace`], atomically with the checks of `options.preconditions`. It
-    /// follows no symbolic link.
+    /// Like [`Self::change_namespace`], atomically with the checks of `options.preconditions`.
     pub async fn change_namespace_if(
         &self,
         change: NamespaceChange,
         options: ChangeOptions,
     ) -> Result<Entry> {
-        if change.uses_owners_or_links(&options) {
-            self.require_owners_and_links().await?;
-        }
-        if options == ChangeOptions::default() {
-            return self.send_change(change, |request| request).await;
-        }
         self.send_change(change, |request| ChangeNamespaceIf { request, options }).await
     }
 
-    /// Like [`Self::lookup`], but also returns the permissions and the modification time.
+    /// Like [`Self::lookup`], but also returns the mode and the modification time.
     pub async fn lookup_entry(&self, path: &str, allow_stale: bool) -> Result<Entry> {
         let request = LookupPath { path: StorePath::parse(path)?, allow_stale };
         let entry = self.session.query_group(GroupId::ROOT, &request).await?;
@@ -291,7 +231,6 @@ impl Client {
     }
 
     /// Like [`Self::lookup_entry`], with the ID that tells two directories of the same path apart.
-    /// If `path` is a symbolic link, it describes the link itself.
     pub async fn lookup_inode(&self, path: &str) -> Result<Inode> {
         let request = LookupInode { path: StorePath::parse(path)? };
         self.session.query_group(GroupId::ROOT, &request).await
@@ -303,32 +242,16 @@ impl Client {
         self.session.query_group(GroupId::ROOT, &request).await
     }
 
-    /// Applies `change`, or fails with `NotADirectory` if `directory` is the path of a file. It
-    /// follows the symbolic links among the parents of each path.
+    /// Applies `change`, or fails with `NotADirectory` if `directory` is the path of a file.
     async fn change_entry(
         &self,
-        mut change: NamespaceChange,
+        change: NamespaceChange,
         directory: Option<StorePath>,
-    ) -> Result<Entry> {
-        let mut precondition =
-            directory.map(|path| Precondition { path, expected: ExpectedEntry::AnyDirectory });
-        loop {
-            let preconditions = Vec::from_iter(precondition.clone());
-            let options = ChangeOptions { preconditions, ..Default::default() };
-            let error = match self.change_namespace_if(change.clone(), options).await {
-                Err(error) if error.kind == ErrorKind::NotADirectory => error,
-                result => return result,
-            };
-            let mut paths = change.list_paths_mut();
-            paths.extend(precondition.as_mut().map(|precondition| &mut precondition.path));
-            let mut has_links = false;
-            for path in paths {
-                has_links |= self.resolve_links(path, false).await?;
-            }
-            if !has_links {
-                return Err(error);
-            }
-        }
+    ) -> Result<()> {
+        let Some(path) = directory else { return self.change_namespace(change).await.map(drop) };
+        let preconditions = vec![Precondition { path, expected: ExpectedEntry::AnyDirectory }];
+        let options = ChangeOptions { preconditions, ..Default::default() };
+        self.change_namespace_if(change, options).await.map(drop)
     }
 
     async fn send_change<R: Request<Response = Entry>>(
@@ -371,16 +294,9 @@ pub(crate) fn get_file_key(path: &str, entry: Entry) -> Result<FileKey> {
     match entry.kind {
         EntryKind::File(key) => Ok(key),
         EntryKind::Directory => Err(format_error!(IsADirectory, "{path:?} is a directory")),
-        EntryKind::Symlink(_) => {
-            Err(format_error!(AlreadyExists, "{path:?} is a symbolic link to no file of the store"))
-        }
     }
 }
 
 fn list_page_entries(page: DirectoryPage) -> impl Iterator<Item = DirectoryEntry> {
-    page.entries.into_iter().map(|(name, entry)| DirectoryEntry {
-        name,
-        kind: entry.kind,
-        owner: entry.permissions.owner,
-    })
+    page.entries.into_iter().map(|(name, entry)| DirectoryEntry { name, kind: entry.kind })
 }

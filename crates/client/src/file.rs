@@ -63,14 +63,7 @@ impl File {
         &self,
         build_request: impl Fn(RequestHeader) -> R,
     ) -> Result<(R::Response, SequenceGuard)> {
-        self.send_request_until(self.session.compute_deadline(), build_request).await
-    }
-
-    pub(crate) async fn send_request_until<R: Request>(
-        &self,
-        deadline: Instant,
-        build_request: impl Fn(RequestHeader) -> R,
-    ) -> Result<(R::Response, SequenceGuard)> {
+        let deadline = self.session.compute_deadline();
         loop {
             match self.acquire_lease(deadline).await?.send_request(deadline, &build_request).await {
                 Err(LeaseError::Ended) if Instant::now() < deadline => {}

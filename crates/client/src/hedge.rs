@@ -3,9 +3,6 @@
 //! A request is slow if it takes several times as long as the client's recent requests of its
 //! kind. Hedges draw on a budget of 5% of all requests, and one that wins is refunded. A slow node
 //! therefore never exhausts the budget, whereas an overload of all nodes soon does.
-//!
-//! Thousands of light writers together hold a budget that would sustain such an overload for many
-//! seconds. A writer may therefore use only as much of it as one hedge per open upload needs.
 
 use std::time::Duration;
 
@@ -14,8 +11,6 @@ use tokio::time::Instant;
 /// The budget grows by one with each request, and a hedge costs this much.
 const HEDGE_COST: u32 = 20;
 const MAX_BUDGET: u32 = 32 * HEDGE_COST;
-/// An upload that has taken this long may use the whole budget.
-const FULL_BUDGET_DELAY: Duration = Duration::from_secs(1);
 /// A request is hedged after this multiple of the average latency.
 const LATENCY_FACTOR: u32 = 3;
 /// Requests from this size on have their own average latency, and uploads their own window.
@@ -70,18 +65,11 @@ pub(crate) struct HedgePolicy {
     budget: u32,
     /// The size of the fetches that were sent as hedges and are unanswered.
     pub(crate) hedged_fetch_bytes: usize,
-    pub(crate) open_upload_count: u32,
 }
 
 impl HedgePolicy {
     pub(crate) fn new(min_delay: Duration) -> Self {
-        Self {
-            min_delay,
-            latencies: Default::default(),
-            budget: MAX_BUDGET,
-            hedged_fetch_bytes: 0,
-            open_upload_count: 0,
-        }
+        Self { min_delay, latencies: Default::default(), budget: MAX_BUDGET, hedged_fetch_bytes: 0 }
     }
 
     pub(crate) fn get_delay(&self, transfer: Transfer) -> Duration {
@@ -98,13 +86,6 @@ impl HedgePolicy {
 
     pub(crate) fn refund_hedge(&mut self) {
         self.budget = MAX_BUDGET.min(self.budget + HEDGE_COST);
-    }
-
-    /// Like [`Self::try_charge_hedge`], for an upload that has taken `elapsed` so far.
-    pub(crate) fn try_charge_upload_hedge(&mut self, elapsed: Duration) -> bool {
-        let charged_count = (MAX_BUDGET - self.budget).div_ceil(HEDGE_COST);
-        (charged_count < self.open_upload_count || elapsed >= FULL_BUDGET_DELAY)
-            && self.try_charge_hedge()
     }
 
     /// Charges one hedge to the budget, and returns whether the budget allowed it.
@@ -140,19 +121,6 @@ mod tests {
     #[test]
     fn losing_hedges_are_limited_to_five_percent() {
         assert!((500..=532).contains(&count_hedges(10_000, false)));
-    }
-
-    #[test]
-    fn a_writer_has_one_losing_hedge_per_open_upload_unless_it_has_waited_long() {
-        for (open_upload_count, elapsed, expected) in
-            [(1, LATENCY, 1), (5, LATENCY, 5), (100, LATENCY, 32), (1, FULL_BUDGET_DELAY, 32)]
-        {
-            let mut policy = HedgePolicy { open_upload_count, ..HedgePolicy::new(LATENCY) };
-            assert_eq!(
-                (0..100).filter(|_| policy.try_charge_upload_hedge(elapsed)).count(),
-                expected
-            );
-        }
     }
 
     #[test]

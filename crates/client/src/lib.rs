@@ -22,7 +22,6 @@ mod publication;
 mod read;
 mod selector;
 mod session;
-mod symlinks;
 mod upload_window;
 mod write;
 
@@ -35,7 +34,7 @@ pub use options::{ClientOptions, MAX_TIMEOUT, describe_current_process};
 pub use piecelog_proto::cluster::RetentionPolicy;
 pub use piecelog_proto::log::locks::{Lock, LockKind, LockMode};
 pub use piecelog_proto::log::{CommitResult, FileStatus, VersionSelector};
-pub use piecelog_proto::namespace::{EntryKind, Owner};
+pub use piecelog_proto::namespace::EntryKind;
 pub use piecelog_proto::publication::{ChangeKind, NewTag, ReachedVersion, Tag, VersionSummary};
 pub use piecelog_proto::{
     ByteRange, Error, ErrorKind, FileId, FileKey, GroupId, Result, StridedRange, Version,

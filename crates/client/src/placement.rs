@@ -162,8 +162,8 @@ impl Placement {
     }
 
     /// Orders the groups of one scheme by their members that are down, full or being replaced, then
-    /// by the first of `supersets` that contains them, then randomly by weight. Only the best groups
-    /// by the first criterion are preferred.
+    /// by their space pressure, then by the first of `supersets` that contains them. Only the best
+    /// groups by the first two criteria are preferred.
     fn rank_groups(
         &self,
         map: &ClusterMap,
@@ -185,12 +185,11 @@ impl Placement {
             .map(|(&id, group)| {
                 let inactive_count = count_members(group, |node| !is_active(node));
                 let superset_index = find_superset(&group.current.members).unwrap_or(usize::MAX);
-                let full_count = usize::from(group.pressure == SpacePressure::FULL);
+                let full_count = usize::from(group.pressure == SpacePressure::Full);
                 // Of exponential variates, each is the least with a probability proportional to its rate.
                 let uniform = compute_rank(seed, id.0.into()) as f64 / u64::MAX as f64;
-                let weight = group.get_weight() * group.pressure.get_upload_factor();
-                let rank = (uniform.ln().abs() / weight).to_bits();
-                (inactive_count + full_count, superset_index, rank, id)
+                let rank = (uniform.ln().abs() / group.get_weight()).to_bits();
+                ((inactive_count + full_count, group.pressure), superset_index, rank, id)
             })
             .collect();
         keys.sort_unstable();

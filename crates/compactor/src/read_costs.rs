@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use piecelog_history::{LogState, Survivors};
+use piecelog_history::LogState;
 use piecelog_proto::plan::{ReadPlan, RunSource};
 use piecelog_proto::{FileId, Version};
 use rustc_hash::FxHashMap;
@@ -24,17 +24,6 @@ struct ReadCost {
     version: Version,
     /// The mean number of fetches from each additional piece up to `version`.
     fetches_per_piece: f32,
-    /// Likewise for each additional run. A delta replaces pieces, but keeps the number of runs.
-    reads_per_run: f32,
-}
-
-/// What recent reads have needed from the present content of a block.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct BlockReads {
-    /// The fetches from its additional pieces.
-    pub fetch_count: f32,
-    /// The reads of its additional runs.
-    pub run_read_count: f32,
 }
 
 pub(crate) struct ReadCosts {
@@ -77,35 +66,27 @@ impl ReadCosts {
         count: usize,
     ) -> bool {
         // An image of the latest version saves no fetch from a piece that has been overwritten.
-        let (piece_count, run_count) = count_additional_inputs(log, block, version);
-        let added_count = piece_count.min(count as f32);
+        let added_count = count_additional_pieces(log, block, version).min(count as f32);
         if added_count == 0.0 {
             return false;
         }
-        let mut reads = self.count_reads(log, block);
-        reads.fetch_count += added_count;
-        reads.run_read_count += added_count * run_count / piece_count;
         let version = self.find_cost(block).map_or(version, |cost| cost.version.max(version));
-        let (piece_count, run_count) = count_additional_inputs(log, block, version);
-        let (fetches_per_piece, reads_per_run) =
-            (reads.fetch_count / piece_count, reads.run_read_count / run_count);
+        let fetches_per_piece = (self.count_fetches(log, block) + added_count)
+            / count_additional_pieces(log, block, version);
         let [newer, older] = &mut self.generations;
         if newer.len() >= MAX_BLOCKS_PER_GENERATION
             || self.generation_start_time.elapsed() >= GENERATION_TIME
         {
             (*older, self.generation_start_time) = (std::mem::take(newer), Instant::now());
         }
-        newer.insert(block, ReadCost { version, fetches_per_piece, reads_per_run });
+        newer.insert(block, ReadCost { version, fetches_per_piece });
         true
     }
 
-    pub fn count_reads(&self, log: &LogState, block: BlockKey) -> BlockReads {
-        let Some(cost) = self.find_cost(block) else { return BlockReads::default() };
-        let (piece_count, run_count) = count_additional_inputs(log, block, cost.version);
-        BlockReads {
-            fetch_count: cost.fetches_per_piece * piece_count,
-            run_read_count: cost.reads_per_run * run_count,
-        }
+    pub fn count_fetches(&self, log: &LogState, block: BlockKey) -> f32 {
+        self.find_cost(block).map_or(0.0, |cost| {
+            cost.fetches_per_piece * count_additional_pieces(log, block, cost.version)
+        })
     }
 
     fn find_cost(&self, block: BlockKey) -> Option<ReadCost> {
@@ -113,12 +94,6 @@ impl ReadCosts {
     }
 }
 
-/// Returns the surviving pieces and runs up to `version`, each without the one of an image.
-fn count_additional_inputs(
-    log: &LogState,
-    (file, block_index): BlockKey,
-    version: Version,
-) -> (f32, f32) {
-    let Survivors { piece_count, run_count } = log.count_survivors(file, block_index, version);
-    (piece_count.saturating_sub(1) as f32, run_count.saturating_sub(1) as f32)
+fn count_additional_pieces(log: &LogState, (file, block_index): BlockKey, version: Version) -> f32 {
+    log.count_surviving_pieces(file, block_index, version).saturating_sub(1) as f32
 }

@@ -12,7 +12,7 @@ use tokio::time::Instant;
 
 use crate::credits::Credits;
 use crate::ranking::Rating;
-use crate::read_costs::{BlockReads, ReadCosts};
+use crate::read_costs::ReadCosts;
 use crate::survey::Survey;
 
 const MAX_CANDIDATE_COUNT: usize = 1024;
@@ -114,20 +114,22 @@ impl Scheduler {
             let images = state.survey.find_due_images(log, rate_inputs);
             state.merge_candidates(images);
         }
-        let mut images = self.assign_images(state, log, request);
-        images.sort_unstable_by_key(|image| (image.is_delta, image.key));
-        let get_task = |image: &Rating| (image.is_delta, image.key.file, image.key.version);
-        let tasks = images.chunk_by(|left, right| get_task(left) == get_task(right));
-        tasks.map(|images| build_task(log, request.group, images)).collect()
+        let mut keys = self.assign_images(state, log, request);
+        keys.sort_unstable();
+        let tasks =
+            keys.chunk_by(|left, right| (left.file, left.version) == (right.file, right.version));
+        tasks.map(|keys| build_task(log, request.group, keys)).collect()
     }
 
     fn rate_inputs(&self, log: &LogState, inputs: &ImageInputs, credits: &Credits) -> Rating {
         let ImageKey { file, version, block_index } = inputs.key;
-        let reads = match (version, &*self.reads.lock()) {
-            (ImageVersion::Latest, Some((costs, _))) => costs.count_reads(log, (file, block_index)),
-            _ => BlockReads::default(),
+        let fetch_count = match (version, &*self.reads.lock()) {
+            (ImageVersion::Latest, Some((costs, _))) => {
+                costs.count_fetches(log, (file, block_index))
+            }
+            _ => 0.0,
         };
-        Rating::new(inputs, reads, credits.has_credit(file), &self.options)
+        Rating::new(inputs, fetch_count.into(), credits.has_credit(file), &self.options)
     }
 
     /// Takes the best candidates that are still due.
@@ -136,15 +138,14 @@ impl Scheduler {
         state: &mut SchedulerState,
         log: &LogState,
         request: &TakeCompactionTasks,
-    ) -> Vec<Rating> {
+    ) -> Vec<ImageKey> {
         let expiry_time = Instant::now() + self.options.task_timeout;
         // Images that are uploaded together delay the writes behind them, so a worker takes only as
         // many whole blocks as their score.
-        let (mut images, mut quota_bytes) = (Vec::new(), f64::from(log.options().block_bytes));
-        let mut whole_block_count = 0;
-        while whole_block_count < request.max_block_count
+        let (mut keys, mut quota_bytes) = (Vec::new(), f64::from(log.options().block_bytes));
+        while keys.len() < request.max_block_count as usize
             && let Some(known) = (state.candidates).pop_if(|known| {
-                images.is_empty() || known.cost_bytes as f64 / known.score <= quota_bytes
+                keys.is_empty() || known.cost_bytes as f64 / known.score <= quota_bytes
             })
         {
             let task_key = get_task_key(known.key);
@@ -166,12 +167,10 @@ impl Scheduler {
             let base_key = ImageKey { version: ImageVersion::Base, ..current.key };
             let includes_base = current.key.version == ImageVersion::Latest
                 && current.have_writes_ended
-                && !current.is_delta
                 && log.get_image_inputs(base_key).is_some_and(|base| base.piece_count > 0);
-            images.push(if includes_base { Rating { key: base_key, ..current } } else { current });
-            whole_block_count += u32::from(!current.is_delta);
+            keys.push(if includes_base { base_key } else { current.key });
         }
-        images
+        keys
     }
 }
 
@@ -183,19 +182,18 @@ fn get_task_key(key: ImageKey) -> ImageKey {
     }
 }
 
-/// `images` are ascending and belong to one version of one file.
-fn build_task(log: &LogState, group: GroupId, images: &[Rating]) -> CompactionTask {
-    let (id, block_bytes) = (images[0].key.file, u64::from(log.options().block_bytes));
-    let list_ranges = |&Rating { key: ImageKey { block_index, .. }, is_delta, .. }| match is_delta {
-        true => log.list_small_writes(id, block_index),
-        false => vec![ByteRange::new(block_index * block_bytes, (block_index + 1) * block_bytes)],
+/// `keys` are ascending and belong to one version of one file.
+fn build_task(log: &LogState, group: GroupId, keys: &[ImageKey]) -> CompactionTask {
+    let (id, block_bytes) = (keys[0].file, u64::from(log.options().block_bytes));
+    let get_range = |&ImageKey { block_index, .. }| {
+        ByteRange::new(block_index * block_bytes, (block_index + 1) * block_bytes)
     };
-    let base_version = match images[0].key.version {
+    let base_version = match keys[0].version {
         ImageVersion::Latest => None,
         ImageVersion::Base => log.get_file_statistics(id).map(|file| file.history_floor),
         ImageVersion::Held(version) => Some(version),
     };
-    let ranges = images.iter().flat_map(list_ranges).collect();
+    let ranges = keys.iter().map(get_range).collect();
     CompactionTask { file: FileKey { group, id }, ranges, base_version }
 }
 

@@ -1,18 +1,15 @@
 //! Visits blocks in small steps, so that no step delays a commit noticeably.
 //!
 //! Each kind of image has a cursor, which cycles through the files that were changed or read. A file
-//! leaves the cycle once none of its images can become due, so an idle file costs almost nothing. A new
-//! leader adds all files, a few in each step. It repeats that slowly, because changes to other files
-//! can leave a file's inline writes alone in their packs.
+//! leaves the cycle once none of its images can become due, so an idle file costs nothing. A new
+//! leader adds all files once, a few in each step.
 
 use std::collections::BTreeSet;
 use std::ops::Bound;
-use std::time::Duration;
 
 use piecelog_history::{ImageInputs, ImageKey, ImageVersion, LogState};
 use piecelog_proto::compaction::CompactionBacklog;
 use piecelog_proto::{FileId, Version};
-use tokio::time::Instant;
 
 use crate::ranking::Rating;
 
@@ -21,33 +18,18 @@ const ENTRIES_PER_STEP: usize = 8192;
 /// The cost of finding a file, in entries.
 const ENTRIES_PER_FILE: usize = 16;
 const INITIAL_FILES_PER_STEP: usize = 256;
-const REPEATED_FILES_PER_STEP: usize = 32;
-/// The time from the end of one listing of all files to the start of the next.
-const LISTING_INTERVAL: Duration = Duration::from_mins(10);
 
 pub(crate) struct Survey {
     cursors: [Cursor; 3],
-    listing: Listing,
-}
-
-/// One pass that adds all files.
-struct Listing {
-    start_time: Instant,
-    files_per_step: usize,
-    last_file: Option<FileId>,
-}
-
-impl Listing {
-    fn new(delay: Duration, files_per_step: usize) -> Self {
-        Self { start_time: Instant::now() + delay, files_per_step, last_file: None }
-    }
+    /// While not all files have been added once, the last that has been.
+    initial_listing: Option<Option<FileId>>,
 }
 
 impl Default for Survey {
     fn default() -> Self {
         let versions = [ImageVersion::Latest, ImageVersion::Base, ImageVersion::Held(Version(0))];
         let cursors = versions.map(|first_version| Cursor { first_version, ..Cursor::default() });
-        Self { cursors, listing: Listing::new(Duration::ZERO, INITIAL_FILES_PER_STEP) }
+        Self { cursors, initial_listing: Some(None) }
     }
 }
 
@@ -70,14 +52,11 @@ impl Survey {
         log: &LogState,
         rate_image: impl Fn(&ImageInputs) -> Rating,
     ) -> Vec<Rating> {
-        let Listing { start_time, files_per_step, last_file } = self.listing;
-        if Instant::now() >= start_time {
-            let files = log.list_file_statistics(last_file, files_per_step);
+        if let Some(last_file) = self.initial_listing {
+            let files = log.list_file_statistics(last_file, INITIAL_FILES_PER_STEP);
             files.iter().for_each(|file| self.add_file(file.file));
-            match files.get(files_per_step - 1) {
-                Some(last) => self.listing.last_file = Some(last.file),
-                None => self.listing = Listing::new(LISTING_INTERVAL, REPEATED_FILES_PER_STEP),
-            }
+            self.initial_listing =
+                files.get(INITIAL_FILES_PER_STEP - 1).map(|last| Some(last.file));
         }
         self.cursors.iter_mut().flat_map(|cursor| cursor.run_step(log, &rate_image)).collect()
     }

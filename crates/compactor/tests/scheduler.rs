@@ -261,16 +261,3 @@ async fn each_image_that_pays_earns_one_that_does_not_once_the_writes_have_ended
         expected.iter().for_each(|&index| fixture.commit_image(index, &[get_block_range(index)]));
     }
 }
-
-#[tokio::test(start_paused = true)]
-async fn only_many_small_writes_that_are_read_twice_get_a_delta() {
-    let mut fixture = Fixture::create().await;
-    for (block_index, write_count) in [(0, 21), (1, 9), (2, 1)] {
-        fixture.fragment_block(block_index, write_count);
-    }
-    (0..30).for_each(|index| fixture.write_range(2 * BLOCK_BYTES + index * 20_000, 7000));
-    for expected in [vec![], vec![0; 20]] {
-        fixture.read_range(ByteRange::new(0, 3 * BLOCK_BYTES));
-        assert_eq!(fixture.take_blocks(1, 10).await, expected);
-    }
-}

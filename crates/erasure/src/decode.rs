@@ -27,21 +27,11 @@ pub fn decode_stripes(
     sources: &[ShardData],
     stripes: Range<u32>,
 ) -> Result<Vec<Bytes>, DecodeError> {
-    search_subsets(sources, stripes, |decoder| {
-        let data_sources = &decoder.sources[..decoder.shard.data_count.into()];
-        let missing_slots: SlotVec<_> =
-            data_sources.iter().positions(Option::is_none).map(|slot| slot as u8).collect();
+    let shards = search_subsets(sources, stripes, |decoder| {
         // A reader must never receive the zeros that stand for a released chunk.
-        let mut decoded = decoder
-            .decode_slots(&missing_slots)
-            .filter(|_| decoder.released.is_empty())?
-            .into_iter();
-        let get_data = |source: &Option<&ShardData>| match source {
-            Some(source) => Some(source.data.clone()),
-            None => Some(decoded.next()?.data),
-        };
-        data_sources.iter().map(get_data).collect()
-    })
+        decoder.decode_slots(0..decoder.shard.data_count).filter(|_| decoder.released.is_empty())
+    })?;
+    Ok(shards.into_iter().map(|shard| shard.data).collect())
 }
 
 /// Returns the shard in `slot`, given other whole shards as for [`decode_stripes`].
@@ -49,7 +39,7 @@ pub fn decode_stripes(
 /// A chunk of the result is released if any source that was used has released it. Death is
 /// permanent (I6), so no reader needs such a chunk.
 pub fn rebuild_shard(sources: &[ShardData], slot: u8) -> Result<ShardData, DecodeError> {
-    search_subsets(sources, 0..u32::MAX, |decoder| decoder.decode_slots(&[slot])?.pop())
+    search_subsets(sources, 0..u32::MAX, |decoder| decoder.decode_slots(slot..slot + 1)?.pop())
 }
 
 /// Returns the first result that `decode` gives for a subset of `data_count` sources.
@@ -105,9 +95,9 @@ impl<'a> Decoder<'a> {
         Some(Self { coder, plan, shard, sources, stripes, released })
     }
 
-    /// Also verifies the sources. Returns `None` if a stripe does not match its checksum.
-    fn decode_slots(&self, slots: &[u8]) -> Option<Vec<ShardData>> {
-        let shards = slots.iter().map(|&slot| Shard { slot, ..self.shard });
+    /// Returns `None` if a stripe does not match its checksum.
+    fn decode_slots(&self, slots: Range<u8>) -> Option<Vec<ShardData>> {
+        let shards = slots.map(|slot| Shard { slot, ..self.shard });
         let mut builders = ShardBuilder::create_builders(shards, |shard| {
             count_chunk_bytes(shard, self.stripes.clone())
         });

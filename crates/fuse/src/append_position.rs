@@ -12,9 +12,10 @@ use std::time::Duration;
 
 use rustix::fs::{SeekFrom, seek};
 
-use crate::caller::{CallerStop, duplicate_descriptor, is_killed};
-use crate::helper_threads::start_helper_thread;
+use crate::caller_stop::CallerStop;
+use crate::helper_threads::{duplicate_descriptor, start_helper_thread};
 use crate::mount::find_device;
+use crate::thread_status::ThreadStatus;
 
 const KILL_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -90,7 +91,7 @@ fn duplicate_on_device(
 async fn wait_for_kill(thread_id: u32) {
     loop {
         tokio::time::sleep(KILL_POLL_INTERVAL).await;
-        if is_killed(thread_id) {
+        if ThreadStatus::read(thread_id).is_ok_and(|status| status.is_killed) {
             return;
         }
     }

@@ -12,7 +12,6 @@ use std::time::{Duration, SystemTime};
 use fuser::asynchronous::EntryResponse;
 use fuser::{Errno, FileAttr, Generation, INodeNo};
 use parking_lot::Mutex;
-use piecelog_proto::namespace::Permissions;
 use rustc_hash::FxHashMap;
 use rustix::fs::{CWD, Mode, OFlags, SeekFrom, open, seek};
 
@@ -116,8 +115,8 @@ impl Mount {
         // A write through the node may have extended it since the update began.
         let size = self.kernel_cache.find_size(node.get_file_key()?, number);
         if status == VersionStatus::FINAL {
-            // The helper thread opens the node, whoever owns it.
-            node.entry.permissions = Permissions::from_mode(libc::S_IRUSR as u16);
+            // The helper thread opens the node.
+            node.entry.mode |= libc::S_IRUSR as u16;
         } else if size.is_some() {
             self.shutdown.require_running().map_err(|_| Errno::EBADF)?;
         }

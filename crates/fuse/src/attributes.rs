@@ -3,15 +3,13 @@
 use std::hash::BuildHasher;
 use std::time::{Duration, Instant, SystemTime};
 
-use fuser::asynchronous::{AttrResponse, RequestContext, StatfsResponse};
+use fuser::asynchronous::{AttrResponse, StatfsResponse};
 use fuser::{Errno, FileAttr, FileHandle, FileType, INodeNo, SetAttr, TimeOrNow};
 use piecelog_admin::collect_cluster_status;
 use piecelog_client::{EntryKind, FileStatus, Snapshot, Version, VersionSelector};
 use piecelog_proto::cluster::RedundancyScheme;
 use piecelog_proto::limits::MAX_FILE_BYTES;
-use piecelog_proto::namespace::{
-    Entry, ExpectedEntry, Inode, ModificationTime, NamespaceChange, Owner, Precondition,
-};
+use piecelog_proto::namespace::{Entry, Inode, ModificationTime, NamespaceChange};
 use piecelog_proto::path::StorePath;
 use rustc_hash::FxBuildHasher;
 use rustix::process::{getgid, getuid};
@@ -31,7 +29,7 @@ const SPACE_TTL: Duration = Duration::from_secs(30);
 const SNAPSHOT_ATTRIBUTE_TTL: Duration = Duration::from_secs(3600);
 
 /// The attributes of one version of a file.
-#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) struct VersionStatus {
     pub(crate) version: Version,
     pub(crate) size: u64,
@@ -93,17 +91,15 @@ impl Mount {
         self.shutdown.require_running()?;
         let open_file = node.open_file.upgrade();
         let is_snapshot = open_file.as_ref().is_some_and(|file| file.is_snapshot());
-        let lookup_status = self.nodes.lock().get_node(number)?.take_lookup_status(thread_id);
-        let status = match (open_file, lookup_status) {
-            (Some(file), _) => {
+        let status = match open_file {
+            Some(file) => {
                 // `read_guard` seeks before a read, which must see the descriptor's own writes.
                 if is_seek && is_own_thread(thread_id) {
                     file.commit_batch().await?;
                 }
                 file.fetch_status().await?
             }
-            (None, Some(status)) => status,
-            (None, None) => {
+            None => {
                 let status = self.fetch_status(&node).await;
                 status.map_err(|error| self.request_new_lookup(&node, error))?
             }
@@ -114,7 +110,7 @@ impl Mount {
             if is_seek && !is_snapshot {
                 self.kernel_cache.set_exact_size(key, number, status).await?;
             }
-        } else if node.entry.kind == EntryKind::Directory {
+        } else {
             node.entry = self.confirm_path(&node).await?;
             self.nodes.lock().get_node(number)?.entry = node.entry;
         }
@@ -136,7 +132,7 @@ impl Mount {
 
     pub(crate) async fn set_attributes(
         &self,
-        context: &RequestContext,
+        thread_id: u32,
         number: INodeNo,
         changes: SetAttr,
         handle: Option<FileHandle>,
@@ -145,8 +141,11 @@ impl Mount {
         if node.selector.is_some() {
             return Err(Errno::EROFS);
         }
-        let thread_id = context.pid();
-        let owner = self.select_new_owner(&changes).await?;
+        if changes.uid.is_some_and(|uid| uid != getuid().as_raw())
+            || changes.gid.is_some_and(|gid| gid != getgid().as_raw())
+        {
+            return Err(Errno::EPERM);
+        }
         if let EntryKind::File(key) = node.entry.kind {
             self.commit_batches(Some(key)).await?;
         }
@@ -158,12 +157,12 @@ impl Mount {
         let mode = changes.mode.map(|mode| mode.bits());
         // A truncation sets the time by itself.
         let time = changes.mtime.filter(|_| changes.size.is_none());
-        if owner.is_some() || mode.is_some() || time.is_some() {
-            let entry = self.store_attributes(context, &node, owner, mode, time).await;
+        if mode.is_some() || time.is_some() {
+            let entry = self.store_attributes(&node, mode, time).await;
             node.entry = entry.map_err(|error| self.request_new_lookup(&node, error))?;
             self.nodes.lock().get_node(number)?.entry = node.entry;
-            // After a later `ESTALE`, the kernel would repeat the change on another entry.
-            if node.get_file_key().is_err() {
+            // After a later `ESTALE`, the kernel would repeat the change on another directory.
+            if node.entry.kind == EntryKind::Directory {
                 let attributes = build_attributes(&node, Default::default());
                 return Ok(AttrResponse::new(Duration::ZERO, attributes));
             }
@@ -171,61 +170,28 @@ impl Mount {
         self.get_attributes(thread_id, number, false).await
     }
 
-    /// Returns the owner that `changes` must store. In format version 1, all entries have the IDs of
-    /// the mount.
-    async fn select_new_owner(&self, changes: &SetAttr) -> Result<Option<Owner>> {
-        let owner = Owner { user_id: changes.uid, group_id: changes.gid };
-        if changes.uid.is_some_and(|uid| uid != getuid().as_raw())
-            || changes.gid.is_some_and(|gid| gid != getgid().as_raw())
-        {
-            self.require_owners_and_links().await?;
-        }
-        let is_stored = owner != Owner::default() && self.client.supports_owners_and_links().await;
-        Ok(is_stored.then_some(owner))
-    }
-
     async fn store_attributes(
         &self,
-        context: &RequestContext,
         node: &Node,
-        owner: Option<Owner>,
         mode: Option<u16>,
         time: Option<TimeOrNow>,
     ) -> Result<Entry> {
-        let path = StorePath::parse(&node.path).map_err(convert_error)?;
-        let mut preconditions = vec![node.build_precondition()?];
-        // The kernel has authorized the owner from the node, which may precede a `chown`.
-        if let Some(user_id @ 1..) = node.entry.permissions.owner.user_id
-            && context.uid() == Some(user_id)
-        {
-            let expected = ExpectedEntry::User(user_id);
-            preconditions.push(Precondition { path: path.clone(), expected });
-        }
-        let apply_change = async |change, expected_entry| {
-            match self.apply_change(change, preconditions.clone(), None).await {
-                // A removed file has no entry in the root group, so only this node changes.
-                Err(Errno::ENOENT) => Ok(expected_entry),
-                result => result,
-            }
-        };
-        let mut entry = node.entry;
-        if let Some(owner) = owner {
-            entry.permissions.set_owner(owner, entry.kind == EntryKind::Directory);
-            let change = NamespaceChange::SetOwner { path: path.clone(), owner };
-            entry = apply_change(change, entry).await?;
-        }
         let mut modified = None;
         if let Some(time) = time {
             let version = self.fetch_status(node).await?.version;
             modified = Some(ModificationTime { unix_ns: convert_to_unix_ns(time)?, version });
         }
-        if mode.is_some() || modified.is_some() {
-            entry.permissions.mode = mode.unwrap_or(entry.permissions.mode);
-            entry.modified = modified.unwrap_or(entry.modified);
-            let change = NamespaceChange::SetAttributes { path, mode, modified };
-            entry = apply_change(change, entry).await?;
+        let path = StorePath::parse(&node.path).map_err(convert_error)?;
+        let change = NamespaceChange::SetAttributes { path, mode, modified };
+        match self.apply_change(change, vec![node.build_precondition()?], None).await {
+            // A removed file has no entry in the root group, so only this node changes.
+            Err(Errno::ENOENT) => Ok(Entry {
+                mode: mode.unwrap_or(node.entry.mode),
+                modified: modified.unwrap_or(node.entry.modified),
+                ..node.entry
+            }),
+            result => result,
         }
-        Ok(entry)
     }
 
     /// Reports the space for user data, at the redundancy of new large pieces.
@@ -295,7 +261,6 @@ impl Mount {
 pub(crate) fn identify_entry(path: &str, kind: EntryKind) -> (INodeNo, FileType) {
     match kind {
         EntryKind::File(key) => (INodeNo(key.id.0 + 1), FileType::RegularFile),
-        EntryKind::Symlink(id) => (INodeNo(id | 1 << 62), FileType::Symlink),
         EntryKind::Directory => {
             (INodeNo(FxBuildHasher.hash_one(path) | 1 << 63), FileType::Directory)
         }
@@ -304,7 +269,7 @@ pub(crate) fn identify_entry(path: &str, kind: EntryKind) -> (INodeNo, FileType)
 
 pub(crate) fn build_attributes(node: &Node, status: VersionStatus) -> FileAttr {
     let (ino, kind) = identify_entry(&node.path, node.entry.kind);
-    let Entry { permissions, modified, .. } = node.entry;
+    let modified = node.entry.modified;
     let time = convert_from_unix_ns(if modified.version == status.version {
         modified.unix_ns
     } else {
@@ -312,17 +277,17 @@ pub(crate) fn build_attributes(node: &Node, status: VersionStatus) -> FileAttr {
     });
     FileAttr {
         ino,
-        size: node.link_target.as_ref().map_or(status.size, |target| target.len() as u64),
+        size: status.size,
         blocks: status.size.div_ceil(512),
         atime: time,
         mtime: time,
         ctime: time,
         crtime: time,
         kind,
-        perm: permissions.mode,
+        perm: node.entry.mode,
         nlink: 1,
-        uid: permissions.owner.user_id.unwrap_or_else(|| getuid().as_raw()),
-        gid: permissions.owner.group_id.unwrap_or_else(|| getgid().as_raw()),
+        uid: getuid().as_raw(),
+        gid: getgid().as_raw(),
         rdev: 0,
         blksize: PREFERRED_IO_BYTES,
         flags: 0,

@@ -1,29 +1,13 @@
-//! The only interface through which the mount inspects or stops the processes that call it.
+//! Confirms that a request comes from the system call that its thread shows.
 //!
-//! FUSE requests do not tell which system call they belong to. This module finds that out through
-//! `/proc`, the caller's memory and descriptors, and `ptrace`. Each function takes the thread that
-//! waits for a request, and fails or reports "unknown" if the mount may not trace it.
-
-mod descriptors;
-mod memory;
-mod stop;
-mod system_call;
-mod thread_status;
+//! io_uring sends requests while a thread is in an unrelated call, and each of its workers shows the
+//! call during which it was created.
 
 use std::{fs, io};
 
 use fuser::INodeNo;
 use rustix::fs::CWD;
 
-pub(crate) use self::descriptors::duplicate_descriptor;
-pub(crate) use self::memory::CallerBuffers;
-pub(crate) use self::stop::{CallerStop, restart_call};
-pub(crate) use self::system_call::{
-    Direction, ReadKind, Request, SystemCall, classify_read, find_blocked_read,
-    find_lock_distance_from_end, inspect_call, is_copy_shortened, is_in_metadata_call, is_splicing,
-    is_truncating,
-};
-pub(crate) use self::thread_status::{find_file_size_limit, find_process_id, is_killed};
 use crate::attributes::identify_entry;
 use crate::mount::{Mount, get_device, read_cached_status};
 
@@ -40,9 +24,7 @@ pub(crate) struct Caller {
 }
 
 impl Caller {
-    /// Fails unless the thread can have sent the request through `descriptor`. io_uring sends
-    /// requests while a thread is in an unrelated call, and each of its workers shows the call during
-    /// which it was created.
+    /// Fails unless the thread can have sent the request through `descriptor`.
     pub(crate) fn require_descriptor(self, descriptor: u64) -> io::Result<()> {
         let path = format!("/proc/{}/fd/{}", self.thread_id, descriptor as u32);
         let status = read_cached_status(CWD, path.as_ref())?;

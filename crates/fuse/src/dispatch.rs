@@ -2,7 +2,6 @@
 
 use std::ffi::OsStr;
 use std::io;
-use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -23,7 +22,8 @@ use crate::attributes::VersionStatus;
 use crate::error::Result;
 use crate::helper_threads::is_own_thread;
 use crate::locks::{LockRequest, WHOLE_FILE};
-use crate::mount::{MAX_REQUEST_BYTES, Mount};
+use crate::mount::Mount;
+use crate::system_call::MAX_REQUEST_BYTES;
 use crate::writer::WritePart;
 
 const REQUIRED_CAPABILITIES: InitFlags = InitFlags::FUSE_POSIX_LOCKS
@@ -65,7 +65,7 @@ impl AsyncFilesystem for Dispatcher {
             return self.0.build_update_entry(update);
         }
         self.0.wait_for_read_guard().await;
-        self.0.look_up_name(context.pid(), parent, name).await
+        self.0.look_up_name(parent, name).await
     }
 
     async fn forget(&self, forgets: &[Forget]) {
@@ -91,13 +91,7 @@ impl AsyncFilesystem for Dispatcher {
         handle: Option<FileHandle>,
         _kill_suid_gid: bool,
     ) -> Result<AttrResponse> {
-        self.0.set_attributes(context, number, changes, handle).await
-    }
-
-    /// After `ENOSYS`, the kernel would report that each file has no ACL. `ls -l` would then ask
-    /// for every file, and so resolve every path twice.
-    async fn getxattr(&self, _: &RequestContext, _: INodeNo, _: &OsStr) -> Result<Vec<u8>> {
-        Err(Errno::EOPNOTSUPP)
+        self.0.set_attributes(context.pid(), number, changes, handle).await
     }
 
     async fn statfs(&self, _: &RequestContext, _: INodeNo) -> Result<StatfsResponse> {
@@ -111,28 +105,10 @@ impl AsyncFilesystem for Dispatcher {
         name: &OsStr,
         mode: Mode,
         _umask: Mode,
-        creator: Owner,
+        _: Owner,
         _: &[SecurityContext<'_>],
     ) -> Result<EntryResponse> {
-        let permissions = self.0.build_permissions(mode, creator).await;
-        self.0.create_directory(self.0.build_path(parent, name)?, permissions).await
-    }
-
-    async fn symlink(
-        &self,
-        _: &RequestContext,
-        parent: INodeNo,
-        name: &OsStr,
-        target: &Path,
-        creator: Owner,
-        _: &[SecurityContext<'_>],
-    ) -> Result<EntryResponse> {
-        let permissions = self.0.build_permissions(Mode::from_bits_retain(0o777), creator).await;
-        self.0.create_symlink(self.0.build_path(parent, name)?, target, permissions).await
-    }
-
-    async fn readlink(&self, _: &RequestContext, number: INodeNo) -> Result<PathBuf> {
-        self.0.get_node(number)?.link_target.as_deref().map(PathBuf::from).ok_or(Errno::EINVAL)
+        self.0.create_directory(self.0.build_path(parent, name)?, mode).await
     }
 
     async fn create(
@@ -144,15 +120,14 @@ impl AsyncFilesystem for Dispatcher {
         _umask: Mode,
         flags: OpenFlags,
         _kill_suid_gid: bool,
-        creator: Owner,
+        _: Owner,
         _: &[SecurityContext<'_>],
     ) -> Result<(EntryResponse, OpenResponse)> {
         let (path, exist_ok) = (self.0.build_path(parent, name)?, flags.0 & libc::O_EXCL == 0);
         if flags.acc_mode() == OpenAccMode::O_RDWR {
             self.0.require_read_guard()?;
         }
-        let permissions = self.0.build_permissions(mode, creator).await;
-        let mut node = self.0.create_file(path, permissions, exist_ok).await?;
+        let mut node = self.0.create_file(path, mode, exist_ok).await?;
         let (handle, response) = self.0.open_node(context.pid(), &mut node, flags).await?;
         let status = match node.open_file.upgrade().filter(|file| file.is_snapshot()) {
             Some(file) => file.fetch_status().await?,
@@ -192,7 +167,7 @@ impl AsyncFilesystem for Dispatcher {
         number: INodeNo,
         _: OpenFlags,
     ) -> Result<OpenResponse> {
-        let listing = self.0.list_directory(number).await?;
+        let listing = Arc::new(self.0.list_directory(number).await?);
         Ok(OpenResponse::new(self.0.listings.insert_item(listing), FopenFlags::empty()))
     }
 
@@ -205,8 +180,8 @@ impl AsyncFilesystem for Dispatcher {
         mut builder: DirEntListBuilder,
     ) -> Result<DirEntList> {
         let listing = self.0.listings.get_item(handle)?;
-        for (index, entry) in listing.iter().enumerate().skip(offset as usize) {
-            if builder.add(index as u64 + 1, &entry.name, entry.ino, entry.file_type).is_err() {
+        for (index, (name, ino, file_type)) in listing.iter().enumerate().skip(offset as usize) {
+            if builder.add(index as u64 + 1, name, *ino, *file_type).is_err() {
                 break;
             }
         }

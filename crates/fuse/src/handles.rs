@@ -15,13 +15,14 @@ use rustc_hash::FxHashMap;
 
 use crate::attributes::VersionStatus;
 use crate::batch::PendingVersion;
-use crate::caller::{Caller, is_copy_shortened, is_splicing};
+use crate::caller::Caller;
 use crate::error::{Result, convert_error};
 use crate::holds::Hold;
 use crate::mount::Mount;
 use crate::parallel_readahead::ParallelReadahead;
 use crate::pinned_version::PinnedVersion;
 use crate::shutdown::Shutdown;
+use crate::system_call::{is_copy_shortened, is_splicing};
 use crate::writer::Writer;
 
 /// The kernel releases a file and its `flock` only after `close` has returned. A request that conflicts

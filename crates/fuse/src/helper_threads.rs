@@ -5,11 +5,15 @@
 //! runtime, so it must not wake a task. The threads that it spawns share its table.
 
 use std::io;
+use std::os::fd::{OwnedFd, RawFd};
 use std::sync::mpsc;
 use std::thread::Builder;
 
 use nix::sys::signal::SigSet;
+use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
 use tokio::task::spawn_blocking;
+
+use crate::thread_status::find_process_id;
 
 /// Runs `start` on a new helper thread and returns when it has. The thread then passes the result
 /// to `finish`.
@@ -35,6 +39,18 @@ pub(crate) fn is_own_thread(thread_id: u32) -> bool {
 pub(crate) fn signal_thread(process_id: u32, thread_id: u32, signal: i32) -> io::Result<()> {
     // SAFETY: The call has no pointer arguments.
     check_result(unsafe { libc::syscall(libc::SYS_tgkill, process_id, thread_id, signal) })
+}
+
+/// Duplicates `descriptor` of `thread_id` into the table of this helper thread.
+pub(crate) fn duplicate_descriptor(thread_id: u32, descriptor: RawFd) -> io::Result<OwnedFd> {
+    let open_pidfd = |id: Option<u32>, flags| {
+        let id = id.and_then(|id| Pid::from_raw(id as i32)).ok_or(rustix::io::Errno::SRCH)?;
+        pidfd_open(id, PidfdFlags::from_bits_retain(flags))
+    };
+    // Before Linux 6.9, only a process has a pidfd.
+    let owner = open_pidfd(Some(thread_id), libc::PIDFD_THREAD)
+        .or_else(|_| open_pidfd(find_process_id(thread_id), 0))?;
+    Ok(pidfd_getfd(owner, descriptor, PidfdGetfdFlags::empty())?)
 }
 
 fn isolate_thread() -> io::Result<()> {

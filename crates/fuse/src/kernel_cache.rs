@@ -19,9 +19,9 @@ use tokio::task::AbortHandle;
 
 use crate::attribute_lookups::AttributeLookups;
 use crate::attributes::VersionStatus;
-use crate::caller::find_process_id;
 use crate::error::Result;
 use crate::handles::OpenFile;
+use crate::thread_status::find_process_id;
 
 /// The least time between two requests of a watch, which bounds the load on a busy file's log group.
 const WATCH_INTERVAL: Duration = Duration::from_millis(250);

@@ -7,11 +7,11 @@ use fuser::{Errno, FileHandle, LockOwner, LockType};
 use piecelog_client::{ByteRange, FileKey};
 use piecelog_proto::log::locks::{Lock, LockKind, LockMode};
 
-use crate::caller::find_lock_distance_from_end;
 use crate::error::{Result, convert_error};
 use crate::handles::{OpenFile, RELEASE_DELAY};
 use crate::lock_table::try_release_holder;
 use crate::mount::Mount;
+use crate::system_call::find_lock_distance_from_end;
 
 pub(crate) const WHOLE_FILE: ByteRange = ByteRange { start: 0, end: 1 << 63 };
 /// The range of a snapshot's shared `flock`, which overlaps no lock of a writable descriptor.

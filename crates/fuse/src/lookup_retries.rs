@@ -33,8 +33,7 @@ impl Mount {
         Errno::ESTALE
     }
 
-    /// Returns whether it has held the file of `node`.
-    pub(crate) async fn hold_if_retried(&self, node: &Node) -> Result<bool> {
+    pub(crate) async fn hold_if_retried(&self, node: &Node) -> Result<()> {
         let request_time = self.retried_paths.0.lock().get(&node.path).copied();
         if let EntryKind::File(key) = node.entry.kind
             && request_time.is_some_and(|time| time.elapsed() < RETRY_TIMEOUT)
@@ -44,8 +43,7 @@ impl Mount {
                 tokio::time::sleep(RETRY_TIMEOUT).await;
                 drop(hold);
             });
-            return Ok(true);
         }
-        Ok(false)
+        Ok(())
     }
 }

@@ -22,12 +22,8 @@ use crate::lock_table::LockTable;
 use crate::lookup_retries::RetriedPaths;
 use crate::namespace::Listing;
 use crate::nodes::NodeTable;
-use crate::read_cache::ReadCache;
 use crate::read_guard::ReadGuard;
 use crate::shutdown::Shutdown;
-
-/// The most data in one read or write request of the kernel.
-pub(crate) const MAX_REQUEST_BYTES: u32 = 1 << 20;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct MountOptions {
@@ -45,8 +41,6 @@ pub struct MountOptions {
     pub allow_cached_size: bool,
     pub allow_other: bool,
     pub read_only: bool,
-    /// The most memory for the data that readers of pinned versions share.
-    pub cache_bytes: u64,
 }
 
 impl MountOptions {
@@ -75,7 +69,6 @@ pub(crate) struct Mount {
     pub(crate) files: HandleTable<OpenFile>,
     pub(crate) listings: HandleTable<Listing>,
     pub(crate) kernel_cache: KernelCache,
-    pub(crate) read_cache: Arc<ReadCache>,
     pub(crate) read_guard: ReadGuard,
     pub(crate) locks: LockTable,
     pub(crate) held_files: Arc<HeldFiles>,
@@ -96,7 +89,6 @@ impl Mount {
             files: HandleTable::new(),
             listings: HandleTable::new(),
             kernel_cache: KernelCache::new(AttributeLookups::new(directory)),
-            read_cache: Arc::new(ReadCache::new(options.cache_bytes)),
             read_guard: ReadGuard::default(),
             locks: LockTable::default(),
             retried_paths: RetriedPaths::default(),

@@ -1,23 +1,18 @@
 //! Looks up, creates, removes, renames and lists entries.
 
 use std::ffi::OsStr;
-use std::path::Path;
-use std::sync::Arc;
 use std::time::Duration;
 
 use fuser::asynchronous::EntryResponse;
 use fuser::{Errno, FileAttr, FileType, Generation, INodeNo, Mode, RenameFlags};
-use piecelog_client::{
-    EntryKind, Environment, ErrorKind, FileKey, VersionSelector, parse_selector,
-};
+use piecelog_client::{EntryKind, ErrorKind, VersionSelector, parse_selector};
 use piecelog_proto::limits::MAX_NAME_BYTES;
 use piecelog_proto::namespace::{
-    ChangeOptions, Entry, ExpectedEntry, NamespaceChange, Owner, Permissions, Precondition,
+    ChangeOptions, Entry, ExpectedEntry, NamespaceChange, Precondition,
 };
 use piecelog_proto::path::StorePath;
 
 use crate::attributes::{VersionStatus, build_attributes, identify_entry};
-use crate::caller::is_in_metadata_call;
 use crate::error::{Result, convert_error, convert_namespace_error};
 use crate::mount::Mount;
 use crate::nodes::Node;
@@ -25,15 +20,8 @@ use crate::nodes::Node;
 /// A cached directory entry is never wrong, because every use of the node resolves its path again.
 const DIRECTORY_ENTRY_TTL: Duration = Duration::from_secs(1);
 
-/// The entries of a directory at the time when it was opened: `.`, `..` and then all by name.
-pub(crate) type Listing = Vec<ListedEntry>;
-
-pub(crate) struct ListedEntry {
-    pub(crate) name: String,
-    pub(crate) ino: INodeNo,
-    pub(crate) file_type: FileType,
-    kind: EntryKind,
-}
+/// The entries of a directory at the time when it was opened.
+pub(crate) type Listing = Vec<(String, INodeNo, FileType)>;
 
 /// The path of a name in a directory, which is valid only while `parent` holds.
 pub(crate) struct ChildPath {
@@ -57,41 +45,18 @@ impl Mount {
 
     pub(crate) async fn look_up_name(
         &self,
-        thread_id: u32,
         parent: INodeNo,
         name: &OsStr,
     ) -> Result<EntryResponse> {
-        let (result, is_metadata_call) =
-            tokio::join!(self.fetch_node(parent, name), is_in_metadata_call(thread_id));
-        let (mut node, status) = result?;
-        node.metadata_thread_id =
-            (is_metadata_call && node.selector.is_none()).then_some(thread_id);
-        Ok(self.register_node(node, status).1)
-    }
-
-    async fn fetch_node(&self, parent: INodeNo, name: &OsStr) -> Result<(Node, VersionStatus)> {
-        let (directory, path) = (self.get_node(parent)?, self.build_path(parent, name)?.path);
-        let parent_id = directory.get_directory_id()?;
-        // A listed name most likely has the same file, so both groups are queried at once.
-        let mut prefetch = find_listed_file(&directory, name).map(|key| {
-            let client = self.client.clone();
-            let fetch_status = async move { client.stat_key(key).await };
-            (EntryKind::File(key), Environment::from_current_runtime().spawn(fetch_status))
-        });
+        let parent_id = self.get_node(parent)?.get_directory_id()?;
+        let path = self.build_path(parent, name)?.path;
         let mut node = self.find_node(parent_id, path.as_str()).await?;
         loop {
-            // Only a later status shows that a new hold has preceded the deletion of the file.
-            let can_use_prefetch = !self.hold_if_retried(&node).await? && node.selector.is_none();
-            let status = match prefetch.take() {
-                Some((kind, status)) if can_use_prefetch && kind == node.entry.kind => {
-                    status.await.map(VersionStatus::from).map_err(convert_error)
-                }
-                _ => self.complete_lookup(&mut node).await,
-            };
-            match status {
-                // A rename may have replaced the entry since the path was resolved.
+            self.hold_if_retried(&node).await?;
+            match self.fetch_status(&node).await {
+                // A rename may have replaced the file since the path was resolved.
                 Err(Errno::ENOENT | Errno::EINVAL) => {}
-                status => return Ok((node, status?)),
+                status => return Ok(self.register_node(node, status?).1),
             }
             let previous_kind = node.entry.kind;
             node = self.find_node(parent_id, path.as_str()).await?;
@@ -99,15 +64,6 @@ impl Mount {
                 return Err(Errno::ENOENT);
             }
         }
-    }
-
-    /// Fetches what the entry of `node` lacks: the target of a link, or the status of a file.
-    async fn complete_lookup(&self, node: &mut Node) -> Result<VersionStatus> {
-        if let EntryKind::Symlink(id) = node.entry.kind {
-            let target = self.client.read_link_inode(id).await.map_err(convert_error)?;
-            node.link_target = Some(target.into());
-        }
-        self.fetch_status(node).await
     }
 
     pub(crate) fn register_node(
@@ -128,50 +84,19 @@ impl Mount {
         &self,
         change: NamespaceChange,
         preconditions: Vec<Precondition>,
-        creation_permissions: Option<Permissions>,
+        creation_mode: Option<u16>,
     ) -> Result<Entry> {
-        let options = ChangeOptions { preconditions, creation_permissions };
+        let options = ChangeOptions { preconditions, creation_mode };
         self.client.change_namespace_if(change, options).await.map_err(convert_namespace_error)
-    }
-
-    /// Returns the permissions of an entry that `creator` creates with `mode`.
-    pub(crate) async fn build_permissions(&self, mode: Mode, creator: fuser::Owner) -> Permissions {
-        let mut permissions = Permissions::from_mode(mode.bits());
-        if self.client.supports_owners_and_links().await {
-            permissions.owner = Owner { user_id: Some(creator.uid), group_id: Some(creator.gid) };
-        }
-        permissions
-    }
-
-    /// Programs such as `cp` take `EPERM` to mean that a file system lacks these features.
-    pub(crate) async fn require_owners_and_links(&self) -> Result<()> {
-        self.client.require_owners_and_links().await.map_err(|error| {
-            tracing::error!("{error}");
-            Errno::EPERM
-        })
-    }
-
-    pub(crate) async fn create_symlink(
-        &self,
-        ChildPath { parent, path }: ChildPath,
-        target: &Path,
-        permissions: Permissions,
-    ) -> Result<EntryResponse> {
-        self.require_owners_and_links().await?;
-        let target = target.to_str().ok_or(Errno::EILSEQ)?;
-        let change = NamespaceChange::CreateSymlink { path: path.clone(), target: target.into() };
-        let entry = self.apply_change(change, vec![parent], Some(permissions)).await?;
-        let node = Node { link_target: Some(target.into()), ..Node::new(path.to_string(), entry) };
-        Ok(self.register_node(node, VersionStatus::default()).1)
     }
 
     pub(crate) async fn create_directory(
         &self,
         ChildPath { parent, path }: ChildPath,
-        permissions: Permissions,
+        mode: Mode,
     ) -> Result<EntryResponse> {
         let change = NamespaceChange::CreateDirectory { path: path.clone(), exist_ok: false };
-        let entry = self.apply_change(change, vec![parent], Some(permissions)).await?;
+        let entry = self.apply_change(change, vec![parent], Some(mode.bits())).await?;
         // A lookup of the ID could fail, although the directory has been created.
         Ok(self.register_node(Node::new(path.to_string(), entry), VersionStatus::default()).1)
     }
@@ -179,18 +104,11 @@ impl Mount {
     pub(crate) async fn create_file(
         &self,
         ChildPath { parent, path }: ChildPath,
-        permissions: Permissions,
+        mode: Mode,
         exist_ok: bool,
     ) -> Result<Node> {
         let change = NamespaceChange::CreateFile { path: path.clone(), exist_ok };
-        let entry = self.apply_change(change, vec![parent], Some(permissions)).await?;
-        // Another machine has created the entry since the lookup. The kernel must repeat that, to
-        // follow a link or to check the caller's access.
-        if matches!(entry.kind, EntryKind::Symlink(_))
-            || entry.permissions.owner.user_id != permissions.owner.user_id
-        {
-            return Err(Errno::ESTALE);
-        }
+        let entry = self.apply_change(change, vec![parent], Some(mode.bits())).await?;
         Ok(Node::new(path.to_string(), entry))
     }
 
@@ -222,12 +140,12 @@ impl Mount {
         Ok(())
     }
 
-    pub(crate) async fn list_directory(&self, number: INodeNo) -> Result<Arc<Listing>> {
+    pub(crate) async fn list_directory(&self, number: INodeNo) -> Result<Listing> {
         let node = self.get_node(number)?;
         let (precondition, path) = (node.build_precondition()?, node.path);
         let describe_entry = |name: &str, path: &str, kind| {
             let (ino, file_type) = identify_entry(path, kind);
-            ListedEntry { name: name.to_owned(), ino, file_type, kind }
+            (name.to_owned(), ino, file_type)
         };
         let parent_path = &path[..path.rfind('/').unwrap_or(0).max(1)];
         let mut listing = vec![
@@ -239,8 +157,6 @@ impl Mount {
         {
             listing.push(describe_entry(&entry.name, &join_path(&path, &entry.name), entry.kind));
         }
-        let listing = Arc::new(listing);
-        self.nodes.lock().get_node(number)?.listing = Arc::downgrade(&listing);
         Ok(listing)
     }
 
@@ -262,18 +178,9 @@ impl Mount {
         let entry = inode.map_err(convert_error)?.entry;
         match entry.kind {
             EntryKind::File(_) => Ok(Node { selector, ..Node::new(path.to_owned(), entry) }),
-            // Only the kernel may follow a link, because it checks the directories of the target.
-            EntryKind::Directory | EntryKind::Symlink(_) => Err(Errno::ENOENT),
+            EntryKind::Directory => Err(Errno::ENOENT),
         }
     }
-}
-
-/// Returns the file that had `name` when `directory` was opened, if that is still open.
-fn find_listed_file(directory: &Node, name: &OsStr) -> Option<FileKey> {
-    let entries = &directory.listing.upgrade()?[2..];
-    let index = entries.binary_search_by_key(&name, |entry| entry.name.as_ref()).ok()?;
-    let EntryKind::File(key) = entries[index].kind else { return None };
-    Some(key)
 }
 
 fn join_path(directory: &str, name: &str) -> String {

@@ -3,9 +3,6 @@
 //! The kernel keeps one page cache, one size and one write lock per node. Every lookup of a file
 //! therefore creates a new node, so that each open has its own: readers of different versions never
 //! share a page, and writers never wait for each other. `st_ino` still identifies the file.
-//!
-//! The kernel repeats a lookup that returns a new node. Metadata calls such as `stat` open nothing,
-//! so they use one node per file, one call after another.
 
 use std::sync::{Arc, Weak};
 
@@ -18,7 +15,6 @@ use rustc_hash::FxHashMap;
 use crate::attributes::VersionStatus;
 use crate::error::{Result, convert_error};
 use crate::handles::OpenFile;
-use crate::namespace::Listing;
 
 #[derive(Clone)]
 pub(crate) struct Node {
@@ -28,14 +24,8 @@ pub(crate) struct Node {
     /// Requests name a directory by its path, which another directory may have taken. The node
     /// that `mkdir` returns has no ID, and the kernel replaces it with a lookup before any use.
     pub(crate) directory_id: Option<u64>,
-    /// Present for a symbolic link.
-    pub(crate) link_target: Option<Arc<str>>,
     /// Present for the read-only names `NAME@SELECTOR` and `NAME@`. The latter has `Latest`.
     pub(crate) selector: Option<VersionSelector>,
-    /// The listing of the last open of a directory.
-    pub(crate) listing: Weak<Listing>,
-    /// The thread whose metadata call has looked the node up, and has yet to request the attributes.
-    pub(crate) metadata_thread_id: Option<u32>,
     /// The first of the current opens of the node.
     pub(crate) open_file: Weak<OpenFile>,
     /// The last attributes that the kernel received.
@@ -57,10 +47,7 @@ impl Node {
             path,
             entry,
             directory_id: None,
-            link_target: None,
             selector: None,
-            listing: Weak::new(),
-            metadata_thread_id: None,
             open_file: Weak::new(),
             reported_status: None,
             is_pinned: None,
@@ -81,12 +68,6 @@ impl Node {
         self.has_been_pinned = copy.has_been_pinned;
     }
 
-    /// Returns, once, the status that the lookup of the current call of `thread_id` has fetched.
-    pub(crate) fn take_lookup_status(&mut self, thread_id: u32) -> Option<VersionStatus> {
-        self.metadata_thread_id.take_if(|&mut id| id == thread_id)?;
-        self.reported_status.filter(|_| self.is_pinned.is_none())
-    }
-
     /// Must precede each response that can lower the kernel's size to `size`.
     pub(crate) fn record_size(&mut self, size: u64) {
         self.min_sizes.values_mut().for_each(|min_size| *min_size = size.min(*min_size));
@@ -97,7 +78,6 @@ impl Node {
         let expected = match self.entry.kind {
             EntryKind::File(key) => ExpectedEntry::File(key),
             EntryKind::Directory => ExpectedEntry::Directory(self.get_directory_id()?),
-            EntryKind::Symlink(id) => ExpectedEntry::Symlink(id),
         };
         Ok(Precondition { path: StorePath::parse(&self.path).map_err(convert_error)?, expected })
     }
@@ -110,25 +90,22 @@ impl Node {
         match self.entry.kind {
             EntryKind::File(key) => Ok(key),
             EntryKind::Directory => Err(Errno::EISDIR),
-            EntryKind::Symlink(_) => Err(Errno::ELOOP),
         }
     }
 }
 
-#[derive(Default)]
 pub(crate) struct NodeTable {
     /// Each node, and the number of its lookups that the kernel has not forgotten.
     nodes: FxHashMap<INodeNo, (Node, u64)>,
     /// The kernel allows only one node per directory. The key is its ID.
     directories: FxHashMap<u64, INodeNo>,
-    /// The node of the last metadata call on each file.
-    metadata_nodes: FxHashMap<FileKey, INodeNo>,
     last_number: u64,
 }
 
 impl NodeTable {
     pub(crate) fn new() -> Self {
-        let mut table = Self::default();
+        let mut table =
+            Self { nodes: FxHashMap::default(), directories: FxHashMap::default(), last_number: 0 };
         let root = table.add_lookup(Node::from_inode("/", Inode::new_root(0)));
         assert_eq!(root, INodeNo::ROOT);
         table
@@ -144,22 +121,10 @@ impl NodeTable {
         if let Some(id) = node.directory_id {
             number = *self.directories.entry(id).or_insert(number);
         }
-        if let (EntryKind::File(key), Some(thread_id)) = (node.entry.kind, node.metadata_thread_id)
-        {
-            let is_idle = |number: &INodeNo| {
-                let (known, _) = &self.nodes[number];
-                // io_uring can open a node while its thread is in a metadata call.
-                known.is_pinned.is_none()
-                    && known.metadata_thread_id.is_none_or(|id| id == thread_id)
-            };
-            number = self.metadata_nodes.get(&key).copied().filter(is_idle).unwrap_or(number);
-            self.metadata_nodes.insert(key, number);
-        }
-        let (known, lookup_count) = self.nodes.entry(number).or_insert_with(|| (node.clone(), 0));
-        // Another machine may have renamed or changed the entry.
-        (known.path, known.entry) = (node.path, node.entry);
-        known.reported_status = node.reported_status;
-        known.metadata_thread_id = node.metadata_thread_id;
+        let path = node.path.clone();
+        let (known, lookup_count) = self.nodes.entry(number).or_insert((node, 0));
+        // Another machine may have renamed the directory.
+        known.path = path;
         *lookup_count += 1;
         number
     }
@@ -176,11 +141,6 @@ impl NodeTable {
         if *lookup_count == 0 {
             if let Some(id) = node.directory_id {
                 self.directories.remove(&id);
-            }
-            if let EntryKind::File(key) = node.entry.kind
-                && self.metadata_nodes.get(&key) == Some(&number)
-            {
-                self.metadata_nodes.remove(&key);
             }
             self.nodes.remove(&number);
         }

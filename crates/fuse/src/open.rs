@@ -10,13 +10,13 @@ use fuser::{Errno, FileHandle, FopenFlags, INodeNo, OpenAccMode, OpenFlags};
 use piecelog_client::{File, Snapshot, VersionSelector};
 
 use crate::attributes::VersionStatus;
-use crate::caller::find_process_id;
 use crate::error::{Result, convert_error};
 use crate::handles::{Access, OpenFile, RELEASE_DELAY};
 use crate::mount::Mount;
 use crate::nodes::Node;
 use crate::parallel_readahead::ParallelReadahead;
 use crate::pinned_version::PinnedVersion;
+use crate::thread_status::find_process_id;
 use crate::writer::Writer;
 
 impl Mount {
@@ -114,8 +114,7 @@ impl Mount {
                 (self.client.attach_file(key, 0), node.selector.clone().unwrap_or_default());
             let reported = node.reported_status.filter(|_| first_open.is_none());
             let snapshot = pin_with_reported_size(&file, selector, reported).await?;
-            let (file, version) =
-                (snapshot.file().clone(), PinnedVersion::new(snapshot, &self.read_cache).await?);
+            let (file, version) = (snapshot.file().clone(), PinnedVersion::new(snapshot).await?);
             if let Some(Access::Snapshot(first)) = first_open.as_ref().map(|file| &file.access) {
                 require_shareable_node(first.get_status().version == version.get_status().version)?;
                 first.record_reopen();

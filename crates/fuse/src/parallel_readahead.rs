@@ -15,9 +15,8 @@ use parking_lot::Mutex;
 use piecelog_client::ByteRange;
 use rustix::fs::{Advice, fadvise};
 
-use crate::caller::{duplicate_descriptor, find_blocked_read};
-use crate::helper_threads::start_helper_thread;
-use crate::mount::MAX_REQUEST_BYTES;
+use crate::helper_threads::{duplicate_descriptor, start_helper_thread};
+use crate::system_call::{MAX_REQUEST_BYTES, find_blocked_read};
 
 const STEP_BYTES: u64 = MAX_REQUEST_BYTES as u64;
 const MIN_CALL_BYTES: u64 = 32 << 20;

@@ -11,12 +11,12 @@ use crate::attributes::{VersionStatus, describe_snapshot};
 use crate::error::{Result, convert_error};
 use crate::mount::Mount;
 use crate::prefetch::Prefetcher;
-use crate::read_cache::ReadCache;
 
 pub(crate) struct PinnedVersion(Mutex<State>);
 
 struct State {
     prefetcher: Arc<Prefetcher>,
+    status: VersionStatus,
     usage: Usage,
 }
 
@@ -30,14 +30,14 @@ pub(crate) enum Usage {
 }
 
 impl PinnedVersion {
-    pub(crate) async fn new(snapshot: Snapshot, cache: &Arc<ReadCache>) -> Result<Self> {
+    pub(crate) async fn new(snapshot: Snapshot) -> Result<Self> {
         let status = describe_snapshot(&snapshot).await?;
-        let prefetcher = Arc::new(Prefetcher::new(snapshot, status, cache.clone()));
-        Ok(Self(Mutex::new(State { prefetcher, usage: Usage::Unread })))
+        let prefetcher = Arc::new(Prefetcher::new(snapshot));
+        Ok(Self(Mutex::new(State { prefetcher, status, usage: Usage::Unread })))
     }
 
     pub(crate) fn get_status(&self) -> VersionStatus {
-        self.0.lock().prefetcher.status
+        self.0.lock().status
     }
 
     /// Returns the reader of the version, and records that it is read.
@@ -69,7 +69,7 @@ impl Mount {
             return Ok(true);
         }
         let snapshot = file.pin(VersionSelector::Latest).await.map_err(convert_error)?;
-        let latest = PinnedVersion::new(snapshot, &self.read_cache).await?.0.into_inner();
+        let latest = PinnedVersion::new(snapshot).await?.0.into_inner();
         let previous = match &mut *pinned.0.lock() {
             state if state.usage > max_usage => return Ok(false),
             state => mem::replace(state, State { usage: state.usage, ..latest }),

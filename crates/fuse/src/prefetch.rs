@@ -3,26 +3,25 @@
 //! The distance equals the bytes read sequentially so far, so at most half of the data is wasted.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::future::try_join_all;
+use futures::FutureExt;
+use futures::future::{Shared, try_join_all};
 use parking_lot::Mutex;
-use piecelog_client::{ByteRange, Snapshot};
+use piecelog_client::{ByteRange, Environment, Snapshot};
+use piecelog_runtime::Task;
 
-use crate::attributes::VersionStatus;
 use crate::error::{Result, convert_error};
-use crate::read_cache::{Fetch, ReadCache};
 
 const CHUNK_BYTES: u64 = 1 << 20;
 const MAX_DISTANCE_BYTES: u64 = 32 << 20;
 /// The kernel's own readahead requests arrive out of order by up to this distance.
 const REORDER_BYTES: u64 = 2 << 20;
 
+type Chunk = Shared<Task<piecelog_client::Result<Bytes>>>;
+
 pub(crate) struct Prefetcher {
     pub(crate) snapshot: Snapshot,
-    pub(crate) status: VersionStatus,
-    cache: Arc<ReadCache>,
     state: Mutex<State>,
 }
 
@@ -32,32 +31,29 @@ struct State {
     span: ByteRange,
     /// The number of bytes of `span` that were read.
     read_bytes: u64,
-    chunks: BTreeMap<u64, Fetch>,
+    chunks: BTreeMap<u64, Chunk>,
 }
 
 impl Prefetcher {
-    pub(crate) fn new(snapshot: Snapshot, status: VersionStatus, cache: Arc<ReadCache>) -> Self {
-        Self { snapshot, status, cache, state: Mutex::default() }
+    pub(crate) fn new(snapshot: Snapshot) -> Self {
+        Self { snapshot, state: Mutex::default() }
     }
 
     pub(crate) async fn read_range(&self, offset: u64, length: u64) -> Result<Bytes> {
         let range = ByteRange::new(offset, self.snapshot.size().min(offset + length));
-        if range.is_empty() {
-            return Ok(Bytes::new());
+        if let Some(chunks) = self.select_chunks(range)
+            && let Ok(chunks) = try_join_all(chunks).await
+        {
+            return Ok(extract_range(chunks, range));
         }
-        let result = match self.select_chunks(range) {
-            Some(chunks) => try_join_all(chunks).await.map(|chunks| extract_range(chunks, range)),
-            None => self.cache.fetch_range(&self.snapshot, self.status, range).await,
-        };
-        match result {
-            Ok(data) => Ok(data),
-            // The fetch may have begun long before this read, or under the pin of another reader.
-            Err(_) => self.snapshot.read(offset, length).await.map_err(convert_error),
-        }
+        self.snapshot.read(offset, length).await.map_err(convert_error)
     }
 
     /// Returns the chunks that cover `range` if the reader is sequential, and starts later ones.
-    fn select_chunks(&self, range: ByteRange) -> Option<Vec<Fetch>> {
+    fn select_chunks(&self, range: ByteRange) -> Option<Vec<Chunk>> {
+        if range.is_empty() {
+            return None;
+        }
         let mut state = self.state.lock();
         if range.start.abs_diff(state.span.end) > REORDER_BYTES {
             *state = State { span: range, ..State::default() };
@@ -82,10 +78,10 @@ impl Prefetcher {
         Some(chunks.map(|(_, chunk)| chunk.clone()).collect())
     }
 
-    fn start_chunk(&self, index: u64) -> Fetch {
-        let start = index * CHUNK_BYTES;
-        let range = ByteRange::new(start, self.snapshot.size().min(start + CHUNK_BYTES));
-        self.cache.fetch_range(&self.snapshot, self.status, range)
+    fn start_chunk(&self, index: u64) -> Chunk {
+        let snapshot = self.snapshot.clone();
+        let read = async move { snapshot.read(index * CHUNK_BYTES, CHUNK_BYTES).await };
+        Environment::from_current_runtime().spawn(read).shared()
     }
 }
 

@@ -22,13 +22,14 @@ use rustix::fs::{CWD, SeekFrom, seek};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::SetOnce;
 
-use crate::caller::{ReadKind, classify_read, restart_call};
+use crate::caller_stop::restart_call;
 use crate::error::Result;
 use crate::guard_holder::{MAX_EVENT_DESCRIPTOR, start_holder, watch_unmount};
 use crate::helper_threads::start_helper_thread;
 use crate::mount::{Mount, read_cached_status};
 use crate::nodes::Node;
 use crate::service_manager::store_groups;
+use crate::system_call::{ReadKind, classify_read};
 
 /// A response wakes all callers that wait on its group, so the nodes are spread over several. By
 /// default, Linux allows 128 groups per user.

@@ -11,9 +11,9 @@ use parking_lot::Mutex;
 use piecelog_client::ByteRange;
 use rustc_hash::FxHashMap;
 
-use crate::caller::{Request, SystemCall, inspect_call};
 use crate::prefetch::concatenate_chunks;
 use crate::shutdown::CallToken;
+use crate::system_call::{Request, SystemCall, inspect_call};
 
 pub(crate) struct UnfinishedCall {
     pub(crate) first_request: Request,

@@ -18,13 +18,16 @@ use piecelog_client::{ByteRange, File, TransactionMode, VersionSelector, WriteRa
 use crate::append_position::AppendPosition;
 use crate::attributes::VersionStatus;
 use crate::batch::{Batch, PendingVersion};
-use crate::caller::{
-    Caller, CallerBuffers, CallerStop, Direction, Request, SystemCall, find_file_size_limit,
-    inspect_call, is_truncating,
-};
+use crate::caller::Caller;
+use crate::caller_memory::CallerBuffers;
+use crate::caller_stop::CallerStop;
 use crate::error::{Result, convert_error};
-use crate::mount::{MAX_REQUEST_BYTES, MountOptions};
+use crate::mount::MountOptions;
 use crate::shutdown::Shutdown;
+use crate::system_call::{
+    Direction, MAX_REQUEST_BYTES, Request, SystemCall, inspect_call, is_truncating,
+};
+use crate::thread_status::find_file_size_limit;
 use crate::unfinished_calls::{UnfinishedCall, UnfinishedCalls};
 
 /// The number of chunks of one call that are copied from the caller's memory at a time.

@@ -53,10 +53,12 @@ function renderBreadcrumbs(path) {
 function renderDirectory(path) {
   const formatFileField = (key, format) => (entry) =>
     entry.kind === "file" ? format(entry[key]) : "";
-  const formatName = ({ name, kind, link_target: target }) =>
-    name + { file: "", directory: "/", symlink: ` → ${target}` }[kind];
   const columns = [
-    ["Name", (entry) => createPathLink(entry.path, formatName(entry)), "wide"],
+    [
+      "Name",
+      (entry) => createPathLink(entry.path, entry.name + (entry.kind === "file" ? "" : "/")),
+      "wide",
+    ],
     ["Version", formatFileField("version", formatCount), "number"],
     ["Size", formatFileField("size", formatSize), "number"],
     ["Modified (UTC)", formatFileField("modified_unix_ms", formatTime), "number optional"],
@@ -66,7 +68,7 @@ function renderDirectory(path) {
     const totals = createFigures([
       ["Files", formatCount(files.length)],
       ["Size of these files", formatSize(files.reduce((sum, { size }) => sum + size, 0))],
-      ["Subdirectories", formatCount(entries.filter(({ kind }) => kind === "directory").length)],
+      ["Subdirectories", formatCount(entries.length - files.length)],
     ]);
     return [totals, createPagedTable("page", columns, entries, "The directory is empty.")];
   };

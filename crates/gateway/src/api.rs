@@ -10,6 +10,7 @@ use axum::response::IntoResponse;
 use axum::response::sse::{Event, KeepAlive, Sse};
 use axum::{Extension, Json};
 use futures::{StreamExt, TryStreamExt};
+use headers::{HeaderMapExt, Host};
 use piecelog_admin::{
     ClusterStatus, DataUsage, PathStatus, TagSummary, VersionEvent, collect_data_usage,
     describe_path, list_tag_summaries, summarize_version,
@@ -22,7 +23,6 @@ use serde::{Deserialize, Serialize};
 use crate::authentication::wait_for_revocation;
 use crate::error::{HttpError, HttpResult};
 use crate::file_request::{FileRequest, Parameters, build_version_query};
-use crate::origin::get_origin;
 use crate::pins::MAX_URL_TTL;
 use crate::sampler::{HotFile, Sample};
 use crate::server::Connection;
@@ -183,16 +183,14 @@ pub(crate) async fn sign_urls(
     if ttl > MAX_URL_TTL {
         return Err(HttpError::from_bad_request(format!("ttl {ttl:?} exceeds {MAX_URL_TTL:?}")));
     }
-    let origin = get_origin(&headers, connection.scheme)?;
+    let host = headers.typed_get::<Host>();
+    let host = host.ok_or_else(|| HttpError::from_bad_request("the Host header is missing"))?;
     let (key, _) = state.pins.pin_version(&state.client, &request, ttl).await?;
     let expiry_unix_seconds = (state.get_unix_ms() + ttl.as_millis() as u64).div_ceil(1000);
     let sign = |prefix: &str, query| {
-        let url = state.create_signer().sign_url(
-            &(prefix.to_owned() + &request.path),
-            query,
-            expiry_unix_seconds,
-        );
-        format!("{origin}{url}")
+        let url =
+            state.signer.sign_url(&(prefix.to_owned() + &request.path), query, expiry_unix_seconds);
+        format!("{}://{host}{url}", connection.scheme)
     };
     let events_query = match &request.selector {
         VersionSelector::Tag(pattern) => vec![("version".to_owned(), pattern.clone())],

@@ -42,8 +42,7 @@ pub(crate) async fn serve_file(
     let etag = format!("\"{}-{}\"", key.file.id, key.version).parse().expect("the ETag is valid");
     let mut response = build_content_response(&state, &snapshot, &etag, &request).await?;
     // Without a file key, the URL names other content once another file has the path.
-    let status = response.status();
-    if file.key.is_some() && (status.is_success() || status == StatusCode::NOT_MODIFIED) {
+    if file.key.is_some() && response.status().is_success() {
         response.headers_mut().insert(header::CACHE_CONTROL, IMMUTABLE);
     }
     let headers = response.headers_mut();
@@ -64,7 +63,7 @@ async fn build_content_response(
     }
     let size = snapshot.size();
     let mut headers = HeaderMap::new();
-    let (status, range) = match parse_range(request, etag, size) {
+    let (status, range) = match parse_range(&request.headers, etag, size) {
         Ok(None) => (StatusCode::OK, 0..size),
         Ok(Some(range)) => {
             headers.typed_insert(
@@ -94,12 +93,8 @@ fn check_preconditions(headers: &HeaderMap, etag: &ETag) -> Option<StatusCode> {
     (!is_modified).then_some(StatusCode::NOT_MODIFIED)
 }
 
-/// Returns `None` if the whole file is requested. RFC 9110 defines ranges only for `GET`.
-fn parse_range(request: &Parts, etag: &ETag, size: u64) -> HttpResult<Option<Range<u64>>> {
-    if request.method != Method::GET {
-        return Ok(None);
-    }
-    let headers = &request.headers;
+/// Returns `None` if the whole file is requested.
+fn parse_range(headers: &HeaderMap, etag: &ETag, size: u64) -> HttpResult<Option<Range<u64>>> {
     let is_outdated =
         headers.typed_get::<IfRange>().is_some_and(|header| header.is_modified(Some(etag), None));
     let is_applicable =

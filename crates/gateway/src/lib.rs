@@ -14,7 +14,6 @@ mod error;
 mod file_request;
 mod metrics;
 mod mutable_urls;
-mod origin;
 mod pins;
 mod routes;
 mod sampler;

@@ -48,32 +48,6 @@ def test_signed_url_permits_one_version_until_it_expires(gateway, file, path):
     wait_until(lambda: "expired" in requests.get(expiring_url).text)
 
 
-def test_signed_url_has_the_origin_of_the_proxy(gateway, file, path):
-    file.write(0, b"data")
-    for headers in [
-        {"X-Forwarded-Proto": "https", "Host": "store.test"},
-        {"X-Forwarded-Proto": "HTTPS, http", "X-Forwarded-Host": "store.test, inner.test"},
-    ]:
-        signed = gateway.send_request(f"/api/sign{path}", headers).json()
-        assert signed["events_url"].startswith("https://store.test/api/events/")
-        assert signed["url"].startswith("https://store.test/files/")
-        assert requests.get(signed["url"].replace("https://store.test", gateway.url)).text == "data"
-    for headers in [{"X-Forwarded-Proto": "ftp"}, {"X-Forwarded-Host": "store.test/path"}]:
-        assert gateway.send_request(f"/api/sign{path}", headers).status_code == 400
-
-
-def test_gateway_adopts_new_credentials(private_cluster, start_gateway):
-    private_cluster.run_command("create", "/grid")
-    gateway = start_gateway(private_cluster)
-    signed_url = gateway.get_json("/api/sign/grid")["url"]
-    assert requests.get(signed_url).ok
-    headers = {"Authorization": f"Bearer {private_cluster.replace_token()}"}
-    private_cluster.restart_with_new_ca_and_addresses()
-    wait_until(lambda: gateway.send_request("/files/grid", headers).ok)
-    assert gateway.send_request("/files/grid").status_code == 401
-    assert requests.get(signed_url).status_code == 401
-
-
 def test_idle_connections_do_not_exclude_clients(gateway, path):
     hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))

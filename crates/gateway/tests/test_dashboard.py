@@ -187,15 +187,6 @@ def test_download_delivers_the_row_under_the_pointer(page, gateway, client, dire
     expect(page.get_by_label("Versions")).to_contain_text("append")
 
 
-def test_symbolic_link_shows_and_opens_its_target(page, gateway, client, file, directory):
-    file.write(0, b"x")
-    client.create_symlink("grid", f"{directory}/latest")
-    open_path(page, gateway, directory)
-    expect(page.get_by_label("Entries")).to_contain_text("Subdirectories0")
-    page.get_by_role("link", name="latest → grid").click()
-    expect(page.get_by_label("Summary")).to_contain_text("Latest version1")
-
-
 def test_every_version_and_tag_is_reachable(page, gateway, file):
     for index in range(201):
         file.add_tag(f"step-{index:03}", file.write(0, b"x") if index < 60 else None)

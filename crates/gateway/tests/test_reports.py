@@ -29,20 +29,6 @@ def test_listing_history_and_tags(gateway, file, directory, path):
     ]
 
 
-def test_symbolic_links_are_listed_and_followed(gateway, client, file, directory):
-    file.write(0, b"12345")
-    client.create_symlink("grid", f"{directory}/latest")
-    client.create_symlink(file.path, f"{directory}/outside")
-    entries = gateway.get_json(f"/api/list{directory}")
-    assert [(entry["kind"], entry.get("link_target")) for entry in entries] == [
-        ("file", None),
-        ("symlink", "grid"),
-        ("symlink", file.path),
-    ]
-    assert gateway.send_request(f"/files{directory}/latest").content == b"12345"
-    assert gateway.send_request(f"/files{directory}/outside").status_code == 404
-
-
 def test_fragment_map_samples_a_large_file(gateway, file, path):
     file.write(400 * MIB, b"data")
     file.truncate(200 * 1024 * MIB)

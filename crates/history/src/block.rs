@@ -67,13 +67,6 @@ impl Usage {
     }
 }
 
-/// The part of a block's latest version that an earlier version had too.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Survivors {
-    pub piece_count: u32,
-    pub run_count: u32,
-}
-
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Block {
     /// The entries that may be visible at the latest version, in order.
@@ -147,19 +140,13 @@ impl Block {
         self.is_analysis_forced
     }
 
-    /// Counts the pieces and the data entries up to `version` that may be visible at the latest one.
-    pub fn count_survivors(&self, version: Version) -> Survivors {
-        let (mut piece_count, mut run_count) = (self.usage.count_pieces(), self.usage.run_count);
-        if self.last_version > version {
-            let mut previous_piece = None;
-            for entry in self.entries.iter_suffix(|entry| entry.version > version) {
-                let Some(piece) = entry.get_piece() else { continue };
-                let is_new = previous_piece.replace(piece) != Some(piece) || !entry.is_image();
-                piece_count = piece_count.saturating_sub(is_new.into());
-                run_count -= 1;
-            }
+    /// Counts the data entries after `version` that may be visible at the latest version.
+    pub fn count_runs_after(&self, version: Version) -> u32 {
+        if self.last_version <= version {
+            return 0;
         }
-        Survivors { piece_count, run_count }
+        let entries = self.entries.iter_suffix(|entry| entry.version > version);
+        entries.filter(|entry| entry.get_piece().is_some()).count() as u32
     }
 
     pub fn is_fragmented(&self) -> bool {

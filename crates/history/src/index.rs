@@ -6,7 +6,6 @@
 mod changes;
 mod conflicts;
 mod copy;
-mod inline_runs;
 mod insertion;
 mod pending_copy;
 mod reservation;

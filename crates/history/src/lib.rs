@@ -25,7 +25,6 @@ mod prefetch;
 mod state;
 mod versions;
 
-pub use block::Survivors;
 pub use change_log::IndexChanges;
 pub use command::{Command, MAX_FEATURE_LEVEL, Output};
 pub use dead_chunks::{DeadChunkFinder, IndexSnapshot};

@@ -10,7 +10,6 @@ use std::ops::Range;
 
 use bytes::BytesMut;
 use piecelog_proto::checksum::CHUNK_BYTES;
-use piecelog_proto::cluster::RedundancyScheme;
 use piecelog_proto::reclamation::DeadChunks;
 use piecelog_proto::shard::ChunkRanges;
 use piecelog_proto::{LeaseId, Sequence};
@@ -105,19 +104,6 @@ impl PackTable {
             Some(PackContent::Inline(_)) => None,
             Some(PackContent::Stored { piece, .. }) => Some(*piece),
         }
-    }
-
-    /// Returns the share of `entry` in the stripes of its pack, each of which is divided equally
-    /// among the entries that keep it. Returns `None` unless the entry is in a pack.
-    pub fn compute_stripe_share(&self, entry: &Entry) -> Option<u64> {
-        let counts = &self.by_number.get(entry.get_pack_number()?)?.entry_counts;
-        let width = usize::from(RedundancyScheme::CODED.data_count);
-        let compute_share = |chunk_index: usize| {
-            let stripe = counts.chunks(width).nth(chunk_index / width)?;
-            let entry_count = stripe.iter().copied().map(u64::from).sum();
-            ((stripe.len() * CHUNK_BYTES) as u64).checked_div(entry_count)
-        };
-        get_chunk_indexes(entry.get_piece_offsets()).map(compute_share).sum()
     }
 
     /// Inserts an absent pack.

@@ -57,9 +57,7 @@ impl Default for RetentionPolicy {
 pub enum Redundancy {
     /// Large pieces are erasure-coded if each slot can have a failure domain of its own.
     #[default]
-    #[serde(alias = "Auto", alias = "AUTO")]
     Auto,
-    #[serde(alias = "Replicated", alias = "REPLICATED")]
     Replicated,
 }
 

@@ -21,7 +21,7 @@ pub struct TakeCompactionTasks {
     pub has_failed: bool,
 }
 
-/// Asks for an image of the ascending `ranges`, which are whole blocks or small writes.
+/// Asks for an image of the block-aligned, ascending `ranges`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CompactionTask {
     pub file: FileKey,

@@ -1,13 +1,7 @@
 //! Requests to the root group about paths. Its leader answers unless a request allows stale state.
-//!
-//! Queries follow symbolic links. A change never does, so that all of its attempts mean the same
-//! entry: it fails with `NotADirectory`, and the client sends another after [`ResolvePath`].
-
-mod permissions;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::permissions::{Owner, Permissions};
 use crate::path::StorePath;
 use crate::{ByteRange, FileId, FileKey, Version, define_methods};
 
@@ -22,8 +16,6 @@ define_methods! {
     207, Reader: LookupChild => Inode;
     208, Reader: ListDirectoryIf => DirectoryPage;
     209, Writer: ChangeNamespaceIf => Entry;
-    210, Reader: ResolvePath => StorePath;
-    211, Reader: ReadLink => String;
 }
 
 /// The most files in one [`HoldFiles`] request.
@@ -40,26 +32,21 @@ pub const WRITER_LOCK_RANGE: ByteRange = ByteRange { start: 1 << 63, end: u64::M
 pub enum EntryKind {
     File(FileKey),
     Directory,
-    /// A symbolic link, with its [`Inode::id`] for [`ReadLink`]. Needs format version 2.
-    Symlink(u64),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
     pub kind: EntryKind,
-    pub permissions: Permissions,
+    /// POSIX permission bits, which the store keeps but does not enforce.
+    pub mode: u16,
     pub modified: ModificationTime,
 }
 
 impl Entry {
-    /// Returns a new entry with the default mode of its `kind`, and no owner.
+    /// Returns a new entry with mode 0644 for a file, or 0755 for a directory.
     pub fn new(kind: EntryKind, unix_ms: u64) -> Self {
-        let permissions = Permissions::from_mode(match kind {
-            EntryKind::File(_) => 0o644,
-            EntryKind::Directory => 0o755,
-            EntryKind::Symlink(_) => 0o777,
-        });
-        Self { kind, permissions, modified: ModificationTime::from_unix_ms(unix_ms) }
+        let mode = if kind == EntryKind::Directory { 0o755 } else { 0o644 };
+        Self { kind, mode, modified: ModificationTime::from_unix_ms(unix_ms) }
     }
 }
 
@@ -86,23 +73,9 @@ pub struct LookupPath {
     pub allow_stale: bool,
 }
 
-/// Unlike [`LookupPath`], it does not follow a symbolic link in the last component.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LookupInode {
     pub path: StorePath,
-}
-
-/// Returns `path`, which need not exist, with its symbolic links replaced by their targets.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ResolvePath {
-    pub path: StorePath,
-    pub follows_last_component: bool,
-}
-
-/// Returns the target of a symbolic link, which never changes.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ReadLink {
-    pub inode_id: u64,
 }
 
 /// Looks `name` up in a directory, whatever its current path is.
@@ -182,7 +155,7 @@ pub enum NamespaceChange {
         target: StorePath,
         replace: bool,
     },
-    /// Removes a file, a symbolic link or an empty directory.
+    /// Removes a file or an empty directory.
     Remove {
         path: StorePath,
     },
@@ -198,39 +171,6 @@ pub enum NamespaceChange {
         mode: Option<u16>,
         modified: Option<ModificationTime>,
     },
-    /// Sets the IDs that are not `None`.
-    SetOwner {
-        path: StorePath,
-        owner: Owner,
-    },
-    CreateSymlink {
-        path: StorePath,
-        target: String,
-    },
-}
-
-impl NamespaceChange {
-    pub fn list_paths_mut(&mut self) -> Vec<&mut StorePath> {
-        match self {
-            Self::Rename { source, target, .. } => vec![source, target],
-            Self::CreateFile { path, .. }
-            | Self::CreateDirectory { path, .. }
-            | Self::Remove { path }
-            | Self::CloneFile { target: path, .. }
-            | Self::SetAttributes { path, .. }
-            | Self::SetOwner { path, .. }
-            | Self::CreateSymlink { path, .. } => vec![path],
-        }
-    }
-
-    /// Returns whether this change with `options` needs format version 2.
-    pub fn uses_owners_or_links(&self, options: &ChangeOptions) -> bool {
-        matches!(self, Self::SetOwner { .. } | Self::CreateSymlink { .. })
-            || options.creation_permissions.is_some_and(|new| new.owner != Owner::default())
-            || options.preconditions.iter().any(|Precondition { expected, .. }| {
-                matches!(expected, ExpectedEntry::Symlink(_) | ExpectedEntry::User(_))
-            })
-    }
 }
 
 /// What `path` must name at the moment when the root group applies a change or answers a query.
@@ -251,10 +191,6 @@ pub enum ExpectedEntry {
     AnyFile,
     /// A file gives `NotADirectory`, and no entry `NotFound`.
     AnyDirectory,
-    /// The symbolic link with this [`Inode::id`]. Another entry, or none, gives `Conflict`.
-    Symlink(u64),
-    /// An entry with this [`Owner::user_id`]. Another one gives `Conflict`, and none `NotFound`.
-    User(u32),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -274,8 +210,8 @@ pub struct ChangeNamespaceIf {
 pub struct ChangeOptions {
     /// The first one that does not hold determines the error.
     pub preconditions: Vec<Precondition>,
-    /// Replaces the defaults of the entry that the change creates, but not of its parents.
-    pub creation_permissions: Option<Permissions>,
+    /// Replaces the default mode of the entry that the change creates, but not of its parents.
+    pub creation_mode: Option<u16>,
 }
 
 /// Keeps `files` readable and writable through open handles after their paths are removed.

@@ -20,8 +20,8 @@ pub enum RunSource {
         piece_index: u32,
         piece_offset: u32,
     },
-    /// The concatenated rows of inline writes that no storage node holds yet.
-    Inline(Bytes),
+    /// The concatenated rows of an inline write that no storage node holds yet.
+    Inline(Box<Bytes>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

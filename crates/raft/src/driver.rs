@@ -19,7 +19,6 @@ use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::OptionFuture;
@@ -31,7 +30,7 @@ use piecelog_witness::{DiskWitness, Lineage};
 use raft::eraftpb::Message;
 use raft::{RawNode, StateRole};
 use tokio::sync::{mpsc, watch};
-use tokio::time::{Instant, MissedTickBehavior, sleep_until};
+use tokio::time::{Instant, MissedTickBehavior};
 
 use self::commands::LeaderRequests;
 use self::peers::Peer;
@@ -56,7 +55,6 @@ const MAX_INFLIGHT_MESSAGES: usize = 64;
 /// An input from within the process. Each stems from a bounded queue or a waiting caller.
 pub(crate) enum Event {
     RequestQueued,
-    BatchCommands(Duration),
     /// The oldest pending write is durable.
     WriteCompleted,
     ChangeVoters {
@@ -86,8 +84,6 @@ struct Driver<S: StateMachine> {
     membership: Membership,
     /// Present while this node leads.
     leader_requests: Option<LeaderRequests<S::Output>>,
-    /// Present while queued commands wait for the end of a batching interval.
-    next_proposal_time: Option<Instant>,
     /// The committed index at each of the last two ticks, oldest first.
     earlier_committed_indexes: [u64; 2],
     /// The last time at which no voter was much faster than this node.
@@ -193,7 +189,6 @@ impl<S: StateMachine> Driver<S> {
             dispatched_position: snapshot.position,
             membership: snapshot.membership,
             leader_requests: None,
-            next_proposal_time: None,
             earlier_committed_indexes: [0; 2],
             last_fast_time: Instant::now(),
             isolated_tick_count: 0,
@@ -238,7 +233,6 @@ impl<S: StateMachine> Driver<S> {
                 }
                 Some(event) = events.recv() => self.handle_event(event),
                 Some(envelope) = envelopes.recv() => self.handle_envelope(envelope),
-                Some(()) = OptionFuture::from(self.next_proposal_time.map(sleep_until)) => {}
             }
             for event in (0..events.len()).map_while(|_| events.try_recv().ok()) {
                 self.handle_event(event);
@@ -255,7 +249,6 @@ impl<S: StateMachine> Driver<S> {
     fn handle_event(&mut self, event: Event) {
         match event {
             Event::RequestQueued => {}
-            Event::BatchCommands(duration) => self.start_batching(duration),
             Event::WriteCompleted => self.complete_write(),
             Event::ChangeVoters { term, voters, completion } => {
                 self.start_voter_change(term, voters, completion);

@@ -16,7 +16,7 @@ use tokio::time::Instant;
 
 use crate::context::HostContext;
 use crate::driver::{Event, start_replica};
-use crate::message::{Envelope, GetNodeIdentity};
+use crate::message::{Envelope, GetNodeId};
 use crate::snapshot::SnapshotDirectory;
 use crate::startup::{create_replica, load_replica};
 use crate::state_machine::StateFactory;
@@ -100,13 +100,13 @@ impl RaftHost {
         self.0.context.wal.is_disk_full().await
     }
 
-    pub fn register_methods(&self, router: &mut Router, node_name: String) {
+    pub fn register_methods(&self, router: &mut Router) {
         let context = &self.0.context;
         router.add_handler(context, |context, envelope: Envelope, _, _| {
             context.deliver_envelope(envelope);
         });
-        router.add_handler(context, move |context, GetNodeIdentity, _, responder| {
-            responder.respond(Ok((context.node, node_name.clone())));
+        router.add_handler(context, |context, GetNodeId, _, responder| {
+            responder.respond(Ok(context.node));
         });
         router.add_handler(context, |context, GetReplicaStatus, _, responder| {
             responder.respond(Ok(context.list_replica_statuses()));

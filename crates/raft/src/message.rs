@@ -18,8 +18,7 @@ use crate::snapshot::SnapshotMetadata;
 define_methods! {
     700, Node: Envelope => ();
     701, Node: FetchSnapshotFrame => Bytes;
-    // 702 is reserved, because nodes of format version 1 call it.
-    703, Node: GetNodeIdentity => (NodeId, String);
+    702, Node: GetNodeId => NodeId;
 }
 
 /// A random number that identifies a replica from its opening until it stops.
@@ -70,9 +69,9 @@ pub(crate) struct FetchSnapshotFrame {
     pub offset: u64,
 }
 
-/// Asks for the ID and the name of the node that serves an address.
+/// Asks which node serves an address.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct GetNodeIdentity;
+pub(crate) struct GetNodeId;
 
 /// The types that cross the network. A type is encoded as its index in this table.
 const MESSAGE_TYPES: [MessageType; 10] = [

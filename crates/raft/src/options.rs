@@ -27,8 +27,6 @@ pub struct RaftOptions {
     /// While this many entries are uncommitted, new commands accumulate for the next one. A slow
     /// network raises the limit.
     pub max_uncommitted_entries: u64,
-    /// The time between entries after [`crate::Replica::batch_commands`].
-    pub batching_interval: Duration,
     /// A replica refuses commands while this many bytes wait to be logged or applied.
     pub max_backlog_bytes: usize,
 }
@@ -47,7 +45,6 @@ impl Default for RaftOptions {
             snapshot_frame_bytes: 1 << 20,
             max_entry_bytes: 256 << 10,
             max_uncommitted_entries: 4,
-            batching_interval: Duration::from_millis(2),
             max_backlog_bytes: 32 << 20,
         }
     }

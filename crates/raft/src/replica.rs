@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
-use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock, RwLockWriteGuard};
 use piecelog_proto::consensus::ReplicaStatus;
@@ -87,11 +86,6 @@ impl<S: StateMachine> Replica<S> {
         command: S::Command,
     ) -> Result<S::Output, RpcError> {
         wait_for_completion(|completion| self.queue_command(Some(term), command, completion)).await
-    }
-
-    /// For `duration`, this leader proposes one entry per `batching_interval`, unless that is full.
-    pub fn batch_commands(&self, duration: Duration) {
-        self.0.driver.send_event(Event::BatchCommands(duration));
     }
 
     /// Confirms with a quorum that this node leads (I3). After `on_completion` receives `Ok`, the

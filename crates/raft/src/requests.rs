@@ -103,11 +103,6 @@ impl<T> RequestQueue<T> {
         Ok(self.byte_count == length)
     }
 
-    /// Every batch but the last is full.
-    pub fn count_batches(&self) -> usize {
-        self.batches.len()
-    }
-
     pub fn pop_batch(&mut self) -> Option<CommandBatch<T>> {
         self.batches.pop_front().inspect(|batch| self.byte_count -= batch.data.len())
     }

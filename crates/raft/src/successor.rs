@@ -1,4 +1,4 @@
-//! Notices that an awaited node was wiped, because a new ID answers with its name and address.
+//! Notices that an awaited node was wiped, because a new identity answers at its address.
 //!
 //! The root group normally records that in the cluster map, but it may itself be waiting.
 
@@ -10,7 +10,7 @@ use piecelog_proto::cluster::Endpoint;
 use tokio::time::Instant;
 
 use crate::context::HostContext;
-use crate::message::GetNodeIdentity;
+use crate::message::GetNodeId;
 
 pub(crate) async fn detect_successors(host: Arc<HostContext>) {
     loop {
@@ -32,10 +32,9 @@ pub(crate) async fn detect_successors(host: Arc<HostContext>) {
 async fn find_successor(host: &HostContext, node: NodeId) -> Option<NodeId> {
     let map = host.cluster_router.get_map();
     let info = map.nodes.get(&node)?;
-    let endpoint = Endpoint { node: None, ..host.cluster_router.get_endpoint(node)? };
+    let endpoint = Endpoint { node: None, address: info.address.clone() };
     let deadline = Instant::now() + host.options.recovery_timeout;
-    let call = host.cluster_router.pool().call(&endpoint, &GetNodeIdentity, deadline);
-    let (responder, name) = call.await.ok()?;
-    // Another name proves nothing: `node` may have moved with its disk.
-    (responder != node && name == info.name).then_some(responder)
+    let responder = host.cluster_router.pool().call(&endpoint, &GetNodeId, deadline).await.ok()?;
+    let is_other_member = map.nodes.get(&responder).is_some_and(|other| other.name != info.name);
+    (responder != node && !is_other_member).then_some(responder)
 }

@@ -16,7 +16,6 @@ use tokio::time::Instant;
 
 use crate::ConnectionPool;
 use crate::handshake::HandshakeError;
-use crate::moved_nodes::MovedNodes;
 use crate::relay::detour::Detours;
 use crate::relay::route::ChosenRelays;
 
@@ -34,7 +33,7 @@ pub struct ClusterRouter(Arc<Shared>);
 
 struct Shared {
     pool: ConnectionPool,
-    moved_nodes: MovedNodes,
+    seeds: Vec<Arc<str>>,
     map: watch::Sender<Arc<ClusterMap>>,
     leaders: RwLock<FxHashMap<GroupId, NodeId>>,
     /// The time until which the leader of a group counts as overloaded.
@@ -49,10 +48,10 @@ struct Shared {
 
 impl ClusterRouter {
     /// Starts with the empty map. A client then calls [`Self::fetch_first_map`].
-    pub fn new(pool: ConnectionPool) -> Self {
+    pub fn new(pool: ConnectionPool, seeds: &[String]) -> Self {
         Self(Arc::new(Shared {
             pool,
-            moved_nodes: MovedNodes::default(),
+            seeds: seeds.iter().map(|seed| seed.as_str().into()).collect(),
             map: watch::Sender::default(),
             leaders: RwLock::default(),
             overload_end_times: RwLock::default(),
@@ -78,15 +77,7 @@ impl ClusterRouter {
 
     #[expect(clippy::disallowed_methods, reason = "the guard is released at once")]
     pub fn get_endpoint(&self, node: NodeId) -> Option<Endpoint> {
-        let mapped = self.0.map.borrow().get_endpoint(node)?;
-        Some(self.0.moved_nodes.resolve_endpoint(mapped))
-    }
-
-    /// Makes [`Self::get_endpoint`] prefer `endpoint` to the current map for some seconds.
-    pub fn record_address(&self, endpoint: &Endpoint) {
-        if let Some(mapped) = endpoint.node.and_then(|node| self.get_map().get_endpoint(node)) {
-            self.0.moved_nodes.record_address(mapped, endpoint.address.clone());
-        }
+        self.0.map.borrow().get_endpoint(node)
     }
 
     /// Adopts `map` if it is newer than the current one, and returns whether it was.
@@ -164,17 +155,16 @@ impl ClusterRouter {
     /// Obtains a map from the seeds. Fails before `deadline` only if every seed rejects the
     /// credentials or belongs to another cluster, or if the cluster rejects the token.
     pub async fn fetch_first_map(&self, deadline: Instant) -> Result<()> {
-        let mut seeds = self.0.pool.get_access().seeds.clone();
+        let mut seeds = self.0.seeds.clone();
         if seeds.is_empty() {
             return Err(format_error!(InvalidArgument, "seeds must contain at least one address"));
         }
-        let first_index = self.choose_index(seeds.len());
-        seeds.rotate_left(first_index);
+        seeds.rotate_left(self.choose_index(self.0.seeds.len()));
         // The delays grow, so that clients that start together do not all connect to every seed.
         let mut attempts: FuturesUnordered<_> = (0..)
             .map(|index: u32| SEED_DELAY * index * index.min(4))
             .zip(seeds)
-            .map(|(delay, seed)| self.poll_seed(seed.into(), delay, deadline))
+            .map(|(delay, seed)| self.poll_seed(seed, delay, deadline))
             .collect();
         let mut errors = Vec::new();
         while let Some(result) = attempts.next().await {
@@ -277,9 +267,7 @@ impl ClusterRouter {
         let node = map.nodes.values().nth(self.choose_index(map.nodes.len()));
         let mut addresses = self.0.pool.list_connected_addresses();
         addresses.extend(node.map(|node| node.address.clone()));
-        let seeds = &self.0.pool.get_access().seeds;
-        addresses
-            .extend(seeds.get(self.choose_index(seeds.len())).map(|seed| seed.as_str().into()));
+        addresses.extend(self.0.seeds.get(self.choose_index(self.0.seeds.len())).cloned());
         addresses.get(self.choose_index(addresses.len())).cloned()
     }
 

@@ -18,6 +18,7 @@ use piecelog_proto::{NodeId, Request, RpcError, codec};
 use piecelog_runtime::Stream;
 use rustc_hash::FxHashMap;
 use tokio::io::AsyncRead;
+use tokio::runtime::{Handle, RuntimeFlavor};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, Sleep};
 
@@ -25,7 +26,7 @@ use crate::Payload;
 use crate::frame::{FrameHeader, InboundFrame, MAX_FRAME_BYTES, OutboundFrame, read_frame};
 use crate::handshake::HandshakeError;
 use crate::send_queue::SendQueue;
-use crate::shared_stream::{SharedStream, yield_single_thread};
+use crate::shared_stream::SharedStream;
 
 /// Silence is counted in ticks, not elapsed time, so that a pause of this process does not count.
 const KEEPALIVE_TICK: Duration = Duration::from_secs(2);
@@ -233,8 +234,8 @@ impl Connection {
             let frame = read_frame(&mut reader, MAX_FRAME_BYTES).await?;
             let is_large = frame.payload.len() >= LARGE_PAYLOAD_BYTES;
             self.deliver_response(frame);
-            if is_large {
-                yield_single_thread().await;
+            if is_large && Handle::current().runtime_flavor() == RuntimeFlavor::CurrentThread {
+                tokio::task::yield_now().await;
             }
         }
     }

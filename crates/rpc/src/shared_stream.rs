@@ -2,16 +2,15 @@
 
 use std::future::poll_fn;
 use std::io::{self, IoSlice};
-use std::pin::{Pin, pin};
+use std::pin::Pin;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
-use std::task::{Context, Poll, ready};
+use std::task::{Context, Poll};
 
 use parking_lot::Mutex;
 use piecelog_runtime::{DataSource, FileRange, Stream, poll_send_file, set_read_threshold};
 use smallvec::SmallVec;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::runtime::{Handle, RuntimeFlavor};
 
 use crate::frame::OutboundFrame;
 use crate::tls::{get_plain_socket, get_socket};
@@ -25,32 +24,15 @@ const MAX_READ_THRESHOLD_BYTES: usize = 256 << 10;
 /// Thresholds are multiples of this, which exceeds the incomplete record that TLS may hold.
 const READ_THRESHOLD_STEP_BYTES: usize = 64 << 10;
 
-/// On a single thread, a reader lets the writer and other tasks run after this many bytes.
-const MAX_CONSECUTIVE_READ_BYTES: usize = 400 << 10;
-
-/// Yields if the runtime has no other thread for the other tasks. On a saturated node, each yield would
-/// wait for thousands of tasks, which starves the replication of the log (`journal/overload.md`).
-pub(crate) async fn yield_single_thread() {
-    if Handle::current().runtime_flavor() == RuntimeFlavor::CurrentThread {
-        tokio::task::yield_now().await;
-    }
-}
-
 /// Whoever reads from it must need all bytes that fit the buffer.
 pub(crate) struct SharedStream {
     stream: Mutex<Box<dyn Stream>>,
     read_threshold_bytes: AtomicUsize,
-    /// The bytes read since the reader last returned `Pending`.
-    consecutive_read_bytes: AtomicUsize,
 }
 
 impl SharedStream {
     pub(crate) fn new(stream: Box<dyn Stream>) -> Self {
-        Self {
-            stream: Mutex::new(stream),
-            read_threshold_bytes: AtomicUsize::new(1),
-            consecutive_read_bytes: AtomicUsize::new(0),
-        }
+        Self { stream: Mutex::new(stream), read_threshold_bytes: AtomicUsize::new(1) }
     }
 
     /// Without a threshold, the reader of a large frame is woken for every packet.
@@ -100,10 +82,6 @@ impl SharedStream {
                 0 => return Err(io::ErrorKind::WriteZero.into()),
                 byte_count => IoSlice::advance_slices(&mut slices, byte_count),
             }
-            if !slices.is_empty() {
-                // TLS encrypts a large frame in parts, and a fast socket never blocks.
-                yield_single_thread().await;
-            }
         }
         Ok(())
     }
@@ -148,45 +126,10 @@ impl AsyncRead for &SharedStream {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        let earlier_bytes = self.consecutive_read_bytes.swap(0, Relaxed);
-        if earlier_bytes >= MAX_CONSECUTIVE_READ_BYTES {
-            ready!(pin!(yield_single_thread()).poll(context));
-        }
-        let free_bytes = buffer.remaining();
         let result = Pin::new(&mut *self.stream.lock()).poll_read(context, buffer);
         if result.is_pending() {
-            self.update_read_threshold(free_bytes)?;
-        } else {
-            let read_bytes = free_bytes - buffer.remaining();
-            self.consecutive_read_bytes.store(earlier_bytes + read_bytes, Relaxed);
+            self.update_read_threshold(buffer.remaining())?;
         }
         result
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use futures::FutureExt;
-    use tokio::io::{AsyncReadExt, AsyncWriteExt};
-
-    use super::*;
-
-    /// Returns whether each of six reads of half the limit is ready, with all data available.
-    async fn poll_reads() -> [bool; 6] {
-        let (mut sender, receiver) = tokio::io::duplex(3 * MAX_CONSECUTIVE_READ_BYTES);
-        sender.write_all(&vec![7; 3 * MAX_CONSECUTIVE_READ_BYTES]).await.unwrap();
-        let stream = SharedStream::new(Box::new(receiver));
-        let mut buffer = vec![0; MAX_CONSECUTIVE_READ_BYTES / 2];
-        [(); 6].map(|()| (&stream).read(&mut buffer).now_or_never().is_some())
-    }
-
-    #[tokio::test]
-    async fn a_reader_on_a_single_thread_yields_once_per_limit() {
-        assert_eq!(poll_reads().await, [true, true, false, true, true, false]);
-    }
-
-    #[tokio::test(flavor = "multi_thread")]
-    async fn a_reader_on_several_threads_does_not_yield() {
-        assert_eq!(poll_reads().await, [true; 6]);
     }
 }

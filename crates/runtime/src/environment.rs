@@ -16,8 +16,6 @@ pub trait Platform: Send + Sync + 'static {
     fn spawn(&self, future: BoxFuture<'static, ()>) -> AbortHandle;
     /// Runs `job` where it does not delay asynchronous tasks.
     fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>) -> AbortHandle;
-    /// See [`Environment::batch_wakeups`]. A platform with one thread has nothing to do.
-    fn batch_wakeups(&self, _duration: Duration) {}
     fn get_system_time(&self) -> SystemTime;
     fn generate_random(&self) -> u64;
     fn network(&self) -> &dyn Network;
@@ -62,12 +60,6 @@ impl Environment {
     ) -> Task<T> {
         let (sender, receiver) = oneshot::channel();
         Task::new(self.platform.spawn_blocking(Box::new(|| drop(sender.send(job())))), receiver)
-    }
-
-    /// For `duration`, lets a task wait a fraction of a millisecond for a running thread before
-    /// another thread takes it. That saves CPU time while tasks are many and short.
-    pub fn batch_wakeups(&self, duration: Duration) {
-        self.platform.batch_wakeups(duration);
     }
 
     /// Returns the wall clock, which may step in either direction. Use it only for display.

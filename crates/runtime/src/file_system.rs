@@ -12,6 +12,8 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 
+use crate::DiskReadLimit;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum OpenMode {
     /// Fails with `NotFound` if the file does not exist.
@@ -84,15 +86,18 @@ pub trait File: Send + Sync {
         Ok(self.read_ranges(&[(offset, length)]).await?.remove(0))
     }
 
-    /// Makes reads through this handle fetch only the requested ranges, and enables
-    /// [`File::is_cached`].
-    fn prepare_random_reads(&self) -> io::Result<()> {
-        Ok(())
+    /// Waits until each `(offset, length)` is in the page cache, if there is one. It fails if a
+    /// range extends beyond the end of the file.
+    async fn load_ranges(&self, ranges: &[(u64, usize)]) -> io::Result<()> {
+        let file_length = self.get_metadata().await?.length;
+        let is_within_file =
+            ranges.iter().all(|&(offset, length)| offset + length as u64 <= file_length);
+        if is_within_file { Ok(()) } else { Err(io::ErrorKind::UnexpectedEof.into()) }
     }
 
-    /// Returns whether the range is known to be in the page cache.
-    fn is_cached(&self, _offset: u64, _length: usize) -> bool {
-        false
+    /// Makes reads through this handle fetch only the requested ranges, within `limit`.
+    fn set_read_limit(&self, _limit: &DiskReadLimit) -> io::Result<()> {
+        Ok(())
     }
 
     /// Returns `None` unless this is a file of the operating system.

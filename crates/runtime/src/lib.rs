@@ -19,7 +19,7 @@ pub use environment::{Environment, Platform};
 pub use file_range::{DataSource, FileRange};
 pub use file_system::{DiskSpace, File, FileMetadata, FileSystem, OpenMode, Writeback};
 pub use network::{Listener, Network, Stream};
-pub use system::disk_reader::{DiskReader, RangeRead};
+pub use system::file_read::DiskReadLimit;
 pub use system::network::{poll_send_file, set_read_threshold};
 pub use system::run_node_runtime;
 pub use task::{AbortHandle, Task};

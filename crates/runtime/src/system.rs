@@ -2,19 +2,17 @@
 #![expect(clippy::disallowed_methods, reason = "this module implements the injected interfaces")]
 
 mod direct_write;
-pub(crate) mod disk_reader;
-mod file_read;
+pub(crate) mod file_read;
 mod file_system;
 pub(crate) mod network;
 mod page_residency;
-mod wakeups;
 mod writeback;
 
 use std::io;
 use std::mem::ManuallyDrop;
 use std::num::NonZero;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
 use futures::future::BoxFuture;
 use rand::TryRngCore;
@@ -23,7 +21,6 @@ use tokio::runtime::{Builder, Handle};
 
 use self::direct_write::WriteRing;
 use self::file_system::LocalFileSystem;
-use self::wakeups::WakeupControl;
 use crate::{AbortHandle, Environment, FileSystem, Network, Platform};
 
 /// A busy pool never shrinks, and each of its threads holds about 1 MB. Reads take at most 32.
@@ -35,21 +32,14 @@ pub fn run_node_runtime<T>(
     thread_count: NonZero<usize>,
     main: impl AsyncFnOnce(Environment) -> T,
 ) -> io::Result<T> {
-    let wakeups = Arc::new(WakeupControl::new());
-    let [park_control, unpark_control, monitor_control] = [(); 3].map(|()| wakeups.clone());
     let runtime = Builder::new_multi_thread()
         .worker_threads(thread_count.get())
         .max_blocking_threads(MAX_BLOCKING_THREAD_COUNT)
-        .on_thread_park(move || park_control.handle_park())
-        .on_thread_unpark(move || unpark_control.handle_unpark(std::thread::sleep))
         .enable_all()
         .build()?;
-    let handle = runtime.handle().clone();
-    let run_monitor = move || monitor_control.run_monitor(&handle);
-    std::thread::Builder::new().name("wakeup-monitor".into()).spawn(run_monitor)?;
     // Dropping the runtime would wait for any thread that a failed disk blocks.
     Ok(ManuallyDrop::new(runtime).block_on(async {
-        let mut platform = SystemPlatform { wakeups, ..SystemPlatform::new(Handle::current()) };
+        let mut platform = SystemPlatform::new(Handle::current());
         match WriteRing::create() {
             Ok((ring, completion_task)) => {
                 platform.runtime.spawn(completion_task);
@@ -67,18 +57,11 @@ pub(crate) struct SystemPlatform {
     runtime: Handle,
     file_system: LocalFileSystem,
     network: network::TcpNetwork,
-    /// Has no effect unless the runtime is that of [`run_node_runtime`].
-    wakeups: Arc<WakeupControl>,
 }
 
 impl SystemPlatform {
     pub(crate) fn new(runtime: Handle) -> Self {
-        Self {
-            runtime,
-            file_system: LocalFileSystem::new(None),
-            network: Default::default(),
-            wakeups: Arc::new(WakeupControl::new()),
-        }
+        Self { runtime, file_system: LocalFileSystem::new(None), network: Default::default() }
     }
 }
 
@@ -89,10 +72,6 @@ impl Platform for SystemPlatform {
 
     fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>) -> AbortHandle {
         self.runtime.spawn_blocking(job).abort_handle()
-    }
-
-    fn batch_wakeups(&self, duration: Duration) {
-        self.wakeups.start_batching(duration);
     }
 
     fn get_system_time(&self) -> SystemTime {

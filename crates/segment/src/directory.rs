@@ -68,10 +68,6 @@ impl SegmentDirectory {
         &self.path
     }
 
-    pub fn build_segment_path(&self, sequence: u64) -> PathBuf {
-        self.build_path(sequence, SEGMENT_EXTENSION)
-    }
-
     /// Fsyncs and opens a segment. It fails with `InvalidData` if both headers are corrupt, and
     /// with `Unsupported` for another format version.
     pub async fn open_segment(&self, sequence: u64) -> io::Result<SegmentReader> {
@@ -80,7 +76,7 @@ impl SegmentDirectory {
 
     /// Opens a segment for reads at known offsets.
     pub async fn open_segment_file(&self, sequence: u64) -> io::Result<Arc<dyn File>> {
-        let path = self.build_segment_path(sequence);
+        let path = self.build_path(sequence, SEGMENT_EXTENSION);
         self.environment.file_system().open_file(&path, OpenMode::Existing).await
     }
 
@@ -117,7 +113,7 @@ impl SegmentDirectory {
         let file = file_system.open_file(&path, OpenMode::Create).await?;
         let nonce = self.environment.generate_random();
         let writer = SegmentWriter::create(file, sequence, nonce).await?;
-        file_system.rename_file(&path, &self.build_segment_path(sequence)).await?;
+        file_system.rename_file(&path, &self.build_path(sequence, SEGMENT_EXTENSION)).await?;
         Ok(writer)
     }
 
@@ -125,7 +121,7 @@ impl SegmentDirectory {
     pub async fn recycle_segment(&self, sequence: u64) -> io::Result<()> {
         let file_system = self.environment.file_system();
         let path = self.build_path(sequence, FREE_EXTENSION);
-        file_system.rename_file(&self.build_segment_path(sequence), &path).await?;
+        file_system.rename_file(&self.build_path(sequence, SEGMENT_EXTENSION), &path).await?;
         if let Err(error) = file_system.sync_directory(&self.path).await {
             file_system.remove_file(&path).await?;
             return Err(error);
@@ -135,7 +131,7 @@ impl SegmentDirectory {
 
     /// Returns the space of a segment to the file system. A power loss may bring it back.
     pub async fn remove_segment(&self, sequence: u64) -> io::Result<()> {
-        let path = self.build_segment_path(sequence);
+        let path = self.build_path(sequence, SEGMENT_EXTENSION);
         self.environment.file_system().remove_file(&path).await
     }
 

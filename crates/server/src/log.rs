@@ -12,7 +12,6 @@ mod group;
 mod index_changes;
 mod inline_writes;
 mod leader;
-mod light_clients;
 mod long_polls;
 mod machine;
 mod pack_uploads;

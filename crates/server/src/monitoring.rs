@@ -60,7 +60,7 @@ impl Monitor {
     async fn serve_connection(self: Arc<Self>, stream: Box<dyn Stream>) {
         let monitor = &*self;
         let service = service_fn(|request| async move {
-            Ok::<_, Infallible>(monitor.create_response(request.uri().path()).await)
+            Ok::<_, Infallible>(monitor.create_response(request.uri().path()))
         });
         let connection =
             http1::Builder::new().keep_alive(false).serve_connection(TokioIo::new(stream), service);
@@ -69,12 +69,11 @@ impl Monitor {
         }
     }
 
-    async fn create_response(&self, path: &str) -> Response<String> {
+    fn create_response(&self, path: &str) -> Response<String> {
         let collect_report = || NodeReport::collect(&self.services);
         let (status, content_type, body) = match path {
             "/metrics" => {
                 let metrics = Metrics {
-                    log_disk_space: self.services.read_log_disk_space().await,
                     report: collect_report(),
                     connection_count: self.server.count_connections(),
                     methods: self.statistics.list_methods(),

@@ -18,7 +18,6 @@ define_methods! {
     156, Node: AnnounceMember => ();
     157, Node: GetFeatureLevel => u32;
     158, Node: GetRootFeatureLevel => u32;
-    159, Node: ExchangeAddresses => Vec<Endpoint>;
     165, Node: ReportUsage => ();
 }
 
@@ -54,13 +53,6 @@ pub(crate) enum FormationState {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct AnnounceMember {
     pub(crate) member: Endpoint,
-}
-
-/// Tells the recipient the address of a host of the root group, and returns the addresses that the
-/// recipient knows for all of its hosts.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct ExchangeAddresses {
-    pub(crate) sender: Endpoint,
 }
 
 /// Tells the root leader that a node is up, and adds or updates its entry in the map.

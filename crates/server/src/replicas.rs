@@ -41,7 +41,6 @@ pub(crate) struct ReplicaManager {
     pub(crate) host: RaftHost,
     /// Has connections that only Raft uses, so that bulk data never delays its messages.
     pub(crate) raft_router: ClusterRouter,
-    node_name: String,
     witness: DiskWitness,
     root_service: Arc<RootService>,
     pub(crate) log_service: Arc<LogService>,
@@ -95,7 +94,6 @@ impl ReplicaManager {
             context: context.clone(),
             options: options.clone(),
             host,
-            node_name: config.name.clone(),
             witness,
             raft_router,
             log_replicas: Mutex::default(),
@@ -105,7 +103,7 @@ impl ReplicaManager {
     }
 
     pub(crate) fn register(self: &Arc<Self>, router: &mut Router) {
-        self.host.register_methods(router, self.node_name.clone());
+        self.host.register_methods(router);
         self.witness.register_methods(router);
         self.root_service.register(router);
         self.log_service.register(router);

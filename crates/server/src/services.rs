@@ -7,9 +7,8 @@ use futures::future::{OptionFuture, join};
 use piecelog_proto::disks::{DiskStatus, ListDisks};
 use piecelog_proto::statistics::GetRequestStatistics;
 use piecelog_rpc::Router;
-use piecelog_runtime::{DiskSpace, Environment, Task};
+use piecelog_runtime::{Environment, Task};
 
-use crate::address_exchange::AddressExchange;
 use crate::authentication::TokenAuthenticator;
 use crate::compaction::run_compaction;
 use crate::context::create_cluster_router;
@@ -30,7 +29,6 @@ pub(crate) struct Services {
     /// `None` without the storage role.
     pub(crate) storage: Option<StorageService>,
     _compactor: Option<Task>,
-    address_exchange: Arc<AddressExchange>,
     formation: Arc<Formation>,
     directories: Arc<DataDirectories>,
 }
@@ -64,10 +62,8 @@ impl Services {
         )
         .await;
         let heartbeat_interval = options.root.heartbeat_interval;
-        let replicas = replicas.transpose()?;
         Ok(Arc::new(Self {
-            address_exchange: AddressExchange::new(context.clone(), config, replicas.clone()),
-            replicas,
+            replicas: replicas.transpose()?,
             storage: storage.transpose()?,
             _compactor: (roles.storage && options.compactor.max_bytes_per_second > 0).then(|| {
                 environment.spawn(run_compaction(context.clone(), options.compactor.clone()))
@@ -90,13 +86,6 @@ impl Services {
         disks.chain(self.directories.failed_disks.clone()).collect()
     }
 
-    /// Returns the space of the file system with the Raft logs, or `None` without the log role.
-    pub(crate) async fn read_log_disk_space(&self) -> Option<DiskSpace> {
-        self.replicas.as_ref()?;
-        let directory = self.directories.get_identity_directory(self.context.node_id);
-        self.context.environment.file_system().get_disk_space(&directory).await.ok()
-    }
-
     pub(crate) fn create_router(self: &Arc<Self>) -> Router {
         let mut router = Router::new(self.context.environment.clone());
         router.add_handler(self, |services, ListDisks, _, responder| {
@@ -110,7 +99,6 @@ impl Services {
         );
         piecelog_rpc::register_relay(&mut router, &self.context.cluster_router);
         self.formation.register(&mut router);
-        self.address_exchange.register(&mut router);
         self.maps.register(&mut router);
         if let Some(replicas) = &self.replicas {
             replicas.register(&mut router);
@@ -136,7 +124,6 @@ impl Services {
                 _ => { self.directories.discard_identity().await?; Err(NodeError::IdentityLost) }
             },
             never = self.maps.run_map_cache(&self.directories) => Ok(never),
-            never = self.address_exchange.run() => Ok(never),
             never = self.authenticator.run_revocations() => Ok(never),
         }
     }

@@ -20,7 +20,6 @@ mod placement;
 mod reclamation;
 mod repair;
 mod repair_handlers;
-mod repair_limiter;
 mod scrub;
 mod synchronizer;
 mod transfer;

@@ -14,9 +14,7 @@ use std::{fs, io};
 use async_trait::async_trait;
 use parking_lot::Mutex;
 use piecelog_admin::upgrade_format;
-use piecelog_client::{
-    Client, ClientOptions, ErrorKind, Owner, Version, VersionSelector, load_config,
-};
+use piecelog_client::{Client, ClientOptions, ErrorKind, Version, VersionSelector, load_config};
 use piecelog_proto::cluster::Redundancy;
 use piecelog_runtime::{Environment, Listener, Network, Stream};
 use piecelog_server::{Node, NodeConfig, NodeOptions};
@@ -29,16 +27,6 @@ const TIMEOUT: Duration = Duration::from_secs(120);
 #[derive(Deserialize)]
 struct Manifest {
     versions: Vec<ExpectedVersion>,
-    #[serde(default)]
-    entries: Vec<ExpectedEntry>,
-}
-
-#[derive(Deserialize)]
-struct ExpectedEntry {
-    path: String,
-    #[serde(flatten)]
-    owner: Owner,
-    link_target: Option<String>,
 }
 
 #[derive(Deserialize)]
@@ -112,39 +100,9 @@ async fn verify_versions(client: &Client, manifest: &Manifest) {
     }
 }
 
-async fn verify_entries(client: &Client, manifest: &Manifest) {
-    for ExpectedEntry { path, owner, link_target } in &manifest.entries {
-        let entry = client.lookup_inode(path).await.expect(path).entry;
-        assert_eq!(entry.permissions.owner, *owner, "{path}");
-        assert_eq!(client.read_link(path).await.ok(), *link_target, "{path}");
-    }
-}
-
-/// Creates a link and sets an owner, and adds them to `manifest`. Format version 1 must refuse both.
-async fn add_entries(client: &Client, manifest: &mut Manifest, is_upgraded: bool) {
-    let owner = Owner { user_id: Some(1000), group_id: None };
-    let results =
-        [client.create_symlink("log", "/added").await, client.set_owner("/log", owner).await];
-    for result in results {
-        match result {
-            Ok(()) => assert!(is_upgraded),
-            Err(error) => assert!(!is_upgraded && error.message.contains("piecelog upgrade")),
-        }
-    }
-    if is_upgraded {
-        let link_target = Some("log".into());
-        manifest.entries.extend([
-            ExpectedEntry { path: "/added".into(), owner: Owner::default(), link_target },
-            ExpectedEntry { path: "/log".into(), owner, link_target: None },
-        ]);
-    }
-}
-
 /// Checks what the workload left in `directory`, other than content.
 async fn verify_metadata(client: &Client, directory: &str) {
-    let entries = client.list(directory).await.unwrap();
-    assert!(entries.iter().all(|entry| entry.owner == Owner::default()));
-    let names = entries.into_iter().map(|entry| entry.name);
+    let names = client.list(directory).await.unwrap().into_iter().map(|entry| entry.name);
     assert_eq!(Vec::from_iter(names), ["compacted", "empty", "grid", "history", "münchen"]);
 
     let grid = client.open(&format!("{directory}/grid")).await.unwrap();
@@ -185,22 +143,14 @@ fn released_data_opens_whole_and_accepts_writes() {
         let mut manifest: Manifest = toml::from_str(&text).unwrap();
         run_cluster(directory, async |client| {
             verify_versions(client, &manifest).await;
-            verify_entries(client, &manifest).await;
             verify_metadata(client, "/snapshot").await;
             verify_metadata(client, "/log").await;
             append_to_files(client, &mut manifest).await;
-            if !client.router().get_map().has_format_version(2) {
-                add_entries(client, &mut manifest, false).await;
-            }
             upgrade_format(client, Redundancy::Auto).await.unwrap();
             assert_eq!(upgrade_format(client, Redundancy::Auto).await, Ok(false));
-            add_entries(client, &mut manifest, true).await;
             append_to_files(client, &mut manifest).await;
         });
         // The directories now mix what both versions have written.
-        run_cluster(directory, async |client| {
-            verify_versions(client, &manifest).await;
-            verify_entries(client, &manifest).await;
-        });
+        run_cluster(directory, async |client| verify_versions(client, &manifest).await);
     }
 }

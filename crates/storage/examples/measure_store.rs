@@ -1,7 +1,6 @@
 //! Measures the piece store on a real disk: put rate, index memory, reclamation cost and recovery.
 //!
-//! Usage: `measure_store DIRECTORY PIECE_COUNT PIECE_BYTES`. The first run fills the directory. A
-//! further one measures its recovery, with a cold cache if the page cache was dropped before.
+//! Usage: `measure_store PIECE_COUNT PIECE_BYTES`. The data goes to a temporary directory.
 
 use std::sync::Arc;
 
@@ -50,21 +49,15 @@ fn read_resident_bytes() -> anyhow::Result<u64> {
 
 #[tokio::main]
 async fn main() -> anyhow::Result<()> {
-    let [directory, piece_count, piece_bytes] = &Vec::from_iter(std::env::args().skip(1))[..]
-    else {
-        anyhow::bail!("usage: measure_store DIRECTORY PIECE_COUNT PIECE_BYTES");
+    let arguments = std::env::args().skip(1).map(|text| text.parse::<u64>());
+    let [piece_count, piece_bytes] = arguments.collect::<Result<Vec<_>, _>>()?[..] else {
+        anyhow::bail!("usage: measure_store PIECE_COUNT PIECE_BYTES");
     };
-    let (piece_count, piece_bytes): (u64, u64) = (piece_count.parse()?, piece_bytes.parse()?);
     let environment = Environment::from_current_runtime();
     let mut rng = environment.create_rng();
-    let start_time = Instant::now();
-    let store =
-        PieceStore::open(&environment, &[directory.into()], StoreOptions::default()).await?;
-    if let recovered_count @ 1.. = store.get_statistics().piece_count {
-        println!("recovery of {recovered_count} pieces: {:.2?}", start_time.elapsed());
-        println!("resident memory: {} bytes per piece", read_resident_bytes()? / recovered_count);
-        return Ok(());
-    }
+    let root = tempfile::tempdir()?;
+    let directories = [root.path().to_owned()];
+    let store = PieceStore::open(&environment, &directories, StoreOptions::default()).await?;
 
     let mut data = vec![0; piece_bytes as usize];
     rng.fill_bytes(&mut data);
@@ -81,5 +74,11 @@ async fn main() -> anyhow::Result<()> {
     });
     durations.sort();
     println!("deleting 1,000 random pieces: median {:.2?}", durations[durations.len() / 2]);
+
+    drop(store);
+    let start_time = Instant::now();
+    let store = PieceStore::open(&environment, &directories, StoreOptions::default()).await?;
+    let recovered_count = store.get_statistics().piece_count;
+    println!("recovery of {recovered_count} pieces: {:.2?}", start_time.elapsed());
     Ok(())
 }

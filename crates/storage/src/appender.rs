@@ -8,7 +8,6 @@ use piecelog_proto::checksum::CHUNK_BYTES;
 use crate::catalog::SharedCatalog;
 use crate::disk::Disk;
 use crate::index::StoredPiece;
-use crate::piece::PreparedPiece;
 use crate::segment::appender::{SegmentAppender, SpareSegment};
 use crate::segment::record::compute_stored_bytes;
 use crate::volume::appender::VolumeAppender;
@@ -59,7 +58,7 @@ impl Appender {
 
     /// Durably writes a prefix of `pieces` that is not empty. The caller must add the result to
     /// the catalog before the next call, which may close the container.
-    pub async fn append_batch(&mut self, pieces: &[PreparedPiece]) -> io::Result<Vec<StoredPiece>> {
+    pub async fn append_batch(&mut self, pieces: &[Piece]) -> io::Result<Vec<StoredPiece>> {
         let Disk { options, scheduler, .. } = &*self.disk;
         let step = match self.priority {
             Priority::Foreground => None,
@@ -67,15 +66,15 @@ impl Appender {
         };
         let max_bytes =
             step.as_ref().map_or(u64::MAX, |step| step.max_bytes).min(options.max_batch_bytes);
-        let (is_for_volume, mut batch_bytes) = (needs_volume(&pieces[0].piece, options), 0);
-        let batch = pieces.iter().take_while(|PreparedPiece { piece, .. }| {
+        let (is_for_volume, mut batch_bytes) = (needs_volume(&pieces[0], options), 0);
+        let batch = pieces.iter().take_while(|piece| {
             let is_included =
                 batch_bytes < max_bytes && needs_volume(piece, options) == is_for_volume;
             batch_bytes += if is_included { piece.data.len() as u64 } else { 0 };
             is_included
         });
         let pieces = &pieces[..batch.count()];
-        let has_large_piece = pieces.iter().any(|prepared| is_large(&prepared.piece, options));
+        let has_large_piece = pieces.iter().any(|piece| is_large(piece, options));
         let is_urgent = step.is_none() && !has_large_piece;
         let _foreground_batch =
             step.is_none().then(|| scheduler.begin_foreground_batch(batch_bytes));
@@ -84,11 +83,6 @@ impl Appender {
             true => self.volumes.append_batch(pieces, writeback).await,
             false => self.segments.append_batch(pieces, writeback).await,
         };
-        result.inspect_err(|error| {
-            if !self.disk.health.has_recent_error() {
-                tracing::error!("failed to write pieces to {}: {error}", self.disk);
-            }
-            self.disk.health.record_error();
-        })
+        result.inspect_err(|_| self.disk.health.request_probe())
     }
 }

@@ -15,10 +15,8 @@ use crate::catalog::{Container, ITEMS_PER_LOCK, SharedCatalog, list_containers};
 use crate::cleaning_policy::select_victims;
 use crate::disk::Disk;
 use crate::index::{ContainerId, StoredPiece};
-use crate::piece::PreparedPiece;
 use crate::reader::read_pieces;
 use crate::segment::recovery::read_footer;
-use crate::writer::MoveGate;
 
 const WRITE_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// The length of the pieces that are read at once. The disk's scheduler divides their writes.
@@ -27,12 +25,11 @@ const READ_BYTES: u64 = 2 << 20;
 pub(crate) struct Cleaner {
     disk: Arc<Disk>,
     catalog: SharedCatalog,
-    move_gate: MoveGate,
 }
 
 impl Cleaner {
-    pub fn new(disk: Arc<Disk>, catalog: SharedCatalog, move_gate: MoveGate) -> Self {
-        Self { disk, catalog, move_gate }
+    pub fn new(disk: Arc<Disk>, catalog: SharedCatalog) -> Self {
+        Self { disk, catalog }
     }
 
     pub async fn run(self) {
@@ -116,14 +113,9 @@ impl Cleaner {
         appender: &mut Appender,
         originals: Vec<StoredPiece>,
     ) -> io::Result<()> {
-        let begin_move = |piece| Some((piece, self.move_gate.begin_move(&piece)?));
-        let (originals, _permits): (Vec<_>, Vec<_>) =
-            originals.into_iter().filter_map(begin_move).unzip();
         let results = read_pieces(&self.catalog, &originals).await;
         let (originals, pieces): (Vec<_>, Vec<_>) = (originals.into_iter().zip(results))
-            .filter_map(|(original, result)| {
-                Some((original, PreparedPiece::from_verified(result.ok()?)))
-            })
+            .filter_map(|(original, result)| Some((original, result.ok()?)))
             .unzip();
         let mut moved_count = 0;
         while moved_count < pieces.len() {
@@ -132,10 +124,8 @@ impl Cleaner {
                 if catalog.is_current(&originals[moved_count]) {
                     catalog.insert_piece(copy);
                 }
-                self.disk.count_write(
-                    WriteCause::Cleaning,
-                    pieces[moved_count].piece.count_retained_bytes(),
-                );
+                self.disk
+                    .count_write(WriteCause::Cleaning, pieces[moved_count].count_retained_bytes());
                 moved_count += 1;
             }
         }

@@ -16,8 +16,6 @@ use crate::index::ContainerId;
 const MIN_GARBAGE_BYTES: u64 = 2 * ALIGNMENT_BYTES;
 /// Containers are rated again after this many have been cleaned or trimmed.
 const MAX_VICTIM_COUNT: usize = 16;
-/// Long extents raise the dead space that volumes keep by at most this factor.
-const MAX_SLACK_SCALE: f64 = 3.0;
 
 type Containers = [(ContainerId, Container)];
 
@@ -26,7 +24,9 @@ fn iterate_sealed_volumes(
 ) -> impl Iterator<Item = &(ContainerId, Container)> {
     let now = Instant::now();
     containers.iter().filter(move |(_, container)| {
-        container.is_volume() && container.is_reusable() && container.retry_time <= now
+        container.is_volume()
+            && container.state == ContainerState::Closed
+            && container.retry_time <= now
     })
 }
 
@@ -36,14 +36,10 @@ pub(crate) fn select_reusable_volume(
     options: &StoreOptions,
 ) -> Option<ContainerId> {
     let min_bytes = (options.volume_bytes as f64 * options.min_reusable_share) as u64;
-    // A few scattered pieces can keep all extents short, so the share is not that of the file.
-    let compute_live_share =
-        |volume: &Container| volume.live_bytes as f64 / volume.written_bytes.max(1) as f64;
     let candidates = iterate_sealed_volumes(containers)
-        .filter(|(_, volume)| compute_live_share(volume) <= 1.0 - options.min_reusable_share);
+        .filter(|(_, volume)| volume.count_garbage_bytes() >= min_bytes);
     let rate_volume = |volume: &Container| {
-        let live_permille = (1000.0 * compute_live_share(volume)) as u32;
-        (volume.count_slack_bytes() >= min_bytes, Reverse(live_permille))
+        (volume.count_slack_bytes() >= min_bytes, volume.count_garbage_bytes())
     };
     candidates.max_by_key(|(_, volume)| rate_volume(volume)).map(|&(id, _)| id)
 }
@@ -52,22 +48,20 @@ pub(crate) fn select_reusable_volume(
 ///
 /// The volumes keep the dead space that puts will reuse. Its share of the live bytes rises to
 /// `max_garbage_ratio` as `recent_put_bytes` approaches one volume, and it stays below `free_bytes`.
-/// Longer extents need more dead space, so an `extent_scale` above 1 multiplies that share.
 pub(crate) fn select_volumes_to_trim(
     containers: &Containers,
     options: &StoreOptions,
     recent_put_bytes: u64,
     free_bytes: u64,
-    extent_scale: f64,
 ) -> Vec<ContainerId> {
     let mut volumes = Vec::from_iter(iterate_sealed_volumes(containers));
     let live_bytes = volumes.iter().map(|(_, volume)| volume.live_bytes).sum::<u64>() as f64;
     let activity = (recent_put_bytes as f64 / options.volume_bytes as f64).min(1.0);
-    let max_ratio = options.max_garbage_ratio * extent_scale.clamp(1.0, MAX_SLACK_SCALE);
-    let ratio = (activity * max_ratio).max(options.min_garbage_ratio);
+    let ratio = (activity * options.max_garbage_ratio).max(options.min_garbage_ratio);
     let max_slack_bytes = ((live_bytes * ratio) as u64 + recent_put_bytes / 4).min(free_bytes);
     let mut slack_bytes: u64 = volumes.iter().map(|(_, volume)| volume.count_slack_bytes()).sum();
-    volumes.retain(|(_, volume)| is_worth_trimming(volume, options));
+    // Trimming writes two directories, so it must free clearly more than that.
+    volumes.retain(|(_, volume)| volume.count_slack_bytes() > options.volume_bytes / 64);
     volumes.sort_by_key(|(_, volume)| (volume.live_bytes > 0, Reverse(volume.count_slack_bytes())));
     let victims = volumes.into_iter().take(MAX_VICTIM_COUNT).take_while(|(_, volume)| {
         let is_needed = slack_bytes > max_slack_bytes;
@@ -77,22 +71,11 @@ pub(crate) fn select_volumes_to_trim(
     victims.map(|&(id, _)| id).collect()
 }
 
-/// Trimming writes directories, so it must free clearly more than those.
-fn is_worth_trimming(volume: &Container, options: &StoreOptions) -> bool {
-    volume.count_slack_bytes() > options.volume_bytes / 64
-}
-
-/// Returns the containers that can be discarded without copying anything. An empty volume stays
-/// while it has allocated space that puts could reuse, which [`select_volumes_to_trim`] limits.
-pub(crate) fn select_empty_containers(
-    containers: &Containers,
-    options: &StoreOptions,
-) -> Vec<ContainerId> {
+/// Returns the segments and failed volumes that can be discarded without copying anything.
+pub(crate) fn select_empty_containers(containers: &Containers) -> Vec<ContainerId> {
     let now = Instant::now();
-    let is_empty = |container: &Container| {
-        let is_trimmed = container.is_reusable() && !is_worth_trimming(container, options);
-        container.live_bytes == 0 && (is_trimmed || is_cleanable(container, now))
-    };
+    let is_empty =
+        |container: &Container| container.live_bytes == 0 && is_cleanable(container, now);
     containers.iter().filter(|(_, container)| is_empty(container)).map(|&(id, _)| id).collect()
 }
 
@@ -139,6 +122,6 @@ fn compute_score(container: &Container, now: Instant) -> u128 {
 }
 
 fn is_cleanable(container: &Container, now: Instant) -> bool {
-    let is_closed_segment = container.is_reusable() && !container.is_volume();
+    let is_closed_segment = container.state == ContainerState::Closed && !container.is_volume();
     (is_closed_segment || container.state == ContainerState::Failed) && container.retry_time <= now
 }

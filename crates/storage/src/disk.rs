@@ -1,7 +1,7 @@
 //! One disk: its files, its free space and its counters.
 
 use std::collections::VecDeque;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicI64, AtomicU64};
@@ -9,13 +9,13 @@ use std::{fmt, io};
 
 use parking_lot::Mutex;
 use piecelog_proto::disks::{DiskStatus, VolumeCounters, WriteCause};
-use piecelog_runtime::{DiskReader, DiskSpace, Environment, File, OpenMode};
+use piecelog_runtime::{DiskReadLimit, DiskSpace, Environment, File, OpenMode};
 use piecelog_segment::SegmentDirectory;
 use rustc_hash::FxHashMap;
 
 use crate::health::DiskHealth;
 use crate::scheduler::DiskScheduler;
-use crate::volume::extent_tuner::ExtentTuner;
+use crate::segment::readahead::Readahead;
 use crate::volume::files::VolumeFiles;
 use crate::{PutCause, StoreOptions};
 
@@ -50,11 +50,10 @@ pub(crate) struct Disk {
     pub options: StoreOptions,
     pub directory: SegmentDirectory,
     pub volume_files: VolumeFiles,
-    pub reader: DiskReader,
+    pub readahead: Readahead,
     pub scheduler: DiskScheduler,
     pub health: DiskHealth,
     pub volume_counters: Mutex<VolumeCounters>,
-    pub extent_tuner: Mutex<ExtentTuner>,
     /// The bytes written since the store was opened, indexed by their cause.
     written_bytes: [AtomicU64; WriteCause::ALL.len()],
     /// The highest put number on all disks of the store.
@@ -62,6 +61,7 @@ pub(crate) struct Disk {
     /// The space left for puts: the last measurement minus the puts admitted since.
     free_bytes: AtomicI64,
     file_cache: Mutex<FileCache>,
+    read_limit: DiskReadLimit,
 }
 
 pub(crate) fn is_out_of_space(error: &io::Error) -> bool {
@@ -89,14 +89,14 @@ impl Disk {
         options.volume_bytes = options.volume_bytes.min(max_container_bytes);
         let disk = Self {
             environment: environment.clone(),
-            reader: DiskReader::new(options.max_disk_read_bytes),
+            read_limit: DiskReadLimit::new(options.max_disk_read_bytes),
             options,
             directory,
             volume_files,
+            readahead: Readahead::default(),
             scheduler: DiskScheduler::new(),
             health: DiskHealth::default(),
             volume_counters: Mutex::default(),
-            extent_tuner: Mutex::new(ExtentTuner::new()),
             written_bytes: Default::default(),
             last_put_number,
             free_bytes: AtomicI64::new(0),
@@ -188,15 +188,14 @@ impl Disk {
         }
     }
 
-    pub fn build_path(&self, name: ContainerName) -> PathBuf {
+    async fn open_uncached_file(&self, name: ContainerName) -> io::Result<Arc<dyn File>> {
         match name.kind {
-            ContainerKind::Segment => self.directory.build_segment_path(name.sequence),
-            ContainerKind::Volume => self.volume_files.build_path(name.sequence),
+            ContainerKind::Segment => self.directory.open_segment_file(name.sequence).await,
+            ContainerKind::Volume => {
+                let path = self.volume_files.build_path(name.sequence);
+                self.environment.file_system().open_file(&path, OpenMode::Existing).await
+            }
         }
-    }
-
-    pub async fn open_uncached_file(&self, name: ContainerName) -> io::Result<Arc<dyn File>> {
-        self.environment.file_system().open_file(&self.build_path(name), OpenMode::Existing).await
     }
 
     pub async fn read_allocated_bytes(&self, name: ContainerName) -> io::Result<u64> {
@@ -214,8 +213,9 @@ impl Disk {
             *self.file_cache.lock() = FileCache::default();
         }
         let file = result?;
-        // The neighbors of a piece belong to other ranges, or are read from other replicas.
-        file.prepare_random_reads()?;
+        // This also disables readahead: the neighbors of a piece belong to other ranges, or are
+        // read from other replicas.
+        file.set_read_limit(&self.read_limit)?;
         let mut cache = self.file_cache.lock();
         if cache.files.insert(name, file.clone()).is_none() {
             cache.insertion_order.push_back(name);

@@ -6,8 +6,6 @@
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -48,7 +46,6 @@ pub fn report_unusable_disk(directory: &Path, error: &io::Error) -> DiskStatus {
 #[derive(Default)]
 pub(crate) struct DiskHealth {
     failure: Mutex<Option<String>>,
-    has_recent_error: AtomicBool,
     probe_requests: Notify,
 }
 
@@ -62,14 +59,7 @@ impl DiskHealth {
         self.failure.lock().is_some()
     }
 
-    /// Returns whether an operation has failed since the last successful probe.
-    pub fn has_recent_error(&self) -> bool {
-        self.has_recent_error.load(Relaxed)
-    }
-
-    /// Requests a probe. Puts prefer other disks until one succeeds.
-    pub fn record_error(&self) {
-        self.has_recent_error.store(true, Relaxed);
+    pub fn request_probe(&self) {
         self.probe_requests.notify_one();
     }
 }
@@ -94,10 +84,7 @@ pub(crate) async fn monitor_disk(
                     *disk.health.failure.lock() = Some(error.to_string());
                 }
             }
-            _ => {
-                (failure_count, marking_task, *disk.health.failure.lock()) = (0, None, None);
-                disk.health.has_recent_error.store(false, Relaxed);
-            }
+            _ => (failure_count, marking_task, *disk.health.failure.lock()) = (0, None, None),
         }
         if disk.health.has_failed() && all_disks.iter().any(|other| !other.health.has_failed()) {
             marking_task.get_or_insert_with(|| {

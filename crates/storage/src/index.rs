@@ -74,13 +74,6 @@ struct LeasePieces {
     partitions: Vec<(StorageGroupId, SequenceMap<Value>)>,
 }
 
-impl LeasePieces {
-    fn get(&self, id: PieceId) -> Option<StoredPiece> {
-        let mut partitions = (id.sequence <= self.max_sequence).then(|| self.partitions.iter())?;
-        partitions.find_map(|(group, pieces)| Some(pieces.get(id.sequence)?.to_piece(id, *group)))
-    }
-}
-
 #[derive(Default)]
 pub(crate) struct PieceIndex {
     /// Every lease has a partition.
@@ -90,17 +83,17 @@ pub(crate) struct PieceIndex {
 
 impl PieceIndex {
     pub fn get(&self, id: PieceId) -> Option<StoredPiece> {
-        self.leases.get(&(id.group, id.lease))?.get(id)
+        let lease = self.leases.get(&(id.group, id.lease));
+        let mut partitions =
+            lease.filter(|lease| id.sequence <= lease.max_sequence)?.partitions.iter();
+        partitions.find_map(|(group, pieces)| Some(pieces.get(id.sequence)?.to_piece(id, *group)))
     }
 
-    /// Returns false, and changes nothing, if the ID is present.
-    pub fn try_insert(&mut self, piece: StoredPiece) -> bool {
+    /// The piece must be absent.
+    pub fn insert(&mut self, piece: StoredPiece) {
         let PieceInfo { id, storage_group, .. } = piece.info;
-        let lease = self.leases.entry((id.group, id.lease)).or_default();
-        if lease.get(id).is_some() {
-            return false;
-        }
-        let LeasePieces { max_sequence, partitions } = lease;
+        let LeasePieces { max_sequence, partitions } =
+            self.leases.entry((id.group, id.lease)).or_default();
         *max_sequence = id.sequence.max(*max_sequence);
         let search_result = partitions.binary_search_by_key(&storage_group, |entry| entry.0);
         let index = search_result.unwrap_or_else(|index| {
@@ -109,7 +102,6 @@ impl PieceIndex {
             index
         });
         partitions[index].1.insert(id.sequence, Value::from_piece(piece));
-        true
     }
 
     /// Replaces the location of a piece that is present.

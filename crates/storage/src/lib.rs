@@ -13,7 +13,6 @@
 //! - A corrupt piece stays in the index until it is replaced or deleted (I7).
 
 mod appender;
-mod bad_sectors;
 mod catalog;
 mod cleaner;
 mod cleaning_policy;

@@ -11,10 +11,9 @@ pub struct StoreOptions {
     pub volume_bytes: u64,
     /// Copies of at least this length go to volumes, where padding adds 2 KiB on average.
     pub min_volume_piece_bytes: u64,
-    /// Shorter free extents of a volume receive no data, because each costs a disk request. A
-    /// disk uses between a quarter of this length and eight times it, depending on its load.
+    /// Shorter free extents of a volume receive no data, because each costs a disk request.
     pub min_extent_bytes: u64,
-    /// A volume is reused once this share of its data has died. Otherwise, puts go to a new file.
+    /// A volume is reused once this share of it has died. Otherwise, puts go to a new file.
     pub min_reusable_share: f64,
     /// Limits the total size of the segments and volumes. By default, only the file system does.
     pub capacity_bytes: Option<u64>,

@@ -38,12 +38,6 @@ pub struct PieceInfo {
     pub shard: Option<Shard>,
 }
 
-/// A piece whose data matches its checksums, as the writers take it.
-pub(crate) struct PreparedPiece {
-    pub piece: Piece,
-    pub info: PieceInfo,
-}
-
 /// Consecutive chunks of one copy or shard that match their checksums.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct VerifiedChunks {
@@ -83,7 +77,7 @@ impl Piece {
         Self { id, storage_group, checksums, data, shard, stripe_checksums, released }
     }
 
-    pub(crate) fn validate(self) -> Result<PreparedPiece> {
+    pub(crate) fn validate(&self) -> Result<()> {
         let (id, length) = (self.id, self.data.len());
         if length > MAX_PIECE_BYTES {
             return Err(format_error!(
@@ -93,8 +87,8 @@ impl Piece {
         }
         let (chunk_count, stripe_count) =
             (length.div_ceil(CHUNK_BYTES), self.stripe_checksums.len());
-        let info = self.compute_info();
-        if !info.is_valid() || stripe_count != self.shard.map_or(0, |_| chunk_count) {
+        if !self.compute_info().is_valid() || stripe_count != self.shard.map_or(0, |_| chunk_count)
+        {
             return Err(format_error!(
                 InvalidArgument,
                 "shard {:?} of piece {id} cannot have length {length} and {stripe_count} stripe \
@@ -109,7 +103,7 @@ impl Piece {
         if !is_intact || self.checksums.len() != chunk_count {
             return Err(format_error!(Corruption, "piece {id} does not match its checksums"));
         }
-        Ok(PreparedPiece { piece: self, info })
+        Ok(())
     }
 
     /// Returns the length without the released chunks.
@@ -121,7 +115,7 @@ impl Piece {
         (self.data.len() - lengths.sum::<usize>()) as u64
     }
 
-    fn compute_info(&self) -> PieceInfo {
+    pub(crate) fn compute_info(&self) -> PieceInfo {
         // Each step is a bijection, so a change to one checksum always changes the hash.
         let mix = |digest: u32, checksum: &u32| {
             (digest.rotate_left(13) ^ checksum).wrapping_mul(0x9E37_79B1)
@@ -135,12 +129,6 @@ impl Piece {
             digest: if self.shard.is_some() { hash >> 12 } else { hash },
             shard: self.shard,
         }
-    }
-}
-
-impl PreparedPiece {
-    pub fn from_verified(piece: Piece) -> Self {
-        Self { info: piece.compute_info(), piece }
     }
 }
 

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use futures::{StreamExt, stream};
 use piecelog_proto::disks::DiskStatus;
-use piecelog_runtime::{Environment, Task};
+use piecelog_runtime::Environment;
 
 use crate::StoreOptions;
 use crate::catalog::{ContainerState, SharedCatalog, count_used_bytes};
@@ -22,7 +22,7 @@ use crate::volume::recovery::VolumeLoader;
 use crate::volume::state::Volume;
 
 const MAX_CONCURRENT_CONTAINER_COUNT: usize = 8;
-const MAX_PENDING_PIECE_COUNT: usize = 100_000;
+const MAX_PENDING_PIECE_COUNT: usize = 1 << 20;
 
 /// What the file of a container holds. `Container` describes the sizes.
 #[derive(Default)]
@@ -94,20 +94,18 @@ async fn recover_disk(
     let mut contents = contents.zip(stream::iter(names));
     let mut recovery = Recovery {
         catalog,
-        pending: PieceBatch::default(),
-        sorting: None,
+        pieces: Vec::new(),
+        corrupt_pieces: Vec::new(),
         open_volumes: Vec::new(),
     };
     while let Some((content, name)) = contents.next().await {
         recovery.register_container(disk, name, content?);
-        if recovery.pending.pieces.len() >= MAX_PENDING_PIECE_COUNT {
-            recovery.advance_batches(&disk.environment).await?;
+        if recovery.pieces.len() >= MAX_PENDING_PIECE_COUNT {
+            recovery.index_pieces().await?;
         }
     }
     drop(contents);
-    // The first call sorts the last batch, and the second indexes it.
-    recovery.advance_batches(&disk.environment).await?;
-    recovery.advance_batches(&disk.environment).await?;
+    recovery.index_pieces().await?;
     disk.measure_free_space(count_used_bytes(catalog, disk)).await?;
     Ok(recovery.open_volumes)
 }
@@ -130,18 +128,12 @@ async fn read_container(disk: &Arc<Disk>, name: ContainerName) -> io::Result<Con
     }
 }
 
-/// Pieces of registered containers that are not in the index yet.
-#[derive(Default)]
-struct PieceBatch {
+struct Recovery<'a> {
+    catalog: &'a SharedCatalog,
+    /// The pieces of registered containers that are not in the index yet.
     pieces: Vec<StoredPiece>,
     /// The subset of `pieces` that is known to be corrupt.
     corrupt_pieces: Vec<StoredPiece>,
-}
-
-struct Recovery<'a> {
-    catalog: &'a SharedCatalog,
-    pending: PieceBatch,
-    sorting: Option<Task<PieceBatch>>,
     open_volumes: Vec<OwnedVolume>,
 }
 
@@ -173,32 +165,23 @@ impl Recovery<'_> {
             location: Location { container: id, ..piece.location },
             ..piece
         };
-        self.pending.pieces.extend(content.pieces.into_iter().map(locate_piece));
-        self.pending.corrupt_pieces.extend(content.corrupt_pieces.into_iter().map(locate_piece));
+        self.pieces.extend(content.pieces.into_iter().map(locate_piece));
+        self.corrupt_pieces.extend(content.corrupt_pieces.into_iter().map(locate_piece));
     }
 
-    /// Starts to sort the pending pieces on another thread, and indexes the previous ones meanwhile.
-    /// Inserting in ID order avoids several cache misses per piece.
-    async fn advance_batches(&mut self, environment: &Environment) -> io::Result<()> {
-        let mut batch = std::mem::take(&mut self.pending);
-        let sorting = environment.spawn_computation(async move {
-            batch.pieces.sort_unstable_by_key(|piece| (piece.info.id, piece.location));
-            batch
-        });
-        if let Some(previous) = self.sorting.replace(sorting) {
-            self.pending = previous.await;
-        }
-        self.index_pieces().await
-    }
-
+    /// Indexes the pieces in ID order, which avoids several cache misses for each.
     async fn index_pieces(&mut self) -> io::Result<()> {
+        self.pieces.sort_unstable_by_key(|piece| (piece.info.id, piece.location));
         let mut duplicates = Vec::new();
         {
             let mut catalog = self.catalog.lock();
-            duplicates.extend(
-                self.pending.pieces.drain(..).filter(|&piece| !catalog.try_insert_piece(piece)),
-            );
-            self.pending.corrupt_pieces.drain(..).for_each(|piece| catalog.mark_corrupt(&piece));
+            for piece in self.pieces.drain(..) {
+                match catalog.index().get(piece.info.id) {
+                    Some(_) => duplicates.push(piece),
+                    None => catalog.insert_absent_piece(piece),
+                }
+            }
+            self.corrupt_pieces.drain(..).for_each(|piece| catalog.mark_corrupt(&piece));
         }
         // A second record stems from interrupted cleaning, or from the replacement of a corrupt
         // one, which may be either, or of another slot's shard. Reading one container at a time
@@ -211,7 +194,7 @@ impl Recovery<'_> {
             for (result, piece) in read_pieces(self.catalog, pieces).await.iter().zip(pieces) {
                 let indexed =
                     self.catalog.lock().index().get(piece.info.id).expect("it is a duplicate");
-                let is_preferred = if indexed.info.shard.or(piece.info.shard).is_none() {
+                let is_preferred = if indexed.info.shard == piece.info.shard {
                     result.is_ok()
                 } else {
                     put_numbers.read(self.catalog, piece).await?

@@ -3,14 +3,12 @@
 use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64};
-use std::time::Duration;
 
 use piecelog_proto::disks::WriteCause;
 use tokio::time::sleep;
 
-use crate::bad_sectors::{check_suspect_containers, retire_container, shrink_retired_files};
 use crate::catalog::{ContainerState, SharedCatalog, count_used_bytes, list_containers};
 use crate::cleaning_policy::{select_empty_containers, select_volumes_to_trim};
 use crate::disk::{Disk, RESERVED_FILE_COUNT};
@@ -19,21 +17,17 @@ use crate::volume::lifecycle::OwnedVolume;
 
 /// A disk with at most this many segments gains nothing from cleaning, so it needs no reserve.
 const MAX_UNRESERVED_SEGMENT_COUNT: u64 = 4;
-/// The interval at which suspect containers and newly retired files are read.
-const BAD_SECTOR_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) struct SpaceManager {
     disk: Arc<Disk>,
     catalog: SharedCatalog,
     /// The length of the puts within the last `reuse_window`.
     recent_put_bytes: AtomicU64,
-    /// Whether a retired file may still have readable blocks.
-    has_retired_space: AtomicBool,
 }
 
 impl SpaceManager {
     pub fn new(disk: Arc<Disk>, catalog: SharedCatalog) -> Self {
-        Self { disk, catalog, recent_put_bytes: AtomicU64::new(0), has_retired_space: true.into() }
+        Self { disk, catalog, recent_put_bytes: AtomicU64::new(0) }
     }
 
     /// Measuring has its own loop, because admission depends on it and trimming can take long.
@@ -59,23 +53,7 @@ impl SpaceManager {
                 }
             }
         };
-        let isolate = async {
-            loop {
-                sleep(BAD_SECTOR_INTERVAL).await;
-                if !self.disk.health.has_failed() {
-                    self.report_failure(self.isolate_bad_sectors().await);
-                }
-            }
-        };
-        futures::join!(measure, release, isolate);
-    }
-
-    async fn isolate_bad_sectors(&self) -> io::Result<()> {
-        if self.has_retired_space.swap(false, Relaxed) {
-            let result = shrink_retired_files(&self.disk).await;
-            result.inspect_err(|_| self.has_retired_space.store(true, Relaxed))?;
-        }
-        check_suspect_containers(&self.disk, &self.catalog).await
+        futures::join!(measure, release);
     }
 
     fn report_failure(&self, result: io::Result<()>) {
@@ -83,7 +61,7 @@ impl SpaceManager {
             && !self.disk.health.has_failed()
         {
             tracing::warn!(disk = %self.disk, %error, "failed to manage the free space");
-            self.disk.health.record_error();
+            self.disk.health.request_probe();
         }
     }
 
@@ -109,8 +87,8 @@ impl SpaceManager {
         let containers = list_containers(&self.catalog, &self.disk);
         let (recent_put_bytes, free_bytes) =
             (self.recent_put_bytes.load(Relaxed), self.disk.get_free_bytes());
-        let (options, scale) = (&self.disk.options, self.disk.extent_tuner.lock().get_scale());
-        for id in select_volumes_to_trim(&containers, options, recent_put_bytes, free_bytes, scale)
+        for id in
+            select_volumes_to_trim(&containers, &self.disk.options, recent_put_bytes, free_bytes)
         {
             if !self.discard_if_empty(id).await?
                 && let Some(volume) = OwnedVolume::acquire(&self.catalog, id, false).await?
@@ -126,7 +104,7 @@ impl SpaceManager {
     async fn manage_segment_files(&self) -> io::Result<()> {
         let Disk { options, directory, scheduler, .. } = &*self.disk;
         let containers = list_containers(&self.catalog, &self.disk);
-        for id in select_empty_containers(&containers, options) {
+        for id in select_empty_containers(&containers) {
             self.discard_if_empty(id).await?;
         }
         let segments = containers.iter().filter(|(_, container)| !container.is_volume());
@@ -150,29 +128,31 @@ impl SpaceManager {
         Ok(())
     }
 
-    /// Returns false if the container has pieces or an owner, or waits for a check.
+    /// Returns false if the container has pieces or an owner.
     async fn discard_if_empty(&self, id: ContainerId) -> io::Result<bool> {
         let mut container = {
             let mut catalog = self.catalog.lock();
             let container = catalog.containers.get(&id);
             if container.is_none_or(|container| {
-                container.live_bytes > 0
-                    || !(container.is_reusable() || container.state == ContainerState::Failed)
+                container.live_bytes > 0 || container.state == ContainerState::Open
             }) {
                 return Ok(false);
             }
             catalog.remove_container(id)
         };
-        let (disk, name) = (&self.disk, container.name);
-        disk.close_file(name);
-        let result = if container.state == ContainerState::Failed {
-            let result = retire_container(disk, name).await;
-            self.has_retired_space.store(true, Relaxed);
-            result
-        } else if !container.is_volume() && disk.is_full_length(container.allocated_bytes) {
-            disk.directory.recycle_segment(name.sequence).await
+        let (disk, sequence) = (&self.disk, container.name.sequence);
+        disk.close_file(container.name);
+        let result = if container.is_volume() {
+            disk.environment
+                .file_system()
+                .remove_file(&disk.volume_files.build_path(sequence))
+                .await
+        } else if container.state == ContainerState::Closed
+            && disk.is_full_length(container.allocated_bytes)
+        {
+            disk.directory.recycle_segment(sequence).await
         } else {
-            disk.environment.file_system().remove_file(&disk.build_path(name)).await
+            disk.directory.remove_segment(sequence).await
         };
         if result.as_ref().is_err_and(|error| error.kind() != io::ErrorKind::NotFound) {
             container.state = ContainerState::Failed;

@@ -7,6 +7,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::future::{try_join, try_join_all};
 use parking_lot::MutexGuard;
 use piecelog_proto::checksum::{CHUNK_BYTES, compute_checksum};
 use piecelog_proto::disks::{DiskStatus, WriteCause};
@@ -22,7 +23,7 @@ use crate::cleaner::Cleaner;
 use crate::disk::Disk;
 use crate::health::monitor_disk;
 use crate::index::StoredPiece;
-use crate::reader::{ReadError, SpanData, SpanRead, read_pieces, read_spans};
+use crate::reader::{ReadError, SpanRead, open_span, read_pieces, read_spans};
 use crate::recovery::{RecoveredStore, recover_store};
 use crate::space_manager::SpaceManager;
 use crate::writer::Writers;
@@ -74,10 +75,10 @@ impl PieceStore {
         let mut tasks = Vec::from_iter(
             open_volumes.into_iter().map(|volume| environment.spawn_computation(volume.seal())),
         );
-        let writers = Writers::start(&disks, &catalog);
         for disk in &disks {
-            let cleaner = Cleaner::new(disk.clone(), catalog.clone(), writers.create_move_gate());
-            tasks.push(environment.spawn_computation(cleaner.run()));
+            tasks.push(
+                environment.spawn_computation(Cleaner::new(disk.clone(), catalog.clone()).run()),
+            );
             tasks.push(
                 environment
                     .spawn_computation(SpaceManager::new(disk.clone(), catalog.clone()).run()),
@@ -88,6 +89,7 @@ impl PieceStore {
                 catalog.clone(),
             )));
         }
+        let writers = Writers::start(&disks, &catalog);
         Ok(Self { catalog, disks, writers, unusable_disks, _tasks: tasks })
     }
 
@@ -124,12 +126,38 @@ impl PieceStore {
         &self,
         fragments: &[SlotFragment],
     ) -> Result<(Vec<FragmentStatus>, Vec<Bytes>), RpcError> {
-        let (statuses, sources) = self.open_fragments(fragments, u32::MAX).await?;
-        let get_buffer = |source| match source {
-            DataSource::Memory(buffer) => buffer,
-            DataSource::File(_) => unreachable!("every fragment is verified"),
-        };
-        Ok((statuses, sources.into_iter().map(get_buffer).collect()))
+        let mut statuses = vec![FragmentStatus::NotFound; fragments.len()];
+        let mut buffers = vec![None; fragments.len()];
+        let mut remaining_indexes: Vec<usize> = (0..fragments.len()).collect();
+        while !remaining_indexes.is_empty() {
+            let (mut indexes, mut reads) = (Vec::new(), Vec::new());
+            for index in remaining_indexes.drain(..) {
+                if let Some(read) = self.locate_fragment(fragments[index])? {
+                    indexes.push(index);
+                    reads.push(read);
+                }
+                tokio::task::consume_budget().await;
+            }
+            for (index, result) in indexes.into_iter().zip(read_spans(&self.catalog, &reads).await)
+            {
+                match result {
+                    Ok(chunks) => {
+                        let Fragment { offset, length, .. } = fragments[index].0;
+                        let start = offset as usize % CHUNK_BYTES;
+                        let data = chunks.data.slice(start..start + length as usize);
+                        let checksum = compute_checksum(&data);
+                        statuses[index] = FragmentStatus::Found { checksum };
+                        buffers[index] = Some(data);
+                    }
+                    Err(ReadError::Failed(PieceError::Overloaded)) => {
+                        return Err(RpcError::Overloaded);
+                    }
+                    Err(ReadError::Failed(_)) => statuses[index] = FragmentStatus::Corrupt,
+                    Err(ReadError::Moved) => remaining_indexes.push(index),
+                }
+            }
+        }
+        Ok((statuses, buffers.into_iter().flatten().collect()))
     }
 
     /// Like [`Self::read_fragments`], but fragments of at least `min_length` bytes stay in their
@@ -139,38 +167,30 @@ impl PieceStore {
         fragments: &[SlotFragment],
         min_length: u32,
     ) -> Result<(Vec<FragmentStatus>, Vec<DataSource>), RpcError> {
-        let mut results = Vec::from_iter(fragments.iter().map(|_| Err(PieceError::NotFound)));
-        let mut remaining_indexes: Vec<usize> = (0..fragments.len()).collect();
-        while !remaining_indexes.is_empty() {
-            let (mut indexes, mut reads) =
-                (Vec::new(), Vec::with_capacity(remaining_indexes.len()));
-            for index in remaining_indexes.drain(..) {
-                if let Some(read) = self.locate_fragment(fragments[index], min_length)? {
-                    indexes.push(index);
-                    reads.push(read);
-                }
-                tokio::task::consume_budget().await;
-            }
-            for (index, result) in indexes.into_iter().zip(read_spans(&self.catalog, &reads).await)
-            {
-                match result {
-                    Ok(data) => results[index] = Ok(data),
-                    Err(ReadError::Failed(error)) => results[index] = Err(error),
-                    Err(ReadError::Moved) => remaining_indexes.push(index),
-                }
-            }
-        }
-        let mut sources = Vec::with_capacity(fragments.len());
-        let statuses = (fragments.iter().zip(results))
-            .map(|(&(fragment, _), result)| describe_result(fragment, result, &mut sources));
-        Ok((statuses.collect::<Result<_, _>>()?, sources))
+        let is_large = |(fragment, _): &SlotFragment| fragment.length >= min_length;
+        let (large, small): (Vec<_>, Vec<_>) = fragments.iter().copied().partition(is_large);
+        let large = try_join_all(large.into_iter().map(|fragment| self.open_fragment(fragment)));
+        let (large, small) = try_join(large, self.read_fragments(&small)).await?;
+        let (mut large, mut small) = (large.into_iter(), attach_buffers(small));
+        let (statuses, sources): (_, Vec<_>) = (fragments.iter())
+            .filter_map(|fragment| if is_large(fragment) { large.next() } else { small.next() })
+            .unzip();
+        Ok((statuses, sources.into_iter().flatten().collect()))
     }
 
-    fn locate_fragment(
-        &self,
-        (fragment, slot): SlotFragment,
-        min_length: u32,
-    ) -> Result<Option<SpanRead>> {
+    async fn open_fragment(&self, fragment: SlotFragment) -> Result<OpenedFragment, RpcError> {
+        if let Some(read) = self.locate_fragment(fragment)?
+            && let Some((checksums, ranges)) = open_span(&self.catalog, &read).await
+        {
+            let status =
+                FragmentStatus::Unverified { length: read.count_chunk_bytes() as u32, checksums };
+            return Ok((status, ranges.into_iter().map(DataSource::File).collect()));
+        }
+        let mut results = attach_buffers(self.read_fragments(&[fragment]).await?);
+        Ok(results.next().expect("each fragment has a status"))
+    }
+
+    fn locate_fragment(&self, (fragment, slot): SlotFragment) -> Result<Option<SpanRead>> {
         let Fragment { piece: id, offset, length } = fragment;
         let has_slot = |piece: &StoredPiece| piece.info.shard.map(|shard| shard.slot) == slot;
         let catalog = self.catalog.lock();
@@ -179,9 +199,8 @@ impl PieceStore {
         };
         match offset.checked_add(length) {
             Some(end) if end <= piece.info.length => {
-                let is_verified = length < min_length || catalog.is_corrupt(id);
-                let read = SpanRead { is_verified, ..SpanRead::new(&catalog, piece, offset..end) };
-                Ok(read.released.is_empty().then_some(read))
+                Ok(Some(SpanRead::new(&catalog, piece, offset..end))
+                    .filter(|read| read.released.is_empty()))
             }
             _ => Err(format_error!(
                 InvalidArgument,
@@ -235,7 +254,7 @@ impl PieceStore {
                 return Err(PieceError::NotFound);
             }
             match read_spans(&self.catalog, &[read]).await.remove(0) {
-                Ok(data) => return Ok(data.into_verified()),
+                Ok(chunks) => return Ok(chunks),
                 Err(ReadError::Failed(error)) => return Err(error),
                 Err(ReadError::Moved) => {}
             }
@@ -324,8 +343,6 @@ impl PieceStore {
         });
         let capacity_bytes = sum(&|disk| {
             let total_bytes = count_used_bytes(&self.catalog, disk) + disk.get_free_bytes();
-            // Metadata and a burst of puts can take a store beyond its limit.
-            let total_bytes = total_bytes.min(disk.options.capacity_bytes.unwrap_or(u64::MAX));
             // Both terms include the free segment files.
             let total_bytes = total_bytes.saturating_sub(disk.directory.count_free_bytes());
             if disk.health.has_failed() { 0 } else { total_bytes }
@@ -346,27 +363,15 @@ impl PieceStore {
     }
 }
 
-/// Returns the status of `fragment`, and appends its data to `sources`.
-fn describe_result(
-    fragment: Fragment,
-    result: Result<SpanData, PieceError>,
-    sources: &mut Vec<DataSource>,
-) -> Result<FragmentStatus, RpcError> {
-    Ok(match result {
-        Ok(SpanData::Verified(chunks)) => {
-            let start = fragment.offset as usize % CHUNK_BYTES;
-            let data = chunks.data.slice(start..start + fragment.length as usize);
-            let checksum = compute_checksum(&data);
-            sources.push(DataSource::Memory(data));
-            FragmentStatus::Found { checksum }
-        }
-        Ok(SpanData::Unverified(checksums, ranges)) => {
-            let length = ranges.iter().map(|range| range.length as u32).sum();
-            sources.extend(ranges.into_iter().map(DataSource::File));
-            FragmentStatus::Unverified { length, checksums }
-        }
-        Err(PieceError::NotFound) => FragmentStatus::NotFound,
-        Err(PieceError::Corrupt) => FragmentStatus::Corrupt,
-        Err(PieceError::Overloaded) => return Err(RpcError::Overloaded),
+type OpenedFragment = (FragmentStatus, Vec<DataSource>);
+
+/// Pairs each status of [`PieceStore::read_fragments`] with its data.
+fn attach_buffers(
+    (statuses, buffers): (Vec<FragmentStatus>, Vec<Bytes>),
+) -> impl Iterator<Item = OpenedFragment> {
+    let mut sources = buffers.into_iter().map(DataSource::Memory);
+    statuses.into_iter().map(move |status| match status {
+        FragmentStatus::Found { .. } => (status, Vec::from_iter(sources.next())),
+        _ => (status, Vec::new()),
     })
 }

@@ -15,7 +15,6 @@
 //! means corruption (I7).
 
 pub(crate) mod appender;
-pub(crate) mod extent_tuner;
 pub(crate) mod files;
 mod format;
 mod free_space;

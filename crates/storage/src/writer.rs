@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 use std::sync::Arc;
+use std::time::Duration;
 use std::{io, iter};
 
 use parking_lot::Mutex;
@@ -9,25 +10,25 @@ use piecelog_proto::{PieceId, RpcError, format_error};
 use piecelog_runtime::Task;
 use rustc_hash::FxHashMap;
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::MissedTickBehavior;
+use tokio::time::{Instant, MissedTickBehavior};
 
 use crate::StoreOptions;
 use crate::appender::{Appender, Priority, compute_disk_bytes, is_large, needs_volume};
 use crate::catalog::SharedCatalog;
 use crate::disk::{Disk, is_out_of_resources, is_out_of_space};
-use crate::index::StoredPiece;
-use crate::piece::{Piece, PieceInfo, PreparedPiece, PutCause};
+use crate::piece::{Piece, PieceInfo, PutCause};
 use crate::segment::appender::SpareSegment;
 use crate::segment::record::compute_stored_bytes;
 
 const MAX_JOBS_PER_BATCH: usize = 4096;
+/// After a write error, other disks are preferred for this long.
+const FAILURE_PENALTY: Duration = Duration::from_secs(5);
 
 pub(crate) type Completion = Box<dyn FnOnce(Result<(), RpcError>) + Send>;
 
 /// Holds a put, or a barrier that is answered after the earlier puts.
-#[expect(clippy::large_enum_variant, reason = "nearly every job is a put")]
 enum Job {
-    Put(PreparedPiece, PutCause, Completion),
+    Put(Piece, PutCause, Completion),
     Flush(oneshot::Sender<()>),
 }
 
@@ -52,20 +53,12 @@ impl QueueKind {
     }
 }
 
-/// What admission needs to know of a put. It is computed before the lock is taken.
-#[derive(Clone, Copy)]
-struct PutRequest {
-    info: PieceInfo,
-    cause: PutCause,
-    kind: QueueKind,
-    disk_bytes: u64,
-}
-
 struct Queue {
     disk: Arc<Disk>,
     kind: QueueKind,
     sender: mpsc::UnboundedSender<Job>,
     queued_bytes: u64,
+    failure_time: Option<Instant>,
 }
 
 /// Its lock is taken before the lock of the catalog.
@@ -80,8 +73,6 @@ struct Admission {
 pub(crate) struct Writers {
     admission: Arc<Mutex<Admission>>,
     catalog: SharedCatalog,
-    /// The thresholds for pieces are the same on all disks.
-    options: StoreOptions,
     _tasks: Vec<Task>,
 }
 
@@ -111,6 +102,7 @@ impl Writers {
                     kind,
                     sender,
                     queued_bytes: 0,
+                    failure_time: None,
                 });
                 let writer = Writer {
                     queue_index: tasks.len(),
@@ -126,35 +118,21 @@ impl Writers {
                 tasks.push(disk.environment.spawn(writer.run(receiver)));
             }
         }
-        Self {
-            admission,
-            catalog: catalog.clone(),
-            options: disks[0].options.clone(),
-            _tasks: tasks,
-        }
+        Self { admission, catalog: catalog.clone(), _tasks: tasks }
     }
 
     pub fn submit_put(&self, piece: Piece, cause: PutCause, completion: Completion) {
-        let prepared = match piece.validate() {
-            Ok(prepared) => prepared,
-            Err(error) => return completion(Err(error.into())),
-        };
-        let request = PutRequest {
-            info: prepared.info,
-            cause,
-            kind: QueueKind::select(&prepared.piece, cause, &self.options),
-            disk_bytes: compute_disk_bytes(&prepared.piece, &self.options),
-        };
+        if let Err(error) = piece.validate() {
+            return completion(Err(error.into()));
+        }
+        let info = piece.compute_info();
         // Sending may wake a thread, which takes too long to do under the lock.
-        let admission_result = self.admission.lock().admit_piece(request, &self.catalog);
+        let admission_result =
+            self.admission.lock().admit_piece(&piece, info, cause, &self.catalog);
         match admission_result {
-            Ok(Some(sender)) => drop(sender.send(Job::Put(prepared, cause, completion))),
+            Ok(Some(sender)) => drop(sender.send(Job::Put(piece, cause, completion))),
             result => completion(result.map(drop)),
         }
-    }
-
-    pub fn create_move_gate(&self) -> MoveGate {
-        MoveGate { admission: self.admission.clone(), catalog: self.catalog.clone() }
     }
 
     pub fn flush(&self) -> impl Future<Output = ()> + use<> {
@@ -168,42 +146,16 @@ impl Writers {
     }
 }
 
-/// Makes a piece that the cleaner moves count as a pending put. The shard of another slot is then
-/// written either before the move is refused or after it ends, and so has the higher put number.
-pub(crate) struct MoveGate {
-    admission: Arc<Mutex<Admission>>,
-    catalog: SharedCatalog,
-}
-
-/// Ends a move when it is dropped.
-pub(crate) struct MovePermit<'a>(&'a MoveGate, PieceId);
-
-impl MoveGate {
-    /// Returns `None` if `piece` has been deleted or replaced, or is being replaced.
-    pub fn begin_move(&self, piece: &StoredPiece) -> Option<MovePermit<'_>> {
-        let (mut admission, id) = (self.admission.lock(), piece.info.id);
-        if admission.pending_pieces.contains_key(&id) || !self.catalog.lock().is_current(piece) {
-            return None;
-        }
-        admission.pending_pieces.insert(id, (piece.info, 1));
-        Some(MovePermit(self, id))
-    }
-}
-
-impl Drop for MovePermit<'_> {
-    fn drop(&mut self) {
-        self.0.admission.lock().remove_pending_put(self.1);
-    }
-}
-
 impl Admission {
     /// Returns the queue that must receive the piece, or `None` if it is already stored intact.
     fn admit_piece(
         &mut self,
-        request: PutRequest,
+        piece: &Piece,
+        info: PieceInfo,
+        cause: PutCause,
         catalog: &SharedCatalog,
     ) -> Result<Option<mpsc::UnboundedSender<Job>>, RpcError> {
-        let (info, id) = (request.info, request.info.id);
+        let id = info.id;
         let (stored_info, is_corrupt) = {
             let catalog = catalog.lock();
             (catalog.index().get(id).map(|piece| piece.info), catalog.is_corrupt(id))
@@ -225,39 +177,41 @@ impl Admission {
             return Ok(None);
         }
         let stored_bytes = compute_stored_bytes(info.length);
-        let queue = select_queue(&mut self.queues, request)?;
+        let queue = select_queue(&mut self.queues, piece, cause)?;
         queue.queued_bytes += stored_bytes;
-        queue.disk.consume_free_bytes(request.disk_bytes);
+        queue.disk.consume_free_bytes(compute_disk_bytes(piece, &queue.disk.options));
         self.pending_pieces.entry(id).or_insert((info, 0)).1 += 1;
         Ok(Some(queue.sender.clone()))
     }
 
-    fn release_piece(&mut self, queue_index: usize, info: &PieceInfo) {
-        self.queues[queue_index].queued_bytes -= compute_stored_bytes(info.length);
-        self.remove_pending_put(info.id);
-    }
-
-    fn remove_pending_put(&mut self, id: PieceId) {
-        let (info, put_count) = self.pending_pieces.remove(&id).expect("it was admitted");
+    fn release_piece(&mut self, queue_index: usize, piece: &Piece) {
+        self.queues[queue_index].queued_bytes -= compute_stored_bytes(piece.data.len() as u32);
+        let (info, put_count) = self.pending_pieces.remove(&piece.id).expect("it was admitted");
         if put_count > 1 {
-            self.pending_pieces.insert(id, (info, put_count - 1));
+            self.pending_pieces.insert(piece.id, (info, put_count - 1));
         }
     }
 }
 
 /// Selects the shortest queue of a healthy disk with space, and on a tie the emptiest disk.
-fn select_queue(queues: &mut [Queue], request: PutRequest) -> Result<&mut Queue, RpcError> {
-    let PutRequest { cause, kind, disk_bytes, .. } = request;
+fn select_queue<'a>(
+    queues: &'a mut [Queue],
+    piece: &Piece,
+    cause: PutCause,
+) -> Result<&'a mut Queue, RpcError> {
+    let stored_bytes = compute_disk_bytes(piece, &queues[0].disk.options);
+    let kind = QueueKind::select(piece, cause, &queues[0].disk.options);
     let is_eligible = |queue: &&mut Queue| {
         (queue.kind == kind || (queue.kind == QueueKind::Overflow && cause == PutCause::Upload))
-            && queue.disk.has_space(disk_bytes, cause)
+            && queue.disk.has_space(stored_bytes, cause)
     };
     let queue = queues.iter_mut().filter(is_eligible).min_by_key(|queue| {
-        let health = &queue.disk.health;
+        let has_failed = queue.failure_time.is_some_and(|time| time.elapsed() < FAILURE_PENALTY)
+            || queue.disk.health.has_failed();
         let load_level = queue.queued_bytes / queue.disk.options.overflow_bytes;
         let is_overflow = queue.kind == QueueKind::Overflow;
         (
-            (health.has_failed(), health.has_recent_error()),
+            has_failed,
             load_level,
             is_overflow,
             queue.queued_bytes,
@@ -265,7 +219,7 @@ fn select_queue(queues: &mut [Queue], request: PutRequest) -> Result<&mut Queue,
         )
     });
     let queue = queue.ok_or_else(|| {
-        format_error!(NoSpace, "no disk of the storage node has space for {disk_bytes} bytes")
+        format_error!(NoSpace, "no disk of the storage node has space for {stored_bytes} bytes")
     })?;
     if queue.queued_bytes >= queue.disk.options.max_queued_bytes {
         return Err(RpcError::Overloaded);
@@ -306,8 +260,8 @@ impl Writer {
         for job in jobs.drain(..) {
             match job {
                 Job::Put(piece, cause, completion) => {
-                    let (pieces, completions) = &mut puts
-                        [usize::from(needs_volume(&piece.piece, &self.appender.disk.options))];
+                    let (pieces, completions) =
+                        &mut puts[usize::from(needs_volume(&piece, &self.appender.disk.options))];
                     pieces.push(piece);
                     completions.push((cause, completion));
                 }
@@ -319,8 +273,8 @@ impl Writer {
                 let result = self.commit_batch(&pieces).await;
                 let piece_count = *result.as_ref().unwrap_or(&pieces.len());
                 self.release_pieces(&pieces[..piece_count]);
-                let result = result.map(drop).map_err(|error| self.convert_error(&error));
-                for (PreparedPiece { piece, .. }, (cause, complete)) in
+                let result = result.map(drop).map_err(|error| self.record_failure(&error));
+                for (piece, (cause, complete)) in
                     pieces.drain(..piece_count).zip(completions.drain(..piece_count))
                 {
                     if result.is_ok() {
@@ -336,20 +290,25 @@ impl Writer {
     }
 
     /// Makes a prefix of `pieces` durable and visible, and returns its length.
-    async fn commit_batch(&mut self, pieces: &[PreparedPiece]) -> io::Result<usize> {
+    async fn commit_batch(&mut self, pieces: &[Piece]) -> io::Result<usize> {
         let stored_pieces = self.appender.append_batch(pieces).await?;
         let mut catalog = self.catalog.lock();
         stored_pieces.iter().for_each(|&piece| catalog.insert_piece(piece));
         Ok(stored_pieces.len())
     }
 
-    fn release_pieces(&self, pieces: &[PreparedPiece]) {
+    fn release_pieces(&self, pieces: &[Piece]) {
         let mut admission = self.admission.lock();
-        pieces.iter().for_each(|piece| admission.release_piece(self.queue_index, &piece.info));
+        pieces.iter().for_each(|piece| admission.release_piece(self.queue_index, piece));
     }
 
-    fn convert_error(&self, error: &io::Error) -> RpcError {
-        let message = format!("failed to write pieces to {}: {error}", self.appender.disk);
+    fn record_failure(&self, error: &io::Error) -> RpcError {
+        let queue = &mut self.admission.lock().queues[self.queue_index];
+        let message = format!("failed to write pieces to {}: {error}", queue.disk);
+        if queue.failure_time.is_none_or(|time| time.elapsed() >= FAILURE_PENALTY) {
+            tracing::error!("{message}");
+            queue.failure_time = Some(Instant::now());
+        }
         if is_out_of_space(error) {
             format_error!(NoSpace, "{message}").into()
         } else if is_out_of_resources(error) {

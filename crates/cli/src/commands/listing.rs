@@ -5,7 +5,7 @@ use std::fmt;
 use anyhow::Result;
 use clap::Args;
 use piecelog_admin::{PathStatus, get_path_status, list_directory};
-use piecelog_client::{Client, Owner};
+use piecelog_client::Client;
 
 use crate::arguments::GlobalOptions;
 use crate::output::{escape_control_characters, format_size, format_table, format_time};
@@ -27,11 +27,6 @@ impl StatCommand {
 fn write_status(formatter: &mut fmt::Formatter<'_>, status: &PathStatus) -> fmt::Result {
     writeln!(formatter, "path:     {}", escape_control_characters(&status.path))?;
     writeln!(formatter, "kind:     {}", status.kind)?;
-    if let Some(owner) = status.owner.filter(|&owner| owner != Owner::default()) {
-        let [user, group] =
-            [owner.user_id, owner.group_id].map(|id| id.map_or("-".into(), |id| id.to_string()));
-        writeln!(formatter, "owner:    {user}:{group}")?;
-    }
     let Some(file) = &status.file else { return Ok(()) };
     writeln!(formatter, "version:  {}", file.version)?;
     writeln!(formatter, "size:     {} ({})", file.size, format_size(file.size))?;
@@ -45,7 +40,7 @@ pub struct ListCommand {
     /// Directory or file
     #[arg(default_value = "/")]
     path: String,
-    /// Also show the version, size and modification time of each file, and the target of each link
+    /// Also show the version, size and modification time of each file
     #[arg(long, short)]
     long: bool,
 }
@@ -63,12 +58,7 @@ impl ListCommand {
 }
 
 fn format_name(entry: &PathStatus) -> String {
-    let name = escape_control_characters(&entry.name);
-    match &entry.link_target {
-        Some(target) => format!("{name} -> {}", escape_control_characters(target)),
-        None if entry.is_directory() => name + "/",
-        None => name,
-    }
+    escape_control_characters(&entry.name) + if entry.is_directory() { "/" } else { "" }
 }
 
 fn format_row(entry: &PathStatus) -> [String; 4] {

@@ -6,12 +6,10 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 use clap::Args;
 use piecelog_client::{Client, ClientOptions, Environment, load_config};
-use piecelog_fuse::{
-    MountOptions, adopt_stored_groups, prepare_process, run_guard_holder, serve_mount,
-};
+use piecelog_fuse::{MountOptions, adopt_stored_groups, run_guard_holder, serve_mount};
 
-use crate::arguments::{GlobalOptions, parse_size};
-use crate::process::{listen_for_termination, reload_on_hangup, run_service};
+use crate::arguments::GlobalOptions;
+use crate::process::{listen_for_termination, run_service};
 
 /// One mount serves a whole machine, so a write may buffer more than in a client library.
 const MAX_CONCURRENT_UPLOADS: usize = 48;
@@ -22,35 +20,22 @@ pub struct MountCommand {
     directory: PathBuf,
     /// Commit a descriptor's writes together at fsync, close or unlock; until then they are neither
     /// durable nor visible
-    ///
-    /// A batch also commits at a truncation, at a read and after 131,072 writes. Each call is held in
-    /// memory until it is complete, and the position after an append ignores other writers.
     #[arg(long)]
     batch_writes: bool,
     /// Accept calls whose length cannot be determined, although a large write then becomes several
     /// versions and a large read may span versions
-    ///
-    /// A call is large beyond 1020 KiB or 256 pages. Such callers also get the cached file size, so
-    /// their RWF_APPEND can overwrite data. They cannot use ftruncate after a failed write, and an
-    /// asynchronous write with an invalid buffer truncates the file to the cached size.
     #[arg(long)]
     allow_split_calls: bool,
     /// Open files read-write without CAP_SYS_ADMIN, although sendfile, splice and copy_file_range
     /// from them may then miss recent writes of other processes
-    ///
-    /// That affects the writes of the last 250 ms, or all since the mount was cut off, and applies to
-    /// asynchronous direct reads too. An append may leave a wrong position instead of failing.
     #[arg(long)]
     allow_cached_size: bool,
-    /// Let other users access the mount, subject to the owners and modes of files
+    /// Let other users access the mount, subject to file modes
     #[arg(long)]
     allow_other: bool,
     /// Refuse all changes
     #[arg(long)]
     read_only: bool,
-    /// Most memory for the data that readers of the same version share
-    #[arg(long, value_name = "SIZE", value_parser = parse_size, default_value = "1GiB")]
-    cache_size: u64,
 }
 
 #[derive(Args)]
@@ -77,7 +62,6 @@ impl MountCommand {
             allow_cached_size,
             allow_other,
             read_only,
-            cache_size,
         } = self;
         let mount_options = MountOptions {
             batch_writes,
@@ -85,9 +69,7 @@ impl MountCommand {
             allow_cached_size,
             allow_other,
             read_only,
-            cache_bytes: cache_size,
         };
-        prepare_process()?;
         // SAFETY: Nothing else uses inherited descriptors. Their callers must not wait for a cluster.
         unsafe { adopt_stored_groups() }.context("cannot adopt the descriptors in LISTEN_FDS")?;
         let access = load_config(options.config.as_deref())?;
@@ -99,12 +81,7 @@ impl MountCommand {
             };
             let client = Client::connect(environment, access, client_options).await?;
             let termination = listen_for_termination()?;
-            let reloads = reload_on_hangup(|| Ok(client.reload_config()?))?;
-            let mount = serve_mount(client.clone(), &directory, mount_options, termination);
-            let result = tokio::select! {
-                result = mount => result,
-                never = reloads => match never {},
-            };
+            let result = serve_mount(client.clone(), &directory, mount_options, termination).await;
             client.close().await;
             result.with_context(|| format!("the mount on {directory:?} failed"))
         })

@@ -1,9 +1,9 @@
-//! `create`, `mkdir`, `symlink`, `chown`, `rm` and `mv`. They print nothing unless `--json` is given.
+//! `create`, `mkdir`, `rm` and `mv`. They print nothing unless `--json` is given.
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use futures::TryStreamExt;
-use piecelog_client::{Client, DirectoryEntry, EntryKind, Owner};
+use piecelog_client::{Client, DirectoryEntry, EntryKind};
 use piecelog_proto::path::StorePath;
 use serde_json::json;
 
@@ -46,54 +46,8 @@ impl MakeDirectoryCommand {
 }
 
 #[derive(Args)]
-pub struct SymlinkCommand {
-    /// Path relative to the link's directory; only a mount follows an absolute one, on its machine
-    target: String,
-    /// Absolute path of the link; missing parent directories are created
-    path: String,
-}
-
-impl SymlinkCommand {
-    pub async fn run(self, client: &Client, options: &GlobalOptions) -> Result<()> {
-        client.create_symlink(&self.target, &self.path).await?;
-        options.print_change(&json!({ "path": self.path, "link_target": self.target }), "");
-        Ok(())
-    }
-}
-
-#[derive(Args)]
-pub struct ChangeOwnerCommand {
-    /// Numeric IDs; an omitted one stays unchanged
-    #[arg(value_name = "[UID][:GID]", value_parser = parse_owner)]
-    owner: Owner,
-    /// File, directory or symbolic link
-    path: String,
-}
-
-impl ChangeOwnerCommand {
-    pub async fn run(self, client: &Client, options: &GlobalOptions) -> Result<()> {
-        client.set_owner(&self.path, self.owner).await?;
-        options.print_change(&json!({ "path": self.path }), "");
-        Ok(())
-    }
-}
-
-fn parse_owner(text: &str) -> Result<Owner> {
-    // Linux reserves the highest ID.
-    let parse_id = |text: &str| match text.trim() {
-        "" => Ok(None),
-        text => (text.parse().ok().filter(|&id| id < u32::MAX).map(Some))
-            .with_context(|| format!("{text:?} is not a numeric ID below {}", u32::MAX)),
-    };
-    let (user, group) = text.split_once(':').unwrap_or((text, ""));
-    let owner = Owner { user_id: parse_id(user)?, group_id: parse_id(group)? };
-    ensure!(owner != Owner::default(), "a user ID or a group ID is required");
-    Ok(owner)
-}
-
-#[derive(Args)]
 pub struct RemoveCommand {
-    /// File, directory or symbolic link
+    /// File or directory
     path: String,
     /// Also remove everything below a directory, one entry at a time
     #[arg(long, short)]
@@ -102,7 +56,7 @@ pub struct RemoveCommand {
 
 impl RemoveCommand {
     pub async fn run(self, client: &Client, options: &GlobalOptions) -> Result<()> {
-        if self.recursive && client.lookup_inode(&self.path).await?.is_directory() {
+        if self.recursive && client.lookup(&self.path).await? == EntryKind::Directory {
             let directory = StorePath::parse(&self.path)?;
             ensure!(directory.as_str() != "/", "cannot remove the root directory");
             let removal = remove_entries(client, directory.as_str()).await;

@@ -21,7 +21,7 @@ const SPINNER_INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(Subcommand)]
 pub enum NodeCommand {
-    /// Run one node in the foreground; SIGTERM stops it, and SIGHUP reloads its seeds and certificates
+    /// Run one node in the foreground; SIGTERM stops it, and SIGHUP reloads its certificates
     Run(run::RunCommand),
     /// Move all groups of a node to other nodes, and wait until it holds no data
     Drain(DrainArguments),

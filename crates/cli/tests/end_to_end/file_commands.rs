@@ -106,33 +106,6 @@ fn paths_are_listed_moved_and_removed() {
 }
 
 #[test]
-fn commands_follow_symbolic_links_but_traversals_do_not() {
-    let cluster = TestCluster::start();
-    let cli = &cluster.cli;
-    cli.run("mkdir /runs/7");
-    cli.run("symlink ../runs/7 /links/latest");
-    cli.run("symlink . /links/self");
-    cli.run("symlink /runs /links/absolute");
-    cli.run("mkdir -p /links/latest");
-    cli.run_with_input("put - /links/self/latest/new", "data");
-    cli.run("mv /links/latest/new /links/latest/grid");
-    cli.run("chown 1000:100 /links/latest/grid");
-    cli.run("chown :50 /runs/7/grid");
-    assert_eq!(cli.run("read /links/latest/grid@1"), "data");
-    assert_eq!(cli.run("ls /links/latest"), "grid");
-    assert!(cli.run("stat /runs/7/grid").contains("owner:    1000:50"));
-    assert!(cli.run("ls -l /links").contains("latest -> ../runs/7"));
-    assert_eq!(cli.read_json("fsck")["file_count"], 1);
-    cli.assert_failure("read /links/absolute/7/grid", 1, "only a mount can follow");
-    cli.assert_failure("create /links/absolute --exist-ok", 1, "is a symbolic link");
-    cli.assert_failure("chown alice /runs", 2, "numeric ID");
-    cli.run("rm -r /links/self/latest");
-    cli.run("symlink ../runs /links/runs");
-    cli.run("rm -r /links");
-    assert_eq!((cli.run("ls").as_str(), cli.run("read /runs/7/grid").as_str()), ("runs/", "data"));
-}
-
-#[test]
 fn names_stay_text() {
     let cluster = TestCluster::start();
     let cli = &cluster.cli;

@@ -7,9 +7,8 @@ use piecelog_proto::format_error;
 use super::executor::{Executor, InterruptCheck};
 use super::process_local::ProcessLocal;
 use super::{File, Snapshot};
-use crate::config::load_config_again;
 use crate::{
-    ClientOptions, ClusterAccess, DirectoryEntry, EntryKind, FileKey, FileStatus, Owner, Result,
+    ClientOptions, ClusterAccess, DirectoryEntry, EntryKind, FileKey, FileStatus, Result,
     VersionSelector, describe_current_process,
 };
 
@@ -77,9 +76,6 @@ impl Client {
         fn rename(source: &str, target: &str, replace: bool) -> ();
         fn remove(path: &str) -> ();
         fn create_directory(path: &str, exist_ok: bool) -> ();
-        fn create_symlink(target: &str, path: &str) -> ();
-        fn read_link(path: &str) -> String;
-        fn set_owner(path: &str, owner: Owner) -> ();
     }
 
     /// See [`crate::Client::close`].
@@ -145,12 +141,7 @@ impl Client {
 
     fn get_connection(&self) -> Result<&Connection> {
         let Shared { access, options, is_interrupted, connection } = &*self.0;
-        connection.get_or_replace(|_| {
-            // The parent may have adopted other seeds and credentials since it connected.
-            let current =
-                options.config_path.as_deref().and_then(|path| load_config_again(path).ok());
-            Connection::open(current.as_ref().unwrap_or(access), options, *is_interrupted)
-        })
+        connection.get_or_replace(|_| Connection::open(access, options, *is_interrupted))
     }
 
     fn open_with(

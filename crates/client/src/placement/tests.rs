@@ -105,15 +105,15 @@ async fn large_pieces_are_replicated_while_a_member_is_unavailable_but_not_while
 }
 
 #[test]
-fn one_writer_spreads_by_weight_and_space_pressure_and_avoids_full_groups() {
+fn one_writer_spreads_by_weight_and_avoids_groups_under_space_pressure() {
     let (mut map, (mut placement, peers)) = (create_map(300), create_placement());
     map.settings.redundancy = Redundancy::Replicated;
     // Of each six consecutive groups, those with the remainders 1, 2, 4 and 5 are replicated.
     for (id, group) in &mut map.storage_groups {
         match id.0 % 6 {
             2 => group.split_depth = 2,
-            4 => group.pressure = SpacePressure::from_level(1),
-            5 => group.pressure = SpacePressure::FULL,
+            4 => group.pressure = SpacePressure::High,
+            5 => group.pressure = SpacePressure::Full,
             _ => {}
         }
     }
@@ -123,5 +123,5 @@ fn one_writer_spreads_by_weight_and_space_pressure_and_avoids_full_groups() {
         let id = placement.choose_group(&map, &peers, GroupFilter::default()).unwrap();
         upload_counts[id.0 as usize % 6] += 1;
     }
-    assert!(matches!(upload_counts, [0, 520..620, 95..195, 0, 235..335, 0]), "{upload_counts:?}");
+    assert!(matches!(upload_counts, [0, 750..850, 150..250, 0, 0, 0]), "{upload_counts:?}");
 }

@@ -71,5 +71,10 @@ pub(super) fn clip_extents(extents: &[Extent], range: ByteRange) -> Vec<Extent> 
     let first_index = extents.partition_point(|extent| extent.range.end <= range.start);
     let overlapping =
         extents[first_index..].iter().take_while(|extent| extent.range.start < range.end);
-    overlapping.map(|extent| extent.clip_to(range)).collect()
+    let parts = overlapping.map(|extent| {
+        let part = extent.range.intersect(range);
+        let piece_offset = extent.piece_offset + (part.start - extent.range.start) as u32;
+        Extent { range: part, piece_offset, ..*extent }
+    });
+    parts.collect()
 }

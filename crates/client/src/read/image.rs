@@ -47,11 +47,7 @@ impl Snapshot {
         }
         let (record, pieces) =
             builder.finish_record(self.file().session.compute_deadline()).await?;
-        // Only holes need clearing, which would double the index entries of many short ranges.
-        let range_bytes: u64 = ranges.iter().map(|range| range.len()).sum();
-        let is_delta =
-            ranges.len() > record.pieces.len() && range_bytes == count_piece_bytes(&record);
-        self.send_image(if is_delta { &[] } else { ranges }, record.clone(), &pieces).await?;
+        self.send_image(ranges, record.clone(), &pieces).await?;
         match base {
             Some(base) => base.commit_base_image(ranges, self, record, &pieces).await,
             None => Ok(count_piece_bytes(&record)),

@@ -6,7 +6,6 @@ use piecelog_proto::StorageGroupId;
 use piecelog_proto::checksum::CHUNK_BYTES;
 use piecelog_proto::storage::Fragment;
 
-use super::inline_data::INLINE_PIECE;
 use super::overlay::Extent;
 
 /// A fragment and the storage group that holds its piece.
@@ -28,11 +27,8 @@ pub(crate) struct FragmentLayout {
 impl FragmentLayout {
     /// Extents of one piece share a fragment if at most `max_gap_bytes` of the piece separate them.
     pub(crate) fn new(extents: Vec<Extent>, max_gap_bytes: u32) -> Self {
-        // Inline data and the image beneath it are each in order, which the stable sort detects.
-        let (mut order, stored_indexes): (Vec<_>, Vec<_>) =
-            (0..extents.len()).partition(|&index| extents[index].piece.id == INLINE_PIECE);
-        order.extend(stored_indexes);
-        order.sort_by_key(|&index| (extents[index].piece.id, extents[index].piece_offset));
+        let mut order: Vec<usize> = (0..extents.len()).collect();
+        order.sort_unstable_by_key(|&index| (extents[index].piece.id, extents[index].piece_offset));
 
         let mut fragments: Vec<LocatedFragment> = Vec::new();
         let mut fragment_indexes = vec![0; extents.len()];

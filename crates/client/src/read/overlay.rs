@@ -5,10 +5,7 @@
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
-use std::iter::Peekable;
-use std::vec;
 
-use itertools::Itertools;
 use piecelog_proto::ByteRange;
 use piecelog_proto::plan::{PieceLocation, PlanRun, ReadPlan, RunSource};
 
@@ -23,13 +20,6 @@ pub(crate) struct Extent {
 impl Extent {
     pub(crate) fn get_piece_end(&self) -> u32 {
         self.piece_offset + self.range.len() as u32
-    }
-
-    /// Returns the part within `range`, which must overlap the extent.
-    pub(crate) fn clip_to(&self, range: ByteRange) -> Self {
-        let part = self.range.intersect(range);
-        let piece_offset = self.piece_offset + (part.start - self.range.start) as u32;
-        Self { range: part, piece_offset, ..*self }
     }
 }
 
@@ -77,9 +67,7 @@ fn is_continuation(previous: &Extent, next: &Extent) -> bool {
 
 struct Sweep<'a> {
     runs: &'a [PlanRun],
-    /// The start and the index of each run that the position has not reached, in ascending order.
-    unstarted: Peekable<vec::IntoIter<(u64, usize)>>,
-    /// The start of the next row, and the index, of each run that is between two rows.
+    /// The start of the next row, and the index, of each run that does not cover the position.
     upcoming: BinaryHeap<Reverse<(u64, usize)>>,
     /// The index, and the end of the current row, of each other run. Only the top is up to date.
     active: BinaryHeap<(usize, u64)>,
@@ -87,16 +75,13 @@ struct Sweep<'a> {
 
 impl<'a> Sweep<'a> {
     fn new(runs: &'a [PlanRun]) -> Self {
-        let unstarted = runs.iter().map(|run| run.rows.offset).zip(0..).sorted().peekable();
-        Self { runs, unstarted, upcoming: BinaryHeap::new(), active: BinaryHeap::new() }
+        let starts = runs.iter().map(|run| run.rows.offset);
+        Self { runs, upcoming: starts.zip(0..).map(Reverse).collect(), active: BinaryHeap::new() }
     }
 
     /// Returns the run that is visible at `position`, and an offset up to which that stays true.
     /// `position` must not decrease between calls.
     fn find_visible_run(&mut self, position: u64) -> (Option<&'a PlanRun>, u64) {
-        while let Some((_, run_index)) = self.unstarted.next_if(|&(start, _)| start <= position) {
-            self.advance_run(run_index, position);
-        }
         while let Some(&Reverse((start, run_index))) = self.upcoming.peek()
             && start <= position
         {
@@ -109,8 +94,7 @@ impl<'a> Sweep<'a> {
             self.active.pop();
             self.advance_run(run_index, position);
         }
-        let next_starts = [self.unstarted.peek(), self.upcoming.peek().map(|next| &next.0)];
-        let next_start = next_starts.into_iter().flatten().min().map_or(u64::MAX, |next| next.0);
+        let next_start = self.upcoming.peek().map_or(u64::MAX, |&Reverse((start, _))| start);
         match self.active.peek() {
             Some(&(run_index, end)) => (Some(&self.runs[run_index]), end.min(next_start)),
             None => (None, next_start),

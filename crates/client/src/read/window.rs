@@ -1,7 +1,6 @@
 //! A *window*: ranges of one version that are resolved and fetched together.
 
 use std::iter::{self, Peekable};
-use std::ops::Range;
 
 use bytes::{BufMut, Bytes};
 use piecelog_proto::ByteRange;
@@ -11,10 +10,8 @@ use smallvec::SmallVec;
 use super::fetch::FragmentData;
 use super::layout::FragmentLayout;
 
-/// An extent of this size is returned as it arrived, without a copy, unless it is striped.
-const MIN_CHUNK_BYTES: u64 = 128 << 10;
-/// Other data is assembled in buffers of this size, which fit in the CPU's cache.
-const MAX_COPIED_CHUNK_BYTES: u64 = 256 << 10;
+/// Slices of this average size are returned as they arrived, without a copy.
+const MIN_CHUNK_BYTES: usize = 128 << 10;
 
 /// Ascending and disjoint ranges, none of which is empty.
 pub(crate) type WindowRanges = SmallVec<[ByteRange; 1]>;
@@ -66,44 +63,37 @@ impl Window {
         self.ranges.iter().map(|range| range.len() as usize).sum()
     }
 
-    /// Returns the data of the extents within `range` in file order. Each item has a file offset,
-    /// a buffer and a range of that buffer.
-    fn locate_data(&self, range: ByteRange) -> impl Iterator<Item = (u64, &Bytes, Range<usize>)> {
+    /// Returns the data of the extents in file order, as slices with their file offsets.
+    pub(crate) fn list_slices(&self) -> impl Iterator<Item = (u64, Bytes)> {
         let FragmentLayout { extents, fragments, fragment_indexes } = &self.layout;
-        let start_index = extents.partition_point(|extent| extent.range.end <= range.start);
-        let end_index = extents.partition_point(|extent| extent.range.start < range.end);
-        (start_index..end_index).flat_map(move |extent_index| {
-            let (extent, index) =
-                (extents[extent_index].clip_to(range), fragment_indexes[extent_index]);
-            let (span, mut end) = (extent.piece_offset..extent.get_piece_end(), extent.range.start);
-            let parts = self.fragment_data[index].locate_span(fragments[index].span.offset, span);
-            parts.map(move |(buffer, part)| {
-                end += part.len() as u64;
-                (end - part.len() as u64, buffer, part)
+        extents.iter().zip(fragment_indexes).flat_map(|(extent, &index)| {
+            let span = extent.piece_offset..extent.get_piece_end();
+            let slices = self.fragment_data[index].list_slices(fragments[index].span.offset, span);
+            slices.scan(extent.range.start, |offset, data| {
+                Some((std::mem::replace(offset, *offset + data.len() as u64), data))
             })
         })
     }
 
-    /// Returns the data of the extents in file order, as slices with their file offsets.
-    pub(crate) fn list_slices(&self) -> impl Iterator<Item = (u64, Bytes)> {
-        let parts = self.locate_data(ByteRange::new(0, u64::MAX));
-        parts.map(|(offset, buffer, part)| (offset, buffer.slice(part)))
-    }
-
-    fn copy_range(&self, range: ByteRange, output: &mut impl BufMut) {
-        let end = self.locate_data(range).fold(range.start, |end, (offset, buffer, part)| {
-            if offset > end {
-                output.put_bytes(0, (offset - end) as usize);
+    /// Returns the content as consecutive parts, each a number of zeros followed by data.
+    fn list_parts(&self) -> impl Iterator<Item = (usize, Bytes)> {
+        let (mut slices, mut ranges) = (self.list_slices().peekable(), self.ranges.iter());
+        let mut remaining = ByteRange::new(0, 0);
+        iter::from_fn(move || {
+            if remaining.is_empty() {
+                remaining = *ranges.next()?;
             }
-            output.put_slice(&buffer[part.clone()]);
-            offset + part.len() as u64
-        });
-        output.put_bytes(0, (range.end - end) as usize);
+            let slice = slices.next_if(|(offset, _)| *offset < remaining.end);
+            let (offset, data) = slice.unwrap_or((remaining.end, Bytes::new()));
+            let zero_count = (offset - remaining.start) as usize;
+            remaining.start = offset + data.len() as u64;
+            Some((zero_count, data))
+        })
     }
 
     /// Writes the content to `output`, which must have room for it.
     pub(crate) fn copy_content(&self, output: &mut impl BufMut) {
-        self.ranges.iter().for_each(|&range| self.copy_range(range, output));
+        copy_parts(self.list_parts(), output);
     }
 
     /// Returns the content as one buffer.
@@ -122,29 +112,34 @@ impl Window {
 
     /// Returns the content as consecutive buffers. Small slices are copied only when their buffer
     /// is requested, so that it is still in the CPU's cache when the consumer reads it.
-    pub(crate) fn into_chunks(mut self) -> impl Iterator<Item = Bytes> + Send {
-        let mut ranges = std::mem::take(&mut self.ranges).into_iter().peekable();
+    pub(crate) fn into_chunks(self) -> impl Iterator<Item = Bytes> + Send {
+        let extents = &self.layout.extents;
+        let data_bytes: usize = extents.iter().map(|extent| extent.range.len() as usize).sum();
+        let mut parts = Vec::from_iter(self.list_parts()).into_iter();
+        let has_large_slices =
+            data_bytes == self.count_bytes() && data_bytes >= parts.len() * MIN_CHUNK_BYTES;
         iter::from_fn(move || {
-            ranges.next_if(|range| range.is_empty());
-            let range = ranges.peek_mut()?;
-            let chunk = self.read_prefix(*range);
-            range.start += chunk.len() as u64;
-            Some(chunk)
+            if has_large_slices {
+                return parts.next().map(|(_, data)| data);
+            }
+            let (mut part_count, mut byte_count) = (0, 0);
+            while byte_count < 2 * MIN_CHUNK_BYTES
+                && let Some((zero_count, data)) = parts.as_slice().get(part_count)
+            {
+                byte_count += zero_count + data.len();
+                part_count += 1;
+            }
+            let mut chunk = Vec::with_capacity(byte_count);
+            copy_parts(parts.by_ref().take(part_count), &mut chunk);
+            (part_count > 0).then(|| chunk.into())
         })
     }
+}
 
-    fn read_prefix(&self, mut range: ByteRange) -> Bytes {
-        let max_end = range.end.min(range.start + MAX_COPIED_CHUNK_BYTES);
-        let mut parts = self.locate_data(range).take_while(|&(offset, ..)| offset < max_end);
-        let min_length = MIN_CHUNK_BYTES.min(range.len()) as usize;
-        range.end = match parts.find(|(.., part)| part.len() >= min_length) {
-            Some((offset, buffer, part)) if offset == range.start => return buffer.slice(part),
-            Some((offset, ..)) => offset,
-            None => max_end,
-        };
-        let mut chunk = Vec::with_capacity(range.len() as usize);
-        self.copy_range(range, &mut chunk);
-        chunk.into()
+fn copy_parts(parts: impl Iterator<Item = (usize, Bytes)>, output: &mut impl BufMut) {
+    for (zero_count, data) in parts {
+        output.put_bytes(0, zero_count);
+        output.put_slice(&data);
     }
 }
 

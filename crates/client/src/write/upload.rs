@@ -68,7 +68,6 @@ pub(super) async fn upload_without_permit(
 ) -> Result<DurablePiece> {
     let start_time = Instant::now();
     session.placement.lock().record_upload(data.len());
-    session.hedge_policy.lock().open_upload_count += 1;
     let mut upload = Upload {
         session,
         lease,
@@ -117,12 +116,6 @@ struct Upload<'a> {
     attempts: SmallVec<[OpenAttempt<'a>; 1]>,
     full_nodes: Vec<NodeId>,
     last_error: Option<RpcError>,
-}
-
-impl Drop for Upload<'_> {
-    fn drop(&mut self) {
-        self.session.hedge_policy.lock().open_upload_count -= 1;
-    }
 }
 
 impl Upload<'_> {
@@ -243,18 +236,14 @@ impl Upload<'_> {
         excluded_nodes.extend(attempts.flat_map(|attempt| attempt.state.list_unanswered_nodes()));
         let map = self.session.router.get_map();
         self.probe_connections(&map, &excluded_nodes);
-        let depends_on = |is_selected: fn(Health) -> bool| {
-            let is_selected = |node| is_selected(self.session.peers.lock().get_health(&map, node));
-            self.attempts.iter().any(|attempt| attempt.state.depends_on(is_selected))
-        };
-        if depends_on(|health| health == Health::Connecting) {
+        let is_connecting =
+            |node| self.session.peers.lock().get_health(&map, node) == Health::Connecting;
+        if self.attempts.iter().any(|attempt| attempt.state.depends_on(is_connecting)) {
             return;
         }
         // After a member has failed, another attempt is a retry, which needs no budget.
-        let is_retry = self.last_error.is_some() || depends_on(Health::is_unavailable);
-        let elapsed = self.attempts[0].start_time.elapsed();
         if let Some(group) = self.choose_group(&map, &excluded_nodes, false)
-            && (is_retry || self.session.hedge_policy.lock().try_charge_upload_hedge(elapsed))
+            && (self.last_error.is_some() || self.session.hedge_policy.lock().try_charge_hedge())
         {
             self.start_attempt(&map, group);
         }

@@ -7,7 +7,6 @@ use piecelog_proto::{ByteRange, GroupId, StridedRange};
 use rustc_hash::FxHashMap;
 
 use super::IndexView;
-use super::inline_runs::merge_inline_writes;
 use crate::HistoryOptions;
 use crate::block::{Entry, get_block_range};
 use crate::context::Context;
@@ -25,8 +24,6 @@ pub(crate) struct PlanBuilder<'a> {
     packs: &'a PackTable,
     plan: ReadPlan,
     piece_indexes: FxHashMap<PieceAddress, u32>,
-    /// The offsets and the data of the contiguous inline writes that follow the runs of `plan`.
-    inline_writes: Vec<(u64, &'a [u8])>,
     cost: usize,
 }
 
@@ -35,8 +32,7 @@ impl<'a> PlanBuilder<'a> {
         let Context { options, packs, .. } = context;
         let PinnedVersion { version, size } = selected;
         let plan = ReadPlan { version, size, resolved_end: 0, pieces: vec![], runs: vec![] };
-        let (piece_indexes, inline_writes) = Default::default();
-        Self { group, options, packs, plan, piece_indexes, inline_writes, cost: 0 }
+        Self { group, options, packs, plan, piece_indexes: FxHashMap::default(), cost: 0 }
     }
 
     /// `ranges` must be ascending, disjoint and not empty.
@@ -99,42 +95,32 @@ impl<'a> PlanBuilder<'a> {
         self.plan.pieces.reserve(entries.len());
         self.piece_indexes.reserve(entries.len());
         entries.iter().for_each(|entry| self.add_run(entry, block_start));
-        self.flush_inline_writes();
         window.end
     }
 
     fn add_run(&mut self, entry: &Entry, block_start: u64) {
-        let (rows, packs) = (entry.get_rows(block_start), self.packs);
+        let source = self.locate_source(entry);
+        self.plan.runs.push(PlanRun { rows: entry.get_rows(block_start), source });
+    }
+
+    fn locate_source(&mut self, entry: &Entry) -> RunSource {
+        let Some(piece) = entry.get_piece() else { return RunSource::Zeros };
         let mut push_piece = |piece: PieceAddress| {
             self.plan.pieces.push(piece.to_location(self.group));
             self.plan.pieces.len() as u32 - 1
         };
-        let build_source =
-            |piece_index| RunSource::Piece { piece_index, piece_offset: entry.piece_offset };
-        let source = match entry.get_pack_number().map(|number| packs.get_content(number)) {
-            None => entry.get_piece().map_or(RunSource::Zeros, |piece| {
-                build_source(*self.piece_indexes.entry(piece).or_insert_with(|| push_piece(piece)))
-            }),
+        let piece_index = match entry.get_pack_number().map(|number| self.packs.get_content(number))
+        {
+            None => *self.piece_indexes.entry(piece).or_insert_with(|| push_piece(piece)),
             // Each write in a pack needs its own fetch, so compaction must count it as a piece.
-            Some(&PackContent::Stored { piece, .. }) => build_source(push_piece(piece)),
+            Some(&PackContent::Stored { piece, .. }) => push_piece(piece),
             Some(PackContent::Inline(data)) => {
                 let data = &data[entry.piece_offset as usize..][..entry.count_bytes() as usize];
                 self.cost += data.len() / INLINE_BYTES_PER_COST;
-                if rows.count == 1 {
-                    return self.inline_writes.push((rows.offset, data));
-                }
-                RunSource::Inline(Bytes::copy_from_slice(data))
+                return RunSource::Inline(Bytes::copy_from_slice(data).into());
             }
         };
-        self.flush_inline_writes();
-        self.plan.runs.push(PlanRun { rows, source });
-    }
-
-    fn flush_inline_writes(&mut self) {
-        if !self.inline_writes.is_empty() {
-            merge_inline_writes(&self.inline_writes, &mut self.plan.runs);
-            self.inline_writes.clear();
-        }
+        RunSource::Piece { piece_index, piece_offset: entry.piece_offset }
     }
 }
 

@@ -3,16 +3,11 @@
 use piecelog_proto::{ByteRange, FileId, Version};
 
 use super::LogState;
-use crate::block::{Block, Entry, Survivors, merge_rows};
-use crate::context::Context;
+use crate::block::{Block, Entry};
 use crate::file::File;
-use crate::packs::PackTable;
 
 /// The rows of a block's latest version are extrapolated from this many runs.
 const SAMPLED_RUN_COUNT: usize = 8;
-/// Small writes are counted among this many runs. A block with more writes is due without that.
-const MAX_EXAMINED_RUN_COUNT: usize = 2048;
-const MAX_SMALL_WRITE_BYTES: u32 = 8 << 10;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum ImageVersion {
@@ -39,14 +34,8 @@ pub struct ImageInputs {
     /// The runs of writes plus the distinct pieces of images.
     pub piece_count: u32,
     pub row_count: u64,
-    pub run_count: u32,
-    /// The contiguous writes of up to 8 KiB that no image restates.
-    pub small_write_count: u32,
-    pub small_write_bytes: u64,
     /// The bytes of the inputs that other inputs overwrite.
     pub hidden_bytes: u64,
-    /// The dead bytes of packs that share a stripe with the inputs.
-    pub pack_garbage_bytes: u64,
     /// The size of the image.
     pub visible_bytes: u64,
     /// The version of the block's last write.
@@ -75,29 +64,19 @@ impl LogState {
         Some(self.describe_inputs(self.get_file(key.file).ok()?, key))
     }
 
-    pub fn count_survivors(&self, file: FileId, block_index: u64, version: Version) -> Survivors {
-        self.find_block(file, block_index)
-            .map(|block| block.count_survivors(version))
-            .unwrap_or_default()
-    }
-
-    /// Returns the ascending ranges of the writes that [`ImageInputs::small_write_count`] counts.
-    pub fn list_small_writes(&self, file: FileId, block_index: u64) -> Vec<ByteRange> {
-        let Some(block) = self.find_block(file, block_index) else { return Vec::new() };
-        let block_start = block_index * u64::from(self.context.options.block_bytes);
-        let writes = block.iter_visible(block.last_version).filter(is_small_write);
-        merge_rows(writes.map(|entry| entry.get_rows(block_start)))
-    }
-
-    fn find_block(&self, file: FileId, block_index: u64) -> Option<&Block> {
-        Some(self.files.get(&file)?.index.blocks.get(block_index)?)
+    /// Counts the pieces of a block's latest version that were written up to `version`.
+    pub fn count_surviving_pieces(&self, file: FileId, block_index: u64, version: Version) -> u32 {
+        let block = self.files.get(&file).and_then(|file| file.index.blocks.get(block_index));
+        block.map_or(0, |block| {
+            block.usage.count_pieces().saturating_sub(block.count_runs_after(version))
+        })
     }
 
     fn describe_inputs(&self, file: &File, key: ImageKey) -> ImageInputs {
         let mut inputs =
             ImageInputs { key, examined_count: SAMPLED_RUN_COUNT, ..Default::default() };
         let Some(block) = file.index.blocks.get(key.block_index) else { return inputs };
-        let (versions, Context { options, packs, .. }) = (&file.versions, &self.context);
+        let (versions, options) = (&file.versions, &self.context.options);
         inputs.block_idle_ms = self.context.clock.now_ms - block.last_write_ms;
         inputs.file_idle_ms = self.context.clock.now_ms - versions.last_commit_ms;
         inputs.last_version = block.last_version;
@@ -105,19 +84,16 @@ impl LogState {
             |version| block.find_image_version(version, options.max_rewind_entries).is_some();
         match key.version {
             _ if block.is_usage_outdated() => {}
-            ImageVersion::Latest => {
-                inputs.count_latest(block, options.block_bytes.into());
-                inputs.count_small_writes(packs, block.iter_visible(block.last_version));
-            }
+            ImageVersion::Latest => inputs.count_latest(block, options.block_bytes.into()),
             ImageVersion::Base => {
                 let base = versions.find_floor_by_size();
                 if base < block.last_version && accepts_image(base) {
-                    inputs.count_older(packs, block, base, block.iter_visible(base));
+                    inputs.count_older(block, base, block.iter_visible(base));
                 }
             }
             ImageVersion::Held(hold) => {
                 if versions.is_held(hold) && accepts_image(hold) {
-                    inputs.count_older(packs, block, hold, block.iter_exclusive(hold, versions));
+                    inputs.count_older(block, hold, block.iter_exclusive(hold, versions));
                 }
             }
         }
@@ -142,13 +118,6 @@ fn has_data(entry: &Entry) -> bool {
     entry.get_piece().is_some()
 }
 
-fn is_small_write(entry: &Entry) -> bool {
-    has_data(entry)
-        && !entry.is_image()
-        && entry.get_rows(0).count == 1
-        && entry.count_bytes() <= MAX_SMALL_WRITE_BYTES
-}
-
 impl ImageInputs {
     fn count_latest(&mut self, block: &Block, block_bytes: u64) {
         let usage = block.usage;
@@ -164,29 +133,9 @@ impl ImageInputs {
         self.hidden_bytes = usage.stored_bytes - usage.visible_bytes.min(block_bytes * 3 / 2);
     }
 
-    fn count_small_writes(&mut self, packs: &PackTable, replaced: impl Iterator<Item = Entry>) {
-        let (mut share_bytes, mut packed_bytes) = (0, 0);
-        for entry in replaced.take(MAX_EXAMINED_RUN_COUNT) {
-            self.run_count += 1;
-            if is_small_write(&entry) {
-                self.small_write_count += 1;
-                self.small_write_bytes += u64::from(entry.count_bytes());
-            }
-            if let Some(byte_count) = packs.compute_stripe_share(&entry) {
-                share_bytes += byte_count;
-                packed_bytes += u64::from(entry.count_bytes());
-                self.examined_count += 1;
-            }
-        }
-        // Visiting a run takes about an eighth of the time of looking up its pack.
-        self.examined_count += self.run_count as usize / 8;
-        self.pack_garbage_bytes = u64::saturating_sub(share_bytes, packed_bytes);
-    }
-
     /// `replaced` are the entries that an image at `version` would remove from the index.
     fn count_older(
         &mut self,
-        packs: &PackTable,
         block: &Block,
         version: Version,
         replaced: impl Iterator<Item = Entry>,
@@ -200,8 +149,7 @@ impl ImageInputs {
         }
         self.visible_bytes = bounds.map_or(0, ByteRange::len).min(run_bytes);
         let (mut replaced_bytes, mut piece_count, mut row_count) = (0, 0, 0);
-        let replaced = Vec::from_iter(replaced.filter(has_data));
-        for entry in &replaced {
+        for entry in replaced.filter(has_data) {
             replaced_bytes += u64::from(entry.count_bytes());
             row_count += u64::from(entry.get_rows(0).count);
             piece_count += u32::from(!entry.is_image() || piece_count == 0);
@@ -209,6 +157,5 @@ impl ImageInputs {
         if let Some(hidden_bytes) = replaced_bytes.checked_sub(self.visible_bytes) {
             *self = Self { piece_count, row_count, hidden_bytes, ..*self };
         }
-        self.count_small_writes(packs, replaced.into_iter());
     }
 }

@@ -246,19 +246,7 @@ fn the_plan_of_an_overwritten_header_carries_only_its_last_data() {
     }
     let plan = cluster.harness.resolve_range(FILE, Version(5), ByteRange::new(0, 100)).unwrap();
     let sources = Vec::from_iter(plan.runs.into_iter().map(|run| run.source));
-    assert_eq!(sources, [RunSource::Inline(Bytes::from_static(&[5; 100]))]);
-}
-
-#[test]
-fn a_plan_merges_the_inline_writes_that_overlap_or_touch() {
-    let mut cluster = Cluster::new(HistoryOptions::default());
-    for (offset, data) in [(20, "far"), (4, "aaaa"), (2, "bbb"), (8, "c"), (6, "d")] {
-        cluster.write_data(offset, data.as_bytes());
-    }
-    let plan = cluster.harness.resolve_range(FILE, Version(5), ByteRange::new(0, 100)).unwrap();
-    let runs = Vec::from_iter(plan.runs.into_iter().map(|run| (run.rows.offset, run.source)));
-    let build_run = |(offset, data)| (offset, RunSource::Inline(Bytes::from(data)));
-    assert_eq!(runs, [(2, "bbbadac"), (20, "far")].map(build_run));
+    assert_eq!(sources, [RunSource::Inline(Bytes::from_static(&[5; 100]).into())]);
 }
 
 #[test]

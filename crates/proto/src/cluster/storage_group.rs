@@ -50,28 +50,14 @@ pub struct StorageMembership {
     pub members: Vec<NodeId>,
 }
 
-/// How much fuller than the mean the members of a group are. Each level halves its uploads.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct SpacePressure(i8);
-
-impl SpacePressure {
+/// Clients upload to the groups with the least pressure.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum SpacePressure {
+    Normal,
+    /// The members are fuller than those of other groups.
+    High,
     /// A member is full, so a new piece may remain without its copy or shard there.
-    pub const FULL: Self = Self(i8::MAX);
-    /// Limits the load that steering adds to the disks of the emptiest nodes.
-    const MAX_LEVEL: i8 = 2;
-
-    pub fn from_level(level: i8) -> Self {
-        Self(level.clamp(-Self::MAX_LEVEL, Self::MAX_LEVEL))
-    }
-
-    pub fn get_level(self) -> i8 {
-        self.0
-    }
-
-    /// Returns the factor by which the pressure changes the group's share of uploads.
-    pub fn get_upload_factor(self) -> f64 {
-        0.5_f64.powi(self.0.into())
-    }
+    Full,
 }
 
 /// In a coded group, a node has the same slot in all listed epochs. Its shards are therefore never
@@ -101,7 +87,7 @@ impl StorageGroup {
             previous: Vec::new(),
             subsets: Vec::new(),
             split_depth: 0,
-            pressure: SpacePressure::default(),
+            pressure: SpacePressure::Normal,
         }
     }
 

@@ -25,8 +25,6 @@ const MAX_BATCHING_DELAY: Duration = Duration::from_millis(20);
 pub(super) struct LeaderRequests<T> {
     proposals: VecDeque<(LogPosition, Vec<Completion<T>>)>,
     last_proposal_time: Instant,
-    /// See [`crate::Replica::batch_commands`].
-    batching_end_time: Option<Instant>,
     /// One quorum check runs at a time. Later reads accumulate for the next.
     read_barrier: Option<ReadBarrier>,
     read_barrier_count: u64,
@@ -44,7 +42,6 @@ impl<T> LeaderRequests<T> {
         Self {
             proposals: VecDeque::new(),
             last_proposal_time: Instant::now(),
-            batching_end_time: None,
             read_barrier: None,
             read_barrier_count: 0,
             voter_change: None,
@@ -97,10 +94,6 @@ impl<S: StateMachine> Driver<S> {
     }
 
     pub(super) fn propose_commands(&mut self) {
-        self.next_proposal_time = self.find_batch_end_time();
-        if self.next_proposal_time.is_some() {
-            return;
-        }
         let Some(requests) = &mut self.leader_requests else { return };
         if self.node.raft.lead_transferee.is_some() {
             return;
@@ -120,25 +113,6 @@ impl<S: StateMachine> Driver<S> {
             requests.proposals.push_back((position, batch.completions));
             requests.last_proposal_time = Instant::now();
         }
-    }
-
-    pub(super) fn start_batching(&mut self, duration: Duration) {
-        if let Some(requests) = &mut self.leader_requests {
-            requests.batching_end_time = Some(Instant::now() + duration);
-        }
-    }
-
-    /// Returns the end of the current batching interval if commands must wait for it. All groups of a
-    /// host have the same intervals, so that their entries share a write and a message.
-    fn find_batch_end_time(&self) -> Option<Instant> {
-        let requests = self.leader_requests.as_ref()?;
-        let (start_time, interval) = (self.host.start_time, self.host.options.batching_interval);
-        let batching_end_time = requests.batching_end_time?;
-        let offset = (requests.last_proposal_time - start_time).as_nanos() % interval.as_nanos();
-        let end_time = requests.last_proposal_time + interval - Duration::from_nanos(offset as u64);
-        let must_wait = Instant::now() < end_time.min(batching_end_time)
-            && self.replica.requests.lock().count_batches() == 1;
-        must_wait.then_some(end_time)
     }
 
     pub(super) fn start_read_barrier(&mut self) {

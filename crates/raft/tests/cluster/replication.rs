@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use futures::future::{join, join_all};
 use piecelog_proto::{ErrorKind, NodeId, RpcError};
-use piecelog_raft::{MAX_COMMAND_BYTES, RaftOptions};
+use piecelog_raft::MAX_COMMAND_BYTES;
 use piecelog_sim_platform::DiskFaults;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use crate::fixture::{create_command, list_segments, run_cluster};
 use crate::node::FOUNDERS;
@@ -21,32 +21,6 @@ fn concurrent_commands_share_entries_and_receive_their_own_outputs() {
         assert!(*leader.watch_applied_index().borrow() < 100);
         assert_eq!(leader.wait_for_read_barrier().await, Ok(()));
         cluster.wait_for_numbers(&FOUNDERS, 5000).await;
-    });
-}
-
-#[test]
-fn batching_limits_the_rate_of_entries_until_its_duration_ends() {
-    run_cluster(0, async |cluster| {
-        let leader = cluster.get_replica(cluster.wait_for_leader().await);
-        let interval = RaftOptions::default().batching_interval;
-        // Sends a command every millisecond. Returns the entry count and the highest latency.
-        let measure_commands = async |first_number: u64| {
-            let start_index = *leader.watch_applied_index().borrow();
-            let latencies = join_all((0..200).map(async |index| {
-                sleep(Duration::from_millis(index)).await;
-                let start_time = Instant::now();
-                leader.execute(create_command(first_number + index)).await.unwrap();
-                start_time.elapsed()
-            }));
-            let max_latency = latencies.await.into_iter().max().unwrap();
-            (*leader.watch_applied_index().borrow() - start_index, max_latency)
-        };
-        leader.batch_commands(Duration::from_millis(200));
-        let (batched_count, batched_latency) = measure_commands(0).await;
-        let (entry_count, latency) = measure_commands(200).await;
-        assert!(batched_count <= 101 && entry_count > 120, "{batched_count}, {entry_count}");
-        assert!(batched_latency <= latency + interval, "{batched_latency:?}, {latency:?}");
-        cluster.wait_for_numbers(&FOUNDERS, 400).await;
     });
 }
 

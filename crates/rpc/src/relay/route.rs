@@ -108,8 +108,7 @@ impl RelayRoute {
     }
 }
 
-/// Concurrent calls that leave `rejected_address` all move to the same relay, if possible to one
-/// that needs no handshake.
+/// Concurrent calls that leave `rejected_address` all move to the same relay.
 fn get_or_choose_relay(
     router: &ClusterRouter,
     group: GroupId,
@@ -130,12 +129,7 @@ fn get_or_choose_relay(
         (info.roles.log, SmallRng::seed_from_u64(seed).next_u64())
     });
     let addresses = nodes.iter().take(RELAYS_PER_GROUP).map(|(_, info)| &info.address);
-    let mut addresses: Vec<_> = addresses.filter(is_acceptable).collect();
-    // A new client is connected only to a seed, and a few seeds must not get all clients.
-    let is_connected = |address: &&Arc<str>| router.pool().is_responsive(address);
-    if rejected_address.is_some() && addresses.iter().any(is_connected) {
-        addresses.retain(is_connected);
-    }
+    let addresses: Vec<_> = addresses.filter(is_acceptable).collect();
     let address = Arc::clone(addresses.get(router.choose_index(addresses.len()))?);
     router.chosen_relays().write().insert(group, address.clone());
     Some(address)

@@ -233,19 +233,3 @@ fn a_call_keeps_using_relays_during_a_long_election() {
         assert_eq!(cluster.group.lock().direct_request_count, 0);
     });
 }
-
-#[test]
-fn a_client_replaces_a_silent_relay_with_one_that_is_already_connected() {
-    run_cluster(MIN_RELAY_NODE_COUNT, async |cluster| {
-        let relay_index = cluster.list_connected_nodes()[0];
-        let request = OpenLease { group: GROUP, client: Default::default() };
-        for index in MEMBER_COUNT..MEMBER_COUNT + 6 {
-            let endpoint = cluster.client.get_endpoint(get_node_id(index)).unwrap();
-            cluster.client.pool().call(&endpoint, &request, get_deadline()).await.unwrap_err();
-        }
-        let expected = cluster.list_connected_nodes();
-        cluster.machines[relay_index].pause_process();
-        assert!(cluster.measure_call().await < MAX_FAILOVER_DURATION);
-        assert_eq!(cluster.list_connected_nodes(), expected);
-    });
-}

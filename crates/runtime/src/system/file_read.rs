@@ -1,25 +1,26 @@
 //! Reads local files: cached data on the calling thread, and other data on the blocking pool.
 
+use std::fs;
+use std::io::{self, IoSliceMut};
 use std::num::NonZero;
-use std::ops::Range;
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
+use std::os::unix::fs::FileExt;
 use std::sync::Arc;
-use std::{fs, io};
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use rustix::buffer::spare_capacity;
 use rustix::fs::{Advice, fadvise};
-use rustix::io::{pread, retry_on_intr};
-use tokio::sync::Semaphore;
+use rustix::io::{ReadWriteFlags, retry_on_intr};
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 use super::file_system::run_system_call;
+use super::page_residency::PageResidency;
 
 /// Up to this many bytes are read from the page cache on the calling thread, which takes less
 /// time than waking another thread.
-pub(super) const MAX_INLINE_READ_BYTES: usize = 256 << 10;
+const MAX_INLINE_READ_BYTES: usize = 256 << 10;
 /// Ranges at most this far apart become one disk request. A request costs about as much as
 /// transferring this many bytes.
-pub(super) const MAX_PREFETCH_GAP_BYTES: u64 = 16 << 10;
+const MAX_PREFETCH_GAP_BYTES: u64 = 16 << 10;
 /// One byte in this many is read to wait until a range is cached.
 const PROBE_INTERVAL_BYTES: usize = 128 << 10;
 const MAX_READ_THREAD_COUNT: usize = 32;
@@ -28,36 +29,96 @@ const MAX_READ_THREAD_COUNT: usize = 32;
 /// keeps every thread of its largest burst, and each accumulates about 1 MB of allocator pages.
 static READ_PERMITS: Semaphore = Semaphore::const_new(MAX_READ_THREAD_COUNT);
 
+/// Bounds the reads in the queue of one disk, behind which its writes and flushes wait.
+#[derive(Clone)]
+pub struct DiskReadLimit {
+    max_bytes: u32,
+    permits: Arc<Semaphore>,
+}
+
+impl DiskReadLimit {
+    pub fn new(max_bytes: u32) -> Self {
+        Self { max_bytes, permits: Arc::new(Semaphore::new(max_bytes as usize)) }
+    }
+}
+
+/// The state of a file whose disk reads are limited.
+pub(super) struct LimitedFile {
+    limit: DiskReadLimit,
+    residency: PageResidency,
+}
+
+impl LimitedFile {
+    /// Also disables the readahead of `file`.
+    pub(super) fn new(file: &fs::File, limit: DiskReadLimit) -> io::Result<Self> {
+        let _ = fadvise(file, 0, None, Advice::Random);
+        Ok(Self { limit, residency: PageResidency::new(file)? })
+    }
+}
+
+async fn acquire_permit<'a>(
+    limit: Option<&'a LimitedFile>,
+    ranges: &[(u64, usize)],
+) -> Option<SemaphorePermit<'a>> {
+    let cost: u64 = ranges.iter().map(|range| range.1 as u64 + MAX_PREFETCH_GAP_BYTES).sum();
+    let DiskReadLimit { max_bytes, permits } = &limit?.limit;
+    permits.acquire_many(cost.min((*max_bytes).into()) as u32).await.ok()
+}
+
 pub(super) async fn read_ranges(
     file: &Arc<fs::File>,
+    limit: Option<&LimitedFile>,
     ranges: &[(u64, usize)],
 ) -> io::Result<Vec<Bytes>> {
     let mut results = Vec::with_capacity(ranges.len());
     if ranges.iter().map(|(_, length)| length).sum::<usize>() <= MAX_INLINE_READ_BYTES {
-        for &range in ranges {
-            let Some(buffer) = read_cached_range(file.as_fd(), range) else { break };
-            results.push(buffer);
+        for &(offset, length) in ranges {
+            let mut buffer = BytesMut::zeroed(length);
+            if limit.is_some_and(|limit| !limit.residency.is_cached((offset, length)))
+                || !read_cached_bytes(file, offset, &mut buffer)
+            {
+                break;
+            }
+            results.push(buffer.freeze());
             tokio::task::consume_budget().await;
         }
     }
     if results.len() < ranges.len() {
         let (file, remaining) = (file.clone(), ranges[results.len()..].to_vec());
+        let _permit = acquire_permit(limit, &remaining).await;
         // The allocator keeps pages of every size class for each thread that has used it,
         // about 9 MB if the blocking threads allocate the buffers.
         let buffers: Vec<_> = remaining.iter().map(|range| Vec::with_capacity(range.1)).collect();
         let read_remaining = move || -> io::Result<Vec<Bytes>> {
             if remaining.len() > 1 {
-                prefetch_ranges(file.as_fd(), &remaining);
+                prefetch_ranges(&file, &remaining);
             }
             let reads = remaining.into_iter().zip(buffers);
-            reads.map(|(range, buffer)| read_range(file.as_fd(), range, buffer)).collect()
+            reads.map(|(range, buffer)| read_range(&file, range, buffer)).collect()
         };
         results.extend(run_read(read_remaining).await?);
     }
     Ok(results)
 }
 
-pub(super) async fn run_read<T: Send + 'static>(
+pub(super) async fn load_ranges(
+    file: &Arc<fs::File>,
+    limit: Option<&LimitedFile>,
+    ranges: &[(u64, usize)],
+) -> io::Result<()> {
+    if limit.is_some_and(|limit| ranges.iter().all(|&range| limit.residency.is_cached(range))) {
+        return Ok(());
+    }
+    let _permit = acquire_permit(limit, ranges).await;
+    let (file, ranges) = (file.clone(), ranges.to_vec());
+    run_read(move || {
+        prefetch_ranges(&file, &ranges);
+        list_probe_offsets(&ranges).try_for_each(|offset| file.read_exact_at(&mut [0], offset))
+    })
+    .await
+}
+
+async fn run_read<T: Send + 'static>(
     read: impl FnOnce() -> io::Result<T> + Send + 'static,
 ) -> io::Result<T> {
     let permit = READ_PERMITS.acquire().await.expect("the semaphore is never closed");
@@ -68,59 +129,46 @@ pub(super) async fn run_read<T: Send + 'static>(
     .await
 }
 
-/// Waits until `range`, which is being prefetched, is in the page cache.
-pub(super) fn wait_for_range(file: BorrowedFd, mut range: Range<u64>) -> io::Result<()> {
-    // The end arrives last, so the thread usually sleeps only once.
-    for offset in range.next_back().into_iter().chain(range.step_by(PROBE_INTERVAL_BYTES)) {
-        if retry_on_intr(|| pread(file, &mut [0], offset))? == 0 {
-            return Err(io::ErrorKind::UnexpectedEof.into());
-        }
-    }
-    Ok(())
+fn list_probe_offsets(ranges: &[(u64, usize)]) -> impl Iterator<Item = u64> {
+    ranges.iter().flat_map(|&(offset, length)| {
+        let mut offsets = offset..offset + length as u64;
+        let last_offset = offsets.next_back();
+        offsets.step_by(PROBE_INTERVAL_BYTES).chain(last_offset)
+    })
 }
 
 /// Starts the disk reads of all `ranges`, so that they run in parallel.
-fn prefetch_ranges(file: BorrowedFd, ranges: &[(u64, usize)]) {
+fn prefetch_ranges(file: &fs::File, ranges: &[(u64, usize)]) {
     let get_end = |&(offset, length): &(u64, usize)| offset.saturating_add(length as u64);
     let is_near = |left: &_, right: &(u64, usize)| {
         right.0.checked_sub(get_end(left)).is_some_and(|gap| gap <= MAX_PREFETCH_GAP_BYTES)
     };
     for group in ranges.chunk_by(is_near) {
-        prefetch_range(file, group[0].0..get_end(&group[group.len() - 1]));
+        let (start, end) = (group[0].0, get_end(&group[group.len() - 1]));
+        // Linux truncates each hint to the device's largest request or readahead, which may be
+        // as little as the probe interval.
+        for offset in (start..end).step_by(PROBE_INTERVAL_BYTES) {
+            let _ = fadvise(file, offset, NonZero::new(end - offset), Advice::WillNeed);
+        }
     }
 }
 
-pub(super) fn prefetch_range(file: BorrowedFd, range: Range<u64>) {
-    // Linux truncates each hint to the device's largest request or readahead, which may be as
-    // little as the probe interval.
-    for offset in range.clone().step_by(PROBE_INTERVAL_BYTES) {
-        let _ = fadvise(file, offset, NonZero::new(range.end - offset), Advice::WillNeed);
-    }
-}
-
-/// Returns `None` unless the whole range can be read without waiting for the disk.
-pub(super) fn read_cached_range(file: BorrowedFd, (offset, length): (u64, usize)) -> Option<Bytes> {
-    let mut buffer = Vec::<u8>::with_capacity(length);
-    let slice = libc::iovec { iov_base: buffer.as_mut_ptr().cast(), iov_len: length };
-    let offset = offset.try_into().ok()?;
-    // SAFETY: `slice` describes the capacity of `buffer`.
-    let result = unsafe { libc::preadv2(file.as_raw_fd(), &slice, 1, offset, libc::RWF_NOWAIT) };
-    (result == length as isize).then(|| {
-        // SAFETY: The kernel has initialized `length` bytes.
-        unsafe { buffer.set_len(length) };
-        buffer.into()
-    })
+/// Returns whether all of `buffer` could be filled without waiting for the disk.
+fn read_cached_bytes(file: &fs::File, offset: u64, buffer: &mut [u8]) -> bool {
+    let length = buffer.len();
+    let slices = &mut [IoSliceMut::new(buffer)];
+    rustix::io::preadv2(file, slices, offset, ReadWriteFlags::NOWAIT) == Ok(length)
 }
 
 /// `buffer` is empty and has a capacity of at least `length`.
-pub(super) fn read_range(
-    file: BorrowedFd,
+fn read_range(
+    file: &fs::File,
     (offset, length): (u64, usize),
     mut buffer: Vec<u8>,
 ) -> io::Result<Bytes> {
     while buffer.len() < length {
         let position = offset + buffer.len() as u64;
-        if retry_on_intr(|| pread(file, spare_capacity(&mut buffer), position))? == 0 {
+        if retry_on_intr(|| rustix::io::pread(file, spare_capacity(&mut buffer), position))? == 0 {
             break;
         }
     }

@@ -10,12 +10,11 @@ use std::sync::{Arc, OnceLock};
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
+use rustix::fs::{FallocateFlags, fallocate};
 use rustix::io::{Errno, retry_on_intr};
 
 use super::direct_write::{DirectWriter, WriteRing};
-use super::file_read;
-use super::page_residency::PageResidency;
+use super::file_read::{self, DiskReadLimit, LimitedFile};
 use super::writeback::write_in_steps;
 use crate::{DiskSpace, File, FileMetadata, FileSystem, OpenMode, Writeback};
 
@@ -58,7 +57,7 @@ impl FileSystem for LocalFileSystem {
         Ok(Arc::new(LocalFile {
             file: Arc::new(file),
             direct_writer: self.ring.clone().map(DirectWriter::new),
-            residency: OnceLock::new(),
+            read_limit: OnceLock::new(),
         }))
     }
 
@@ -117,7 +116,7 @@ fn sync_path(path: &Path) -> io::Result<()> {
 struct LocalFile {
     file: Arc<fs::File>,
     direct_writer: Option<DirectWriter>,
-    residency: OnceLock<PageResidency>,
+    read_limit: OnceLock<LimitedFile>,
 }
 
 impl LocalFile {
@@ -133,18 +132,17 @@ impl LocalFile {
 #[async_trait]
 impl File for LocalFile {
     async fn read_ranges(&self, ranges: &[(u64, usize)]) -> io::Result<Vec<Bytes>> {
-        file_read::read_ranges(&self.file, ranges).await
+        file_read::read_ranges(&self.file, self.read_limit.get(), ranges).await
     }
 
-    fn prepare_random_reads(&self) -> io::Result<()> {
-        let _ = fadvise(&self.file, 0, None, Advice::Random);
-        let residency = PageResidency::new(&self.file)?;
-        self.residency.get_or_init(|| residency);
+    async fn load_ranges(&self, ranges: &[(u64, usize)]) -> io::Result<()> {
+        file_read::load_ranges(&self.file, self.read_limit.get(), ranges).await
+    }
+
+    fn set_read_limit(&self, limit: &DiskReadLimit) -> io::Result<()> {
+        let limited_file = LimitedFile::new(&self.file, limit.clone())?;
+        self.read_limit.get_or_init(|| limited_file);
         Ok(())
-    }
-
-    fn is_cached(&self, offset: u64, length: usize) -> bool {
-        self.residency.get().is_some_and(|residency| residency.is_cached((offset, length)))
     }
 
     fn get_descriptor(&self) -> Option<BorrowedFd<'_>> {

@@ -29,8 +29,6 @@ async fn overrides_replace_values_and_errors_name_the_key() {
     assert_eq!(parse("failure_domain", "7").unwrap().get_failure_domain(), "7");
     let settings = parse("initial_settings.history_size", "1MiB").unwrap().initial_settings;
     assert_eq!(settings.history_size, ByteSize(1 << 20));
-    let parse_redundancy = |value| parse("initial_settings.redundancy", value).unwrap();
-    assert_eq!(parse_redundancy("Replicated"), parse_redundancy("replicated"));
     for (key, value) in [
         ("address", "no-port"),
         ("adress", "a:1"),

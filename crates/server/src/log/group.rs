@@ -15,7 +15,6 @@ use super::commits::SteppedCommits;
 use super::dead_chunk_queue::DeadChunkQueue;
 use super::inline_writes::InlineAdmission;
 use super::leader::LeaderState;
-use super::light_clients::LightClientDetector;
 use super::long_polls::Subscriptions;
 use super::query_threads::QueryThreads;
 use crate::NodeContext;
@@ -29,7 +28,6 @@ pub(super) struct LogGroup {
     pub admission: Admission,
     pub stepped_commits: SteppedCommits,
     pub inline_admission: Mutex<InlineAdmission>,
-    pub light_clients: Mutex<LightClientDetector>,
     /// Notified after each inline commit, which may have filled a pack.
     pub inline_commits: Notify,
     /// All groups of the node share them.
@@ -56,7 +54,6 @@ impl LogGroup {
             admission: Admission::default(),
             stepped_commits: SteppedCommits::default(),
             inline_admission: Mutex::default(),
-            light_clients: Mutex::default(),
             inline_commits: Notify::new(),
             query_threads,
             scheduler: Scheduler::new(scheduler),

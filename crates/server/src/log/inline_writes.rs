@@ -14,7 +14,6 @@ use tokio::time::Instant;
 
 use super::LogGroup;
 use super::commands::FromOutput;
-use super::light_clients::BATCHING_DURATION;
 use crate::feature_level::require_feature_level;
 
 /// The log is congested while more inline data than this has been proposed and not applied.
@@ -77,10 +76,6 @@ pub(super) fn handle_inline_commit(
     };
     if let Err(error) = check_request() {
         return responder.respond(Err(error));
-    }
-    if group.light_clients.lock().record_write(lease.id) {
-        group.replica.batch_commands(BATCHING_DURATION);
-        group.context.environment.batch_wakeups(BATCHING_DURATION);
     }
     let byte_count = request.data.len();
     if !group.inline_admission.lock().try_admit(lease.id, byte_count) {

@@ -21,8 +21,7 @@ use crate::protocol::{FoundingRecord, GetRootFeatureLevel};
 use crate::storage::apply_storage_commands;
 use crate::token::TokenClaims;
 
-/// A chunk of the longest link targets has 4 MiB.
-const ENTRIES_PER_CHUNK: usize = 1024;
+const ENTRIES_PER_CHUNK: usize = 16_384;
 /// An upper bound for the number of committed commands that the last surviving replica lacks.
 const MAX_LOST_COMMAND_COUNT: u64 = 1 << 30;
 
@@ -73,7 +72,6 @@ enum SnapshotChunk {
     FeatureLevel(u32),
     UndecidedFiles(Vec<(FileKey, UndecidedFile)>),
     Backups(Vec<(FileKey, EntryKey)>),
-    LinkTargets(Vec<(u64, String)>),
 }
 
 fn split_map<M: Clone + IntoIterator>(
@@ -179,7 +177,6 @@ impl StateMachine for RootMachine {
                 (self.feature_level > 0).then_some(SnapshotChunk::FeatureLevel(self.feature_level)),
             )
             .chain(split_map(&self.namespace.tree.inodes, SnapshotChunk::Inodes))
-            .chain(split_map(&self.namespace.tree.link_targets, SnapshotChunk::LinkTargets))
             .chain(split_map(
                 &self.namespace.replaced_files.undecided,
                 SnapshotChunk::UndecidedFiles,
@@ -194,7 +191,6 @@ impl StateMachine for RootMachine {
         match codec::decode(chunk)? {
             SnapshotChunk::State(state) => *self = *state,
             SnapshotChunk::Inodes(inodes) => self.namespace.tree.store_inodes(inodes),
-            SnapshotChunk::LinkTargets(targets) => self.namespace.tree.link_targets.extend(targets),
             SnapshotChunk::UndecidedFiles(files) => {
                 self.namespace.replaced_files.undecided.extend(files)
             }
@@ -220,9 +216,7 @@ impl StateMachine for RootMachine {
 
 #[cfg(test)]
 mod tests {
-    use piecelog_proto::namespace::{
-        ChangeNamespace, ChangeOptions, NamespaceChange, Owner, Permissions,
-    };
+    use piecelog_proto::namespace::{ChangeNamespace, ChangeOptions, NamespaceChange};
     use piecelog_proto::path::StorePath;
 
     use super::*;
@@ -238,19 +232,16 @@ mod tests {
             let path = StorePath::parse(&format!("/run/{index}")).unwrap();
             let change = match index % 10 {
                 0 => NamespaceChange::CreateFile { path, exist_ok: false },
-                1 => NamespaceChange::CreateSymlink { path, target: "../run".into() },
                 _ => NamespaceChange::CreateDirectory { path, exist_ok: false },
             };
             let request = ChangeNamespace { request_id: index as u128, known_revision: 0, change };
-            let owner = Owner { user_id: Some(1000), group_id: Some(0) };
-            let creation_permissions =
-                (index % 20 < 3).then_some(Permissions { mode: 0o700, owner });
-            let options = ChangeOptions { creation_permissions, ..Default::default() };
+            let creation_mode = (index % 20 == 0).then_some(0o700);
+            let options = ChangeOptions { creation_mode, ..Default::default() };
             let command = NamespaceCommand::ChangeIf { request, options, unix_ms: 2 };
             machine.apply(RootCommand::Namespace(command)).unwrap();
         }
         machine.apply(RootCommand::RecordServedVersion(create_request(1, 1))).unwrap();
-        assert_eq!(machine.create_snapshot().count(), 6);
+        assert_eq!(machine.create_snapshot().count(), 5);
         machine.apply(RootCommand::RaiseFeatureLevel(1)).unwrap();
         let (expected, chunks) = (machine.clone(), machine.create_snapshot());
         machine.apply(RootCommand::RevokeTokens { name: "admin".into() }).unwrap();
@@ -259,7 +250,7 @@ mod tests {
         assert_eq!(restored.validate_snapshot(), Err("the root directory is missing".into()));
         chunks[1..].iter().for_each(|chunk| restored.restore_chunk(chunk).unwrap());
         assert_eq!(restored.validate_snapshot(), Ok(()));
-        assert_eq!(chunks.len(), 7);
+        assert_eq!(chunks.len(), 6);
         assert!(restored == expected && restored != machine);
     }
 }

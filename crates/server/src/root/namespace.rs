@@ -20,7 +20,7 @@ use std::ops::RangeInclusive;
 use imbl::OrdMap;
 use piecelog_proto::cluster::{ClusterMap, QUORUM_COUNT};
 use piecelog_proto::namespace::{
-    ChangeNamespace, ChangeOptions, Entry, EntryKind, HoldFiles, NamespaceChange, Permissions,
+    ChangeNamespace, ChangeOptions, Entry, EntryKind, HoldFiles, NamespaceChange,
 };
 use piecelog_proto::path::StorePath;
 use piecelog_proto::publication::UntaggedFile;
@@ -251,8 +251,7 @@ impl Namespace {
         {
             return Ok(ChangeProgress::Pending { file });
         }
-        let permissions = options.creation_permissions;
-        validate_mode(permissions.map(|permissions| permissions.mode))?;
+        validate_mode(options.creation_mode)?;
         self.check_preconditions(&options.preconditions)?;
         if let Some(file) = self.find_blocking_file(&change) {
             return Ok(ChangeProgress::Pending { file });
@@ -268,7 +267,7 @@ impl Namespace {
                 return self.begin_creation(creation, options, map);
             }
             NamespaceChange::CreateDirectory { path, exist_ok } => {
-                (self.create_directory(&path, exist_ok, permissions, unix_ms)?, None)
+                (self.create_directory(&path, exist_ok, options.creation_mode, unix_ms)?, None)
             }
             NamespaceChange::Rename { source, target, replace } => {
                 if feature_level >= 2 {
@@ -294,10 +293,6 @@ impl Namespace {
             NamespaceChange::SetAttributes { path, mode, modified } => {
                 (self.tree.set_attributes(&path, mode, modified)?, None)
             }
-            NamespaceChange::SetOwner { path, owner } => (self.tree.set_owner(&path, owner)?, None),
-            NamespaceChange::CreateSymlink { path, target } => {
-                (self.tree.create_symlink(&path, target, permissions, unix_ms)?, None)
-            }
         };
         Ok(ChangeProgress::Applied { entry, unlinked_file })
     }
@@ -306,17 +301,17 @@ impl Namespace {
         &mut self,
         path: &StorePath,
         exist_ok: bool,
-        permissions: Option<Permissions>,
+        mode: Option<u16>,
         unix_ms: u64,
     ) -> Result<Entry> {
         match self.tree.find_entry(path)? {
-            None => Ok(self.tree.create_entry(path, EntryKind::Directory, permissions, unix_ms)),
+            None => Ok(self.tree.create_entry(path, EntryKind::Directory, mode, unix_ms)),
             Some(entry) if exist_ok && entry.kind == EntryKind::Directory => Ok(entry),
             Some(_) => Err(describe_existing_path(path)),
         }
     }
 
-    /// Returns the file or link that already satisfies `creation`, or `None` if its path is free.
+    /// Returns the file that already satisfies `creation`, or `None` if its path is free.
     fn find_existing_file(&self, creation: &Creation) -> Result<Option<Entry>> {
         let path = &creation.path;
         match self.tree.find_entry(path)? {
@@ -388,8 +383,8 @@ impl Namespace {
             }
             None => {
                 self.intents.remove(&file);
-                let (kind, permissions) = (EntryKind::File(file), options.creation_permissions);
-                Ok(self.tree.create_entry(&creation.path, kind, permissions, unix_ms))
+                let (kind, mode) = (EntryKind::File(file), options.creation_mode);
+                Ok(self.tree.create_entry(&creation.path, kind, mode, unix_ms))
             }
         };
         self.results.record_result(creation.request_id, result);

@@ -8,7 +8,7 @@ use piecelog_proto::namespace::{
     ChangeNamespace, ChangeNamespaceIf, ChangeOptions, DirectoryPage, Entry, FindPaths,
     GetNamespaceRevision, HoldFiles, Inode, ListDirectory, ListDirectoryIf, LookupChild,
     LookupInode, LookupPath, MAX_FIND_FILES, MAX_HELD_FILES, MAX_PRECONDITIONS, NamespaceChange,
-    Precondition, ReadLink, ResolvePath,
+    Precondition,
 };
 use piecelog_proto::path::StorePath;
 use piecelog_proto::{FileKey, Result, RpcError};
@@ -28,8 +28,6 @@ impl RootService {
         router.add_async_handler(self, Self::look_up_path);
         router.add_async_handler(self, Self::look_up_inode);
         router.add_async_handler(self, Self::look_up_child);
-        router.add_async_handler(self, Self::resolve_path);
-        router.add_async_handler(self, Self::read_link);
         router.add_async_handler(self, |service, request| service.list_directory(request, None));
         router.add_async_handler(self, |service, ListDirectoryIf { request, precondition }| {
             service.list_directory(request, Some(precondition))
@@ -44,35 +42,17 @@ impl RootService {
     }
 
     async fn look_up_path(self: Arc<Self>, request: LookupPath) -> Result<Entry, RpcError> {
-        let get_entry = |Namespace { tree, .. }: &Namespace| {
-            tree.get_entry(&tree.resolve_path(&request.path, true)?)
-        };
         if request.allow_stale
-            && let Ok(entry) = self.read_namespace(get_entry)?
+            && let Ok(entry) =
+                self.read_namespace(|namespace| namespace.tree.get_entry(&request.path))?
         {
             return Ok(entry);
         }
-        self.query_namespace(get_entry).await
+        Ok(self.query_latest(|state| state.namespace.tree.get_entry(&request.path)).await??)
     }
 
     async fn look_up_inode(self: Arc<Self>, request: LookupInode) -> Result<Inode, RpcError> {
-        self.query_namespace(|Namespace { tree, .. }| {
-            tree.get_inode(&tree.resolve_path(&request.path, false)?)
-        })
-        .await
-    }
-
-    async fn resolve_path(self: Arc<Self>, request: ResolvePath) -> Result<StorePath, RpcError> {
-        let ResolvePath { path, follows_last_component } = request;
-        self.query_namespace(|namespace| namespace.tree.resolve_path(&path, follows_last_component))
-            .await
-    }
-
-    async fn read_link(self: Arc<Self>, request: ReadLink) -> Result<String, RpcError> {
-        self.query_namespace(|namespace| {
-            Ok(namespace.tree.get_link_target(request.inode_id)?.into())
-        })
-        .await
+        Ok(self.query_latest(|state| state.namespace.tree.get_inode(&request.path)).await??)
     }
 
     async fn look_up_child(
@@ -84,7 +64,7 @@ impl RootService {
             length <= MAX_NAME_BYTES,
             "name length {length} exceeds the limit of {MAX_NAME_BYTES} bytes"
         );
-        self.query_namespace(|namespace| namespace.tree.get_child(directory_id, &name)).await
+        Ok(self.query_latest(|state| state.namespace.tree.get_child(directory_id, &name)).await??)
     }
 
     async fn list_directory(
@@ -97,7 +77,6 @@ impl RootService {
             namespace.check_preconditions(precondition.as_slice()).map(|()| namespace.tree.clone())
         });
         let tree = query.await??;
-        let path = tree.resolve_path(&path, true)?;
         Ok(tree.list_directory(&path, start_after, self.options.max_page_length)?)
     }
 
@@ -158,9 +137,9 @@ impl RootService {
         options: ChangeOptions,
     ) -> Result<ChangeProgress, RpcError> {
         // A leader raises the level shortly after the format version. Until then, tags would be lost.
-        let keeps_backup = matches!(request.change, NamespaceChange::Rename { .. })
-            && self.context.cluster_router.get_map().has_format_version(2);
-        if keeps_backup || request.change.uses_owners_or_links(&options) {
+        if matches!(request.change, NamespaceChange::Rename { .. })
+            && self.context.cluster_router.get_map().has_format_version(2)
+        {
             require_feature_level(&self.get_leading_replica()?, 2)?;
         }
         let unix_ms = self.context.environment.get_unix_ms();
@@ -199,14 +178,6 @@ impl RootService {
             self.execute_command(RootCommand::Namespace(command)).await?;
         }
         Ok(())
-    }
-
-    /// Runs `query` on a namespace that reflects every change committed before the call.
-    async fn query_namespace<T>(
-        &self,
-        query: impl FnOnce(&Namespace) -> Result<T>,
-    ) -> Result<T, RpcError> {
-        Ok(self.query_latest(|state| query(&state.namespace)).await??)
     }
 
     pub(super) fn read_namespace<T>(

@@ -129,6 +129,7 @@ impl Backlog {
                 remaining_pieces.extend(pieces);
                 continue;
             };
+            assert_eq!(states.len(), pieces.len(), "each piece has a state (I6)");
             for (piece, state) in pieces.iter().zip(states) {
                 if state == PieceState::Dead {
                     self.deferred_pieces.lock().remove(piece);

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use piecelog_proto::{Epoch, GroupId, NodeId, PieceId, Request, RpcError, StorageGroupId};
 use piecelog_rpc::{ClusterRouter, Payload};
-use piecelog_runtime::Environment;
+use piecelog_runtime::{Environment, Throttle};
 use piecelog_storage::{Piece, PieceStore, PutCause};
 use rand::seq::IteratorRandom;
 use tokio::sync::Semaphore;
@@ -20,7 +20,6 @@ use super::StorageOptions;
 use super::arrivals::Arrivals;
 use super::disk_health::PutOutcomes;
 use super::epoch_gate::EpochGate;
-use super::repair_limiter::RepairLimiter;
 use super::synchronizer::Synchronizer;
 use crate::NodeContext;
 
@@ -41,7 +40,7 @@ pub struct StorageNode {
     pub synchronizers: Mutex<BTreeMap<StorageGroupId, Weak<Synchronizer>>>,
     /// One permit per byte that is being read.
     pub read_permits: Semaphore,
-    pub repair_limiter: RepairLimiter,
+    pub repair_throttle: Throttle,
     pub repaired_bytes: AtomicU64,
     pub put_outcomes: Arc<PutOutcomes>,
 }
@@ -60,7 +59,7 @@ impl StorageNode {
             arrivals: Arc::default(),
             synchronizers: Mutex::default(),
             read_permits: Semaphore::new(options.max_concurrent_read_bytes as usize),
-            repair_limiter: RepairLimiter::new(options.repair_bytes_per_second),
+            repair_throttle: Throttle::new(options.repair_bytes_per_second),
             repaired_bytes: AtomicU64::new(0),
             put_outcomes: Arc::default(),
             options,

@@ -21,11 +21,8 @@ pub struct StorageOptions {
     pub recent_piece_retention: Duration,
     /// The interval of the full comparisons with peers and log groups, which are only a backstop.
     pub full_comparison_interval: Duration,
-    /// A response to a peer takes no further piece once it has this many bytes. Uploads queue behind
-    /// it on the links of both nodes.
+    /// A response to a peer or to fsck takes no further piece once it covers this many bytes.
     pub transfer_batch_bytes: usize,
-    /// A request of fsck verifies no further piece once it has read this many bytes.
-    pub verification_batch_bytes: usize,
     /// The rate at which the node copies pieces from all of its peers together.
     pub repair_bytes_per_second: u64,
     pub scrub_bytes_per_second: u64,
@@ -45,8 +42,7 @@ impl Default for StorageOptions {
             comparison_interval: Duration::from_secs(1),
             recent_piece_retention: Duration::from_secs(15),
             full_comparison_interval: Duration::from_secs(3600),
-            transfer_batch_bytes: 256 << 10,
-            verification_batch_bytes: 2 << 20,
+            transfer_batch_bytes: 2 << 20,
             repair_bytes_per_second: 200 << 20,
             scrub_bytes_per_second: 8 << 20,
             scrub_interval: Duration::from_secs(60),

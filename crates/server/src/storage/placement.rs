@@ -46,7 +46,8 @@ pub fn plan_storage_commands(
     // A split group has a lower ID than its halves, so no ID is reused.
     let next_group_id = map.storage_groups.keys().last().map_or(0, |id| id.0 + 1);
     let mut plan = Plan { commands: BTreeMap::new(), space: Space::new(map, usage), next_group_id };
-    let pressure_commands = plan_pressure_commands(map, &plan.space);
+    let pressure_commands = [RedundancyScheme::CODED, RedundancyScheme::REPLICATED]
+        .map(|scheme| plan_pressure_commands(map, &plan.space, scheme));
 
     let can_code = can_place_scheme(map, &domains, RedundancyScheme::CODED);
     if can_code {
@@ -72,7 +73,7 @@ pub fn plan_storage_commands(
     if plan.commands.is_empty() {
         Balancer::new(&map, &domains, &mut plan).replace_blocked_members();
     }
-    pressure_commands.into_iter().chain(plan.commands.into_values()).collect()
+    pressure_commands.into_iter().flatten().chain(plan.commands.into_values()).collect()
 }
 
 fn assume_empty_nodes(map: &ClusterMap) -> ClusterUsage {
@@ -293,7 +294,6 @@ impl<'a, 'b> Planner<'a, 'b> {
                 let max_load = candidates.get_load(old_member) - group.get_weight() - 0.5;
                 (list_nodes(max_load.round() as usize + 1).take(MAX_OPTIONAL_TARGET_COUNT))
                     .filter(|&node| candidates.get_load(node) < max_load)
-                    .filter(|&node| !space.widens_difference(id, old_member, node))
                     .find(keeps_balance)
             }
         }

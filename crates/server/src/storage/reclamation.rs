@@ -51,16 +51,9 @@ pub async fn query_piece_states(
     min_cursors: Vec<(StorageGroupId, u64)>,
 ) -> Result<Vec<PieceState>, RpcError> {
     let group = pieces[0].group;
-    assert!(
-        pieces.iter().all(|piece| piece.group == group),
-        "only its own log group may declare a piece dead (I6)"
-    );
     let pieces = pieces.iter().map(|piece| (piece.lease, piece.sequence)).collect();
     let request = GetPieceStates { group, pieces, min_cursors };
-    let (states, _) =
-        node.call_node(node.choose_log_replica(group)?, &request, QUERY_TIMEOUT).await?;
-    assert_eq!(states.len(), request.pieces.len(), "each piece has a state (I6)");
-    Ok(states)
+    Ok(node.call_node(node.choose_log_replica(group)?, &request, QUERY_TIMEOUT).await?.0)
 }
 
 /// Returns the pause before the next round, given that the last one brought `piece_count` pieces.

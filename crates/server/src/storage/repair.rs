@@ -9,6 +9,7 @@ use piecelog_proto::repair::FetchStoredParts;
 use piecelog_proto::{NodeId, PieceId, RpcError, StorageGroupId};
 use piecelog_storage::{Piece, PieceError, PutCause};
 use tokio::sync::oneshot;
+use tokio::time::Instant;
 
 use super::coverage::Listing;
 use super::decoding::decode_part;
@@ -40,21 +41,24 @@ pub async fn repair_pieces(
     let start_index = holders.iter().position(|&holder| holder == first_source).unwrap_or(0);
     holders.rotate_left(start_index);
     let mut batch = Batch::new(&map, origin, group, target, &holders, pieces);
-    let store_piece = |piece: Piece| {
-        assert_eq!(Part::from(piece.shard), target, "a node stores only its own slot (I8)");
-        let (sender, receiver) = oneshot::channel();
-        let completion = |result| drop(sender.send(result));
-        node.store_piece(piece, storage_group, group.current.epoch, PutCause::Repair, completion);
-        receiver
-    };
     while !batch.pending.is_empty() {
-        let round = async {
-            let byte_count = batch.run_round(node).await;
-            let results = Vec::from_iter(batch.recovered.drain(..).map(store_piece));
-            let cost_bytes = byte_count + results.len() * PIECE_COST_BYTES;
-            ((byte_count, results), cost_bytes)
-        };
-        let (byte_count, results) = node.repair_limiter.run_round(round).await;
+        let start_time = Instant::now();
+        let byte_count = batch.run_round(node).await;
+        let results = Vec::from_iter(batch.recovered.drain(..).map(|piece| {
+            assert_eq!(Part::from(piece.shard), target, "a node stores only its own slot (I8)");
+            let (sender, receiver) = oneshot::channel();
+            let completion = |result| drop(sender.send(result));
+            node.store_piece(
+                piece,
+                storage_group,
+                group.current.epoch,
+                PutCause::Repair,
+                completion,
+            );
+            receiver
+        }));
+        let cost_bytes = byte_count + results.len() * PIECE_COST_BYTES;
+        node.repair_throttle.consume_bytes(start_time, cost_bytes).await;
         for result in results {
             result
                 .await

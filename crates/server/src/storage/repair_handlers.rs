@@ -45,11 +45,7 @@ async fn verify_pieces(
         Err(PieceError::NotFound) => CopyStatus::Missing,
         Err(_) => CopyStatus::Corrupt,
     };
-    Ok(read_batch(&node, &request.pieces, node.options.verification_batch_bytes)
-        .await?
-        .into_iter()
-        .map(convert_result)
-        .collect())
+    Ok(read_batch(&node, &request.pieces).await?.into_iter().map(convert_result).collect())
 }
 
 async fn list_pieces(

@@ -38,7 +38,7 @@ pub async fn fetch_from_holder(
     };
     if holder == node.id {
         let listing = to_listing(node.epoch_gate.confirm_seal(request.epoch));
-        let results = read_batch(node, &request.pieces, node.options.transfer_batch_bytes).await?;
+        let results = read_batch(node, &request.pieces).await?;
         return Ok(Transfer { listing, results, byte_count: 0 });
     }
     let (listing, parts, mut payload) = if node.cluster_router.get_map().has_format_version(2) {
@@ -63,8 +63,7 @@ pub async fn serve_stored_parts(
 ) -> Result<(StoredParts, Vec<Bytes>), RpcError> {
     // The seal must precede the reads.
     let first_epoch = node.epoch_gate.confirm_seal(epoch);
-    let results = read_batch(&node, &pieces, node.options.transfer_batch_bytes).await?;
-    let mut payload = Vec::new();
+    let (results, mut payload) = (read_batch(&node, &pieces).await?, Vec::new());
     let parts = results.into_iter().map(|result| pack_part(result, &mut payload)).collect();
     Ok((StoredParts { first_epoch, parts }, payload))
 }
@@ -81,19 +80,18 @@ pub async fn serve_copies(
     Ok((parts.into_iter().map(|part| part.copy).collect(), payload))
 }
 
-/// Reads the prefix of `pieces` that reaches `batch_bytes`. A lack of resources says nothing
+/// Reads the prefix of `pieces` that fills one transfer batch. A lack of resources says nothing
 /// about a piece, so it fails the whole batch.
 pub async fn read_batch(
     node: &StorageNode,
     pieces: &[PieceId],
-    batch_bytes: usize,
 ) -> Result<Vec<Result<Piece, PieceError>>, RpcError> {
     check_limit("piece count", pieces.len(), MAX_PIECES_PER_READ)?;
     let (mut reads, mut byte_count) = (Vec::new(), 0);
     for &id in pieces {
         reads.push(node.store.read_piece(id));
         byte_count += node.store.get_piece_info(id).map_or(0, |info| info.length as usize);
-        if byte_count >= batch_bytes {
+        if byte_count >= node.options.transfer_batch_bytes {
             break;
         }
     }

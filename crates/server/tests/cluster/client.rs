@@ -4,18 +4,14 @@ use std::pin::pin;
 use std::time::Duration;
 
 use futures::{FutureExt, TryStreamExt};
-use piecelog_client::{
-    Bytes, Client, ClientOptions, ErrorKind, File, TransactionMode, Version, VersionSelector,
-};
+use piecelog_client::{Bytes, Client, ErrorKind, File, TransactionMode, Version, VersionSelector};
 use piecelog_proto::GroupId;
-use piecelog_proto::cluster::REPLICA_COUNT;
+use piecelog_proto::cluster::{NodeRoles, REPLICA_COUNT};
 use piecelog_proto::storage::GetStorageStatus;
-use piecelog_server::NodeOptions;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::fixture::{
-    SmallWrites, TestCluster, create_split_spec, read_text, run_cluster, run_unstarted_once,
-    wait_until_resolved,
+    TestCluster, create_spec, read_text, run_cluster, run_unstarted, wait_until_resolved,
 };
 
 const LOG_NODE_COUNT: usize = 3;
@@ -24,21 +20,14 @@ const MAX_OPERATION_DURATION: Duration = Duration::from_millis(100);
 /// Runs `scenario` on a cluster whose first nodes have only the log role, and the rest only storage.
 fn run_split_cluster(
     storage_node_count: usize,
-    scenario: impl AsyncFn(&mut TestCluster, &Client, &File),
-) {
-    for small_writes in SmallWrites::ALL {
-        run_split_cluster_once(storage_node_count, small_writes, &scenario);
-    }
-}
-
-fn run_split_cluster_once(
-    storage_node_count: usize,
-    small_writes: SmallWrites,
     scenario: impl AsyncFnOnce(&mut TestCluster, &Client, &File),
 ) {
     let node_count = LOG_NODE_COUNT + storage_node_count;
-    let spec = create_split_spec(LOG_NODE_COUNT, storage_node_count);
-    run_unstarted_once(1, spec, small_writes, async |cluster| {
+    let mut spec = create_spec(node_count);
+    for (index, node) in spec.nodes.iter_mut().enumerate() {
+        node.roles = NodeRoles { log: index < LOG_NODE_COUNT, storage: index >= LOG_NODE_COUNT };
+    }
+    run_unstarted(1, spec, async |cluster| {
         cluster.start_nodes(0..node_count).await;
         cluster.wait_until_ready().await;
         let client = cluster.connect_client().await;
@@ -102,7 +91,7 @@ fn a_paused_slow_or_killed_storage_node_delays_no_operation() {
 
 #[test]
 fn copies_for_a_silent_member_are_left_to_repair_unless_the_quorum_needs_them() {
-    run_split_cluster_once(3, SmallWrites::Uploaded, async |cluster, client, file| {
+    run_split_cluster(3, async |cluster, client, file| {
         let (network, machine) = (&cluster.simulation.network, &cluster.machines[LOG_NODE_COUNT]);
         let (piece_count, piece_bytes) = (100, 4096);
         let append_piece =
@@ -131,7 +120,7 @@ fn copies_for_a_silent_member_are_left_to_repair_unless_the_quorum_needs_them() 
 
 #[test]
 fn an_upload_to_a_group_with_two_paused_members_is_hedged() {
-    run_split_cluster_once(5, SmallWrites::Uploaded, async |cluster, _, file| {
+    run_split_cluster(5, async |cluster, _, file| {
         for pair in cluster.machines[LOG_NODE_COUNT..].windows(2) {
             pair.iter().for_each(|machine| machine.pause_process());
             for _ in 0..30 {
@@ -146,7 +135,7 @@ fn an_upload_to_a_group_with_two_paused_members_is_hedged() {
 
 #[test]
 fn an_upload_is_hedged_during_first_handshakes_only_after_two_seconds() {
-    run_split_cluster_once(9, SmallWrites::Uploaded, async |cluster, _, _| {
+    run_split_cluster(9, async |cluster, _, _| {
         // A storage node that served as the seed would need no handshake.
         let mut access = cluster.configs.client.clone();
         access.seeds.truncate(LOG_NODE_COUNT);
@@ -166,7 +155,7 @@ fn an_upload_is_hedged_during_first_handshakes_only_after_two_seconds() {
 
 #[test]
 fn an_upload_is_hedged_at_once_during_a_reconnection() {
-    run_split_cluster_once(5, SmallWrites::Uploaded, async |cluster, _, file| {
+    run_split_cluster(5, async |cluster, _, file| {
         check_operation_durations(file).await;
         // The nodes stay up in the map, so the client keeps trying them.
         for pair in cluster.machines[LOG_NODE_COUNT..].windows(2) {
@@ -271,29 +260,8 @@ fn an_append_whose_responses_are_all_lost_has_an_unknown_outcome() {
 }
 
 #[test]
-fn a_pin_whose_lease_is_forgotten_is_requested_again_until_the_timeout() {
-    run_split_cluster_once(3, SmallWrites::Inline, async |cluster, _, _| {
-        let outage = NodeOptions::default().history.result_retention + Duration::from_mins(1);
-        let options = ClientOptions { timeout: 2 * outage, ..Default::default() };
-        let (environment, access) = (cluster.environment.clone(), cluster.configs.client.clone());
-        let client = Client::connect(environment, access, options).await.unwrap();
-        let file = client.open("/grid").await.unwrap();
-        let expected = file.append("x".into()).await.unwrap().version;
-        let set_requests_blocked = |is_blocked| {
-            for machine in &cluster.machines {
-                cluster.simulation.network.set_link_blocked("client", machine.host(), is_blocked);
-            }
-        };
-        set_requests_blocked(true);
-        let end_outage = sleep(outage).map(|()| set_requests_blocked(false));
-        let (result, ()) = tokio::join!(file.pin(VersionSelector::Latest), end_outage);
-        assert_eq!(result.unwrap().version(), expected);
-    });
-}
-
-#[test]
 fn a_write_without_a_storage_quorum_is_unavailable() {
-    run_split_cluster_once(3, SmallWrites::Uploaded, async |cluster, _, file| {
+    run_split_cluster(3, async |cluster, _, file| {
         cluster.cut_power(LOG_NODE_COUNT);
         cluster.cut_power(LOG_NODE_COUNT + 1);
         assert_eq!(file.append("lost".into()).await.unwrap_err().kind, ErrorKind::Unavailable);

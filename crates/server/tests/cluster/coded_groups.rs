@@ -7,18 +7,13 @@ use piecelog_admin::{
 };
 use piecelog_client::{Bytes, Client, File};
 use piecelog_erasure::encode_piece;
-use piecelog_proto::checksum::CHUNK_BYTES;
-use piecelog_proto::cluster::{ClusterMap, ClusterSettings, Redundancy};
+use piecelog_proto::cluster::{ClusterMap, ClusterSettings, NodeRoles, Redundancy};
 use piecelog_proto::membership::NodeChange;
 use piecelog_proto::storage::{UploadCause, UploadPart, UploadPiece};
 use piecelog_proto::{Epoch, ErrorKind, GroupId, PieceId, RpcError};
-use piecelog_server::NodeOptions;
 use tokio::time::Instant;
 
-use crate::fixture::{
-    SmallWrites, TestCluster, change_node, create_split_spec, run_unstarted_once,
-    wait_until_resolved,
-};
+use crate::fixture::{TestCluster, change_node, create_spec, run_unstarted, wait_until_resolved};
 
 const LOG_NODE_COUNT: usize = 3;
 /// Not a multiple of the chunk size, so the last stripe of each piece is short.
@@ -35,11 +30,12 @@ fn run_coded_cluster(
     scenario: impl AsyncFnOnce(&mut TestCluster, &Client, &File),
 ) {
     let node_count = LOG_NODE_COUNT + storage_node_count;
-    let mut spec = create_split_spec(LOG_NODE_COUNT, storage_node_count);
-    for node in &mut spec.nodes {
+    let mut spec = create_spec(node_count);
+    for (index, node) in spec.nodes.iter_mut().enumerate() {
+        node.roles = NodeRoles { log: index < LOG_NODE_COUNT, storage: index >= LOG_NODE_COUNT };
         node.limits.compaction_rate = Some(Default::default());
     }
-    run_unstarted_once(1, spec, SmallWrites::Inline, async |cluster| {
+    run_unstarted(1, spec, async |cluster| {
         cluster.start_nodes(0..node_count).await;
         cluster.wait_until_ready().await;
         let client = cluster.connect_client().await;
@@ -98,42 +94,6 @@ fn two_stopped_members_are_rebuilt_and_the_rebuilt_shards_are_sources() {
             .await;
         }
         [7, 8].into_iter().for_each(|index| cluster.cut_power(index));
-    });
-}
-
-/// Flips a bit in each shard that holds the first chunk of `data`, and returns their number. The
-/// content is periodic, so several pieces may have that chunk.
-fn corrupt_shards(cluster: &TestCluster, data: &[u8]) -> u64 {
-    let mut match_count = 0;
-    for disk in cluster.machines.iter().map(|machine| machine.disk()) {
-        for (path, _) in disk.list_files() {
-            for (index, block) in disk.read_file(&path).chunks(CHUNK_BYTES).enumerate() {
-                if block == &data[..CHUNK_BYTES] {
-                    disk.flip_bit(&path, (index * CHUNK_BYTES) as u64);
-                    match_count += 1;
-                }
-            }
-        }
-    }
-    assert_ne!(match_count, 0, "no node stores the chunk");
-    match_count
-}
-
-#[test]
-fn corrupt_shards_are_rebuilt_after_a_scrub_or_fsck_finds_them() {
-    run_coded_cluster(6, async |cluster, client, _| {
-        // Nothing else reads the piece, and three corrupt shards of a stripe would lose it.
-        for slot in 0..3 {
-            corrupt_shards(cluster, &create_content()[slot * CHUNK_BYTES..]);
-            tokio::time::sleep(2 * NodeOptions::default().storage.scrub_interval).await;
-        }
-        assert_eq!(describe_damage(&verify_path(client, "/", drop).await.unwrap()), None);
-
-        let piece_count = corrupt_shards(cluster, &create_content()[3 * CHUNK_BYTES..]);
-        let report = verify_path(client, "/", drop).await.unwrap();
-        let damage = &report.damaged_files["/grid"];
-        assert_eq!((damage.damaged_piece_count, damage.unreadable_piece_count), (piece_count, 0));
-        assert_eq!(wait_for_stored_percent(client).await, 153);
     });
 }
 

@@ -10,7 +10,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, RngCore, SeedableRng};
 use tokio::time::{Instant, sleep};
 
-use crate::fixture::{SmallWrites, TestCluster, run_cluster, run_cluster_once};
+use crate::fixture::{TestCluster, run_cluster};
 
 const BLOCK_COUNT: u64 = 4;
 const FILE_BYTES: u64 = BLOCK_COUNT << 20;
@@ -89,7 +89,7 @@ async fn assert_stored_at_most(cluster: &TestCluster, client: &Client, max_bytes
 
 #[test]
 fn an_idle_sparse_file_is_compacted_once_and_keeps_its_holes() {
-    run_cluster_once(3, SmallWrites::Uploaded, async |cluster, client| {
+    run_cluster(3, async |cluster, client| {
         let mut model = ModeledFile::create(client, 0).await;
         model.write_randomly(400, 1000).await;
         assert!(model.count_fragments_per_block().await > 90);

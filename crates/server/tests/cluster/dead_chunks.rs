@@ -11,7 +11,7 @@ use rand::{Rng, RngCore, SeedableRng};
 use tokio::time::sleep;
 
 use crate::compaction::get_storage_status;
-use crate::fixture::{SmallWrites, TestCluster, run_cluster, run_cluster_once};
+use crate::fixture::{TestCluster, run_cluster};
 
 const MIB: usize = 1 << 20;
 const RETENTION: Duration = Duration::from_secs(10);
@@ -71,7 +71,7 @@ async fn assert_stored_mib(cluster: &TestCluster, expected: u64) -> StorageStatu
 
 #[test]
 fn nodes_keep_exactly_the_retained_chunks_also_after_a_restart_or_repair() {
-    run_cluster_once(3, SmallWrites::Uploaded, async |cluster, client| {
+    run_cluster(3, async |cluster, client| {
         let mut model = ModeledFile::create(client, 8 * MIB).await;
         let (pin, pinned) =
             (model.file.pin(VersionSelector::Latest).await.unwrap(), model.content.clone());

@@ -5,12 +5,11 @@ use std::time::Duration;
 use piecelog_admin::{collect_cluster_status, fetch_settings, verify_path};
 use piecelog_client::{Bytes, Client, ClientOptions, File, VersionSelector};
 use piecelog_proto::GroupId;
+use piecelog_proto::cluster::NodeRoles;
 use piecelog_proto::publication::NewTag;
 use tokio::time::{Instant, sleep};
 
-use crate::fixture::{
-    SmallWrites, TestCluster, create_spec, create_split_spec, run_unstarted_once,
-};
+use crate::fixture::{TestCluster, create_spec, run_unstarted};
 
 const MAX_DURATION: Duration = Duration::from_secs(1);
 const DATA: &[u8] = &[7; 100_000];
@@ -27,8 +26,11 @@ struct Scenario<'a> {
 /// separate roles, and with the relays of a large cluster.
 fn run_scenarios(test: impl AsyncFn(&Scenario<'_>)) {
     for (node_count, min_relay_node_count) in [(3, usize::MAX), (8, usize::MAX), (8, 0), (3, 0)] {
-        let spec = if node_count > 3 { create_split_spec(4, 4) } else { create_spec(node_count) };
-        run_unstarted_once(1, spec, SmallWrites::Inline, async |cluster| {
+        let mut spec = create_spec(node_count);
+        for (index, node) in spec.nodes.iter_mut().enumerate().filter(|_| node_count > 3) {
+            node.roles = NodeRoles { log: index < 4, storage: index >= 4 };
+        }
+        run_unstarted(1, spec, async |cluster| {
             cluster.start_nodes(0..node_count).await;
             cluster.wait_until_ready().await;
             let options = ClientOptions { min_relay_node_count, ..Default::default() };

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use piecelog_client::{Client, ClientOptions, File};
-use piecelog_proto::cluster::{ClusterMap, NodeRoles};
+use piecelog_proto::cluster::ClusterMap;
 use piecelog_proto::consensus::{GetReplicaStatus, ReplicaStatus};
 use piecelog_proto::membership::{ChangeNode, NodeChange};
 use piecelog_proto::{GroupId, NodeId, Request, Result};
@@ -28,64 +28,25 @@ pub struct TestCluster {
     pub environment: Environment,
     pub configs: ClusterConfigs,
     pub machines: Vec<Machine>,
-    small_writes: SmallWrites,
     nodes: Vec<Option<Node>>,
 }
 
-/// How the clients of [`TestCluster::connect_client`] send small writes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum SmallWrites {
-    /// Through the log group, which is the default.
-    Inline,
-    /// To the storage nodes, like larger writes.
-    Uploaded,
-}
-
-impl SmallWrites {
-    pub const ALL: [Self; 2] = [Self::Uploaded, Self::Inline];
-}
-
-/// Runs `scenario` with the configurations and machines of a cluster that has not been started,
-/// once for each kind of [`SmallWrites`].
-pub fn run_unstarted(seed: u64, spec: ClusterSpec, scenario: impl AsyncFn(&mut TestCluster)) {
-    for small_writes in SmallWrites::ALL {
-        run_unstarted_once(seed, spec.clone(), small_writes, &scenario);
-    }
-}
-
-pub fn run_unstarted_once(
-    seed: u64,
-    spec: ClusterSpec,
-    small_writes: SmallWrites,
-    scenario: impl AsyncFnOnce(&mut TestCluster),
-) {
+/// Runs `scenario` with the configurations and machines of a cluster that has not been started.
+pub fn run_unstarted(seed: u64, spec: ClusterSpec, scenario: impl AsyncFnOnce(&mut TestCluster)) {
     let _ = tracing_subscriber::fmt().with_env_filter(EnvFilter::from_default_env()).try_init();
-    eprintln!("running with {small_writes:?} small writes");
     Simulation::run(seed, async |simulation| {
         let environment = simulation.add_machine("client").start_process();
         let configs = generate_cluster_configs(&environment, spec).unwrap();
         let machines =
             configs.nodes.iter().map(|node| simulation.add_machine(&node.name)).collect();
         let nodes = configs.nodes.iter().map(|_| None).collect();
-        let mut cluster =
-            TestCluster { simulation, environment, configs, machines, small_writes, nodes };
-        scenario(&mut cluster).await;
+        scenario(&mut TestCluster { simulation, environment, configs, machines, nodes }).await;
     });
 }
 
 /// Runs `scenario` on a ready cluster, and checks that a file written before it is intact after it.
-pub fn run_cluster(node_count: usize, scenario: impl AsyncFn(&mut TestCluster, &Client)) {
-    for small_writes in SmallWrites::ALL {
-        run_cluster_once(node_count, small_writes, &scenario);
-    }
-}
-
-pub fn run_cluster_once(
-    node_count: usize,
-    small_writes: SmallWrites,
-    scenario: impl AsyncFnOnce(&mut TestCluster, &Client),
-) {
-    run_unstarted_once(1, create_spec(node_count), small_writes, async |cluster| {
+pub fn run_cluster(node_count: usize, scenario: impl AsyncFnOnce(&mut TestCluster, &Client)) {
+    run_unstarted(1, create_spec(node_count), async |cluster| {
         cluster.start_nodes(0..node_count).await;
         let client = cluster.connect_client().await;
         let file = client.create("/sentinel", false).await.unwrap();
@@ -104,15 +65,6 @@ pub fn create_spec(node_count: usize) -> ClusterSpec {
     spec.settings.lease_timeout = Duration::from_secs(10);
     // TLS would draw on the randomness of the operating system.
     ClusterSpec { uses_tls: false, ..spec }
-}
-
-/// The first `log_node_count` nodes have only the log role, and the others only the storage role.
-pub fn create_split_spec(log_node_count: usize, storage_node_count: usize) -> ClusterSpec {
-    let mut spec = create_spec(log_node_count + storage_node_count);
-    for (index, node) in spec.nodes.iter_mut().enumerate() {
-        node.roles = NodeRoles { log: index < log_node_count, storage: index >= log_node_count };
-    }
-    spec
 }
 
 fn describe_node(index: usize) -> NodeConfig {
@@ -236,11 +188,10 @@ impl TestCluster {
         self.connect_with(self.configs.client.clone()).await.unwrap()
     }
 
+    /// The client uploads even its smallest writes, so that they exercise the storage nodes.
     pub async fn connect_with(&self, access: ClusterAccess) -> Result<Client> {
-        let mut options = ClientOptions { timeout: Duration::from_secs(20), ..Default::default() };
-        if self.small_writes == SmallWrites::Uploaded {
-            options.max_inline_bytes = 0;
-        }
+        let timeout = Duration::from_secs(20);
+        let options = ClientOptions { timeout, max_inline_bytes: 0, ..Default::default() };
         Client::connect(self.environment.clone(), access, options).await
     }
 }

@@ -1,7 +1,6 @@
 //! Runs whole nodes and real clients on the simulated platform, in virtual time.
 #![expect(clippy::unwrap_used, reason = "the helpers of tests fail by panicking")]
 
-mod address_changes;
 mod client;
 mod coded_groups;
 mod compaction;

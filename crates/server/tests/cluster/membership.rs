@@ -6,13 +6,14 @@ use std::time::Duration;
 use futures::future::join_all;
 use piecelog_admin::collect_cluster_status;
 use piecelog_client::{Client, File};
+use piecelog_proto::cluster::NodeRoles;
 use piecelog_proto::membership::NodeChange;
 use piecelog_proto::{ErrorKind, GroupId, NodeId};
 use piecelog_server::NodeError;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::fixture::{
-    TestCluster, change_node, create_split_spec, read_text, run_cluster, run_unstarted,
+    TestCluster, change_node, create_spec, read_text, run_cluster, run_unstarted,
     wait_until_resolved,
 };
 
@@ -210,9 +211,10 @@ fn a_rolling_restart_delays_no_write_by_an_election_timeout() {
 
 #[test]
 fn open_files_stay_usable_without_the_root_group() {
-    let mut spec = create_split_spec(6, 3);
+    let mut spec = create_spec(9);
     spec.settings.log_group_count = 1;
     for (index, node) in spec.nodes.iter_mut().enumerate() {
+        node.roles = NodeRoles { log: index < 6, storage: index >= 6 };
         node.failure_domain = Some(format!("rack{}", index % 3));
     }
     run_unstarted(1, spec, async |cluster| {

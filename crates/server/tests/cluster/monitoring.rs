@@ -6,9 +6,7 @@ use std::time::Duration;
 use piecelog_admin::collect_cluster_status;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-use crate::fixture::{
-    SmallWrites, TestCluster, run_cluster, run_cluster_once, wait_until_resolved,
-};
+use crate::fixture::{TestCluster, run_cluster, wait_until_resolved};
 
 pub async fn fetch_page(cluster: &TestCluster, index: usize, path: &str) -> String {
     let address = cluster.configs.nodes[index].metrics_address.as_ref().unwrap();
@@ -30,7 +28,7 @@ fn list_metric_names(text: &str) -> BTreeSet<&str> {
 
 #[test]
 fn metrics_count_uploads_and_cover_the_alert_rules() {
-    run_cluster_once(3, SmallWrites::Uploaded, async |cluster, client| {
+    run_cluster(3, async |cluster, client| {
         let file = client.create("/file", false).await.unwrap();
         let count_uploaded_bytes = async || {
             let page = fetch_page(cluster, 0, "/metrics").await;

@@ -6,8 +6,7 @@ use futures::future::{join_all, try_join_all};
 use piecelog_client::Client;
 use piecelog_proto::log::GetLogStatus;
 use piecelog_proto::namespace::{
-    ChangeOptions, ExpectedEntry, HoldFiles, MAX_PRECONDITIONS, NamespaceChange, Permissions,
-    Precondition,
+    ChangeOptions, ExpectedEntry, HoldFiles, MAX_PRECONDITIONS, NamespaceChange, Precondition,
 };
 use piecelog_proto::path::StorePath;
 use piecelog_proto::{ErrorKind, GroupId};
@@ -84,17 +83,14 @@ fn preconditions_hold_while_root_leaders_fail() {
                 ExpectedEntry::Directory(client.lookup_inode(&directory).await.unwrap().id);
             let preconditions =
                 vec![Precondition { path: StorePath::parse(&directory).unwrap(), expected }];
-            let options = ChangeOptions {
-                preconditions,
-                creation_permissions: Some(Permissions::from_mode(0o600)),
-            };
+            let options = ChangeOptions { preconditions, creation_mode: Some(0o600) };
             let create_until_failure = async {
                 let mut file_count = 0;
                 loop {
                     let path = StorePath::parse(&format!("{directory}/{file_count}")).unwrap();
                     let change = NamespaceChange::CreateFile { path, exist_ok: false };
                     match client.change_namespace_if(change, options.clone()).await {
-                        Ok(entry) => assert_eq!(entry.permissions.mode, 0o600),
+                        Ok(entry) => assert_eq!(entry.mode, 0o600),
                         Err(error) => break (file_count, error.kind),
                     }
                     file_count += 1;
@@ -125,7 +121,7 @@ fn the_number_of_preconditions_is_limited() {
         let precondition = Precondition { path: path.clone(), expected: ExpectedEntry::AnyFile };
         let options = ChangeOptions {
             preconditions: vec![precondition; MAX_PRECONDITIONS + 1],
-            creation_permissions: None,
+            creation_mode: None,
         };
         let result = client.change_namespace_if(NamespaceChange::Remove { path }, options).await;
         assert_eq!(result.unwrap_err().kind, ErrorKind::InvalidArgument);

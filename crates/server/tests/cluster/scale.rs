@@ -4,28 +4,15 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use piecelog_client::File;
-use piecelog_proto::cluster::ClusterMap;
+use piecelog_proto::cluster::NodeRoles;
 use tokio::time::{Instant, sleep};
 
-use crate::fixture::{SmallWrites, TestCluster, create_split_spec, run_unstarted_once};
+use crate::fixture::{TestCluster, create_spec, run_unstarted};
 use crate::monitoring::fetch_page;
 
 const LOG_NODE_COUNT: usize = 6;
 const PHASE_SECONDS: usize = 5;
-const REPLICATED_RECORD_BYTES: usize = 100;
-const CODED_RECORD_BYTES: usize = 64 << 10;
-/// A node has about six coded groups, and its loss must move no other shards.
-const MAX_RECIPIENT_COUNT: usize = 8;
-const MAX_MEAN_CONNECTION_COUNT: u64 = 100;
-
-/// Returns the metric `name` of each storage node, except for the one that the faults affect.
-async fn list_storage_metric(cluster: &TestCluster, name: &str) -> Vec<u64> {
-    let indexes = LOG_NODE_COUNT + 1..cluster.machines.len();
-    let pages = join_all(indexes.map(|index| fetch_page(cluster, index, "/metrics"))).await;
-    let prefix = format!("piecelog_{name} ");
-    let lines = pages.iter().flat_map(|page| page.lines());
-    lines.filter_map(|line| line.strip_prefix(&prefix)?.parse().ok()).collect()
-}
+const RECORD_BYTES: usize = 100;
 
 /// Runs `phase` and prints its cost. Returns the bytes sent per node.
 async fn measure_phase(
@@ -39,9 +26,13 @@ async fn measure_phase(
     let sent_bytes =
         (cluster.simulation.network.count_sent_bytes() - start_bytes) / node_count as u64;
     let duration = start_time.elapsed();
-    let counts = list_storage_metric(cluster, "connections").await;
-    let connection_count = counts.iter().sum::<u64>() / counts.len() as u64;
-    assert!(connection_count <= MAX_MEAN_CONNECTION_COUNT, "{connection_count} connections");
+    let pages =
+        (LOG_NODE_COUNT + 1..node_count).map(|index| fetch_page(cluster, index, "/metrics"));
+    let pages = join_all(pages).await;
+    let lines = pages.iter().flat_map(|page| page.lines());
+    let counts =
+        lines.filter_map(|line| line.strip_prefix("piecelog_connections ")?.parse::<usize>().ok());
+    let connection_count = counts.sum::<usize>() / pages.len();
     println!(
         "{node_count} nodes, {name}: {duration:.1?}; per node {sent_bytes} bytes, {connection_count} connections"
     );
@@ -49,12 +40,12 @@ async fn measure_phase(
 }
 
 /// Each client writes its record once a second. The last versions are then read and verified.
-async fn write_records(files: &[File], record_bytes: usize, first_value: usize) {
-    let create_record = |index, second| vec![(first_value + index + second) as u8; record_bytes];
+async fn write_records(files: &[File], first_value: usize) {
+    let create_record = |index, second| vec![(first_value + index + second) as u8; RECORD_BYTES];
     let writers = files.iter().enumerate().map(async |(index, file)| {
         sleep(Duration::from_secs(1) * index as u32 / files.len() as u32).await;
         for second in 1..=PHASE_SECONDS {
-            file.write((index * record_bytes) as u64, create_record(index, second).into())
+            file.write((index * RECORD_BYTES) as u64, create_record(index, second).into())
                 .await
                 .unwrap();
             sleep(Duration::from_secs((second < PHASE_SECONDS).into())).await;
@@ -65,27 +56,15 @@ async fn write_records(files: &[File], record_bytes: usize, first_value: usize) 
     assert!(files[0].read(0, u64::MAX).await.unwrap().data.into_iter().eq(expected));
 }
 
-/// Destroys a storage node, and waits until other nodes have rebuilt its shards.
-async fn rebuild_lost_node(cluster: &mut TestCluster) {
-    let lost_id = cluster.get_node_id(LOG_NODE_COUNT);
-    let old_sizes = list_storage_metric(cluster, "storage_shard_bytes_total").await;
-    cluster.wipe_node(LOG_NODE_COUNT);
-    let is_repaired = |map: &ClusterMap| {
-        map.storage_groups.values().all(|group| !group.list_holders().contains(&lost_id))
-    };
-    cluster.wait_for_map(is_repaired).await;
-    let new_sizes = list_storage_metric(cluster, "storage_shard_bytes_total").await;
-    let recipient_count = new_sizes.iter().zip(&old_sizes).filter(|(new, old)| new > old).count();
-    println!("{recipient_count} nodes rebuilt shards");
-    assert!((1..=MAX_RECIPIENT_COUNT).contains(&recipient_count), "{recipient_count} recipients");
-}
-
 /// Returns the bytes per node of the phases that must not grow, with as many clients as nodes.
 fn measure_traffic(node_count: usize) -> Vec<u64> {
-    let spec = create_split_spec(LOG_NODE_COUNT, node_count - LOG_NODE_COUNT);
+    let mut spec = create_spec(node_count);
+    for (index, node) in spec.nodes.iter_mut().enumerate() {
+        node.roles = NodeRoles { log: index < LOG_NODE_COUNT, storage: index >= LOG_NODE_COUNT };
+    }
     let (mut costs, mut files) = (Vec::new(), Vec::new());
     let wait_for_phase = async || sleep(Duration::from_secs(PHASE_SECONDS as u64)).await;
-    run_unstarted_once(1, spec, SmallWrites::Uploaded, async |cluster| {
+    run_unstarted(1, spec, async |cluster| {
         let start_nodes = async |cluster: &mut TestCluster| {
             cluster.start_nodes((0..node_count).rev()).await;
             cluster.wait_until_ready().await;
@@ -101,26 +80,16 @@ fn measure_traffic(node_count: usize) -> Vec<u64> {
             files = join_all((0..node_count).map(open_file)).await;
         };
         measure_phase("start of the clients", cluster, start_clients).await;
-        costs.push(
-            measure_phase("load", cluster, async |_| {
-                write_records(&files, REPLICATED_RECORD_BYTES, 0).await
-            })
-            .await,
-        );
+        costs.push(measure_phase("load", cluster, async |_| write_records(&files, 0).await).await);
 
         let replace_node = async |cluster: &mut TestCluster| {
             let old_id = cluster.get_node_id(LOG_NODE_COUNT);
             cluster.wipe_node(LOG_NODE_COUNT);
             cluster.start_nodes([LOG_NODE_COUNT]).await;
-            write_records(&files, REPLICATED_RECORD_BYTES, 100).await;
+            write_records(&files, 100).await;
             assert!(!cluster.get_map().nodes.contains_key(&old_id));
         };
         costs.push(measure_phase("load and a replacement", cluster, replace_node).await);
-
-        cluster.wait_until_ready().await;
-        let write_shards = async |_: &mut _| write_records(&files, CODED_RECORD_BYTES, 200).await;
-        costs.push(measure_phase("coded load", cluster, write_shards).await);
-        costs.push(measure_phase("repair", cluster, rebuild_lost_node).await);
     });
     costs
 }
@@ -138,7 +107,7 @@ fn traffic_per_node_is_constant_up_to_100_nodes() {
 }
 
 #[test]
-#[ignore = "takes minutes; it reproduces the figures in journal/past-figures-large-clusters.md"]
+#[ignore = "takes minutes; it reproduces the figures in docs/scale.md"]
 fn traffic_per_node_is_constant_up_to_1000_nodes() {
     assert_linear_growth(300, 1000);
 }

@@ -16,7 +16,7 @@ use super::record::{self, FooterEntry, MAX_ENTRY_BYTES};
 use crate::catalog::{ContainerState, SharedCatalog};
 use crate::disk::{Disk, RESERVED_FILE_COUNT};
 use crate::index::{ContainerId, StoredPiece};
-use crate::piece::PreparedPiece;
+use crate::piece::Piece;
 
 /// Batches with at most this much data are written over zeros, and bypass the page cache. For larger
 /// ones, the additional disk writes and reads would cost more than the latency is worth.
@@ -41,13 +41,13 @@ pub(crate) struct OpenSegment {
 
 impl OpenSegment {
     /// Returns how many of `pieces` fit in the next batch. An empty segment takes at least one.
-    fn count_fitting_pieces(&self, pieces: &[PreparedPiece]) -> usize {
+    fn count_fitting_pieces(&self, pieces: &[Piece]) -> usize {
         let footer_bytes = self.footer.len() as u64 * MAX_ENTRY_BYTES;
         // The headers and padding of the batch and of the footer take less than three blocks.
         let committed_bytes = self.writer.end_offset() + footer_bytes + 3 * ALIGNMENT_BYTES;
         let mut batch_bytes = 0;
         let fitting_pieces = pieces.iter().take_while(|piece| {
-            batch_bytes += record::compute_stored_bytes(piece.info.length);
+            batch_bytes += record::compute_stored_bytes(piece.data.len() as u32);
             committed_bytes + batch_bytes <= self.capacity_bytes
         });
         fitting_pieces.count().max(self.footer.is_empty().into())
@@ -75,7 +75,7 @@ impl SegmentAppender {
     /// See `Appender::append_batch`.
     pub async fn append_batch(
         &mut self,
-        pieces: &[PreparedPiece],
+        pieces: &[Piece],
         writeback: Writeback,
     ) -> io::Result<Vec<StoredPiece>> {
         loop {
@@ -103,10 +103,10 @@ impl SegmentAppender {
     async fn write_batch(
         &self,
         segment: &mut OpenSegment,
-        pieces: &[PreparedPiece],
+        pieces: &[Piece],
         writeback: Writeback,
     ) -> io::Result<Vec<StoredPiece>> {
-        let data_bytes: u64 = pieces.iter().map(|piece| u64::from(piece.info.length)).sum();
+        let data_bytes: u64 = pieces.iter().map(|piece| piece.data.len() as u64).sum();
         segment.small_batch_count =
             if data_bytes > SMALL_BATCH_BYTES { 0 } else { segment.small_batch_count + 1 };
         let durability = if writeback == Writeback::Stepped {
@@ -117,7 +117,7 @@ impl SegmentAppender {
             self.extend_with_zeros(segment, data_bytes).await?;
             Durability::Direct
         };
-        let infos: Vec<_> = pieces.iter().map(|piece| piece.info).collect();
+        let infos: Vec<_> = pieces.iter().map(Piece::compute_info).collect();
         let (body, records) = (vec![codec::encode(&infos).into()], record::encode_records(pieces));
         let writer = &mut segment.writer;
         let start_offset = writer.end_offset();

@@ -11,7 +11,7 @@ use piecelog_proto::checksum::{CHUNK_BYTES, ChunkChecksums, compute_checksum, ve
 use serde::{Deserialize, Serialize};
 
 use crate::index::{ContainerId, Location, StoredPiece};
-use crate::piece::{PieceInfo, PreparedPiece, VerifiedChunks};
+use crate::piece::{Piece, PieceInfo, VerifiedChunks};
 
 const CHECKSUM_BYTES: usize = size_of::<u32>();
 /// An upper bound on the encoded size of a [`PieceInfo`] or [`FooterEntry`] within a list.
@@ -71,10 +71,10 @@ pub(crate) fn assign_offsets(infos: Vec<PieceInfo>, mut offset: u32) -> Vec<Foot
 }
 
 /// Returns buffers whose concatenation is the records of `pieces`. It does not copy their data.
-pub(crate) fn encode_records(pieces: &[PreparedPiece]) -> Vec<Bytes> {
-    let checksum_count: usize = pieces.iter().map(|piece| piece.info.count_chunks() as usize).sum();
+pub(crate) fn encode_records(pieces: &[Piece]) -> Vec<Bytes> {
+    let checksum_count: usize = pieces.iter().map(|piece| piece.checksums.len()).sum();
     let mut checksums = BytesMut::with_capacity(checksum_count * CHECKSUM_BYTES);
-    let encode_record = |PreparedPiece { piece, .. }: &PreparedPiece| {
+    let encode_record = |piece: &Piece| {
         let mask = compute_mask(piece.id);
         piece.checksums.iter().for_each(|checksum| checksums.put_u32_le(checksum ^ mask));
         [checksums.split().freeze(), piece.data.clone()]

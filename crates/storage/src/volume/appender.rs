@@ -10,11 +10,11 @@ use futures::FutureExt;
 use piecelog_runtime::{Task, Writeback};
 
 use super::lifecycle::OwnedVolume;
+use crate::Piece;
 use crate::catalog::{SharedCatalog, list_containers};
 use crate::cleaning_policy::select_reusable_volume;
 use crate::disk::{Disk, is_out_of_space};
 use crate::index::StoredPiece;
-use crate::piece::PreparedPiece;
 
 /// A writer without puts keeps its volumes while less than this share of one is dead space.
 const MAX_IDLE_SLACK_SHARE: f64 = 0.1;
@@ -35,7 +35,7 @@ impl VolumeAppender {
     /// See `Appender::append_batch`.
     pub async fn append_batch(
         &mut self,
-        pieces: &[PreparedPiece],
+        pieces: &[Piece],
         writeback: Writeback,
     ) -> io::Result<Vec<StoredPiece>> {
         let mut has_opened_volume = false;
@@ -44,7 +44,7 @@ impl VolumeAppender {
                 Some(volume) => volume,
                 None if has_opened_volume => {
                     let (disk, catalog) = (self.disk.clone(), self.catalog.clone());
-                    OwnedVolume::create(disk, catalog, pieces[0].piece.data.len()).await?
+                    OwnedVolume::create(disk, catalog, pieces[0].data.len()).await?
                 }
                 None => {
                     has_opened_volume = true;
@@ -57,11 +57,9 @@ impl VolumeAppender {
             match volume.append_batch(pieces, writeback).await {
                 Ok(stored_pieces) if stored_pieces.is_empty() => self.start_sealing(volume),
                 Ok(stored_pieces) => {
-                    // An open volume reuses nothing that dies later, so it is opened late.
-                    let batch_bytes: u64 =
-                        stored_pieces.iter().map(|piece| u64::from(piece.info.length)).sum();
-                    let lead_bytes = self.disk.options.volume_bytes / 12 + 2 * batch_bytes;
-                    if self.next_volume.is_none() && volume.count_free_bytes() < lead_bytes {
+                    if self.next_volume.is_none()
+                        && volume.count_free_bytes() < self.disk.options.volume_bytes / 4
+                    {
                         let opening = open_volume(self.disk.clone(), self.catalog.clone());
                         self.next_volume = Some(self.disk.environment.spawn_computation(opening));
                     }

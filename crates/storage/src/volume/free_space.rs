@@ -1,10 +1,9 @@
 //! Allocates the free blocks of an open volume.
 //!
 //! Data fills the long free extents in ascending order, so a batch becomes few disk requests.
-//! Metadata takes the longest of the short ones. The others grow as their neighbors die. Filling
+//! Metadata takes the short ones. The remaining short extents grow as their neighbors die. Filling
 //! them with data would split pieces further in every pass, until each block is its own request.
 
-use std::cmp::Reverse;
 use std::collections::VecDeque;
 use std::ops::Range;
 
@@ -22,9 +21,8 @@ pub(super) struct FreeSpace {
 
 impl FreeSpace {
     pub fn new(extents: Vec<Range<BlockIndex>>, min_extent_block_count: usize) -> Self {
-        let (long, mut short): (Vec<_>, Vec<_>) =
+        let (long, short): (Vec<_>, Vec<_>) =
             extents.into_iter().partition(|extent| extent.len() >= min_extent_block_count);
-        short.sort_by_key(|extent| Reverse(extent.len()));
         Self {
             data_blocks: long.into_iter().flatten().collect(),
             metadata_blocks: short.into_iter().flatten().collect(),

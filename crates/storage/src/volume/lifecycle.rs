@@ -12,10 +12,10 @@ use piecelog_runtime::{OpenMode, Writeback};
 use super::format::{BLOCK_BYTES, get_block_offset};
 use super::recovery::VolumeLoader;
 use super::state::Volume;
+use crate::Piece;
 use crate::catalog::{ContainerState, SharedCatalog};
 use crate::disk::{Disk, is_out_of_resources, is_out_of_space};
 use crate::index::{ContainerId, StoredPiece};
-use crate::piece::PreparedPiece;
 
 /// The delay before sealing is tried again on a full file system.
 const RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -83,6 +83,9 @@ impl OwnedVolume {
                     container.name
                 )));
             }
+            // A killed process may have left the loaded directory only in the page cache. It must be
+            // durable before the other copy is overwritten.
+            owned.volume.file.sync().await?;
             owned.remove_dead_records();
             owned.volume.write_directory(is_open).await?;
             owned.volume.reset_free_space();
@@ -122,7 +125,7 @@ impl OwnedVolume {
     /// the result to the catalog before it seals the volume.
     pub async fn append_batch(
         &mut self,
-        pieces: &[PreparedPiece],
+        pieces: &[Piece],
         writeback: Writeback,
     ) -> io::Result<Vec<StoredPiece>> {
         let free_bytes = self.count_free_bytes();
@@ -136,9 +139,9 @@ impl OwnedVolume {
         let layout = catalog.get_layout_mut(self.id);
         layout.row_blocks.extend(&self.volume.layout.row_blocks[layout.row_blocks.len()..]);
         records.iter().for_each(|record| record.mark_released(layout));
-        let shards = pieces[..records.len()].iter().filter(|piece| piece.info.shard.is_some());
+        let shards = pieces[..records.len()].iter().filter(|piece| piece.shard.is_some());
         let mut counters = self.volume.disk.volume_counters.lock();
-        counters.shard_bytes += shards.map(|piece| u64::from(piece.info.length)).sum::<u64>();
+        counters.shard_bytes += shards.map(|piece| piece.data.len() as u64).sum::<u64>();
         counters.reused_bytes += if self.is_reopened { written_bytes } else { 0 };
         Ok(records.iter().map(|record| record.entry.locate_in(self.id)).collect())
     }
@@ -173,8 +176,7 @@ impl OwnedVolume {
         (container.allocated_bytes, container.is_allocation_stale) =
             (previous.allocated_bytes, true);
         container.overhead_bytes = self.volume.count_metadata_bytes();
-        (container.state, container.is_suspect) =
-            (ContainerState::Closed, container.is_suspect || previous.is_suspect);
+        container.state = ContainerState::Closed;
     }
 
     /// Waits for space on a full file system, where the cleaner could not move the pieces either.

@@ -1,85 +1,112 @@
 //! Reads spans of pieces from a volume: first their rows, and then the blocks that those name.
 
+use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::{Bytes, BytesMut};
-use piecelog_proto::checksum::{CHUNK_BYTES, compute_checksum};
-use piecelog_runtime::{File, FileRange, RangeRead};
+use piecelog_proto::checksum::{CHUNK_BYTES, ChunkChecksums, compute_checksum};
+use piecelog_runtime::{File, FileRange};
 
-use super::format::{Row, decode_rows, get_block_offset, list_extents};
+use super::format::{BLOCK_BYTES, BlockIndex, Row, decode_rows, get_block_offset, list_extents};
 use super::layout::Layout;
 use crate::VerifiedChunks;
-use crate::reader::{SpanData, SpanRead};
+use crate::reader::SpanRead;
 
-pub(crate) fn list_row_reads(
-    file: &Arc<dyn File>,
-    layout: &Layout,
-    read: &SpanRead,
-) -> impl Iterator<Item = RangeRead> {
-    let build_read = |(block, range): (_, Range<usize>)| {
-        let (offset, length) = (get_block_offset(block) + range.start as u64, range.len());
-        RangeRead { range: FileRange { file: file.clone(), offset, length }, is_copied: true }
-    };
-    layout.locate_rows(&read.piece, read.get_chunks()).into_iter().map(build_read)
-}
+/// For each read, the blocks and the byte ranges within them that hold its rows.
+pub(crate) struct RowLocations(Vec<Vec<(BlockIndex, Range<usize>)>>);
 
-/// The rows of the chunks that one span touches.
-pub(crate) struct SpanRows(Vec<Row>);
+impl RowLocations {
+    pub fn new(layout: &Layout, reads: &[&SpanRead]) -> Self {
+        Self(reads.iter().map(|read| layout.locate_rows(&read.piece, read.get_chunks())).collect())
+    }
 
-impl SpanRows {
-    /// `buffers` are the results of [`list_row_reads`].
-    pub fn decode(read: &SpanRead, buffers: &[Bytes]) -> Self {
-        let mut rows = decode_rows(&read.piece.info, read.get_chunks().start, &buffers.concat());
-        for (row, index) in rows.iter_mut().zip(read.get_chunks()) {
-            if read.released.contains(index) {
-                *row = Row::default();
+    async fn read_rows(&self, file: &dyn File, reads: &[&SpanRead]) -> io::Result<Vec<Vec<Row>>> {
+        let mut blocks = Vec::from_iter(self.0.iter().flatten().map(|(block, _)| *block));
+        blocks.sort_unstable();
+        blocks.dedup();
+        let ranges =
+            Vec::from_iter(blocks.iter().map(|&block| (get_block_offset(block), BLOCK_BYTES)));
+        let buffers = file.read_ranges(&ranges).await?;
+        let mut row_lists = Vec::new();
+        for (read, locations) in reads.iter().zip(&self.0) {
+            let mut bytes = Vec::new();
+            for (block, range) in locations {
+                let buffer = &buffers[blocks.partition_point(|other| other < block)];
+                bytes.extend_from_slice(
+                    buffer.get(range.clone()).ok_or(io::ErrorKind::UnexpectedEof)?,
+                );
             }
+            let mut rows = decode_rows(&read.piece.info, read.get_chunks().start, &bytes);
+            for (row, index) in rows.iter_mut().zip(read.get_chunks()) {
+                if read.released.contains(index) {
+                    *row = Row::default();
+                }
+            }
+            row_lists.push(rows);
         }
-        Self(rows)
+        Ok(row_lists)
     }
 
-    pub fn list_data_reads(
+    /// Returns `None` for each read that fails verification.
+    pub async fn read_chunks(
         &self,
-        file: &Arc<dyn File>,
-        read: &SpanRead,
-    ) -> impl Iterator<Item = RangeRead> {
-        list_extents(&self.0, read.count_chunk_bytes()).map(|(block, range)| {
-            let (offset, length) = (get_block_offset(block), range.len());
-            let range = FileRange { file: file.clone(), offset, length };
-            RangeRead { range, is_copied: read.is_verified }
-        })
+        file: &dyn File,
+        reads: &[&SpanRead],
+    ) -> io::Result<Vec<Option<VerifiedChunks>>> {
+        let row_lists = self.read_rows(file, reads).await?;
+        let ranges =
+            reads.iter().zip(&row_lists).flat_map(|(read, rows)| list_file_ranges(read, rows));
+        let ranges = Vec::from_iter(ranges);
+        let mut buffers = file.read_ranges(&ranges).await?.into_iter();
+        Ok(reads
+            .iter()
+            .zip(&row_lists)
+            .map(|(read, rows)| verify_buffers(read, rows, &mut buffers))
+            .collect())
     }
 
-    /// Takes the reads of [`Self::list_data_reads`] and their results. Returns `None` if those or
-    /// the rows are wrong.
-    pub fn decode_span(
+    /// See [`crate::reader::open_span`].
+    pub async fn open_span(
         &self,
+        file: Arc<dyn File>,
         read: &SpanRead,
-        reads: &[RangeRead],
-        buffers: &[Bytes],
-    ) -> Option<SpanData> {
-        if self.0.len() != read.get_chunks().len() {
-            return None;
+    ) -> io::Result<(ChunkChecksums, Vec<FileRange>)> {
+        let rows = self.read_rows(&*file, &[read]).await?.remove(0);
+        let ranges = Vec::from_iter(list_file_ranges(read, &rows));
+        if ranges.iter().map(|range| range.1).sum::<usize>() != read.count_chunk_bytes() {
+            return Err(io::ErrorKind::InvalidData.into());
         }
-        if read.is_verified {
-            return verify_buffers(read, &self.0, buffers).map(SpanData::Verified);
-        }
-        let ranges = Vec::from_iter(reads.iter().map(|read| read.range.clone()));
-        (ranges.iter().map(|range| range.length).sum::<usize>() == read.count_chunk_bytes())
-            .then(|| SpanData::Unverified(self.0.iter().map(|row| row.checksum).collect(), ranges))
+        file.load_ranges(&ranges).await?;
+        let build_range = |(offset, length)| FileRange { file: file.clone(), offset, length };
+        Ok((
+            rows.iter().map(|row| row.checksum).collect(),
+            ranges.into_iter().map(build_range).collect(),
+        ))
     }
 }
 
-fn verify_buffers(read: &SpanRead, rows: &[Row], buffers: &[Bytes]) -> Option<VerifiedChunks> {
+fn list_file_ranges(read: &SpanRead, rows: &[Row]) -> impl Iterator<Item = (u64, usize)> {
+    list_extents(rows, read.count_chunk_bytes())
+        .map(|(block, range)| (get_block_offset(block), range.len()))
+}
+
+/// Consumes one buffer per range of [`list_file_ranges`]. They are short if the file was truncated.
+fn verify_buffers(
+    read: &SpanRead,
+    rows: &[Row],
+    buffers: &mut impl Iterator<Item = Bytes>,
+) -> Option<VerifiedChunks> {
     let length = read.count_chunk_bytes();
-    let data = match buffers {
-        [buffer] if buffer.len() == length => buffer.clone(),
-        _ => {
+    let mut parts =
+        Vec::from_iter(list_extents(rows, length).map(|(_, range)| range.start).zip(buffers));
+    let data = match parts.pop_if(|(_, buffer)| buffer.len() == length) {
+        Some((_, buffer)) => buffer,
+        None => {
             let mut data = BytesMut::with_capacity(length);
-            for ((_, range), buffer) in list_extents(rows, length).zip(buffers) {
-                data.resize(range.start, 0);
-                data.extend_from_slice(buffer);
+            for (offset, buffer) in parts {
+                data.resize(offset, 0);
+                data.extend_from_slice(&buffer);
             }
             data.resize(length, 0);
             data.freeze()

@@ -10,7 +10,6 @@ use bytes::Bytes;
 use piecelog_proto::codec;
 use piecelog_proto::disks::WriteCause;
 use piecelog_runtime::{File, Writeback};
-use tokio::time::Instant;
 
 use super::format::{
     BLOCK_BYTES, BlockIndex, Directory, Entry, MAX_ENTRY_BYTES, MIN_ROW_BYTES, MetadataBlock,
@@ -19,10 +18,9 @@ use super::format::{
 };
 use super::free_space::FreeSpace;
 use super::layout::Layout;
-use crate::StoreOptions;
+use crate::Piece;
 use crate::disk::Disk;
 use crate::index::{ContainerId, StoredPiece};
-use crate::piece::{Piece, PreparedPiece};
 
 static PADDING: [u8; BLOCK_BYTES] = [0; BLOCK_BYTES];
 
@@ -90,7 +88,6 @@ impl MetadataSize {
 struct WriteList {
     writes: Vec<(u64, Vec<Bytes>)>,
     end_offset: u64,
-    byte_count: u64,
     /// The block with the most padding.
     shortest_chunk: Option<ShortChunk>,
 }
@@ -114,7 +111,6 @@ impl WriteList {
             None => self.writes.push((offset, vec![data, padding])),
         }
         self.end_offset = offset + padded_length as u64;
-        self.byte_count += padded_length as u64;
         if (1..self.shortest_chunk.map_or(BLOCK_BYTES, |chunk| chunk.length)).contains(&last_length)
         {
             let write_index = self.writes.len() - 1;
@@ -144,9 +140,6 @@ pub(crate) struct Volume {
     pub(super) superblock: Superblock,
     /// The superblock to replace first. The other one is known to be intact.
     pub(super) next_copy_index: usize,
-    /// The superblock and the directory from which the state was loaded, until they are known to
-    /// be durable.
-    pub(super) loaded_blocks: Vec<(BlockIndex, Bytes)>,
     pub(super) block_count: BlockIndex,
     pub(super) table_nonce: u64,
     pub(super) layout: Layout,
@@ -172,7 +165,6 @@ impl Volume {
             sequence,
             superblock: Superblock { directory_blocks: [vec![2], vec![3]], ..Default::default() },
             next_copy_index: 0,
-            loaded_blocks: Vec::new(),
             block_count: (length / BLOCK_BYTES).try_into().expect("volume_bytes is below 256 MiB"),
             table_nonce: 0,
             layout: Layout::default(),
@@ -221,10 +213,7 @@ impl Volume {
     /// Makes every block that this state does not use available to batches and to sealing. The
     /// volume's durable metadata must not use them either.
     pub(super) fn reset_free_space(&mut self) {
-        let scale = self.disk.extent_tuner.lock().get_scale();
-        let StoreOptions { min_extent_bytes, volume_bytes, .. } = self.disk.options;
-        let min_bytes = ((min_extent_bytes as f64 * scale) as u64).min(volume_bytes / 8);
-        let min_block_count = min_bytes as usize / BLOCK_BYTES;
+        let min_block_count = self.disk.options.min_extent_bytes as usize / BLOCK_BYTES;
         self.free_space = FreeSpace::new(self.list_free_extents(), min_block_count);
         self.size = MetadataSize::default();
         self.records.iter().for_each(|record| self.size.add_entry(&record.entry));
@@ -247,14 +236,14 @@ impl Volume {
     /// length.
     pub(super) async fn append_batch(
         &mut self,
-        pieces: &[PreparedPiece],
+        pieces: &[Piece],
         writeback: Writeback,
     ) -> io::Result<usize> {
         let (mut writes, mut records) = (WriteList::default(), Vec::new());
         let (put_number, mut header_size) =
             (self.disk.allocate_put_number(), MetadataSize::default());
-        for PreparedPiece { piece, info } in pieces {
-            let (entry, mut size) = (Entry::new(*info, put_number), self.size);
+        for piece in pieces {
+            let (entry, mut size) = (Entry::new(piece.compute_info(), put_number), self.size);
             size.add_entry(&entry);
             header_size.add_entry(&entry);
             let metadata_count = header_size.count_header_blocks() + size.count_sealing_blocks();
@@ -284,10 +273,7 @@ impl Volume {
                 (blocks, 0)
             }
         };
-        let (byte_count, request_count) = (writes.byte_count, writes.writes.len());
-        let start_time = Instant::now();
         self.file.write_ranges_and_sync(writes.writes, writeback).await?;
-        self.disk.extent_tuner.lock().record_batch(byte_count, request_count, start_time.elapsed());
         self.add_batch(records, &blocks, start + entry_bytes);
         Ok(piece_count)
     }
@@ -328,29 +314,9 @@ impl Volume {
         }
     }
 
-    /// Must precede every change of a loaded volume. After a killed process or a failed fsync, the
-    /// loaded directory may exist only in the page cache.
-    async fn persist_loaded_directory(&mut self) -> io::Result<()> {
-        if !self.loaded_blocks.is_empty() {
-            self.rewrite_blocks(&self.loaded_blocks).await?;
-            self.loaded_blocks = Vec::new();
-        }
-        Ok(())
-    }
-
-    /// Makes blocks durable that were read from the file. Linux marks pages clean when their fsync
-    /// fails, so another fsync writes them only if they are dirtied again.
-    pub(super) async fn rewrite_blocks(&self, blocks: &[(BlockIndex, Bytes)]) -> io::Result<()> {
-        let mut writes = WriteList::default();
-        blocks.iter().for_each(|(block, content)| writes.add_blocks(*block, content.clone()));
-        self.disk.count_write(WriteCause::Metadata, (blocks.len() * BLOCK_BYTES) as u64);
-        self.file.write_ranges_and_sync(writes.writes, Writeback::Concurrent).await
-    }
-
     /// Writes the rows of all records to a new table, and allocates the directories that will refer
     /// to it. After a failure, the call may be repeated.
     pub(super) async fn write_table(&mut self) -> io::Result<()> {
-        self.persist_loaded_directory().await?;
         let (mut table, mut entries) = (Vec::new(), Vec::new());
         for Record { entry, rows } in &self.records {
             let mut entry = *entry;
@@ -386,7 +352,6 @@ impl Volume {
     /// Replaces both superblocks and directories. The table must have the rows of all records.
     /// After a failure, the call may be repeated.
     pub(super) async fn write_directory(&mut self, is_open: bool) -> io::Result<()> {
-        self.persist_loaded_directory().await?;
         let directory = codec::encode(&Directory {
             block_count: self.block_count,
             table_nonce: self.table_nonce,

@@ -123,17 +123,6 @@ fn a_full_disk_refuses_puts_until_pieces_are_deleted() {
 }
 
 #[test]
-fn a_store_beyond_its_limit_reports_no_higher_capacity() {
-    Setup::default().run(1, async |mut fixture| {
-        assert_eq!(fixture.put_pieces(0..1000).await, []);
-        let limit_bytes = fixture.store.get_statistics().piece_bytes * 3 / 4;
-        fixture.setup.options.capacity_bytes = Some(limit_bytes);
-        fixture.restart_process().await;
-        assert_eq!(fixture.store.get_statistics().capacity_bytes, limit_bytes);
-    });
-}
-
-#[test]
 fn cleaning_works_after_another_program_has_filled_the_disk() {
     for setup in Setup::list_formats() {
         setup.run(1, async |mut fixture| {

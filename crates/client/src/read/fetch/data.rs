@@ -15,25 +15,26 @@ pub(crate) enum FragmentData {
 }
 
 impl FragmentData {
-    /// Returns the buffers, and the ranges within them, whose concatenation is the bytes `span` of
-    /// the piece. The fragment starts at `fragment_offset` in the piece.
-    pub(crate) fn locate_span(
+    /// Returns the bytes `span` of the piece as consecutive slices, without a copy. The fragment
+    /// starts at `fragment_offset` in the piece.
+    pub(crate) fn list_slices(
         &self,
         fragment_offset: u32,
         span: Range<u32>,
-    ) -> impl Iterator<Item = (&Bytes, Range<usize>)> {
-        let shift_range = |range: Range<u32>, offset: u32| {
-            (range.start - offset) as usize..(range.end - offset) as usize
+    ) -> impl Iterator<Item = Bytes> {
+        let slice = |data: &Bytes, offset: u32, range: Range<u32>| {
+            data.slice((range.start - offset) as usize..(range.end - offset) as usize)
         };
         match self {
-            Self::Contiguous(data) => {
-                Either::Left(iter::once((data, shift_range(span, fragment_offset))))
-            }
+            Self::Contiguous(data) => Either::Left(iter::once(slice(data, fragment_offset, span))),
             Self::Striped(parts) => {
                 let striping = Striping { data_count: parts.len() as u8 };
                 Either::Right(striping.split_span(span).map(move |(slot, range)| {
-                    let offset = striping.count_slot_bytes(fragment_offset, slot as u8);
-                    (&parts[slot], shift_range(range, offset))
+                    slice(
+                        &parts[slot],
+                        striping.count_slot_bytes(fragment_offset, slot as u8),
+                        range,
+                    )
                 }))
             }
         }

@@ -79,10 +79,8 @@ impl Model {
             planner.record_response(&batch, (statuses.concat(), payloads.concat().into()));
             planner.replace_queries(&batch, &self.peers).map_err(|error| error.kind)?;
         }
-        let slices = planner.into_data()[0]
-            .locate_span(offset, offset..offset + length)
-            .map(|(buffer, range)| buffer.slice(range))
-            .collect_vec();
+        let slices =
+            planner.into_data()[0].list_slices(offset, offset..offset + length).collect_vec();
         assert!(slices.concat() == self.piece[offset as usize..][..length as usize]);
         Ok(request_sizes)
     }

@@ -16,20 +16,12 @@ impl Namespace {
         match *expected {
             ExpectedEntry::AnyDirectory => self.tree.get_directory(path).map(drop),
             ExpectedEntry::AnyFile => match self.tree.get_entry(path)?.kind {
-                EntryKind::File(_) | EntryKind::Symlink(_) => Ok(()),
+                EntryKind::File(_) => Ok(()),
                 EntryKind::Directory => Err(describe_unexpected_directory(path)),
             },
             ExpectedEntry::Directory(id) => match find_inode() {
                 Some(inode) if inode.id == id && inode.is_directory() => Ok(()),
                 _ => Err(format_error!(Conflict, "{:?} is not directory {id}", path.as_str())),
-            },
-            ExpectedEntry::Symlink(id) => match find_inode() {
-                Some(inode) if inode.entry.kind == EntryKind::Symlink(id) => Ok(()),
-                _ => Err(format_error!(Conflict, "{:?} is not symbolic link {id}", path.as_str())),
-            },
-            ExpectedEntry::User(id) => match self.tree.get_entry(path)?.permissions.owner.user_id {
-                Some(user_id) if user_id == id => Ok(()),
-                _ => Err(format_error!(Conflict, "user {id} does not own {:?}", path.as_str())),
             },
             ExpectedEntry::File(file) => match find_inode() {
                 Some(inode) if inode.entry.kind == EntryKind::File(file) => Ok(()),

@@ -42,7 +42,7 @@ impl ReplacedFiles {
 }
 
 impl Namespace {
-    /// Returns the replaced file, or `None` for another kind of entry.
+    /// Returns the replaced file, or `None` for a directory.
     pub(super) fn begin_replacement(&mut self, replaced: UndecidedFile) -> Option<FileKey> {
         let EntryKind::File(file) = replaced.inode.entry.kind else { return None };
         self.replaced_files.backups.remove(&file);
@@ -99,7 +99,6 @@ impl Namespace {
                 match self.tree.get_entry(source).ok()?.kind {
                     EntryKind::File(file) => self.get_closing_revision(file).map(|_| file),
                     EntryKind::Directory => find_in_directory(target),
-                    EntryKind::Symlink(_) => None,
                 }
             }
             _ => None,

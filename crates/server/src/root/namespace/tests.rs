@@ -1,6 +1,4 @@
-mod owners;
 mod replaced_files;
-mod symlinks;
 
 use piecelog_proto::namespace::{ExpectedEntry, Precondition};
 use piecelog_proto::{ErrorKind, format_error};
@@ -357,13 +355,13 @@ fn a_retry_succeeds_although_its_precondition_no_longer_holds() {
 fn the_creation_mode_applies_only_to_the_new_entry() {
     let mut fixture = Fixture::new();
     fixture.create_file("/existing");
-    fixture.options.creation_permissions = Some(Permissions::from_mode(0o700));
+    fixture.options.creation_mode = Some(0o700);
     fixture.create_file("/parent/file");
     fixture.apply_change(build_create_directory("/directory")).unwrap();
     fixture.apply_change(build_create("/existing", true)).unwrap();
     let modes = ["/parent/file", "/directory", "/parent", "/existing"]
-        .map(|path| fixture.namespace.tree.get_entry(&parse_path(path)).unwrap().permissions.mode);
+        .map(|path| fixture.namespace.tree.get_entry(&parse_path(path)).unwrap().mode);
     assert_eq!(modes, [0o700, 0o700, 0o755, 0o644]);
-    fixture.options.creation_permissions = Some(Permissions::from_mode(0o10000));
+    fixture.options.creation_mode = Some(0o10000);
     assert_eq!(fixture.apply_change(build_create("/new", false)), Err(ErrorKind::InvalidArgument));
 }

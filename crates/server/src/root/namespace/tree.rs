@@ -5,16 +5,13 @@
 //! An operation that fails changes nothing.
 
 mod backup_names;
-mod symlinks;
 
 use std::iter::successors;
 use std::ops::Bound;
 
 use imbl::OrdMap;
 use piecelog_proto::limits::MAX_PATH_BYTES;
-use piecelog_proto::namespace::{
-    DirectoryPage, Entry, EntryKind, Inode, ModificationTime, Owner, Permissions,
-};
+use piecelog_proto::namespace::{DirectoryPage, Entry, EntryKind, Inode, ModificationTime};
 use piecelog_proto::path::StorePath;
 use piecelog_proto::{Error, FileId, FileKey, Result, format_error};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -39,9 +36,6 @@ pub(crate) struct DirectoryTree {
     /// A snapshot stores these separately, in chunks.
     #[serde(skip)]
     pub(crate) inodes: OrdMap<EntryKey, Inode>,
-    /// The target of each symbolic link in `inodes`, by inode ID. A snapshot stores them in chunks.
-    #[serde(skip)]
-    pub(crate) link_targets: OrdMap<u64, String>,
     /// The key of each directory in `inodes`, by inode ID.
     #[serde(skip)]
     directory_keys: OrdMap<u64, EntryKey>,
@@ -53,7 +47,6 @@ impl DirectoryTree {
         let root = Inode::new_root(unix_ms);
         Self {
             inodes: OrdMap::unit(EntryKey::default(), root),
-            link_targets: OrdMap::new(),
             directory_keys: OrdMap::unit(root.id, EntryKey::default()),
             last_inode_id: root.id,
         }
@@ -66,7 +59,6 @@ impl DirectoryTree {
             }
             if let Some(replaced) = self.inodes.insert(key, inode) {
                 self.directory_keys.remove(&replaced.id);
-                self.link_targets.remove(&replaced.id);
             }
         }
     }
@@ -130,13 +122,13 @@ impl DirectoryTree {
         &mut self,
         path: &StorePath,
         kind: EntryKind,
-        permissions: Option<Permissions>,
+        mode: Option<u16>,
         unix_ms: u64,
     ) -> Entry {
         let mut inode = self.allocate_inode(kind, unix_ms);
-        inode.entry.permissions = permissions.unwrap_or(inode.entry.permissions);
-        let key = self.create_parents(path, unix_ms);
-        self.insert_new_inode(key, inode, unix_ms)
+        inode.entry.mode = mode.unwrap_or(inode.entry.mode);
+        self.link_inode(path, inode, unix_ms);
+        inode.entry
     }
 
     /// Returns the moved entry, and the key and inode that it replaced.
@@ -166,8 +158,7 @@ impl DirectoryTree {
             self.check_replacement(moved.inode, replaced.inode, target)?;
         }
         self.unlink_inode(&moved.key, unix_ms);
-        let key = self.create_parents(target, unix_ms);
-        self.insert_inode(key, moved.inode, unix_ms);
+        self.link_inode(target, moved.inode, unix_ms);
         Ok((moved.inode.entry, replaced))
     }
 
@@ -190,7 +181,6 @@ impl DirectoryTree {
         require!(location.key != EntryKey::default(), "cannot remove the root directory");
         self.check_empty(location.inode, path)?;
         self.unlink_inode(&location.key, unix_ms);
-        self.link_targets.remove(&location.inode.id);
         Ok(location.inode.entry)
     }
 
@@ -203,15 +193,8 @@ impl DirectoryTree {
         let key = self.get_location(path)?.key;
         let entry = &mut self.inodes[&key].entry;
         validate_mode(mode)?;
-        entry.permissions.mode = mode.unwrap_or(entry.permissions.mode);
+        entry.mode = mode.unwrap_or(entry.mode);
         entry.modified = modified.unwrap_or(entry.modified);
-        Ok(*entry)
-    }
-
-    pub(crate) fn set_owner(&mut self, path: &StorePath, owner: Owner) -> Result<Entry> {
-        let Location { key, inode } = self.get_location(path)?;
-        let entry = &mut self.inodes[&key].entry;
-        entry.permissions.set_owner(owner, inode.is_directory());
         Ok(*entry)
     }
 
@@ -299,33 +282,21 @@ impl DirectoryTree {
         }
     }
 
-    fn get_next_inode_id(&self) -> u64 {
-        self.last_inode_id + 1
-    }
-
     fn allocate_inode(&mut self, kind: EntryKind, unix_ms: u64) -> Inode {
-        self.last_inode_id = self.get_next_inode_id();
+        self.last_inode_id += 1;
         Inode { id: self.last_inode_id, entry: Entry::new(kind, unix_ms) }
     }
 
-    /// Creates the missing parents of `path`, and returns its key.
-    fn create_parents(&mut self, path: &StorePath, unix_ms: u64) -> EntryKey {
+    fn link_inode(&mut self, path: &StorePath, inode: Inode, unix_ms: u64) {
         let mut key = EntryKey::default();
         for name in path.components() {
             if !self.inodes.contains_key(&key) {
                 let parent = self.allocate_inode(EntryKind::Directory, unix_ms);
-                self.insert_new_inode(key.clone(), parent, unix_ms);
+                self.insert_inode(key.clone(), parent, unix_ms);
             }
             key = EntryKey(self.inodes[&key].id, name.into());
         }
-        key
-    }
-
-    fn insert_new_inode(&mut self, key: EntryKey, mut inode: Inode, unix_ms: u64) -> Entry {
-        let parent = self.inodes[&self.directory_keys[&key.0]].entry;
-        inode.entry.permissions.inherit_group(parent.permissions, inode.is_directory());
         self.insert_inode(key, inode, unix_ms);
-        inode.entry
     }
 
     fn insert_inode(&mut self, key: EntryKey, inode: Inode, unix_ms: u64) {

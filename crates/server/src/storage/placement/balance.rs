@@ -96,26 +96,9 @@ impl<'a, 'b> Balancer<'a, 'b> {
                     && space.get_stored_bytes(*id) >= NEGLIGIBLE_SHARE * space.capacity_bytes
             };
             if !space.usage.group_bytes.keys().any(will_drop) {
-                self.relieve_blocked_node(node, space);
+                let groups = self.list_blocked_groups(node, space);
+                self.move_or_split(node, &groups, Purpose::Redundancy);
             }
-        }
-    }
-
-    /// Moves or splits a blocked group. If none has an eligible target, a full node gives up another
-    /// group, whose space then takes the missing pieces.
-    fn relieve_blocked_node(&mut self, node: NodeId, space: &NodeSpace) {
-        let blocked_groups = self.list_blocked_groups(node, space);
-        self.move_or_split(node, &blocked_groups, Purpose::Redundancy);
-        if self.plan.commands.is_empty()
-            && space.is_full()
-            && !blocked_groups.is_empty()
-            && blocked_groups.iter().all(|&id| self.plan.space.is_measured(id))
-        {
-            let mut groups = self.memberships[&node].clone();
-            groups.retain(|&id| {
-                space.get_stored_bytes(id) >= NEGLIGIBLE_SHARE * space.capacity_bytes
-            });
-            self.move_or_split(node, &groups, Purpose::Redundancy);
         }
     }
 
@@ -202,7 +185,7 @@ impl<'a, 'b> Balancer<'a, 'b> {
             return Vec::new();
         }
         let max_utilization = match purpose {
-            Purpose::Balance => nodes[&source].get_utilization() - self.plan.space.get_tolerance(),
+            Purpose::Balance => nodes[&source].get_utilization() - self.plan.space.tolerance,
             Purpose::Redundancy => 1.0,
         };
         let may_replace = self.create_target_filter(group, source);

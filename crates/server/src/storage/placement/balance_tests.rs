@@ -84,15 +84,16 @@ impl Model {
         let is_coded = self.map.storage_groups.values().any(|group| group.scheme.is_coded());
         let client_bytes = share * self.sum_capacities() / (seeds.end - seeds.start) as f64;
         let groups = self.map.storage_groups.iter();
+        let groups = groups.filter(|(_, group)| group.scheme.is_coded() == is_coded);
+        let min_pressure = groups.clone().map(|(_, group)| group.pressure).min();
         let mut groups =
-            Vec::from_iter(groups.filter(|(_, group)| group.scheme.is_coded() == is_coded));
+            Vec::from_iter(groups.filter(|entry| Some(entry.1.pressure) == min_pressure));
         let member_count = groups[0].1.scheme.member_count();
         let group_count = groups.len().min(12 / member_count);
         for seed in seeds {
             groups.sort_by_cached_key(|(id, group)| {
                 let uniform: f64 = SmallRng::seed_from_u64(seed << 32 | u64::from(id.0)).random();
-                (-uniform.ln() / (group.get_weight() * group.pressure.get_upload_factor()))
-                    .to_bits()
+                (-uniform.ln() / group.get_weight()).to_bits()
             });
             for (id, _) in &groups[..group_count] {
                 *self.slot_bytes.entry(**id).or_default() +=
@@ -136,7 +137,7 @@ impl Model {
             self.map.nodes.len(),
             self.map.split_groups.len()
         );
-        assert!(spread <= MAX_SPREAD && ratio < 1.5);
+        assert!(spread <= MAX_SPREAD && ratio < 2.0);
         assert!(self.map.storage_groups.values().all(|group| self.map.accepts_new_pieces(group)));
     }
 }
@@ -202,26 +203,6 @@ fn steady_overwrites_keep_the_balance_without_moves() {
 }
 
 #[test]
-fn steering_closes_no_group_and_weakens_under_fast_uploads() {
-    let mut model = Model::new(Redundancy::Auto, 100, &[1; 12]);
-    model.write_data(0.02, 0..1);
-    for (uploaded_share, is_steering_expected) in [(0.0, true), (0.2, false)] {
-        let (mut map, mut usage) = (model.map.clone(), model.get_usage());
-        usage
-            .values_mut()
-            .for_each(|usage| usage.uploaded_bytes = (uploaded_share * DISK_BYTES) as u64);
-        apply_storage_commands(
-            &mut map,
-            &plan_storage_commands(&model.map, &BTreeSet::new(), &usage),
-        );
-        let mut factors =
-            map.storage_groups.values().map(|group| group.pressure.get_upload_factor());
-        assert!(factors.clone().all(|factor| (0.25..=4.0).contains(&factor)));
-        assert_eq!(factors.any(|factor| factor != 1.0), is_steering_expected);
-    }
-}
-
-#[test]
 fn nearly_empty_disks_cause_no_command() {
     let mut model = Model::new(Redundancy::Auto, 100, &[1; 30]);
     let expected = model.map.clone();
@@ -243,7 +224,7 @@ fn a_full_member_that_lacks_pieces_is_avoided_and_replaced_within_the_tolerance(
     let member_usage = usage.get_mut(&member).unwrap();
     (member_usage.free_bytes, member_usage.blocked_groups) = (0, [id].into());
     let commands = plan_storage_commands(&model.map, &BTreeSet::new(), &usage);
-    let pressure = SpacePressure::FULL;
+    let pressure = SpacePressure::Full;
     assert!(commands.contains(&StorageCommand::SetPressure { storage_group: id, pressure }));
     assert!(matches!(commands.last(), Some(StorageCommand::SplitGroup { .. })), "{commands:?}");
 }
@@ -285,28 +266,6 @@ fn a_full_former_member_resumes_the_slot_that_its_successor_has_no_space_for() {
         let commands = plan_storage_commands(&model.map, &BTreeSet::new(), &usage);
         assert_eq!(commands.contains(&create_command(epoch, spare, member)), is_return_expected);
     }
-}
-
-#[test]
-fn a_full_member_gives_up_another_group_if_no_node_may_take_its_blocked_slot() {
-    let mut model = Model::new(Redundancy::Auto, 100, &[1; 7]);
-    model.fill_disks(70, 50);
-    let mut usage = model.get_usage();
-    let mut groups = model.map.storage_groups.iter_mut();
-    let (&blocked_group, group) = groups.find(|(_, group)| group.scheme.is_coded()).unwrap();
-    // The only other node has held another slot, which it keeps until the change completes.
-    let mut previous = group.current.clone();
-    previous.members[1] = *usage.keys().find(|node| !previous.members.contains(node)).unwrap();
-    group.previous.push(previous);
-    let member = group.current.members[0];
-    let member_usage = usage.get_mut(&member).unwrap();
-    (member_usage.free_bytes, member_usage.blocked_groups) = (0, [blocked_group].into());
-    let commands = plan_storage_commands(&model.map, &BTreeSet::new(), &usage);
-    let Some(&StorageCommand::ReplaceMember { storage_group, old_member, .. }) = commands.last()
-    else {
-        panic!("no slot moves: {commands:?}");
-    };
-    assert!(old_member == member && storage_group != blocked_group);
 }
 
 #[test]

@@ -1,37 +1,53 @@
 //! Steers uploads away from fuller nodes, which keeps the balance without moving data.
-//!
-//! This is a proportional controller: the pressure of a group follows its *excess*, the sum of its
-//! members' deviations from the mean utilization, and determines its weight at the clients.
 
-use piecelog_proto::cluster::{ClusterMap, SpacePressure, StorageGroup};
+use piecelog_proto::cluster::{ClusterMap, RedundancyScheme, SpacePressure, StorageGroup};
 use piecelog_proto::repair::StorageCommand;
 
-use super::space::Space;
+use super::space::{Space, TOLERANCE};
 
-/// The excess that raises the pressure by one level, on disks that fill slowly.
-const MIN_EXCESS_PER_LEVEL: f64 = 0.03;
+/// A group's *score* is the sum of its members' utilizations. Its pressure becomes high when its
+/// score exceeds the reference by this much, and normal again at half of this.
+const HIGH_SCORE_MARGIN: f64 = 0.03;
+/// Steering concentrates the uploads on fewer disks, so it starts only once the utilizations differ
+/// by this much plus the recently overwritten share of the capacity. It ends at half of that.
+const MIN_UNSTEERED_SPREAD: f64 = 0.02;
+const MAX_UNSTEERED_SPREAD: f64 = 0.1;
+/// The reference score is that of the group this many ranks below the median. A large cluster thus
+/// keeps half of its groups open. In a small one, a full node is a member of most groups.
+const REFERENCE_RANK_OFFSET: usize = 3;
 
-pub fn plan_pressure_commands(map: &ClusterMap, space: &Space<'_>) -> Vec<StorageCommand> {
-    let commands = map.storage_groups.iter().filter_map(|(&storage_group, group)| {
-        let pressure = compute_pressure(group, space)?;
+pub fn plan_pressure_commands(
+    map: &ClusterMap,
+    space: &Space<'_>,
+    scheme: RedundancyScheme,
+) -> Vec<StorageCommand> {
+    let compute_score = |group: &StorageGroup| -> Option<f64> {
+        let members = group.current.members.iter();
+        members.map(|member| Some(space.nodes.get(member)?.get_utilization())).sum()
+    };
+    let mut groups: Vec<_> = (map.storage_groups.iter())
+        .filter(|(_, group)| group.scheme == scheme)
+        .filter_map(|(&id, group)| Some((compute_score(group)?, id, group)))
+        .collect();
+    groups.sort_by(|left, right| left.0.total_cmp(&right.0));
+    let utilizations = space.nodes.values().map(|node| node.get_utilization());
+    let spread = utilizations.clone().fold(0.0, f64::max) - utilizations.fold(1.0, f64::min);
+    let max_spread = (MIN_UNSTEERED_SPREAD + space.tolerance - TOLERANCE).min(MAX_UNSTEERED_SPREAD);
+    let reference_index = (groups.len() / 2).saturating_sub(REFERENCE_RANK_OFFSET);
+    let commands = groups.iter().filter_map(|&(score, storage_group, group)| {
+        let is_normal = group.pressure == SpacePressure::Normal;
+        let margin_factor = if is_normal { 1.0 } else { 0.5 };
+        let pressure = if group.current.members.iter().any(|node| space.nodes[node].is_full()) {
+            SpacePressure::Full
+        } else if spread > max_spread * margin_factor
+            && score > groups[reference_index].0 + HIGH_SCORE_MARGIN * margin_factor
+        {
+            SpacePressure::High
+        } else {
+            SpacePressure::Normal
+        };
         (pressure != group.pressure)
             .then_some(StorageCommand::SetPressure { storage_group, pressure })
     });
     commands.collect()
-}
-
-/// Returns `None` unless all members have reported their usage.
-fn compute_pressure(group: &StorageGroup, space: &Space<'_>) -> Option<SpacePressure> {
-    let members = group.current.members.iter().map(|member| space.nodes.get(member));
-    let members: Vec<_> = members.collect::<Option<_>>()?;
-    if members.iter().any(|member| member.is_full()) {
-        return Some(SpacePressure::FULL);
-    }
-    let excess: f64 =
-        members.iter().map(|member| member.get_utilization() - space.mean_utilization).sum();
-    // Clients react up to 30 s late. The gain falls with the upload rate, or the load would oscillate.
-    let level = excess / (MIN_EXCESS_PER_LEVEL + space.uploaded_share);
-    // Each change reaches every client, so the level has a hysteresis of one.
-    let is_current = (level - f64::from(group.pressure.get_level())).abs() < 1.0;
-    Some(if is_current { group.pressure } else { SpacePressure::from_level(level as i8) })
 }

@@ -68,10 +68,7 @@ pub struct Space<'a> {
     /// The active nodes that are up and have reported a capacity.
     pub nodes: BTreeMap<NodeId, NodeSpace<'a>>,
     pub mean_utilization: f64,
-    /// The share of the capacity that clients have uploaded in about the last 20 seconds.
-    pub uploaded_share: f64,
-    /// The part of `uploaded_share` that has replaced other data.
-    turnover: f64,
+    pub tolerance: f64,
     /// The most that any node stores of each group.
     slot_bytes: BTreeMap<StorageGroupId, f64>,
     /// The results of a split that some report does not reflect yet. Their sizes are estimates.
@@ -126,13 +123,8 @@ impl<'a> Space<'a> {
         let uploaded_bytes: u64 = nodes.values().map(|node| node.usage.uploaded_bytes).sum();
         let deleted_bytes = nodes.values().map(|node| node.usage.deleted_bytes).sum();
         let turnover = uploaded_bytes.min(deleted_bytes) as f64 / capacity_bytes.max(1.0);
-        let uploaded_share = uploaded_bytes as f64 / capacity_bytes.max(1.0);
-        Self { nodes, mean_utilization, uploaded_share, turnover, slot_bytes, unmeasured_groups }
-    }
-
-    /// Returns the difference between two utilizations above which data moves.
-    pub fn get_tolerance(&self) -> f64 {
-        TOLERANCE + self.turnover.min(MAX_TURNOVER_TOLERANCE)
+        let tolerance = TOLERANCE + turnover.min(MAX_TURNOVER_TOLERANCE);
+        Self { nodes, mean_utilization, tolerance, slot_bytes, unmeasured_groups }
     }
 
     pub fn get_slot_bytes(&self, group: StorageGroupId) -> f64 {
@@ -171,15 +163,6 @@ impl<'a> Space<'a> {
     pub fn may_lose_slot(&self, group: StorageGroupId, node: NodeId) -> bool {
         self.keeps_balance(group, node, |deviation, share| {
             share - deviation <= OPTIONAL_MOVE_DEVIATION
-        })
-    }
-
-    /// Returns whether moving a slot of `group` would copy a relevant amount of data only to make
-    /// `target` fuller than `source` is now.
-    pub fn widens_difference(&self, group: StorageGroupId, source: NodeId, target: NodeId) -> bool {
-        self.nodes.get(&source).is_some_and(|source| {
-            self.get_slot_bytes(group) >= NEGLIGIBLE_SHARE * source.capacity_bytes
-                && self.predict_utilization(group, target) > source.get_utilization()
         })
     }
 

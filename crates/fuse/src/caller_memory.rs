@@ -1,0 +1,75 @@
+//! Reads the memory of a 64-bit process, which needs the permission to trace it.
+
+use std::collections::VecDeque;
+use std::io::{self, IoSliceMut};
+
+use nix::sys::uio::{RemoteIoVec, process_vm_readv};
+use nix::unistd::Pid;
+use tokio::task::spawn_blocking;
+
+/// The unread part of a list of buffers in the address space of a thread.
+#[derive(Clone, Default, PartialEq)]
+pub(crate) struct CallerBuffers {
+    thread_id: u32,
+    buffers: VecDeque<RemoteIoVec>,
+}
+
+impl CallerBuffers {
+    /// Each of `buffers` is an address and a length.
+    pub(crate) fn new(thread_id: u32, buffers: &[[u64; 2]]) -> Self {
+        let convert =
+            |&[base, len]: &[u64; 2]| RemoteIoVec { base: base as usize, len: len as usize };
+        Self { thread_id, buffers: buffers.iter().map(convert).collect() }
+    }
+
+    /// Returns the buffers of an array of `struct iovec`.
+    pub(crate) async fn read_vector(thread_id: u32, address: u64, count: u64) -> io::Result<Self> {
+        let words = read_words(thread_id, address, 2 * count.min(libc::UIO_MAXIOV as u64)).await?;
+        Ok(Self::new(thread_id, words.as_chunks().0))
+    }
+
+    pub(crate) fn count_bytes(&self) -> u64 {
+        self.buffers.iter().map(|buffer| buffer.len as u64).fold(0, u64::saturating_add)
+    }
+
+    pub(crate) fn skip_bytes(&mut self, length: usize) {
+        self.take_prefix(length);
+    }
+
+    /// Starts to read exactly the next `length` bytes.
+    pub(crate) fn read_bytes(
+        &mut self,
+        length: usize,
+    ) -> impl Future<Output = io::Result<Vec<u8>>> + use<> {
+        let (thread_id, sources) = (Pid::from_raw(self.thread_id as i32), self.take_prefix(length));
+        // The read can wait for a page fault, which this process may have to serve.
+        let task = spawn_blocking(move || {
+            let mut data = vec![0; length];
+            if process_vm_readv(thread_id, &mut [IoSliceMut::new(&mut data)], &sources)? < length {
+                return Err(io::Error::from_raw_os_error(libc::EFAULT));
+            }
+            Ok(data)
+        });
+        async { task.await? }
+    }
+
+    fn take_prefix(&mut self, mut length: usize) -> Vec<RemoteIoVec> {
+        let mut prefix = Vec::new();
+        while length > 0
+            && let Some(RemoteIoVec { base, len }) = self.buffers.pop_front()
+        {
+            prefix.push(RemoteIoVec { base, len: len.min(length) });
+            if len > length {
+                self.buffers.push_front(RemoteIoVec { base: base + length, len: len - length });
+            }
+            length = length.saturating_sub(len);
+        }
+        prefix
+    }
+}
+
+pub(crate) async fn read_words(thread_id: u32, address: u64, count: u64) -> io::Result<Vec<u64>> {
+    let mut buffers = CallerBuffers::new(thread_id, &[[address, 8 * count]]);
+    let bytes = buffers.read_bytes(8 * count as usize).await?;
+    Ok(bytes.as_chunks().0.iter().copied().map(u64::from_ne_bytes).collect())
+}

@@ -1,0 +1,109 @@
+//! The targets for what a client can send.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use futures::future::try_join_all;
+use piecelog_history::{Command, HistoryOptions, LogState};
+use piecelog_proto::cluster::RetentionPolicy;
+use piecelog_proto::limits::MAX_FILE_BYTES;
+use piecelog_proto::log::{Commit, VersionSelector};
+use piecelog_proto::{ByteRange, FileKey, codec};
+use piecelog_rpc::inspect_frame;
+use piecelog_runtime::Network;
+use tokio::io::AsyncWriteExt;
+
+use crate::Recording;
+use crate::cluster::{Cluster, run_simulation};
+
+const FRAME_HEADER_BYTES: usize = 30;
+/// Long enough for most requests to complete before the next one depends on them.
+const FRAME_INTERVAL: Duration = Duration::from_millis(30);
+const MAX_VARIANT_COUNT: u8 = 64;
+
+pub fn list_streams(recording: &Recording) -> Vec<Vec<u8>> {
+    vec![recording.frames.concat()]
+}
+
+/// Sends `input` to every node, so that each request reaches the node that can apply it.
+pub fn send_stream(_: &Recording, input: &[u8]) -> Result<()> {
+    run_simulation(async |simulation| {
+        let cluster = Cluster::start(&simulation).await?;
+        let (network, addresses) =
+            (cluster.client_environment.network(), &cluster.configs.client.seeds);
+        try_join_all(addresses.iter().map(|address| send_frames(network, address, input))).await?;
+        cluster.nodes.iter().for_each(|(machine, _)| machine.kill_process());
+        Ok(())
+    })
+}
+
+async fn send_frames(network: &dyn Network, address: &str, mut input: &[u8]) -> Result<()> {
+    let mut stream = network.connect(address).await?;
+    while !input.is_empty() {
+        let length = inspect_frame(input).map_or(input.len(), |(length, _)| length);
+        if stream.write_all(&input[..length]).await.and(stream.flush().await).is_err() {
+            break;
+        }
+        input = &input[length..];
+        tokio::time::sleep(FRAME_INTERVAL).await;
+    }
+    Ok(())
+}
+
+fn list_bodies(recording: &Recording) -> impl Iterator<Item = &[u8]> {
+    recording.frames.iter().map(|frame| &frame[FRAME_HEADER_BYTES..])
+}
+
+/// Returns the sequence of all commands whose content is a recorded request.
+pub fn list_commands(recording: &Recording) -> Vec<Vec<u8>> {
+    let candidates = list_bodies(recording)
+        .flat_map(|body| (0..MAX_VARIANT_COUNT).map(move |variant| [&[variant], body].concat()));
+    let is_valid =
+        |bytes: &Vec<u8>| codec::decode(bytes).is_ok_and(|command| is_from_client(&command));
+    vec![candidates.filter(is_valid).flatten().collect()]
+}
+
+/// Nodes compute the arguments of the other commands.
+fn is_from_client(command: &Command) -> bool {
+    !matches!(
+        command,
+        Command::CreateFile { .. }
+            | Command::DeleteFiles { .. }
+            | Command::CloneFile { .. }
+            | Command::AdvanceClock { .. }
+            | Command::RecoverFromMinority
+    )
+}
+
+/// Applies a sequence of commands to a log group with one file, while time passes. It then reads
+/// the file from a restored snapshot, and deletes it.
+pub fn apply_commands(recording: &Recording, mut input: &[u8]) -> Result<()> {
+    let commit = list_bodies(recording).find_map(|body| codec::decode::<Commit>(body).ok());
+    let FileKey { group, id: file } = commit.expect("the workload commits").file;
+    let mut state = LogState::new(group, HistoryOptions::default());
+    state.apply(Command::CreateFile { file, retention: RetentionPolicy::default() })?;
+    state.apply(Command::OpenLease { client: String::new() })?;
+    let mut now_ms = 0;
+    while let Ok((command, rest)) = postcard::take_from_bytes(input) {
+        (input, now_ms) = (rest, now_ms + 1000);
+        if is_from_client(&command) && state.apply(command).is_ok() {
+            state.apply(Command::AdvanceClock {
+                now_ms,
+                unix_ms: now_ms,
+                applied_commit_count: u64::MAX,
+            })?;
+        }
+    }
+    let mut restored = LogState::new(group, HistoryOptions::default());
+    state.create_snapshot().try_for_each(|chunk| restored.restore_chunk(&chunk))?;
+    assert_eq!(restored.validate_snapshot(), Ok(()));
+    let ranges = [ByteRange { start: 0, end: MAX_FILE_BYTES }];
+    restored.resolve_read(file, &VersionSelector::Latest, &ranges)?;
+    restored.apply(Command::DeleteFiles { files: file..=file })?;
+    restored.apply(Command::AdvanceClock {
+        now_ms: u32::MAX.into(),
+        unix_ms: 0,
+        applied_commit_count: u64::MAX,
+    })?;
+    Ok(())
+}

@@ -1,0 +1,143 @@
+//! Fills the piece stores, and checks how the cluster uses its disks.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use piecelog_client::{ErrorKind, File, VersionSelector};
+use piecelog_proto::checksum::CHUNK_BYTES;
+use piecelog_proto::storage::{GetStorageStatus, StorageStatus};
+use tokio::time::sleep;
+
+use super::{Inspector, POLL_INTERVAL, wait_until};
+use crate::cluster::Cluster;
+use crate::node::SimulatedNode;
+
+const FILLER_PATH: &str = "/filler";
+/// Like real disks, the stores take many usage reports to fill up.
+const FILL_BYTES_PER_SECOND: f64 = 1e6;
+/// The promised limit for the difference between the utilizations of two nodes.
+const MAX_SPREAD: f64 = 0.1;
+
+/// The file that has filled the stores.
+pub(crate) struct Filler {
+    file: File,
+    content: Vec<u8>,
+}
+
+impl Filler {
+    /// Returns false if the write failed for lack of space.
+    async fn try_write(&mut self, offset: usize, data: Vec<u8>) -> Result<bool> {
+        match self.file.write(offset as u64, Bytes::copy_from_slice(&data)).await {
+            Err(error) if error.kind == ErrorKind::NoSpace => return Ok(false),
+            result => result.context("the filler write failed")?,
+        };
+        let end = self.content.len().min(offset + data.len());
+        self.content.splice(offset..end, data);
+        Ok(true)
+    }
+
+    /// Overwrites the file from its end, and repeats each write until there is space for it.
+    pub(crate) async fn rewrite_content(&mut self, write_bytes: usize) -> Result<()> {
+        for offset in (0..self.content.len()).step_by(write_bytes).rev().take(16) {
+            while !self.try_write(offset, vec![offset as u8; write_bytes]).await? {
+                sleep(POLL_INTERVAL).await;
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) async fn check_content(&self) -> Result<()> {
+        let result = self.file.read(0, self.content.len() as u64).await;
+        let data = result.context("the filler read failed")?.data;
+        ensure!(data == self.content, "the filler has wrong content");
+        Ok(())
+    }
+}
+
+impl Inspector {
+    /// Writes `write_bytes` at each multiple of `stride_bytes` until no group has space. Every
+    /// version is pinned until then, so that the stores fill up however fast they reclaim.
+    pub(crate) async fn fill_stores(
+        &self,
+        write_bytes: usize,
+        stride_bytes: usize,
+    ) -> Result<Filler> {
+        let file = self.client.create(FILLER_PATH, false).await?;
+        let (mut filler, mut snapshots) = (Filler { file, content: Vec::new() }, Vec::new());
+        let generate_data =
+            || self.environment.generate_random().to_le_bytes().repeat(write_bytes / 8);
+        while filler.try_write(snapshots.len() * stride_bytes, generate_data()).await? {
+            snapshots.push(filler.file.pin(VersionSelector::Latest).await?);
+            sleep(Duration::from_secs_f64(write_bytes as f64 / FILL_BYTES_PER_SECOND)).await;
+        }
+        tracing::info!(write_count = snapshots.len(), write_bytes, "the stores are full");
+        Ok(filler)
+    }
+
+    pub(crate) async fn remove_filler_file(&self) -> Result<()> {
+        Ok(self.client.remove(FILLER_PATH).await?)
+    }
+
+    /// Returns the status of each storage node, by name.
+    async fn fetch_storage_statuses(&self) -> Result<BTreeMap<String, StorageStatus>> {
+        let mut statuses = BTreeMap::new();
+        for (&node, info) in &self.client.router().get_map().nodes {
+            if info.roles.storage {
+                statuses.insert(info.name.clone(), self.call_node(node, GetStorageStatus).await?);
+            }
+        }
+        Ok(statuses)
+    }
+
+    pub(crate) async fn wait_for_stores_below(&self, max_used_bytes: u64) -> Result<()> {
+        wait_until("the stores have reclaimed their garbage", async || {
+            for (name, status) in self.fetch_storage_statuses().await? {
+                ensure!(status.used_bytes <= max_used_bytes, "{name}: {status:?}");
+            }
+            Ok(())
+        })
+        .await
+    }
+
+    /// Waits until the limited stores are equally full, and the filler is fully redundant.
+    pub(crate) async fn check_balance(&self, cluster: &Cluster) -> Result<()> {
+        wait_until("the stores are balanced", async || {
+            super::check_map(&*self.fetch_map(cluster).await?, cluster)?;
+            let statuses = self.fetch_storage_statuses().await?;
+            // The status omits the padding, which is below one chunk per piece.
+            let compute_bounds = |node: &SimulatedNode| {
+                let status = statuses.get(&node.config.name)?;
+                let capacity_bytes = node.get_capacity_bytes()? as f64;
+                let padding = [0, status.piece_count * CHUNK_BYTES as u64];
+                Some(padding.map(|bytes| (status.piece_bytes + bytes) as f64 / capacity_bytes))
+            };
+            let nodes = cluster.list_nodes();
+            let bounds = Vec::from_iter(nodes.iter().filter_map(|node| compute_bounds(node)));
+            let least_upper_bound = bounds.iter().map(|bounds| bounds[1]).fold(1.0, f64::min);
+            ensure!(
+                bounds.iter().all(|bounds| bounds[0] - least_upper_bound <= MAX_SPREAD),
+                "the utilizations are within {bounds:.3?}"
+            );
+            Ok(())
+        })
+        .await?;
+        self.check_path_replication(FILLER_PATH).await
+    }
+
+    pub(crate) async fn wait_for_disk_report(
+        &self,
+        node: &SimulatedNode,
+        directory: &str,
+    ) -> Result<()> {
+        wait_until("the status reports the failed disk", async || {
+            let problems = piecelog_admin::collect_cluster_status(&self.client).await.problems;
+            let names_disk =
+                |text: &String| text.contains(directory) && text.contains(&node.config.name);
+            ensure!(problems.iter().any(names_disk), "the problems are {problems:?}");
+            Ok(())
+        })
+        .await
+    }
+}
