@@ -36,6 +36,6 @@ pub use range::{ByteRange, StridedRange};
 
 /// The highest version of the wire protocol and the stored formats that this build supports.
 /// [`cluster::ClusterMap::format_version`] is the one that a cluster has enabled.
-pub const FORMAT_VERSION: u32 = 2;
+pub const FORMAT_VERSION: u32 = 3;
 /// The version in the headers of the layouts that have never changed, which every release reads.
 pub const FIRST_FORMAT_VERSION: u32 = 1;

@@ -105,14 +105,15 @@ impl SettingsArguments {
 
 #[derive(Args)]
 pub struct UpgradeCommand {
-    /// First value of the setting `redundancy`
-    #[arg(long, default_value_t, ignore_case = true, value_parser = create_redundancy_parser())]
-    redundancy: Redundancy,
+    /// Value of the setting `redundancy` after the upgrade [default: unchanged]
+    #[arg(long, ignore_case = true, value_parser = create_redundancy_parser())]
+    redundancy: Option<Redundancy>,
 }
 
 impl UpgradeCommand {
     pub async fn run(self, client: &Client, options: &GlobalOptions) -> Result<()> {
-        let has_changed = upgrade_format(client, self.redundancy).await?;
+        let redundancy = self.redundancy.unwrap_or(fetch_settings(client).await?.redundancy);
+        let has_changed = upgrade_format(client, redundancy).await?;
         let redundancy = fetch_settings(client).await?.redundancy;
         let report = json!({ "format_version": FORMAT_VERSION, "redundancy": redundancy });
         let adverb = if has_changed { "now" } else { "already" };

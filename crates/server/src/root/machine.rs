@@ -117,7 +117,7 @@ impl RootMachine {
 impl FeatureLevels for RootMachine {
     type Query = GetRootFeatureLevel;
     const QUERY: GetRootFeatureLevel = GetRootFeatureLevel;
-    const MAX_LEVEL: u32 = 2;
+    const MAX_LEVEL: u32 = 3;
 
     fn get_level(&self) -> u32 {
         self.feature_level
