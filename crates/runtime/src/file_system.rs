@@ -20,6 +20,9 @@ pub enum OpenMode {
     Existing,
     /// Creates the file if it does not exist, and otherwise keeps its content.
     Create,
+    /// Like `Existing`, but only for reads, which bypass the page cache. They return what a reboot
+    /// would find on the device.
+    Uncached,
 }
 
 /// How the disk receives the data of one fsync.
@@ -80,6 +83,8 @@ pub trait File: Send + Sync {
     async fn get_metadata(&self) -> io::Result<FileMetadata>;
     /// Takes an exclusive lock until the file is closed, or fails with `WouldBlock`.
     fn try_lock(&self) -> io::Result<()>;
+    /// Fails with `NotFound` if the file has been deleted, so that no fsync makes it durable.
+    fn check_linked(&self) -> io::Result<()>;
 
     /// Reads `length` bytes at `offset`, or fewer at the end of the file.
     async fn read_at(&self, offset: u64, length: usize) -> io::Result<Bytes> {

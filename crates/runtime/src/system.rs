@@ -1,6 +1,7 @@
 //! The platform of a real process: Tokio and the operating system.
 #![expect(clippy::disallowed_methods, reason = "this module implements the injected interfaces")]
 
+mod direct_read;
 mod direct_write;
 pub(crate) mod file_read;
 mod file_system;

@@ -74,6 +74,17 @@ impl SegmentDirectory {
         SegmentReader::open(self.open_segment_file(sequence).await?, sequence).await
     }
 
+    /// Opens a segment, which may be in use, for reads that bypass the page cache.
+    pub async fn open_uncached_segment(&self, sequence: u64) -> io::Result<SegmentReader> {
+        let path = self.build_segment_path(sequence);
+        let file = self.environment.file_system().open_file(&path, OpenMode::Uncached).await?;
+        SegmentReader::read_headers(file, sequence).await
+    }
+
+    pub fn build_segment_path(&self, sequence: u64) -> PathBuf {
+        self.build_path(sequence, SEGMENT_EXTENSION)
+    }
+
     /// Opens a segment for reads at known offsets.
     pub async fn open_segment_file(&self, sequence: u64) -> io::Result<Arc<dyn File>> {
         let path = self.build_path(sequence, SEGMENT_EXTENSION);

@@ -18,5 +18,5 @@ mod writer;
 pub use directory::{SegmentDirectory, build_numbered_path, parse_numbers};
 pub use format::{ALIGNMENT_BYTES, FIRST_BATCH_OFFSET, compute_batch_length};
 pub use reader::{Batch, SegmentReader, SegmentScan};
-pub use salvage::SalvagingFile;
+pub use salvage::{SalvagingFile, read_with_retries};
 pub use writer::{Durability, SegmentWriter};

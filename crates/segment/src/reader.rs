@@ -48,6 +48,10 @@ impl SegmentReader {
     pub(crate) async fn open(file: Arc<dyn File>, sequence: u64) -> io::Result<Self> {
         file.wait_for_direct_writer().await?;
         file.sync().await?;
+        Self::read_headers(file, sequence).await
+    }
+
+    pub(crate) async fn read_headers(file: Arc<dyn File>, sequence: u64) -> io::Result<Self> {
         let (file_length, source) = (file.get_metadata().await?.length, SalvagingFile::new(file));
         let blocks = source.read_at(0, FIRST_BATCH_OFFSET as usize).await?;
         source.check_device().await?;
@@ -84,6 +88,25 @@ impl SegmentReader {
 
     /// Reads every batch except the footer, and makes sure that they are durable.
     pub async fn scan_batches(&self) -> io::Result<SegmentScan> {
+        let (scan, content) = self.scan_content().await?;
+        let SegmentScan { synced_offset, end_offset, .. } = scan;
+        if end_offset > synced_offset {
+            // Linux marks pages clean when their fsync fails, so these batches may exist only in
+            // the page cache. Another fsync would not write them unless they are dirtied again.
+            let tail =
+                content.slice(synced_offset as usize..content.len().min(end_offset as usize));
+            self.source.file.write_and_sync_at(synced_offset, vec![tail]).await?;
+        }
+        Ok(scan)
+    }
+
+    /// Like [`Self::scan_batches`], but writes nothing.
+    pub async fn read_batches(&self) -> io::Result<SegmentScan> {
+        Ok(self.scan_content().await?.0)
+    }
+
+    /// Also returns the content of the file.
+    async fn scan_content(&self) -> io::Result<(SegmentScan, Bytes)> {
         let footer_offset = self.header.footer_offset;
         let content = self.source.read_at(0, footer_offset.unwrap_or(self.file_length) as usize);
         let content = content.await?;
@@ -107,21 +130,15 @@ impl SegmentReader {
             corrupt_ranges.push(end_offset..synced_offset);
             end_offset = synced_offset;
         }
-        if end_offset > synced_offset {
-            // Linux marks pages clean when their fsync fails, so these batches may exist only in
-            // the page cache. Another fsync would not write them unless they are dirtied again.
-            let tail =
-                content.slice(synced_offset as usize..content.len().min(end_offset as usize));
-            self.source.file.write_and_sync_at(synced_offset, vec![tail]).await?;
-        }
         let has_unreadable_blocks = self.source.has_unreadable_blocks();
-        Ok(SegmentScan {
+        let scan = SegmentScan {
             batches,
             corrupt_ranges,
             end_offset,
             synced_offset,
             has_unreadable_blocks,
-        })
+        };
+        Ok((scan, content))
     }
 
     fn find_intact_batches(&self, content: &Bytes) -> Vec<(BatchHeader, Batch)> {

@@ -46,21 +46,12 @@ impl SalvagingFile {
         let remaining_bytes = self.file.get_metadata().await?.length.saturating_sub(offset);
         let mut buffer = vec![0; length.min(remaining_bytes as usize)];
         for (block, offset) in buffer.chunks_mut(BLOCK_BYTES).zip((offset..).step_by(BLOCK_BYTES)) {
-            match self.read_with_retries(offset, block.len()).await {
+            match read_with_retries(&*self.file, offset, block.len()).await {
                 Ok(bytes) => block[..bytes.len()].copy_from_slice(&bytes),
                 Err(error) => self.record_unreadable_block(&error)?,
             }
         }
         Ok(buffer.into())
-    }
-
-    async fn read_with_retries(&self, offset: u64, length: usize) -> io::Result<Bytes> {
-        for _ in 0..RETRY_COUNT {
-            if let Ok(bytes) = self.file.read_at(offset, length).await {
-                return Ok(bytes);
-            }
-        }
-        self.file.read_at(offset, length).await
     }
 
     fn record_unreadable_block(&self, cause: &io::Error) -> io::Result<()> {
@@ -71,4 +62,14 @@ impl SalvagingFile {
             "more than {MAX_UNREADABLE_BLOCK_COUNT} blocks of a file are unreadable: {cause}"
         )))
     }
+}
+
+/// Like [`File::read_at`], but fails only if the error persists.
+pub async fn read_with_retries(file: &dyn File, offset: u64, length: usize) -> io::Result<Bytes> {
+    for _ in 0..RETRY_COUNT {
+        if let Ok(bytes) = file.read_at(offset, length).await {
+            return Ok(bytes);
+        }
+    }
+    file.read_at(offset, length).await
 }

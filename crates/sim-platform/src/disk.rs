@@ -46,6 +46,10 @@ pub enum DirectoryFault {
     ReadOnly,
     /// Every operation fails.
     Dead,
+    /// Every read waits until the fault ends.
+    HungReads,
+    /// Every fsync of a file waits until the fault ends.
+    HungWrites,
 }
 
 /// A file-level copy of a disk.
@@ -171,6 +175,12 @@ impl Disk {
     pub fn flip_bit(&self, path: &Path, offset: u64) {
         let mask = 1 << self.random.sample_range(0..8);
         self.state.lock().files[path].lock().corrupt_byte(offset as usize, mask);
+    }
+
+    /// Like [`Self::flip_bit`], but the page cache keeps the original until a power loss.
+    pub fn flip_durable_bit(&self, path: &Path, offset: u64) {
+        let mask = 1 << self.random.sample_range(0..8);
+        self.state.lock().files[path].lock().corrupt_durable_byte(offset as usize, mask);
     }
 
     /// Makes every read of the byte at `offset` of a file fail, as a bad sector does.

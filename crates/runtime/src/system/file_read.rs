@@ -3,8 +3,9 @@
 use std::fs;
 use std::io::{self, IoSliceMut};
 use std::num::NonZero;
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use bytes::{Bytes, BytesMut};
 use rustix::buffer::spare_capacity;
@@ -12,6 +13,7 @@ use rustix::fs::{Advice, fadvise};
 use rustix::io::{ReadWriteFlags, retry_on_intr};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
+use super::direct_read;
 use super::file_system::run_system_call;
 use super::page_residency::PageResidency;
 
@@ -27,18 +29,28 @@ const MAX_READ_THREAD_COUNT: usize = 32;
 
 /// Limits the threads that reads occupy. Tokio's pool uses its threads in turn, so under load it
 /// keeps every thread of its largest burst, and each accumulates about 1 MB of allocator pages.
-static READ_PERMITS: Semaphore = Semaphore::const_new(MAX_READ_THREAD_COUNT);
+static READ_PERMITS: LazyLock<Arc<Semaphore>> = LazyLock::new(create_thread_permits);
+
+fn create_thread_permits() -> Arc<Semaphore> {
+    Arc::new(Semaphore::new(MAX_READ_THREAD_COUNT))
+}
 
 /// Bounds the reads in the queue of one disk, behind which its writes and flushes wait.
 #[derive(Clone)]
 pub struct DiskReadLimit {
     max_bytes: u32,
     permits: Arc<Semaphore>,
+    /// They replace [`READ_PERMITS`], so that a disk that hangs blocks no read of another disk.
+    thread_permits: Arc<Semaphore>,
 }
 
 impl DiskReadLimit {
     pub fn new(max_bytes: u32) -> Self {
-        Self { max_bytes, permits: Arc::new(Semaphore::new(max_bytes as usize)) }
+        Self {
+            max_bytes,
+            permits: Arc::new(Semaphore::new(max_bytes as usize)),
+            thread_permits: create_thread_permits(),
+        }
     }
 }
 
@@ -61,7 +73,7 @@ async fn acquire_permit<'a>(
     ranges: &[(u64, usize)],
 ) -> Option<SemaphorePermit<'a>> {
     let cost: u64 = ranges.iter().map(|range| range.1 as u64 + MAX_PREFETCH_GAP_BYTES).sum();
-    let DiskReadLimit { max_bytes, permits } = &limit?.limit;
+    let DiskReadLimit { max_bytes, permits, .. } = &limit?.limit;
     permits.acquire_many(cost.min((*max_bytes).into()) as u32).await.ok()
 }
 
@@ -96,7 +108,7 @@ pub(super) async fn read_ranges(
             let reads = remaining.into_iter().zip(buffers);
             reads.map(|(range, buffer)| read_range(&file, range, buffer)).collect()
         };
-        results.extend(run_read(read_remaining).await?);
+        results.extend(run_read(limit, read_remaining).await?);
     }
     Ok(results)
 }
@@ -111,17 +123,29 @@ pub(super) async fn load_ranges(
     }
     let _permit = acquire_permit(limit, ranges).await;
     let (file, ranges) = (file.clone(), ranges.to_vec());
-    run_read(move || {
+    run_read(limit, move || {
         prefetch_ranges(&file, &ranges);
         list_probe_offsets(&ranges).try_for_each(|offset| file.read_exact_at(&mut [0], offset))
     })
     .await
 }
 
+pub(super) async fn read_uncached_ranges(
+    file: &Arc<fs::File>,
+    limit: Option<&LimitedFile>,
+    ranges: &[(u64, usize)],
+) -> io::Result<Vec<Bytes>> {
+    let _permit = acquire_permit(limit, ranges).await;
+    let (file, ranges) = (file.clone(), ranges.to_vec());
+    run_read(limit, move || direct_read::read_ranges(&file, &ranges)).await
+}
+
 async fn run_read<T: Send + 'static>(
+    limit: Option<&LimitedFile>,
     read: impl FnOnce() -> io::Result<T> + Send + 'static,
 ) -> io::Result<T> {
-    let permit = READ_PERMITS.acquire().await.expect("the semaphore is never closed");
+    let permits = limit.map_or(&*READ_PERMITS, |file| &file.limit.thread_permits).clone();
+    let permit = permits.acquire_owned().await.expect("the semaphore is never closed");
     run_system_call(move || {
         let _permit = permit;
         read()
@@ -137,14 +161,20 @@ fn list_probe_offsets(ranges: &[(u64, usize)]) -> impl Iterator<Item = u64> {
     })
 }
 
-/// Starts the disk reads of all `ranges`, so that they run in parallel.
-fn prefetch_ranges(file: &fs::File, ranges: &[(u64, usize)]) {
+/// Groups ascending ranges that are close to each other, and returns each group with its span.
+pub(super) fn list_disk_requests(
+    ranges: &[(u64, usize)],
+) -> impl Iterator<Item = (Range<u64>, &[(u64, usize)])> {
     let get_end = |&(offset, length): &(u64, usize)| offset.saturating_add(length as u64);
-    let is_near = |left: &_, right: &(u64, usize)| {
+    let is_near = move |left: &_, right: &(u64, usize)| {
         right.0.checked_sub(get_end(left)).is_some_and(|gap| gap <= MAX_PREFETCH_GAP_BYTES)
     };
-    for group in ranges.chunk_by(is_near) {
-        let (start, end) = (group[0].0, get_end(&group[group.len() - 1]));
+    ranges.chunk_by(is_near).map(move |group| (group[0].0..get_end(&group[group.len() - 1]), group))
+}
+
+/// Starts the disk reads of all `ranges`, so that they run in parallel.
+fn prefetch_ranges(file: &fs::File, ranges: &[(u64, usize)]) {
+    for (Range { start, end }, _) in list_disk_requests(ranges) {
         // Linux truncates each hint to the device's largest request or readahead, which may be
         // as little as the probe interval.
         for offset in (start..end).step_by(PROBE_INTERVAL_BYTES) {
@@ -190,7 +220,7 @@ mod tests {
             thread::sleep(Duration::from_millis(20));
             Ok(format!("{:?}", thread::current().id()))
         };
-        let reads = (0..512).map(|_| run_read(read_slowly));
+        let reads = (0..512).map(|_| run_read(None, read_slowly));
         let threads = futures::future::try_join_all(reads).await.expect("the reads succeed");
         // A thread releases its permit shortly before it is idle, so a few more may start.
         assert!(BTreeSet::from_iter(threads).len() <= 4 * MAX_READ_THREAD_COUNT);

@@ -10,9 +10,10 @@ use std::sync::{Arc, OnceLock};
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use rustix::fs::{FallocateFlags, fallocate};
+use rustix::fs::{AtFlags, FallocateFlags, StatxFlags, fallocate, statx};
 use rustix::io::{Errno, retry_on_intr};
 
+use super::direct_read::disable_page_cache;
 use super::direct_write::{DirectWriter, WriteRing};
 use super::file_read::{self, DiskReadLimit, LimitedFile};
 use super::writeback::write_in_steps;
@@ -52,9 +53,14 @@ impl LocalFileSystem {
 impl FileSystem for LocalFileSystem {
     async fn open_file(&self, path: &Path, mode: OpenMode) -> io::Result<Arc<dyn File>> {
         let mut options = fs::OpenOptions::new();
-        options.read(true).write(true).create(mode == OpenMode::Create).mode(0o600);
+        let is_uncached = mode == OpenMode::Uncached;
+        options.read(true).write(!is_uncached).create(mode == OpenMode::Create).mode(0o600);
         let file = run_on_path(path, move |path| options.open(path)).await?;
+        if is_uncached {
+            disable_page_cache(&file)?;
+        }
         Ok(Arc::new(LocalFile {
+            is_uncached,
             file: Arc::new(file),
             direct_writer: self.ring.clone().map(DirectWriter::new),
             read_limit: OnceLock::new(),
@@ -73,6 +79,8 @@ impl FileSystem for LocalFileSystem {
     async fn create_directory(&self, path: &Path) -> io::Result<()> {
         run_on_path(path, |path| {
             let path = std::path::absolute(path)?;
+            // `create_dir_all` reports `AlreadyExists` instead of the I/O error of a failed disk.
+            path.try_exists()?;
             let missing_count = path.ancestors().take_while(|ancestor| !ancestor.exists()).count();
             fs::create_dir_all(&path)?;
             // An existing directory may stem from a process that ended before this step.
@@ -115,6 +123,7 @@ fn sync_path(path: &Path) -> io::Result<()> {
 
 struct LocalFile {
     file: Arc<fs::File>,
+    is_uncached: bool,
     direct_writer: Option<DirectWriter>,
     read_limit: OnceLock<LimitedFile>,
 }
@@ -132,6 +141,10 @@ impl LocalFile {
 #[async_trait]
 impl File for LocalFile {
     async fn read_ranges(&self, ranges: &[(u64, usize)]) -> io::Result<Vec<Bytes>> {
+        if self.is_uncached {
+            return file_read::read_uncached_ranges(&self.file, self.read_limit.get(), ranges)
+                .await;
+        }
         file_read::read_ranges(&self.file, self.read_limit.get(), ranges).await
     }
 
@@ -211,6 +224,14 @@ impl File for LocalFile {
     fn try_lock(&self) -> io::Result<()> {
         Ok(self.file.try_lock()?)
     }
+
+    fn check_linked(&self) -> io::Result<()> {
+        // Since Linux 6.13, a query of the timestamps makes the next write update the inode.
+        match statx(&self.file, "", AtFlags::EMPTY_PATH, StatxFlags::NLINK)?.stx_nlink {
+            0 => Err(io::Error::new(io::ErrorKind::NotFound, "the open file has been deleted")),
+            _ => Ok(()),
+        }
+    }
 }
 
 /// Returns the end offset.
@@ -234,4 +255,29 @@ pub(super) fn write_buffers(
         IoSlice::advance_slices(&mut remaining, byte_count);
     }
     Ok(offset)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// As on an XFS that has shut down, `mkdir` gives `EEXIST`, and `stat` another error.
+    #[tokio::test]
+    async fn creating_a_directory_returns_the_error_of_its_stat() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("loop");
+        std::os::unix::fs::symlink(&path, &path).unwrap();
+        let error = LocalFileSystem::new(None).create_directory(&path).await.unwrap_err();
+        assert_eq!(error.kind(), Errno::LOOP.kind());
+    }
+
+    #[tokio::test]
+    async fn an_open_file_reports_its_deletion() {
+        let (file_system, directory) = (LocalFileSystem::new(None), tempfile::tempdir().unwrap());
+        let path = directory.path().join("file");
+        let file = file_system.open_file(&path, OpenMode::Create).await.unwrap();
+        file.check_linked().unwrap();
+        file_system.remove_file(&path).await.unwrap();
+        assert_eq!(file.check_linked().unwrap_err().kind(), io::ErrorKind::NotFound);
+    }
 }

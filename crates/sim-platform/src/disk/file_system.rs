@@ -4,6 +4,7 @@ use std::io;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -29,6 +30,12 @@ impl Disk {
         let state = self.state.lock();
         let (directory, fault) = state.directory_fault.as_ref()?;
         path.starts_with(directory).then_some(*fault)
+    }
+
+    async fn wait_during_fault(&self, path: &Path, fault: DirectoryFault) {
+        while self.find_directory_fault(path) == Some(fault) {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
     }
 
     fn check_readable(&self, path: &Path) -> io::Result<()> {
@@ -94,6 +101,7 @@ impl FileSystem for Disk {
             path: path.into(),
             inode: state.find_inode(path)?,
             lock_token: Arc::default(),
+            is_uncached: mode == OpenMode::Uncached,
         }))
     }
 
@@ -193,6 +201,7 @@ struct OpenFile {
     path: PathBuf,
     inode: SharedInode,
     lock_token: Arc<()>,
+    is_uncached: bool,
 }
 
 impl OpenFile {
@@ -209,6 +218,7 @@ impl OpenFile {
 impl File for OpenFile {
     async fn read_ranges(&self, ranges: &[(u64, usize)]) -> io::Result<Vec<Bytes>> {
         self.disk.delay_operation().await;
+        self.disk.wait_during_fault(&self.path, DirectoryFault::HungReads).await;
         self.disk.check_readable(&self.path)?;
         self.disk.inject_error(self.disk.state.lock().faults.read_error_rate)?;
         let inode = self.inode.lock();
@@ -221,7 +231,11 @@ impl File for OpenFile {
         }
         let read_range = |&(offset, length): &(u64, usize)| {
             let tail = inode.content().get(offset as usize..).unwrap_or_default();
-            Bytes::copy_from_slice(&tail[..length.min(tail.len())])
+            let mut data = tail[..length.min(tail.len())].to_vec();
+            if self.is_uncached {
+                inode.load_clean_sectors(offset as usize, &mut data);
+            }
+            Bytes::from(data)
         };
         Ok(ranges.iter().map(read_range).collect())
     }
@@ -246,6 +260,7 @@ impl File for OpenFile {
     async fn sync(&self) -> io::Result<()> {
         let writeback = self.inode.lock().begin_writeback();
         self.disk.delay_operation().await;
+        self.disk.wait_during_fault(&self.path, DirectoryFault::HungWrites).await;
         let result = self.disk.inject_error(self.disk.state.lock().faults.write_error_rate);
         let result = result.and(self.disk.check_writable(&self.path));
         self.inode.lock().finish_writeback(&writeback, result.is_ok());
@@ -284,6 +299,12 @@ impl File for OpenFile {
             allocated_bytes: inode.count_allocated_bytes(),
             change_time_ns: inode.change_time,
         })
+    }
+
+    fn check_linked(&self) -> io::Result<()> {
+        let is_linked =
+            self.disk.state.lock().files.values().any(|inode| Arc::ptr_eq(inode, &self.inode));
+        if is_linked { Ok(()) } else { Err(describe_missing_path(&self.path)) }
     }
 
     fn try_lock(&self) -> io::Result<()> {

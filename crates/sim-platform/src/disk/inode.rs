@@ -105,6 +105,25 @@ impl Inode {
         }
     }
 
+    pub(super) fn corrupt_durable_byte(&mut self, offset: usize, mask: u8) {
+        self.durable[offset] ^= mask;
+    }
+
+    /// Replaces the clean sectors of `data`, the cached content at `offset`, with those of the medium.
+    pub(super) fn load_clean_sectors(&self, offset: usize, data: &mut [u8]) {
+        let end = offset + data.len();
+        for sector in offset / SECTOR_BYTES..end.div_ceil(SECTOR_BYTES) {
+            if !self.dirty_sectors.contains_key(&sector) {
+                let start = offset.max(sector * SECTOR_BYTES);
+                let target = &mut data[start - offset..clip_sector(sector, end).end - offset];
+                let source = self.durable.get(start..).unwrap_or_default();
+                let (stored, absent) = target.split_at_mut(source.len().min(target.len()));
+                stored.copy_from_slice(&source[..stored.len()]);
+                absent.fill(0);
+            }
+        }
+    }
+
     pub(super) fn begin_writeback(&self) -> Writeback {
         let copy_sector = |&sector: &usize| {
             let source = &self.cached[clip_sector(sector, self.cached.len())];
