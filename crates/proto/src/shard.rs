@@ -38,6 +38,19 @@ impl Shard {
         let tail_bytes = (self.piece_length % stripe_bytes).saturating_sub(data_slot * chunk_bytes);
         self.piece_length / stripe_bytes * chunk_bytes + tail_bytes.min(chunk_bytes)
     }
+
+    /// Returns the stripes whose chunks are all in `piece_chunks`. Each is one chunk of every shard.
+    pub fn list_covered_stripes(&self, piece_chunks: &ChunkRanges) -> ChunkRanges {
+        let data_count = u32::from(self.data_count);
+        let chunk_count = self.piece_length.div_ceil(CHUNK_BYTES as u32);
+        let stripes = piece_chunks.iter().map(|chunks| {
+            let is_last = chunks.end >= chunk_count;
+            let end =
+                if is_last { chunk_count.div_ceil(data_count) } else { chunks.end / data_count };
+            chunks.start.div_ceil(data_count)..end
+        });
+        stripes.collect()
+    }
 }
 
 /// A set of chunk indexes, as ascending ranges that are not empty, overlapping or adjacent.
@@ -89,6 +102,22 @@ impl FromIterator<Range<u32>> for ChunkRanges {
 mod tests {
     use super::*;
     use crate::codec;
+
+    #[test]
+    fn a_stripe_is_dead_if_and_only_if_all_of_its_chunks_are() {
+        const CHUNK_COUNT: u32 = 10;
+        let piece_length = CHUNK_COUNT * CHUNK_BYTES as u32 - 100;
+        let shard = Shard { slot: 0, data_count: 4, parity_count: 2, piece_length };
+        for dead_bits in 0..1 << CHUNK_COUNT {
+            let is_dead = |chunk: u32| dead_bits >> chunk & 1 == 1;
+            let chunks = (0..CHUNK_COUNT).filter(|&chunk| is_dead(chunk));
+            let stripes =
+                shard.list_covered_stripes(&chunks.map(|chunk| chunk..chunk + 1).collect());
+            let expected =
+                (0..3).filter(|stripe| (stripe * 4..CHUNK_COUNT.min(stripe * 4 + 4)).all(is_dead));
+            assert!(stripes.iter().flatten().eq(expected), "{dead_bits:b}");
+        }
+    }
 
     #[test]
     fn decoding_merges_and_sorts_ranges() {

@@ -216,12 +216,15 @@ impl Catalog {
         self.account_piece(&piece, -1);
     }
 
+    /// `chunks` are those of the whole piece. Their translation to the stripes of a shard must happen
+    /// under the lock, because a copy can replace the shard at any time.
     pub fn release_chunks(&mut self, id: PieceId, chunks: &ChunkRanges) {
         if let Some(piece) = self.index.get(id)
             && self.layouts.contains_key(&piece.location.container)
         {
+            let stripes = piece.info.shard.map(|shard| shard.list_covered_stripes(chunks));
             self.account_piece(&piece, -1);
-            self.mark_released(&piece, chunks);
+            self.mark_released(&piece, stripes.as_ref().unwrap_or(chunks));
             self.account_piece(&piece, 1);
         }
     }

@@ -13,7 +13,7 @@ use super::node::StorageNode;
 use super::repair::recover_copy;
 
 /// Returns the storage group of `piece` if the node has a shard of it.
-pub fn find_shard_group(node: &StorageNode, piece: PieceId) -> Option<StorageGroupId> {
+fn find_shard_group(node: &StorageNode, piece: PieceId) -> Option<StorageGroupId> {
     let info = node.store.get_piece_info(piece)?;
     info.shard.map(|_| info.storage_group)
 }

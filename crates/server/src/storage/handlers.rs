@@ -16,7 +16,7 @@ use piecelog_runtime::DataSource;
 use piecelog_storage::{Piece, PieceError, PutCause, VerifiedChunks};
 use tokio::sync::SemaphorePermit;
 
-use super::conversion::{find_shard_group, read_or_decode_fragments};
+use super::conversion::read_or_decode_fragments;
 use super::node::StorageNode;
 
 pub fn register_handlers(node: &Arc<StorageNode>, router: &mut Router) {
@@ -102,9 +102,10 @@ async fn fetch_parts(node: Arc<StorageNode>, request: FetchParts) -> FetchResult
     let (mut response, stripes) =
         try_join(node.store.open_fragments(&spans, min_length), try_join_all(stripe_reads)).await?;
     drop(permit);
+    // The node has a shard instead of the copy, or the copy has replaced it since the read.
     if response.0.iter().zip(&spans).any(|(status, &(fragment, slot))| {
         (status, slot) == (&FragmentStatus::NotFound, None)
-            && find_shard_group(&node, fragment.piece).is_some()
+            && node.store.get_piece_info(fragment.piece).is_some()
     }) {
         let (statuses, buffers) = Box::pin(read_or_decode_fragments(&node, &spans)).await?;
         response = (statuses, buffers.into_iter().map(DataSource::Memory).collect());

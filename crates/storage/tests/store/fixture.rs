@@ -149,11 +149,15 @@ impl Fixture {
         self.store.delete_pieces(pieces.map(|(_, piece)| piece.id));
     }
 
+    /// `chunks` are those of the stored copy or shard.
     pub fn release_chunks(&mut self, number: u64, chunks: Range<u32>) {
         let (piece, chunks) =
             (self.expected.get_mut(&number).unwrap(), ChunkRanges::from_iter([chunks]));
         piece.released = piece.released.union(&chunks);
-        self.store.release_chunks(piece.id, &chunks);
+        let data_count = piece.shard.map_or(1, |shard| u32::from(shard.data_count));
+        let piece_chunks =
+            chunks.iter().map(|range| range.start * data_count..range.end * data_count);
+        self.store.release_chunks(piece.id, &piece_chunks.collect());
     }
 
     /// Released chunks and deleted pieces may reappear after a restart, but must then be intact.

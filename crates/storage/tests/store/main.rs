@@ -6,4 +6,5 @@ mod crashes;
 mod fixture;
 mod operations;
 mod space;
+mod threads;
 mod volumes;
