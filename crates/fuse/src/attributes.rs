@@ -15,6 +15,7 @@ use rustc_hash::FxBuildHasher;
 use rustix::process::{getgid, getuid};
 
 use crate::caller::Caller;
+use crate::change_checks::confirm_fence;
 use crate::error::{Result, convert_error};
 use crate::helper_threads::is_own_thread;
 use crate::mount::Mount;
@@ -176,6 +177,12 @@ impl Mount {
         mode: Option<u16>,
         time: Option<TimeOrNow>,
     ) -> Result<Entry> {
+        if let EntryKind::File(key) = node.entry.kind {
+            self.confirm_locks(key).await?;
+        }
+        if let Some(open_file) = node.open_file.upgrade().filter(|file| !file.is_snapshot()) {
+            confirm_fence(&open_file.file).await?;
+        }
         let mut modified = None;
         if let Some(time) = time {
             let version = self.fetch_status(node).await?.version;
@@ -235,11 +242,11 @@ impl Mount {
                 let open_file = self.files.get_item(handle)?;
                 let writer = open_file.get_writer().ok_or(Errno::EBADF)?;
                 writer.require_explicit_truncation(caller, size).await?;
-                self.locks.select_write_handle(&open_file, None)
+                open_file.file.clone()
             }
             None => self.client.open_key(node.get_file_key()?).await.map_err(convert_error)?,
         };
-        file.truncate(size).await.map(drop).map_err(convert_error)
+        self.prepare_size_change(&file).await?.truncate(size).await.map(drop).map_err(convert_error)
     }
 
     /// Returns the entry at the node's path. If another machine has moved or replaced that entry,

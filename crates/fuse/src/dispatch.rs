@@ -10,9 +10,9 @@ use fuser::asynchronous::{
     OpenResponse, ReadResponse, RequestContext, StatfsResponse, WriteData,
 };
 use fuser::{
-    CopyFileRangeFlags, Errno, FileHandle, FopenFlags, Forget, INodeNo, InitFlags, KernelConfig,
-    LockOwner, LockType, Mode, OpenAccMode, OpenFlags, Owner, RenameFlags, SecurityContext,
-    SetAttr, Whence, WriteFlags,
+    CopyFileRangeFlags, Errno, FallocateFlags, FileHandle, FopenFlags, Forget, INodeNo, InitFlags,
+    KernelConfig, LockOwner, LockType, Mode, OpenAccMode, OpenFlags, Owner, RenameFlags,
+    SecurityContext, SetAttr, Whence, WriteFlags,
 };
 use piecelog_client::ByteRange;
 use piecelog_proto::log::locks::LockKind;
@@ -250,7 +250,7 @@ impl AsyncFilesystem for Dispatcher {
     ) -> Result<u32> {
         let _token = self.0.shutdown.register_call();
         let open_file = self.0.files.get_item(handle)?;
-        let file = self.0.locks.select_write_handle(&open_file, owner);
+        let file = self.0.locks.select_write_handle(&open_file.file, owner);
         let (length, is_append) = (data.len() as u32, flags.0 & libc::O_APPEND != 0);
         let part = WritePart {
             caller: self.0.identify_caller(context.pid(), number),
@@ -263,12 +263,37 @@ impl AsyncFilesystem for Dispatcher {
             .ok_or(Errno::EBADF)?
             .write_part(&file, part, &self.0.shutdown)
             .await?;
+        // The kernel sends no `fsync` after a direct write. `O_SYNC` includes this bit.
+        let is_synchronous = flags.0 & libc::O_DSYNC != 0;
+        if is_synchronous {
+            open_file.commit_batch().await?;
+        }
         let (cache, end) = (&self.0.kernel_cache, offset + u64::from(length));
         cache.record_write(file.key(), number, end).await;
-        if !self.0.options.batch_writes {
+        if is_synchronous || !self.0.options.batch_writes {
             cache.refresh_process(&open_file, if is_append { u64::MAX } else { end }).await;
         }
         Ok(length)
+    }
+
+    async fn fallocate(
+        &self,
+        _: &RequestContext,
+        number: INodeNo,
+        handle: FileHandle,
+        offset: u64,
+        length: u64,
+        mode: FallocateFlags,
+    ) -> Result<()> {
+        if !mode.is_empty() {
+            return Err(Errno::EOPNOTSUPP);
+        }
+        let _token = self.0.shutdown.register_call();
+        let (open_file, end) = (self.0.files.get_item(handle)?, offset.saturating_add(length));
+        self.0.extend_file(&open_file, end).await?;
+        self.0.kernel_cache.record_write(open_file.file.key(), number, end).await;
+        self.0.kernel_cache.refresh_process(&open_file, end).await;
+        Ok(())
     }
 
     async fn lseek(

@@ -10,7 +10,6 @@ use futures::TryStreamExt;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use piecelog_client::{ByteRange, File, FileKey, TransactionMode, VersionSelector};
-use piecelog_proto::LeaseId;
 use rustc_hash::FxHashMap;
 
 use crate::attributes::VersionStatus;
@@ -60,8 +59,6 @@ impl<T> HandleTable<T> {
 
 pub(crate) struct OpenFile {
     pub(crate) file: File,
-    /// The last lease that was known, at the time of the open, to have ended with locks held.
-    pub(crate) last_lost_lease: Option<LeaseId>,
     /// The process that opened the file.
     pub(crate) process_id: Option<u32>,
     /// The node, from the end of the open.
@@ -186,7 +183,7 @@ impl Mount {
             return Err(Errno::EINVAL);
         }
         let mut chunks = snapshot.scan(range.start, range.len());
-        let target_file = self.locks.select_write_handle(target, None);
+        let target_file = self.locks.select_write_handle(&target.file, None);
         let mut version = PendingVersion::new(&target_file, TransactionMode::Write);
         let mut byte_count = 0;
         while let Some(chunk) = chunks.try_next().await.map_err(convert_error)? {

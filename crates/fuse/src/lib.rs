@@ -8,6 +8,7 @@
 //! The kernel caches no file attributes and no written data.
 #![allow(clippy::disallowed_methods, reason = "this crate does not run in the simulator")]
 
+mod allocation;
 mod append_position;
 mod attribute_lookups;
 mod attributes;
@@ -15,6 +16,7 @@ mod batch;
 mod caller;
 mod caller_memory;
 mod caller_stop;
+mod change_checks;
 mod dispatch;
 mod error;
 mod guard_holder;

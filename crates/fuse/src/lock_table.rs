@@ -9,7 +9,6 @@ use std::{future, iter};
 use fuser::{Errno, FileHandle, LockOwner, LockType};
 use parking_lot::Mutex;
 use piecelog_client::{ByteRange, ErrorKind, File, FileKey};
-use piecelog_proto::LeaseId;
 use piecelog_proto::log::locks::LockKind;
 use rangemap::RangeSet;
 use rustc_hash::FxHashMap;
@@ -45,23 +44,14 @@ pub(crate) struct LockTable {
 }
 
 impl LockTable {
-    /// Returns the handle through which `owner` writes to `open_file`. A lease that was lost before
-    /// the file was opened stops only the owners that held locks under it.
-    pub(crate) fn select_write_handle(
-        &self,
-        open_file: &OpenFile,
-        owner: Option<LockOwner>,
-    ) -> File {
+    /// Returns the handle through which `owner` changes `file`. The oldest lease binds all processes,
+    /// because any of them may act for its holder, as the command of flock(1) does.
+    pub(crate) fn select_write_handle(&self, file: &File, owner: Option<LockOwner>) -> File {
         let holders = self.holders.lock();
-        let binding_holders =
-            holders.get(&open_file.file.key()).into_iter().flatten().filter(|holder| {
-                holder.file.get_bound_lease_id() > open_file.last_lost_lease
-                    || Some(holder.last_request.owner) == owner
-            });
-        let oldest = binding_holders
+        let oldest = (holders.get(&file.key()).into_iter().flatten())
             .filter(|holder| holder.is_binding || Some(holder.last_request.owner) == owner)
             .min_by_key(|holder| holder.file.get_bound_lease_id());
-        open_file.file.share_lease(oldest.map_or(&open_file.file, |holder| &holder.file))
+        file.share_lease(oldest.map_or(file, |holder| &holder.file))
     }
 
     /// Returns the handle through which `owner` reads `open_file`. It is bound to the lease of the
@@ -126,10 +116,8 @@ impl LockTable {
         self.holders.lock().contains_key(&key)
     }
 
-    pub(crate) fn find_last_lost_lease(&self, key: FileKey) -> Option<LeaseId> {
-        let holders = self.holders.lock();
-        let files = holders.get(&key)?.iter().map(|holder| &holder.file);
-        files.filter(|file| file.has_lost_lease()).filter_map(File::get_bound_lease_id).max()
+    pub(crate) fn is_empty(&self) -> bool {
+        self.holders.lock().is_empty()
     }
 
     /// Applies the shared `request` only to the ranges that its owner has locked through other

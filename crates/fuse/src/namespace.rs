@@ -117,6 +117,7 @@ impl Mount {
         ChildPath { parent, path }: ChildPath,
         expected: ExpectedEntry,
     ) -> Result<()> {
+        self.prepare_name_change(&path, false).await?;
         let preconditions = vec![parent, Precondition { path: path.clone(), expected }];
         self.apply_change(NamespaceChange::Remove { path }, preconditions, None).await.map(drop)
     }
@@ -130,6 +131,8 @@ impl Mount {
         if !RenameFlags::RENAME_NOREPLACE.contains(flags) {
             return Err(Errno::EINVAL);
         }
+        self.prepare_name_change(&source.path, true).await?;
+        self.prepare_name_change(&target.path, false).await?;
         let change = NamespaceChange::Rename {
             source: source.path.clone(),
             target: target.path.clone(),

@@ -123,14 +123,17 @@ impl Mount {
             (file, Access::Snapshot(version))
         } else {
             let file = self.client.open_key(key).await.map_err(convert_error)?;
-            if flags.0 & libc::O_TRUNC != 0 && file.stat().await.map_err(convert_error)?.size > 0 {
-                file.truncate(0).await.map_err(convert_error)?;
+            if flags.0 & libc::O_TRUNC != 0 {
+                let _guard = self.shutdown.admit_request()?;
+                let file = self.prepare_size_change(&file).await?;
+                if file.stat().await.map_err(convert_error)?.size > 0 {
+                    file.truncate(0).await.map_err(convert_error)?;
+                }
             }
             (file, Access::Latest(Box::new(Writer::new(self.options, *self.device.wait().await))))
         };
         let file = Arc::new(OpenFile {
             file,
-            last_lost_lease: self.locks.find_last_lost_lease(key),
             process_id: find_process_id(thread_id),
             number: OnceLock::new(),
             has_selected_version: is_snapshot && node.selector.is_some(),

@@ -47,15 +47,23 @@ pub async fn serve_mount(
         tracing::info!(%error, "sequential reads use the default readahead of the kernel");
     }
     report_readiness();
+    let commit_batches = async || {
+        let result = mount.commit_batches(None).await;
+        result.map_err(|number| io::Error::from_raw_os_error(number.code()))
+    };
     tokio::select! {
-        result = requests => result??,
-        () = termination => {
-            mount.prepare_unmount().await;
-            spawn_blocking(move || unmounter.unmount()).await??;
-        }
+        result = requests => return commit_batches().await.and(result?),
+        () = termination => mount.prepare_unmount().await,
         () = mount.held_files.renew_holds() => {}
     }
-    mount.commit_batches(None).await.map_err(|number| io::Error::from_raw_os_error(number.code()))
+    let result = commit_batches().await;
+    let path = directory.to_owned();
+    // After `umount -l`, the directory has no mount, or that of a successor.
+    let unmount = move || match find_device(CWD, &path) {
+        Ok(other_device) if other_device != device => Ok(()),
+        _ => unmounter.unmount(),
+    };
+    result.and(spawn_blocking(unmount).await?)
 }
 
 fn build_config(options: MountOptions) -> Config {

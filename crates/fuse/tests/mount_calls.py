@@ -6,6 +6,8 @@ import os
 import struct
 from contextlib import contextmanager
 
+import pytest
+
 MIB = 1 << 20
 WITHOUT_PTRACE = ["setpriv", "--bounding-set=-sys_ptrace"]
 # These numbers are those of x86-64.
@@ -28,6 +30,13 @@ def allow_refusal():
         yield
     except OSError as error:
         assert error.errno == errno.EINVAL
+
+
+@contextmanager
+def expect_error(number):
+    with pytest.raises(OSError) as error:
+        yield
+    assert error.value.errno == number
 
 
 def copy_range(source, path, offset, length):

@@ -1,0 +1,111 @@
+"""Every call that changes a file respects other writers, locks, fences and batches."""
+
+import errno
+import fcntl
+import os
+import signal
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from threading import Barrier
+
+import pytest
+from mount_calls import MIB, expect_error
+
+
+def test_fallocate_extends_a_file_in_one_version_and_never_shrinks_it(path, file):
+    file.write(0, b"data")
+    with path.open("r+b", buffering=0) as stream:
+        for length in (MIB, 10):
+            os.posix_fallocate(stream.fileno(), 4, length)
+        assert stream.read() == b"data" + bytes(MIB)
+    assert file.stat().version == 2
+    assert subprocess.call(["fallocate", "--punch-hole", "--length=4", path]) == 1
+
+
+def test_fallocate_keeps_concurrent_writes(paths, file):
+    def run_worker(path, change_block):
+        with path.open("r+b") as stream:
+            for offset in range(0, 50 * 4096, 4096):
+                barrier.wait(60)
+                change_block(stream.fileno(), offset)
+
+    barrier = Barrier(2)
+    changes = [
+        lambda descriptor, offset: os.posix_fallocate(descriptor, offset, 4096),
+        lambda descriptor, offset: os.pwrite(descriptor, b"x" * 4096, offset),
+    ]
+    with ThreadPoolExecutor(2) as executor:
+        list(executor.map(run_worker, paths, changes))
+    assert file.read().data.count(b"x") == 50 * 4096
+
+
+def test_fenced_descriptor_changes_neither_size_nor_attributes(path, file):
+    with path.open("r+b") as stream:
+        file.restore(0, fence=True)
+        with expect_error(errno.ESTALE):
+            os.posix_fallocate(stream.fileno(), 0, 1)
+        with expect_error(errno.ESTALE):
+            os.utime(stream.fileno(), (1, 1))
+
+
+@pytest.mark.parametrize("lock", [fcntl.flock, fcntl.lockf])
+def test_expired_lock_forbids_changes_by_path(private_cluster, start_mount, lock):
+    paused_mount, other_mount = (start_mount(cluster=private_cluster) for _ in range(2))
+    path, replacement = paused_mount.path / "grid", paused_mount.path / "grid.new"
+    replacement.write_bytes(b"stale")
+    with path.open("w+b") as first, (other_mount.path / "grid").open("r+b", buffering=0) as second:
+        lock(first, fcntl.LOCK_EX)
+        paused_mount.process.send_signal(signal.SIGSTOP)
+        try:
+            lock(second, fcntl.LOCK_EX)
+            second.write(b"second")
+        finally:
+            paused_mount.process.send_signal(signal.SIGCONT)
+        with path.open("r+b", buffering=0) as reopened:
+            for change_file in (
+                lambda: path.open("wb"),
+                lambda: os.truncate(path, 0),
+                lambda: reopened.write(b"stale"),
+                lambda: os.posix_fallocate(reopened.fileno(), 0, 100),
+                lambda: replacement.rename(path),
+                lambda: path.rename(replacement),
+                lambda: os.utime(path, (1, 1)),
+                path.unlink,
+            ):
+                with expect_error(errno.ESTALE):
+                    change_file()
+            lock(first, fcntl.LOCK_UN)
+            reopened.write(b"S")
+    assert path.read_bytes() == b"Second"
+
+
+def test_synchronous_write_commits_its_batch(start_mount, file):
+    path = start_mount("--batch-writes").path / file.path[1:]
+    cases = [(os.O_SYNC, 0), (os.O_DSYNC, 0), (0, os.RWF_DSYNC), (0, os.RWF_SYNC)]
+    for index, (open_flags, write_flags) in enumerate(cases):
+        with open(os.open(path, os.O_WRONLY | open_flags), "wb") as stream:
+            os.pwritev(stream.fileno(), [bytes(2 * MIB)], index, write_flags)
+            assert file.stat()[:2] == (index + 1, 2 * MIB + index)
+
+
+def test_truncating_open_and_rename_follow_batched_writes(start_mount, file):
+    path = start_mount("--batch-writes").path / file.path[1:]
+    with path.open("wb", buffering=0) as stream:
+        stream.write(b"old")
+        path.write_bytes(b"new")
+        stream.write(b"er")
+        path.rename(path.with_name("published"))
+        assert file.read().data == b"newer"
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="umount needs root")
+def test_sigterm_after_a_lazy_unmount_commits_batches(start_mount, file):
+    mount = start_mount("--batch-writes")
+    descriptor = os.open(mount.path / file.path[1:], os.O_WRONLY)
+    # A child process would commit the batch by closing its copy of the descriptor.
+    subprocess.check_call(["umount", "--lazy", mount.path])
+    os.write(descriptor, b"data")
+    mount.stop()
+    with expect_error(errno.ENOTCONN):
+        os.close(descriptor)
+    assert file.read().data == b"data"
