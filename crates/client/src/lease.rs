@@ -9,6 +9,7 @@ use std::mem;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use piecelog_proto::limits::MAX_SETTLED_RANGES;
 use piecelog_proto::log::{LeaseHandle, LeaseSecret, RenewLease, RequestHeader, SettledSequences};
 use piecelog_proto::{
     Error, ErrorKind, GroupId, LeaseId, Request, RpcError, Sequence, format_error,
@@ -141,8 +142,7 @@ impl Lease {
         build_request: impl FnOnce(SettledSequences) -> R,
     ) -> Result<R::Response, CallError> {
         let start_time = Instant::now();
-        let sequences = mem::take(&mut self.state.lock().unreported);
-        let mut settlement = Settlement { lease: self, sequences };
+        let mut settlement = self.take_settlement();
         let request = build_request(compress_sequences(&mut settlement.sequences));
         let response =
             self.check_result(self.router.call_group(self.group, &request, deadline).await)?;
@@ -150,6 +150,15 @@ impl Lease {
         let mut state = self.state.lock();
         state.renewal_time = state.renewal_time.max(start_time);
         Ok(response)
+    }
+
+    fn take_settlement(&self) -> Settlement<'_> {
+        let unreported = &mut self.state.lock().unreported;
+        let mut sequences = mem::take(unreported);
+        if sequences.len() > MAX_SETTLED_RANGES {
+            unreported.extend(sequences.drain(MAX_SETTLED_RANGES..));
+        }
+        Settlement { lease: self, sequences }
     }
 
     /// Returns `result`, and marks the lease as ended if the result says so.

@@ -6,6 +6,7 @@
 mod changes;
 mod conflicts;
 mod copy;
+mod hidden_copies;
 mod insertion;
 mod pending_copy;
 mod reservation;
@@ -186,6 +187,13 @@ impl BlockIndex {
 
     pub fn has_due_work(&self, floor: Version) -> bool {
         self.find_due_block(floor).is_some() || !self.released_holds.is_empty()
+    }
+
+    /// Returns whether a restore is pending, or a block is due for overlap analysis.
+    pub fn has_unanalyzed_changes(&self) -> bool {
+        let mut sources = self.pending_copies.iter().map(|copy| copy.source);
+        self.find_due_block(Version(0)).is_some()
+            || sources.any(|source| matches!(source, CopySource::Restore(_)))
     }
 
     /// Analyzes and prunes blocks until none in `scope` has work or the budget is exhausted. The two

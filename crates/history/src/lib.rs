@@ -10,6 +10,7 @@ mod block;
 mod change_log;
 mod chunked_queue;
 mod command;
+mod command_limits;
 mod context;
 mod dead_chunks;
 mod deaths;

@@ -16,6 +16,8 @@ pub const MAX_FETCH_BYTES: usize = 8 << 20;
 pub const MAX_FETCH_FRAGMENTS: usize = 4096;
 /// The most ranges in one `ResolveRead` request.
 pub const MAX_RESOLVE_RANGES: usize = 4096;
+/// The most ranges of settled sequences in one request.
+pub const MAX_SETTLED_RANGES: usize = 1 << 20;
 /// The longest path, in bytes of UTF-8.
 pub const MAX_PATH_BYTES: usize = 4096;
 /// The longest path component or tag name, in bytes of UTF-8.

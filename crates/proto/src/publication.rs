@@ -36,10 +36,11 @@ pub const MAX_PAGE_ITEMS: usize = 1024;
 
 /// Checks that `name` cannot be mistaken for a version number, a pattern or a part of a path.
 pub fn validate_tag_name(name: &str) -> Result<()> {
+    validate_tag_pattern(name)?;
     if name.contains('*') {
         return Err(format_error!(InvalidArgument, "tag name {name:?} contains '*'"));
     }
-    validate_tag_pattern(name)
+    Ok(())
 }
 
 /// Checks a tag name in which each `*` matches any text.

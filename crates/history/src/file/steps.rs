@@ -6,7 +6,7 @@
 use piecelog_proto::log::{Change, Commit, CommitResult, RequestHeader};
 use piecelog_proto::publication::ChangeKind;
 use piecelog_proto::record::{Record, Run};
-use piecelog_proto::{ByteRange, Error, FileKey, Result, Version};
+use piecelog_proto::{ByteRange, Error, FileKey, Result, Version, format_error};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
@@ -55,7 +55,7 @@ pub(crate) struct NewVersion {
 }
 
 impl File {
-    /// Returns the steps of `commit`, which must have a record.
+    /// Returns the steps of `commit`.
     pub fn plan_steps(&self, mut commit: Commit, context: &Context) -> Vec<CommitStep> {
         let actions = match self.plan_actions(&commit, context) {
             Ok(actions) => actions,
@@ -80,7 +80,10 @@ impl File {
             }
             Change::Append { record } => (ChangeKind::Append, record, previous_size, 0, None),
             Change::Replace { record, size } => (ChangeKind::Replace, record, 0, *size, None),
-            change => unreachable!("{change:?} has no record"),
+            Change::Truncate { .. } | Change::Restore { .. } => {
+                // It is pending only if it reuses the sequence of a waiting lock or rank.
+                return Err(format_error!(InvalidArgument, "a commit in steps needs a record"));
+            }
         };
         self.check_fence(commit.fence_count)?;
         record.validate()?;

@@ -58,9 +58,8 @@ impl TagTable {
     }
 
     pub(super) fn iter_names(&self, version: Version) -> impl Iterator<Item = &str> {
-        let tags =
-            self.by_version.range((version, Arc::default())..(version.next(), Arc::default()));
-        tags.map(|(_, name)| name.as_ref())
+        let tags = self.by_version.range((version, Arc::default())..);
+        tags.take_while(move |tag| tag.0 == version).map(|(_, name)| name.as_ref())
     }
 
     pub fn list_names(&self, version: Version) -> Vec<String> {

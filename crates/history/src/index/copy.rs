@@ -11,6 +11,7 @@ use piecelog_proto::limits::MAX_FILE_BYTES;
 use piecelog_proto::{FileId, Version};
 use triomphe::Arc;
 
+use super::hidden_copies::{is_excessive_copy, remove_hidden_entries};
 use super::{
     BlockIndex, CopySource, ENTRY_UNITS, IndexView, PendingCopy, PlacedRecord, VISIT_UNITS,
 };
@@ -133,7 +134,7 @@ impl BlockIndex {
                 self.pending_copies[0].release_bytes(u64::MAX, context);
                 return self.pending_copies.pop_front().map(|copy| copy.source);
             };
-            let entry_count = self.apply_copy(0, block_index, context);
+            let entry_count = self.apply_copy(0, block_index, false, context);
             if entry_count > 0 && context.has_feature_level(2) {
                 self.apply_later_copies(block_index, context);
             }
@@ -155,7 +156,7 @@ impl BlockIndex {
             if context.budget.is_exhausted() {
                 break;
             }
-            let entry_count = self.apply_copy(copy_index, block_index, context);
+            let entry_count = self.apply_copy(copy_index, block_index, false, context);
             context.budget.consume_units((1 + entry_count) * ENTRY_UNITS);
         }
         context.budget.consume_units(self.estimate_move_units(block_index));
@@ -182,8 +183,13 @@ impl BlockIndex {
 
     /// Applies all pending copies to a block. It must precede any other addition of entries.
     pub(super) fn apply_copies(&mut self, block_index: u64, context: &mut Context) {
+        let mut is_excessive = context.has_feature_level(3).then_some(false);
         for copy_index in 0..self.pending_copies.len() {
-            self.apply_copy(copy_index, block_index, context);
+            if is_excessive.is_none() && context.budget.is_exhausted() {
+                let entry_count = self.estimate_restored_entries(block_index);
+                is_excessive = Some(is_excessive_copy(entry_count, context));
+            }
+            self.apply_copy(copy_index, block_index, is_excessive == Some(true), context);
         }
     }
 
@@ -220,7 +226,13 @@ impl BlockIndex {
     }
 
     /// Returns the number of entries copied.
-    fn apply_copy(&mut self, copy_index: usize, block_index: u64, context: &mut Context) -> usize {
+    fn apply_copy(
+        &mut self,
+        copy_index: usize,
+        block_index: u64,
+        is_in_excessive_chain: bool,
+        context: &mut Context,
+    ) -> usize {
         let copy @ &PendingCopy { source, version, .. } = &self.pending_copies[copy_index];
         let last_version = self.get_last_version(block_index);
         if last_version >= version {
@@ -232,6 +244,12 @@ impl BlockIndex {
             if source != CopySource::Zeros {
                 let view = IndexView { index: self, sources: &context.clone_sources };
                 copies = view.list_visible(block_index, version, |_| true);
+                if context.has_feature_level(3)
+                    || is_in_excessive_chain
+                    || is_excessive_copy(copies.len() as u64, context)
+                {
+                    remove_hidden_entries(&mut copies, context.options.block_bytes);
+                }
             }
             self.clear_block(block_index, 0, version, context);
             if source != CopySource::Zeros {

@@ -198,6 +198,13 @@ impl LogState {
         copy_count >= MAX_ADMITTED_COPY_COUNT && self.context.has_feature_level(2)
     }
 
+    /// Returns whether maintenance should precede a restore. Below feature level 3, a restore also
+    /// copies the hidden entries that overlap analysis has not reached.
+    pub fn must_delay_restore(&self, file: FileId) -> bool {
+        !self.context.has_feature_level(3)
+            && self.get_file(file).is_ok_and(|file| file.index.has_unanalyzed_changes())
+    }
+
     /// Returns whether the record of `commit` is too large for one command.
     pub fn needs_commit_steps(&self, commit: &Commit) -> bool {
         let options = &self.context.options;

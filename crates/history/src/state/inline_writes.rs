@@ -1,13 +1,14 @@
 //! Commits that carry their data, and the transfer of that data to storage nodes.
 
 use bytes::Bytes;
-use piecelog_proto::log::inline::{CommitInline, MAX_INLINE_BYTES, StorePack};
+use piecelog_proto::log::inline::{CommitInline, StorePack};
 use piecelog_proto::log::{Change, RequestHeader};
 use piecelog_proto::record::{Record, UploadedPiece};
 use piecelog_proto::{Result, RpcError, Sequence, StorageGroupId, format_error};
 
 use super::LogState;
 use crate::Output;
+use crate::command_limits::check_inline_record;
 use crate::leases::StoredResult;
 use crate::packs::PACK_LEASE;
 use crate::pieces::PieceAddress;
@@ -84,19 +85,8 @@ impl LogState {
 /// Returns the record of `change`, with one piece that has the length of `data`.
 fn validate_record<'a>(change: &'a mut Change, data: &Bytes) -> Result<&'a mut Record> {
     let length = data.len();
-    if !(1..=MAX_INLINE_BYTES).contains(&length) {
-        return Err(format_error!(
-            InvalidArgument,
-            "inline data has {length} bytes; expected 1 to {MAX_INLINE_BYTES}"
-        ));
-    }
-    let is_inline = |record: &&mut Record| record.pieces.is_empty() && record.runs.len() <= length;
-    let record = change.get_record_mut().filter(is_inline).ok_or_else(|| {
-        format_error!(
-            InvalidArgument,
-            "an inline commit needs a record with no pieces and at most {length} runs"
-        )
-    })?;
+    check_inline_record(change, length)?;
+    let record = change.get_record_mut().expect("check_inline_record requires a record");
     let (sequence, storage_group) = (Sequence(0), StorageGroupId(0));
     record.pieces.push(UploadedPiece { sequence, storage_group, length: length as u32 });
     record.validate()?;

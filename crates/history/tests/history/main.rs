@@ -4,6 +4,7 @@
 
 mod bounded_work;
 mod copies;
+mod extreme_values;
 mod feature_levels;
 mod harness;
 mod index_limit;
@@ -13,6 +14,7 @@ mod locks;
 mod model;
 mod properties;
 mod publication;
+mod restore_chains;
 mod retention;
 mod scale;
 mod snapshots;

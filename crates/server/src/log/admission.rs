@@ -63,6 +63,7 @@ impl Admission {
 impl LogGroup {
     /// Executes a command, after its admission if it is costly.
     pub(super) async fn execute_command(&self, command: Command) -> Result<Output, RpcError> {
+        command.check_limits()?;
         let _permit = self.admit_command(&command).await?;
         self.refresh_clock();
         self.replica.execute(command).await?

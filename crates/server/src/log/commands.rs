@@ -1,11 +1,13 @@
 //! The requests that change a log group.
 //!
-//! The state machine validates them, so that every final answer is a replicated result (I2).
+//! The leader checks only limits that depend on no state. The state machine validates the rest, so
+//! that every other final answer is a replicated result (I2).
 
 use std::sync::Arc;
 
 use piecelog_history::{Command, Output};
 use piecelog_proto::gateway::AddTimedPin;
+use piecelog_proto::limits::MAX_NAME_BYTES;
 use piecelog_proto::log::inline::StorePack;
 use piecelog_proto::log::{
     AcquirePin, CloneHistory, CloseLease, CommitImage, CommitResult, CreateHistory,
@@ -111,6 +113,9 @@ impl LogGroup {
             let execution = async move { on_result(self.execute_command(command).await) };
             return environment.spawn(execution).detach();
         }
+        if let Err(error) = command.check_limits() {
+            return on_result(Err(error.into()));
+        }
         self.refresh_clock();
         self.replica.propose(command, |result| on_result(result.flatten()));
     }
@@ -136,13 +141,14 @@ fn open_protected_lease(
 
 fn open_lease<R: Request<Response = LeaseId>>(
     group: Arc<LogGroup>,
-    OpenLease { client, .. }: OpenLease,
+    OpenLease { mut client, .. }: OpenLease,
     secret: Option<LeaseSecret>,
     responder: Responder<R>,
 ) {
     if let Err(error) = group.check_lease_count() {
         return responder.respond(Err(error.into()));
     }
+    client.truncate(client.floor_char_boundary(MAX_NAME_BYTES));
     let command = match secret {
         Some(secret) => Command::OpenProtectedLease { client, secret },
         None => Command::OpenLease { client },

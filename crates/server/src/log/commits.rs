@@ -4,15 +4,19 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use piecelog_history::{Command, Output};
-use piecelog_proto::log::Commit;
+use piecelog_proto::log::{Change, Commit};
 use piecelog_proto::{FileId, RpcError};
 use piecelog_rpc::Responder;
+use tokio::time::{Instant, timeout_at};
 
 use super::LogGroup;
 use super::commands::FromOutput;
 
+/// The longest wait of a restore for maintenance, which other writers may keep busy.
+const MAX_RESTORE_DELAY: Duration = Duration::from_secs(5);
 /// No file has this ID.
 const NO_FILE: u64 = u64::MAX;
 
@@ -54,6 +58,10 @@ impl LogGroup {
 
     async fn execute_commit(&self, command: Command) -> Result<Output, RpcError> {
         let Command::Commit(commit) = &command else { unreachable!("{command:?} is no commit") };
+        command.check_limits()?;
+        if matches!(commit.change, Change::Restore { .. }) {
+            self.wait_for_analysis(commit.file.id).await;
+        }
         if !self.replica.read_state().needs_commit_steps(commit) {
             let _permit = self.admit_command(&command).await?;
             self.check_reservation(commit.file.id)?;
@@ -71,6 +79,15 @@ impl LogGroup {
         let result = self.execute_steps(commit.clone()).await;
         reserved_file.store(NO_FILE, Relaxed);
         result
+    }
+
+    async fn wait_for_analysis(&self, file: FileId) {
+        let deadline = Instant::now() + MAX_RESTORE_DELAY;
+        let mut applied_index = self.replica.watch_applied_index();
+        while self.replica.read_state().must_delay_restore(file)
+            && self.replica.get_leadership().is_leading
+            && let Ok(Ok(())) = timeout_at(deadline, applied_index.changed()).await
+        {}
     }
 
     async fn execute_steps(&self, commit: Commit) -> Result<Output, RpcError> {

@@ -302,3 +302,19 @@ fn leases_past_the_limit_are_refused_until_others_expire() {
         file.append("data".into()).await.unwrap();
     });
 }
+
+#[test]
+fn oversized_selector_is_refused_before_it_is_logged() {
+    run_cluster(3, async |cluster, client| {
+        let file = client.create("/file", false).await.unwrap();
+        let lease = open_lease(client, &file).await.into();
+        let header = RequestHeader { lease, sequence: Sequence(0), settled: Default::default() };
+        let selector = VersionSelector::Tag("a".repeat(8 << 20));
+        let pin = AcquirePin { header, file: file.key(), selector };
+        let initial_bytes = cluster.simulation.network.count_sent_bytes();
+        let result = call_log(client, &file, &pin).await;
+        let Err(RpcError::Failed(error)) = result else { panic!("got {result:?}") };
+        assert_eq!(error.kind, ErrorKind::InvalidArgument);
+        assert!(cluster.simulation.network.count_sent_bytes() - initial_bytes < 9 << 20);
+    });
+}

@@ -1,3 +1,4 @@
+mod extreme_values;
 mod replaced_files;
 
 use piecelog_proto::namespace::{ExpectedEntry, Precondition};

@@ -1,0 +1,90 @@
+//! Seeded changes with extreme paths and numbers, whose intents finish in any order.
+
+use piecelog_proto::limits::{MAX_NAME_BYTES, MAX_PATH_BYTES};
+use piecelog_proto::namespace::ModificationTime;
+use rand::rngs::SmallRng;
+use rand::seq::{IndexedRandom, IteratorRandom};
+use rand::{Rng, SeedableRng};
+
+use super::*;
+
+fn generate_number(rng: &mut SmallRng) -> u64 {
+    *[0, 1, 2, 1 << FILE_COUNTER_BITS | 1, 1 << 63, u64::MAX].choose(rng).unwrap()
+}
+
+fn generate_file(rng: &mut SmallRng) -> FileKey {
+    FileKey { group: GroupId(generate_number(rng) as u16), id: FileId(generate_number(rng)) }
+}
+
+fn generate_path(rng: &mut SmallRng) -> StorePath {
+    let long_name = "\u{e9}".repeat(MAX_NAME_BYTES / 2) + "x";
+    let mut deep_path = format!("/{}", "d".repeat(MAX_NAME_BYTES)).repeat(16);
+    deep_path.truncate(MAX_PATH_BYTES - 2);
+    let parent = *["", "", "/a", "/b", "/a/b", &deep_path].choose(rng).unwrap();
+    let name = *["", "a", "b", "a.~1~", "a.~4294967295~", &long_name].choose(rng).unwrap();
+    StorePath::parse(&format!("{parent}/{name}")).unwrap_or_else(|_| parse_path(parent))
+}
+
+fn generate_change(rng: &mut SmallRng) -> NamespaceChange {
+    let (path, target) = (generate_path(rng), generate_path(rng));
+    let version = Version(generate_number(rng));
+    match rng.random_range(0..10) {
+        0..3 => NamespaceChange::CreateFile { path, exist_ok: rng.random() },
+        3 => NamespaceChange::CreateDirectory { path, exist_ok: rng.random() },
+        4..6 => NamespaceChange::Rename { source: path, target, replace: true },
+        6..8 => NamespaceChange::Remove { path },
+        8 => NamespaceChange::CloneFile { source: generate_file(rng), version, target },
+        _ => NamespaceChange::SetAttributes {
+            path,
+            mode: Some(generate_number(rng) as u16),
+            modified: Some(ModificationTime { unix_ns: generate_number(rng) as i64, version }),
+        },
+    }
+}
+
+/// Returns the file if its history is deleted.
+fn finish_intent(fixture: &mut Fixture, rng: &mut SmallRng) -> Option<FileKey> {
+    let (&file, intent) = fixture.namespace.intents.iter().choose(rng)?;
+    match *intent {
+        Intent::Delete { .. } => {
+            fixture.apply_command(NamespaceCommand::FinishDeletion { file });
+            return Some(file);
+        }
+        Intent::CloseTags { tag_revision } => {
+            fixture.finish_closing(file, tag_revision, rng.random());
+        }
+        _ => fixture.namespace.finish_creation(file, Ok(()), u64::MAX),
+    }
+    None
+}
+
+#[test]
+fn extreme_changes_leave_each_history_with_one_path_or_deleted() {
+    for seed in 0..200 {
+        let (rng, mut fixture) = (&mut SmallRng::seed_from_u64(seed), Fixture::new());
+        fixture.feature_level = 2 + seed as u32 % 2;
+        let mut files = Vec::new();
+        for revision in 0..400 {
+            let mut request = fixture.create_request(generate_change(rng));
+            if rng.random_ratio(1, 10) {
+                request.request_id = generate_number(rng).into();
+                request.known_revision = generate_number(rng);
+            }
+            let _ = fixture.send_request(&request);
+            let holds = HoldFiles { holder: u64::MAX, revision, files: vec![generate_file(rng)] };
+            fixture.apply_command(NamespaceCommand::HoldFiles(holds));
+            if rng.random_ratio(1, 3) {
+                files.extend(finish_intent(&mut fixture, rng));
+            }
+        }
+        fixture.apply_command(NamespaceCommand::ExpireHolder { holder: u64::MAX });
+        while !fixture.namespace.intents.is_empty() {
+            files.extend(finish_intent(&mut fixture, rng));
+        }
+        files.extend(fixture.namespace.tree.find_files(|_| true).into_iter().map(|(file, _)| file));
+        files.sort_unstable();
+        assert!(files.is_sorted_by(|left, right| left < right), "seed {seed}");
+        let expected_count: u64 = fixture.namespace.allocated_file_counts.values().sum();
+        assert_eq!(files.len() as u64, expected_count, "seed {seed}");
+    }
+}

@@ -1,0 +1,23 @@
+# Repeated restores grew the index exponentially
+
+**Found by** an independent test of the log. After 60 restores of a file with 50,000 blocks, a 1-byte write exhausted the memory of
+every replica, again after each restart. Rollbacks of a strided 1 MiB file reached a 64 MiB index limit in 16 rounds.
+
+**Cause.** A restore covers a block with zeros, and appends copies of the entries that *may* be visible at its source. Until overlap
+analysis has run, those include everything beneath the zeros of earlier restores. A write or an image applies all pending restores to
+its block at once, mostly after its budget for analysis is exhausted, so the count followed the Fibonacci sequence.
+
+**Fix.** From feature level 3, a copy starts at the last entry that fills the block.
+
+Doing that at every level was rejected. The size of the index decides `NoSpace`, so a replay could accept a write that had been refused,
+and whose pieces are reclaimed. Below level 3:
+
+- The leader delays a restore by up to 5 s, while its file has a pending restore or a block that is due for analysis.
+- A command predicts what the pending restores would add to a block. It omits the hidden entries only if that is at least 131,072
+  entries, and takes the index beyond both its limit and 1 GiB. A stopped cluster therefore starts again. If a replica of the
+  previous release had enough memory to survive such a command, a replay of it gives a smaller index than that replica had.
+
+**Tests.** `restore_chains.rs` triggers the chain with a write and with an image, and repeats the strided rollback, at levels 2 and 3.
+The first version of the test had 35 restores and passed without the fix: the budget of a commit covers the analysis of the first ones.
+
+**Cost.** Before `piecelog upgrade`, a restore may wait for up to 5 s. Otherwise one more pass over the copied entries; not measured.
