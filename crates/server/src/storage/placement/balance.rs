@@ -96,9 +96,26 @@ impl<'a, 'b> Balancer<'a, 'b> {
                     && space.get_stored_bytes(*id) >= NEGLIGIBLE_SHARE * space.capacity_bytes
             };
             if !space.usage.group_bytes.keys().any(will_drop) {
-                let groups = self.list_blocked_groups(node, space);
-                self.move_or_split(node, &groups, Purpose::Redundancy);
+                self.relieve_blocked_node(node, space);
             }
+        }
+    }
+
+    /// Moves or splits a blocked group. If none has an eligible target, a full node gives up another
+    /// group, whose space then takes the missing pieces.
+    fn relieve_blocked_node(&mut self, node: NodeId, space: &NodeSpace) {
+        let blocked_groups = self.list_blocked_groups(node, space);
+        self.move_or_split(node, &blocked_groups, Purpose::Redundancy);
+        if self.plan.commands.is_empty()
+            && space.is_full()
+            && !blocked_groups.is_empty()
+            && blocked_groups.iter().all(|&id| self.plan.space.is_measured(id))
+        {
+            let mut groups = self.memberships[&node].clone();
+            groups.retain(|&id| {
+                space.get_stored_bytes(id) >= NEGLIGIBLE_SHARE * space.capacity_bytes
+            });
+            self.move_or_split(node, &groups, Purpose::Redundancy);
         }
     }
 

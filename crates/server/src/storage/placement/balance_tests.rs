@@ -280,3 +280,25 @@ fn a_full_node_receives_no_slot_to_even_the_group_counts() {
         assert_eq!(space.may_gain_slot(StorageGroupId(0), NodeId(5)), free_bytes > 0);
     }
 }
+
+#[test]
+fn a_full_member_gives_up_another_group_if_no_node_may_take_its_blocked_slot() {
+    let mut model = Model::new(Redundancy::Auto, 100, &[1; 7]);
+    model.fill_disks(70, 50);
+    let mut usage = model.get_usage();
+    let mut groups = model.map.storage_groups.iter_mut();
+    let (&blocked_group, group) = groups.find(|(_, group)| group.scheme.is_coded()).unwrap();
+    // The only other node has held another slot, which it keeps until the change completes.
+    let mut previous = group.current.clone();
+    previous.members[1] = *usage.keys().find(|node| !previous.members.contains(node)).unwrap();
+    group.previous.push(previous);
+    let member = group.current.members[0];
+    let member_usage = usage.get_mut(&member).unwrap();
+    (member_usage.free_bytes, member_usage.blocked_groups) = (0, [blocked_group].into());
+    let commands = plan_storage_commands(&model.map, &BTreeSet::new(), &usage);
+    let Some(&StorageCommand::ReplaceMember { storage_group, old_member, .. }) = commands.last()
+    else {
+        panic!("no slot moves: {commands:?}");
+    };
+    assert!(old_member == member && storage_group != blocked_group);
+}
