@@ -22,7 +22,7 @@ pub struct DiskFaults {
     /// The probability that a read fails with an I/O error.
     pub read_error_rate: f64,
     /// The probability that a write or an fsync fails with an I/O error. As on Linux, a failed
-    /// fsync marks its pages clean, so a later one succeeds without making them durable.
+    /// fsync may tear its pages and marks them clean, so a later one does not make them durable.
     pub write_error_rate: f64,
     /// A write fails with `StorageFull` if it would extend the files beyond this total size.
     pub capacity_bytes: u64,
@@ -157,6 +157,10 @@ impl Disk {
             .collect()
     }
 
+    pub fn read_file(&self, path: &Path) -> Vec<u8> {
+        self.state.lock().files[path].lock().content().to_vec()
+    }
+
     pub fn count_used_bytes(&self) -> u64 {
         self.state.lock().count_used_bytes()
     }
@@ -186,6 +190,11 @@ impl Disk {
     /// Makes every read of the byte at `offset` of a file fail, as a bad sector does.
     pub fn mark_unreadable(&self, path: &Path, offset: u64) {
         self.state.lock().files[path].lock().unreadable_offsets.push(offset);
+    }
+
+    /// Returns whether a file still occupies a sector that [`Self::mark_unreadable`] has marked.
+    pub fn has_allocated_bad_sector(&self) -> bool {
+        self.state.lock().files.values().any(|inode| inode.lock().has_allocated_bad_sector())
     }
 
     pub fn copy_files(&self) -> DiskImage {

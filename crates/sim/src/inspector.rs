@@ -197,7 +197,7 @@ impl Inspector {
                     ensure!(status.piece_count == 0, "{}: {status:?}", info.name);
                 }
             }
-            Ok(())
+            cluster.list_nodes().iter().try_for_each(|node| space::check_volumes_removed(node))
         })
         .await
     }

@@ -43,6 +43,8 @@ pub(crate) struct Container {
     pub disk: Arc<Disk>,
     pub name: ContainerName,
     pub state: ContainerState,
+    /// Whether a piece in it was found corrupt since it was last checked for bad sectors.
+    pub is_suspect: bool,
     /// The space that its file takes.
     pub allocated_bytes: u64,
     /// Whether a volume has been written since `allocated_bytes` was measured.
@@ -62,6 +64,11 @@ pub(crate) struct Container {
 impl Container {
     pub fn is_volume(&self) -> bool {
         self.name.kind == ContainerKind::Volume
+    }
+
+    /// Returns whether its dead space may be overwritten or returned to the file system.
+    pub fn is_reusable(&self) -> bool {
+        self.state == ContainerState::Closed && !self.is_suspect
     }
 
     /// Returns the space that cleaning a segment, or reopening a volume, would gain for puts.
@@ -139,6 +146,7 @@ impl Catalog {
             disk,
             name: ContainerName { kind, sequence },
             state: ContainerState::Open,
+            is_suspect: false,
             allocated_bytes: 0,
             is_allocation_stale: false,
             overhead_bytes: 0,
@@ -156,10 +164,7 @@ impl Catalog {
 
     /// Makes a closed container open, so that only the caller writes to it.
     pub fn acquire_container(&mut self, id: ContainerId) -> Option<Container> {
-        let container = self
-            .containers
-            .get_mut(&id)
-            .filter(|container| container.state == ContainerState::Closed)?;
+        let container = self.containers.get_mut(&id).filter(|container| container.is_reusable())?;
         container.state = ContainerState::Open;
         Some(container.clone())
     }
@@ -273,10 +278,12 @@ impl Catalog {
     /// Does nothing if the piece has been moved, replaced or deleted since it was read.
     pub fn mark_corrupt(&mut self, piece: &StoredPiece) {
         if self.is_current(piece) && self.corrupt_pieces.insert(piece.info.id) {
-            let Container { disk, name, .. } = &self.containers[&piece.location.container];
+            let Container { disk, name, is_suspect, .. } =
+                self.get_container_mut(piece.location.container);
             if !disk.health.has_failed() {
                 tracing::error!(piece = %piece.info.id, %disk, ?name, "found a corrupt piece");
                 disk.health.request_probe();
+                *is_suspect = true;
             }
         }
     }

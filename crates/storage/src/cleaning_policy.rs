@@ -24,9 +24,7 @@ fn iterate_sealed_volumes(
 ) -> impl Iterator<Item = &(ContainerId, Container)> {
     let now = Instant::now();
     containers.iter().filter(move |(_, container)| {
-        container.is_volume()
-            && container.state == ContainerState::Closed
-            && container.retry_time <= now
+        container.is_volume() && container.is_reusable() && container.retry_time <= now
     })
 }
 
@@ -60,8 +58,7 @@ pub(crate) fn select_volumes_to_trim(
     let ratio = (activity * options.max_garbage_ratio).max(options.min_garbage_ratio);
     let max_slack_bytes = ((live_bytes * ratio) as u64 + recent_put_bytes / 4).min(free_bytes);
     let mut slack_bytes: u64 = volumes.iter().map(|(_, volume)| volume.count_slack_bytes()).sum();
-    // Trimming writes two directories, so it must free clearly more than that.
-    volumes.retain(|(_, volume)| volume.count_slack_bytes() > options.volume_bytes / 64);
+    volumes.retain(|(_, volume)| is_worth_trimming(volume, options));
     volumes.sort_by_key(|(_, volume)| (volume.live_bytes > 0, Reverse(volume.count_slack_bytes())));
     let victims = volumes.into_iter().take(MAX_VICTIM_COUNT).take_while(|(_, volume)| {
         let is_needed = slack_bytes > max_slack_bytes;
@@ -71,11 +68,22 @@ pub(crate) fn select_volumes_to_trim(
     victims.map(|&(id, _)| id).collect()
 }
 
-/// Returns the segments and failed volumes that can be discarded without copying anything.
-pub(crate) fn select_empty_containers(containers: &Containers) -> Vec<ContainerId> {
+/// Trimming writes directories, so it must free clearly more than those.
+fn is_worth_trimming(volume: &Container, options: &StoreOptions) -> bool {
+    volume.count_slack_bytes() > options.volume_bytes / 64
+}
+
+/// Returns the containers that can be discarded without copying anything. An empty volume stays
+/// while it has allocated space that puts could reuse, which [`select_volumes_to_trim`] limits.
+pub(crate) fn select_empty_containers(
+    containers: &Containers,
+    options: &StoreOptions,
+) -> Vec<ContainerId> {
     let now = Instant::now();
-    let is_empty =
-        |container: &Container| container.live_bytes == 0 && is_cleanable(container, now);
+    let is_empty = |container: &Container| {
+        let is_trimmed = container.is_reusable() && !is_worth_trimming(container, options);
+        container.live_bytes == 0 && (is_trimmed || is_cleanable(container, now))
+    };
     containers.iter().filter(|(_, container)| is_empty(container)).map(|&(id, _)| id).collect()
 }
 
@@ -122,6 +130,6 @@ fn compute_score(container: &Container, now: Instant) -> u128 {
 }
 
 fn is_cleanable(container: &Container, now: Instant) -> bool {
-    let is_closed_segment = container.state == ContainerState::Closed && !container.is_volume();
+    let is_closed_segment = container.is_reusable() && !container.is_volume();
     (is_closed_segment || container.state == ContainerState::Failed) && container.retry_time <= now
 }

@@ -1,7 +1,7 @@
 //! One disk: its files, its free space and its counters.
 
 use std::collections::VecDeque;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicI64, AtomicU64};
@@ -188,18 +188,26 @@ impl Disk {
         }
     }
 
-    async fn open_uncached_file(&self, name: ContainerName) -> io::Result<Arc<dyn File>> {
+    pub fn build_path(&self, name: ContainerName) -> PathBuf {
         match name.kind {
-            ContainerKind::Segment => self.directory.open_segment_file(name.sequence).await,
-            ContainerKind::Volume => {
-                let path = self.volume_files.build_path(name.sequence);
-                self.environment.file_system().open_file(&path, OpenMode::Existing).await
-            }
+            ContainerKind::Segment => self.directory.build_segment_path(name.sequence),
+            ContainerKind::Volume => self.volume_files.build_path(name.sequence),
         }
     }
 
+    async fn open_container(&self, name: ContainerName) -> io::Result<Arc<dyn File>> {
+        self.environment.file_system().open_file(&self.build_path(name), OpenMode::Existing).await
+    }
+
+    /// Opens a file for reads that bypass the page cache.
+    pub async fn open_uncached_file(&self, path: &Path) -> io::Result<Arc<dyn File>> {
+        let file = self.environment.file_system().open_file(path, OpenMode::Uncached).await?;
+        file.set_read_limit(&self.read_limit)?;
+        Ok(file)
+    }
+
     pub async fn read_allocated_bytes(&self, name: ContainerName) -> io::Result<u64> {
-        Ok(self.open_uncached_file(name).await?.get_metadata().await?.allocated_bytes)
+        Ok(self.open_container(name).await?.get_metadata().await?.allocated_bytes)
     }
 
     /// Opens a container for reading. If the process has no file descriptor left, it closes the
@@ -208,7 +216,7 @@ impl Disk {
         if let Some(file) = self.file_cache.lock().files.get(&name) {
             return Ok(file.clone());
         }
-        let result = self.open_uncached_file(name).await;
+        let result = self.open_container(name).await;
         if result.as_ref().is_err_and(is_out_of_resources) {
             *self.file_cache.lock() = FileCache::default();
         }

@@ -13,6 +13,7 @@
 //! - A corrupt piece stays in the index until it is replaced or deleted (I7).
 
 mod appender;
+mod bad_sectors;
 mod catalog;
 mod cleaner;
 mod cleaning_policy;

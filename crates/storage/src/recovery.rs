@@ -194,7 +194,7 @@ impl Recovery<'_> {
             for (result, piece) in read_pieces(self.catalog, pieces).await.iter().zip(pieces) {
                 let indexed =
                     self.catalog.lock().index().get(piece.info.id).expect("it is a duplicate");
-                let is_preferred = if indexed.info.shard == piece.info.shard {
+                let is_preferred = if indexed.info.shard.or(piece.info.shard).is_none() {
                     result.is_ok()
                 } else {
                     put_numbers.read(self.catalog, piece).await?

@@ -3,12 +3,14 @@
 use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::time::Duration;
 
 use piecelog_proto::disks::WriteCause;
 use tokio::time::sleep;
 
+use crate::bad_sectors::{check_suspect_containers, retire_container, shrink_retired_files};
 use crate::catalog::{ContainerState, SharedCatalog, count_used_bytes, list_containers};
 use crate::cleaning_policy::{select_empty_containers, select_volumes_to_trim};
 use crate::disk::{Disk, RESERVED_FILE_COUNT};
@@ -17,17 +19,21 @@ use crate::volume::lifecycle::OwnedVolume;
 
 /// A disk with at most this many segments gains nothing from cleaning, so it needs no reserve.
 const MAX_UNRESERVED_SEGMENT_COUNT: u64 = 4;
+/// The interval at which suspect containers and newly retired files are read.
+const BAD_SECTOR_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) struct SpaceManager {
     disk: Arc<Disk>,
     catalog: SharedCatalog,
     /// The length of the puts within the last `reuse_window`.
     recent_put_bytes: AtomicU64,
+    /// Whether a retired file may still have readable blocks.
+    has_retired_space: AtomicBool,
 }
 
 impl SpaceManager {
     pub fn new(disk: Arc<Disk>, catalog: SharedCatalog) -> Self {
-        Self { disk, catalog, recent_put_bytes: AtomicU64::new(0) }
+        Self { disk, catalog, recent_put_bytes: AtomicU64::new(0), has_retired_space: true.into() }
     }
 
     /// Measuring has its own loop, because admission depends on it and trimming can take long.
@@ -53,7 +59,23 @@ impl SpaceManager {
                 }
             }
         };
-        futures::join!(measure, release);
+        let isolate = async {
+            loop {
+                sleep(BAD_SECTOR_INTERVAL).await;
+                if !self.disk.health.has_failed() {
+                    self.report_failure(self.isolate_bad_sectors().await);
+                }
+            }
+        };
+        futures::join!(measure, release, isolate);
+    }
+
+    async fn isolate_bad_sectors(&self) -> io::Result<()> {
+        if self.has_retired_space.swap(false, Relaxed) {
+            let result = shrink_retired_files(&self.disk).await;
+            result.inspect_err(|_| self.has_retired_space.store(true, Relaxed))?;
+        }
+        check_suspect_containers(&self.disk, &self.catalog).await
     }
 
     fn report_failure(&self, result: io::Result<()>) {
@@ -104,7 +126,7 @@ impl SpaceManager {
     async fn manage_segment_files(&self) -> io::Result<()> {
         let Disk { options, directory, scheduler, .. } = &*self.disk;
         let containers = list_containers(&self.catalog, &self.disk);
-        for id in select_empty_containers(&containers) {
+        for id in select_empty_containers(&containers, options) {
             self.discard_if_empty(id).await?;
         }
         let segments = containers.iter().filter(|(_, container)| !container.is_volume());
@@ -128,31 +150,29 @@ impl SpaceManager {
         Ok(())
     }
 
-    /// Returns false if the container has pieces or an owner.
+    /// Returns false if the container has pieces or an owner, or waits for a check.
     async fn discard_if_empty(&self, id: ContainerId) -> io::Result<bool> {
         let mut container = {
             let mut catalog = self.catalog.lock();
             let container = catalog.containers.get(&id);
             if container.is_none_or(|container| {
-                container.live_bytes > 0 || container.state == ContainerState::Open
+                container.live_bytes > 0
+                    || !(container.is_reusable() || container.state == ContainerState::Failed)
             }) {
                 return Ok(false);
             }
             catalog.remove_container(id)
         };
-        let (disk, sequence) = (&self.disk, container.name.sequence);
-        disk.close_file(container.name);
-        let result = if container.is_volume() {
-            disk.environment
-                .file_system()
-                .remove_file(&disk.volume_files.build_path(sequence))
-                .await
-        } else if container.state == ContainerState::Closed
-            && disk.is_full_length(container.allocated_bytes)
-        {
-            disk.directory.recycle_segment(sequence).await
+        let (disk, name) = (&self.disk, container.name);
+        disk.close_file(name);
+        let result = if container.state == ContainerState::Failed {
+            let result = retire_container(disk, name).await;
+            self.has_retired_space.store(true, Relaxed);
+            result
+        } else if !container.is_volume() && disk.is_full_length(container.allocated_bytes) {
+            disk.directory.recycle_segment(name.sequence).await
         } else {
-            disk.directory.remove_segment(sequence).await
+            disk.environment.file_system().remove_file(&disk.build_path(name)).await
         };
         if result.as_ref().is_err_and(|error| error.kind() != io::ErrorKind::NotFound) {
             container.state = ContainerState::Failed;

@@ -75,10 +75,10 @@ impl PieceStore {
         let mut tasks = Vec::from_iter(
             open_volumes.into_iter().map(|volume| environment.spawn_computation(volume.seal())),
         );
+        let writers = Writers::start(&disks, &catalog);
         for disk in &disks {
-            tasks.push(
-                environment.spawn_computation(Cleaner::new(disk.clone(), catalog.clone()).run()),
-            );
+            let cleaner = Cleaner::new(disk.clone(), catalog.clone(), writers.create_move_gate());
+            tasks.push(environment.spawn_computation(cleaner.run()));
             tasks.push(
                 environment
                     .spawn_computation(SpaceManager::new(disk.clone(), catalog.clone()).run()),
@@ -89,7 +89,6 @@ impl PieceStore {
                 catalog.clone(),
             )));
         }
-        let writers = Writers::start(&disks, &catalog);
         Ok(Self { catalog, disks, writers, unusable_disks, _tasks: tasks })
     }
 
@@ -344,6 +343,8 @@ impl PieceStore {
         });
         let capacity_bytes = sum(&|disk| {
             let total_bytes = count_used_bytes(&self.catalog, disk) + disk.get_free_bytes();
+            // Metadata and a burst of puts can take a store beyond its limit.
+            let total_bytes = total_bytes.min(disk.options.capacity_bytes.unwrap_or(u64::MAX));
             // Both terms include the free segment files.
             let total_bytes = total_bytes.saturating_sub(disk.directory.count_free_bytes());
             if disk.health.has_failed() { 0 } else { total_bytes }

@@ -16,6 +16,7 @@ use crate::StoreOptions;
 use crate::appender::{Appender, Priority, compute_disk_bytes, is_large, needs_volume};
 use crate::catalog::SharedCatalog;
 use crate::disk::{Disk, is_out_of_resources, is_out_of_space};
+use crate::index::StoredPiece;
 use crate::piece::{Piece, PieceInfo, PutCause};
 use crate::segment::appender::SpareSegment;
 use crate::segment::record::compute_stored_bytes;
@@ -135,6 +136,10 @@ impl Writers {
         }
     }
 
+    pub fn create_move_gate(&self) -> MoveGate {
+        MoveGate { admission: self.admission.clone(), catalog: self.catalog.clone() }
+    }
+
     pub fn flush(&self) -> impl Future<Output = ()> + use<> {
         let send_barrier = |queue: &Queue| {
             let (sender, receiver) = oneshot::channel();
@@ -143,6 +148,34 @@ impl Writers {
         };
         let receivers: Vec<_> = self.admission.lock().queues.iter().map(send_barrier).collect();
         async move { drop(futures::future::join_all(receivers).await) }
+    }
+}
+
+/// Makes a piece that the cleaner moves count as a pending put. The shard of another slot is then
+/// written either before the move is refused or after it ends, and so has the higher put number.
+pub(crate) struct MoveGate {
+    admission: Arc<Mutex<Admission>>,
+    catalog: SharedCatalog,
+}
+
+/// Ends a move when it is dropped.
+pub(crate) struct MovePermit<'a>(&'a MoveGate, PieceId);
+
+impl MoveGate {
+    /// Returns `None` if `piece` has been deleted or replaced, or is being replaced.
+    pub fn begin_move(&self, piece: &StoredPiece) -> Option<MovePermit<'_>> {
+        let (mut admission, id) = (self.admission.lock(), piece.info.id);
+        if admission.pending_pieces.contains_key(&id) || !self.catalog.lock().is_current(piece) {
+            return None;
+        }
+        admission.pending_pieces.insert(id, (piece.info, 1));
+        Some(MovePermit(self, id))
+    }
+}
+
+impl Drop for MovePermit<'_> {
+    fn drop(&mut self) {
+        self.0.admission.lock().remove_pending_put(self.1);
     }
 }
 
@@ -186,9 +219,13 @@ impl Admission {
 
     fn release_piece(&mut self, queue_index: usize, piece: &Piece) {
         self.queues[queue_index].queued_bytes -= compute_stored_bytes(piece.data.len() as u32);
-        let (info, put_count) = self.pending_pieces.remove(&piece.id).expect("it was admitted");
+        self.remove_pending_put(piece.id);
+    }
+
+    fn remove_pending_put(&mut self, id: PieceId) {
+        let (info, put_count) = self.pending_pieces.remove(&id).expect("it was admitted");
         if put_count > 1 {
-            self.pending_pieces.insert(piece.id, (info, put_count - 1));
+            self.pending_pieces.insert(id, (info, put_count - 1));
         }
     }
 }

@@ -263,7 +263,7 @@ impl File for OpenFile {
         self.disk.wait_during_fault(&self.path, DirectoryFault::HungWrites).await;
         let result = self.disk.inject_error(self.disk.state.lock().faults.write_error_rate);
         let result = result.and(self.disk.check_writable(&self.path));
-        self.inode.lock().finish_writeback(&writeback, result.is_ok());
+        self.inode.lock().finish_writeback(writeback, result.is_ok(), &self.disk.random);
         result
     }
 

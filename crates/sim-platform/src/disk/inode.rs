@@ -60,6 +60,11 @@ impl Inode {
         (self.cached.len() - self.holes.len() * BLOCK_BYTES) as u64
     }
 
+    pub(super) fn has_allocated_bad_sector(&self) -> bool {
+        let is_allocated = |&offset: &u64| !self.holes.contains(&(offset as usize / BLOCK_BYTES));
+        self.unreadable_offsets.iter().any(is_allocated)
+    }
+
     /// Returns the space that a write of `range` would allocate.
     pub(super) fn count_missing_bytes(&self, range: Range<usize>) -> u64 {
         let holes = self.holes.range(range.start / BLOCK_BYTES..range.end.div_ceil(BLOCK_BYTES));
@@ -135,16 +140,27 @@ impl Inode {
         Writeback { sectors, length: self.cached.len(), change_time: self.change_time }
     }
 
-    /// Marks the sectors clean, and stores them only if `is_successful`.
-    pub(super) fn finish_writeback(&mut self, writeback: &Writeback, is_successful: bool) {
+    /// Marks the sectors clean. Unless `is_successful`, it stores only a random subset of them.
+    pub(super) fn finish_writeback(
+        &mut self,
+        mut writeback: Writeback,
+        is_successful: bool,
+        random: &Random,
+    ) {
         if writeback.change_time < self.synced_change_time {
             return;
         }
         self.synced_change_time = writeback.change_time;
         self.dirty_sectors.retain(|_, change_time| *change_time > writeback.change_time);
-        if is_successful {
-            writeback.apply_to(&mut self.durable);
+        if !is_successful {
+            let survival_rate = random.choose_value(&[0.0, 0.5]);
+            writeback.length = self.durable.len();
+            writeback.sectors.retain(|(sector, _)| {
+                (sector + 1) * SECTOR_BYTES <= self.cached.len()
+                    && random.sample_bool(survival_rate)
+            });
         }
+        writeback.apply_to(&mut self.durable);
     }
 
     pub(super) fn recover_after_power_loss(&self, random: &Random, survival_rate: f64) -> Self {

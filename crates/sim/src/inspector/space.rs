@@ -19,6 +19,8 @@ const FILLER_PATH: &str = "/filler";
 const FILL_BYTES_PER_SECOND: f64 = 1e6;
 /// The promised limit for the difference between the utilizations of two nodes.
 const MAX_SPREAD: f64 = 0.1;
+/// Each writer of a disk, and its cleaner, may keep one volume open.
+const MAX_OPEN_VOLUME_COUNT: usize = 7;
 
 /// The file that has filled the stores.
 pub(crate) struct Filler {
@@ -140,4 +142,15 @@ impl Inspector {
         })
         .await
     }
+}
+
+/// Checks that a store without pieces has removed its volumes, apart from the open ones.
+pub(super) fn check_volumes_removed(node: &SimulatedNode) -> Result<()> {
+    let mut files = node.machine.disk().list_files();
+    files.retain(|(path, _)| {
+        path.extension().is_some_and(|extension| extension == "volume" || extension == "retired")
+    });
+    let max_count = MAX_OPEN_VOLUME_COUNT * node.config.data_directories.len();
+    ensure!(files.len() <= max_count, "{} keeps {files:?}", node.config.name);
+    Ok(())
 }

@@ -83,9 +83,6 @@ impl OwnedVolume {
                     container.name
                 )));
             }
-            // A killed process may have left the loaded directory only in the page cache. It must be
-            // durable before the other copy is overwritten.
-            owned.volume.file.sync().await?;
             owned.remove_dead_records();
             owned.volume.write_directory(is_open).await?;
             owned.volume.reset_free_space();
@@ -177,6 +174,7 @@ impl OwnedVolume {
             (previous.allocated_bytes, true);
         container.overhead_bytes = self.volume.count_metadata_bytes();
         container.state = ContainerState::Closed;
+        container.is_suspect |= previous.is_suspect;
     }
 
     /// Waits for space on a full file system, where the cleaner could not move the pieces either.

@@ -6,12 +6,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use piecelog_proto::checksum::compute_checksum;
-use piecelog_runtime::{OpenMode, Writeback};
+use piecelog_runtime::OpenMode;
 use piecelog_segment::SalvagingFile;
 
 use super::format::{
     BLOCK_BYTES, BlockIndex, Directory, Entry, NO_BLOCK, PAYLOAD_BYTES, Superblock, Tag,
-    decode_block, decode_blocks, decode_prefix, decode_rows, get_block_offset,
+    count_metadata_blocks, decode_block, decode_blocks, decode_prefix, decode_rows,
+    get_block_offset,
 };
 use super::layout::Layout;
 use super::state::{Record, Volume};
@@ -28,18 +29,13 @@ fn create_corruption_error(sequence: u64, part: &str) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, format!("volume {sequence} has no intact {part}"))
 }
 
-/// Returns `None` if a block is damaged.
-async fn read_metadata(
-    source: &SalvagingFile,
-    blocks: &[BlockIndex],
-    tag: Tag,
-) -> io::Result<Option<Vec<u8>>> {
+async fn read_blocks(source: &SalvagingFile, blocks: &[BlockIndex]) -> io::Result<Vec<Bytes>> {
     let mut parts = Vec::new();
     for run in Vec::from_iter(blocks.chunk_by(|left, right| left.checked_add(1) == Some(*right))) {
         let mut bytes = source.read_at(get_block_offset(run[0]), run.len() * BLOCK_BYTES).await?;
         parts.extend(run.iter().map(|_| bytes.split_to(BLOCK_BYTES.min(bytes.len()))));
     }
-    Ok(decode_blocks(tag, &parts))
+    Ok(parts)
 }
 
 fn decode_directory(content: &[u8]) -> Option<Directory> {
@@ -87,21 +83,25 @@ impl VolumeLoader {
         let source = SalvagingFile::new(file.clone());
         let mut superblocks = Vec::new();
         for index in 0..2 {
-            let content = read_metadata(&source, &[index], Tag::for_superblock(sequence)).await?;
+            let parts = read_blocks(&source, &[index]).await?;
+            let content = decode_blocks(Tag::for_superblock(sequence), &parts);
             let superblock = content.and_then(|content| decode_prefix::<Superblock>(&content));
-            superblocks.extend(superblock.map(|(superblock, _)| (usize::from(index), superblock)));
+            superblocks.extend(superblock.map(|(superblock, _)| (index, superblock, parts)));
         }
-        superblocks.sort_by_key(|(_, superblock)| superblock.generation);
-        while let Some((index, superblock)) = superblocks.pop() {
-            let (blocks, tag) =
-                (&superblock.directory_blocks[index], Tag::from_nonce(superblock.nonce));
-            let content = read_metadata(&source, blocks, tag).await?;
+        superblocks.sort_by_key(|(_, superblock, _)| superblock.generation);
+        while let Some((index, superblock, mut parts)) = superblocks.pop() {
+            let blocks = &superblock.directory_blocks[usize::from(index)];
+            parts.extend(read_blocks(&source, blocks).await?);
+            let content = decode_blocks(Tag::from_nonce(superblock.nonce), &parts[1..]);
             let Some(directory) = content.as_deref().and_then(decode_directory) else { continue };
             let Directory { block_count, table_nonce, table_blocks, entries, released_bits } =
                 directory;
+            // The blocks beyond the content may be holes.
+            parts.truncate(1 + content.map_or(0, |content| count_metadata_blocks(content.len())));
             let volume = Volume {
+                loaded_blocks: [index].into_iter().chain(blocks.clone()).zip(parts).collect(),
                 superblock,
-                next_copy_index: 1 - index,
+                next_copy_index: 1 - usize::from(index),
                 block_count,
                 table_nonce,
                 layout: Layout::new(table_blocks, released_bits),
@@ -117,18 +117,23 @@ impl VolumeLoader {
         Err(create_corruption_error(sequence, "directory"))
     }
 
-    /// Reads the rows of a sealed volume. It fails with `InvalidData` if they are damaged.
+    /// Reads the rows of a sealed volume. It fails with `InvalidData` if they are damaged, or if
+    /// any metadata has a bad sector.
     pub async fn load_sealed(mut self) -> io::Result<Volume> {
-        let is_intact = self.load_rows().await?;
+        let is_intact = self.load_rows().await? && !self.source.has_unreadable_blocks();
         let sequence = self.volume.sequence;
-        is_intact.then_some(self.volume).ok_or_else(|| create_corruption_error(sequence, "table"))
+        is_intact
+            .then_some(self.volume)
+            .ok_or_else(|| create_corruption_error(sequence, "metadata"))
     }
 
     /// Returns whether the table is intact.
     async fn load_rows(&mut self) -> io::Result<bool> {
         let Volume { layout, table_nonce, records, .. } = &mut self.volume;
-        let table = read_metadata(&self.source, &layout.row_blocks, Tag::from_nonce(*table_nonce));
-        let Some(table) = table.await? else { return Ok(false) };
+        let parts = read_blocks(&self.source, &layout.row_blocks).await?;
+        let Some(table) = decode_blocks(Tag::from_nonce(*table_nonce), &parts) else {
+            return Ok(false);
+        };
         for record in records {
             let bytes = &table[record.entry.offset as usize..][..record.entry.count_row_bytes()];
             record.rows = decode_rows(&record.entry.get_info(), 0, bytes);
@@ -145,6 +150,7 @@ impl VolumeLoader {
             content.has_failed = !self.load_rows().await?;
             self.scan_batches(&mut content).await?;
         }
+        content.has_failed |= self.source.has_unreadable_blocks();
         let volume = self.volume;
         content.allocated_bytes = volume.file.get_metadata().await?.allocated_bytes;
         content.overhead_bytes = volume.count_metadata_bytes();
@@ -195,13 +201,11 @@ impl VolumeLoader {
                 .records
                 .extract_if(first_index.., |record| !is_intact(record, &bytes))
                 .for_each(drop);
-            // Linux marks pages clean when their fsync fails, so this batch may exist only in the
-            // page cache. Another fsync would not write it unless it is dirtied again.
+            // After a failed fsync, this batch may exist only in the page cache.
             let rows = volume.records[first_index..].iter().flat_map(|record| &record.rows);
             blocks.extend(rows.map(|row| row.block).filter(|&block| block != NO_BLOCK));
-            let build_write = |block| (get_block_offset(block), vec![slice_block(&bytes, block)]);
-            let writes = blocks.into_iter().map(build_write).collect();
-            volume.file.write_ranges_and_sync(writes, Writeback::Concurrent).await?;
+            let contents = blocks.into_iter().map(|block| (block, slice_block(&bytes, block)));
+            volume.rewrite_blocks(&Vec::from_iter(contents)).await?;
         }
         volume.reset_free_space();
         Ok(())

@@ -140,6 +140,9 @@ pub(crate) struct Volume {
     pub(super) superblock: Superblock,
     /// The superblock to replace first. The other one is known to be intact.
     pub(super) next_copy_index: usize,
+    /// The superblock and the directory from which the state was loaded, until they are known to
+    /// be durable.
+    pub(super) loaded_blocks: Vec<(BlockIndex, Bytes)>,
     pub(super) block_count: BlockIndex,
     pub(super) table_nonce: u64,
     pub(super) layout: Layout,
@@ -165,6 +168,7 @@ impl Volume {
             sequence,
             superblock: Superblock { directory_blocks: [vec![2], vec![3]], ..Default::default() },
             next_copy_index: 0,
+            loaded_blocks: Vec::new(),
             block_count: (length / BLOCK_BYTES).try_into().expect("volume_bytes is below 256 MiB"),
             table_nonce: 0,
             layout: Layout::default(),
@@ -314,9 +318,29 @@ impl Volume {
         }
     }
 
+    /// Must precede every change of a loaded volume. After a killed process or a failed fsync, the
+    /// loaded directory may exist only in the page cache.
+    async fn persist_loaded_directory(&mut self) -> io::Result<()> {
+        if !self.loaded_blocks.is_empty() {
+            self.rewrite_blocks(&self.loaded_blocks).await?;
+            self.loaded_blocks = Vec::new();
+        }
+        Ok(())
+    }
+
+    /// Makes blocks durable that were read from the file. Linux marks pages clean when their fsync
+    /// fails, so another fsync writes them only if they are dirtied again.
+    pub(super) async fn rewrite_blocks(&self, blocks: &[(BlockIndex, Bytes)]) -> io::Result<()> {
+        let mut writes = WriteList::default();
+        blocks.iter().for_each(|(block, content)| writes.add_blocks(*block, content.clone()));
+        self.disk.count_write(WriteCause::Metadata, (blocks.len() * BLOCK_BYTES) as u64);
+        self.file.write_ranges_and_sync(writes.writes, Writeback::Concurrent).await
+    }
+
     /// Writes the rows of all records to a new table, and allocates the directories that will refer
     /// to it. After a failure, the call may be repeated.
     pub(super) async fn write_table(&mut self) -> io::Result<()> {
+        self.persist_loaded_directory().await?;
         let (mut table, mut entries) = (Vec::new(), Vec::new());
         for Record { entry, rows } in &self.records {
             let mut entry = *entry;
@@ -352,6 +376,7 @@ impl Volume {
     /// Replaces both superblocks and directories. The table must have the rows of all records.
     /// After a failure, the call may be repeated.
     pub(super) async fn write_directory(&mut self, is_open: bool) -> io::Result<()> {
+        self.persist_loaded_directory().await?;
         let directory = codec::encode(&Directory {
             block_count: self.block_count,
             table_nonce: self.table_nonce,

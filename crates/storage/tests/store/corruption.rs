@@ -1,6 +1,6 @@
 //! Damage to stored data, which must be reported and never returned or taken for absence (I7).
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use piecelog_proto::checksum::verify_chunks;
 use piecelog_proto::storage::{Fragment, FragmentStatus};
@@ -20,16 +20,27 @@ async fn write_three_batches(fixture: &mut Fixture) -> PathBuf {
     fixture.machine.disk().list_files().into_iter().max_by_key(|(_, length)| *length).unwrap().0
 }
 
-async fn corrupt_first_batch(fixture: &mut Fixture, offset: u64) {
+/// Flips a bit in the data of piece 0, which either format stores in one extent.
+async fn corrupt_first_piece(fixture: &mut Fixture) {
     let path = write_three_batches(fixture).await;
-    fixture.machine.disk().flip_bit(&path, FIRST_BATCH_OFFSET + offset);
+    let offset = find_piece_offset(fixture, &path, 0);
+    fixture.machine.disk().flip_bit(&path, offset + 900);
+}
+
+fn find_piece_offset(fixture: &Fixture, path: &Path, number: u64) -> u64 {
+    let (content, data) = (fixture.machine.disk().read_file(path), &fixture.expected[&number].data);
+    content.windows(data.len()).position(|window| window == data).unwrap() as u64
 }
 
 #[test]
 fn an_unreadable_block_costs_only_its_pieces_at_startup() {
-    // The blocks are a header, the start and the middle of the first batch, and the last batch.
-    for (block_index, expected) in [(0, vec![]), (2, vec![0]), (3, vec![0]), (8, vec![2])] {
-        Setup::without_volumes().run(1, async |mut fixture| {
+    // The blocks are metadata of the file, two blocks of the first batch, and one of the last batch.
+    let segment_cases = [(0, vec![]), (2, vec![0]), (3, vec![0]), (8, vec![2])];
+    let volume_cases = [(0, vec![]), (3, vec![]), (4, vec![0]), (6, vec![0]), (10, vec![2])];
+    let cases = (segment_cases.map(|case| (Setup::without_volumes(), case)).into_iter())
+        .chain(volume_cases.map(|case| (Setup::default(), case)));
+    for (setup, (block_index, expected)) in cases {
+        setup.run(1, async |mut fixture| {
             let path = write_three_batches(&mut fixture).await;
             fixture.machine.disk().mark_unreadable(&path, block_index * ALIGNMENT_BYTES);
             fixture.restart_process().await;
@@ -51,6 +62,57 @@ fn an_unreadable_block_costs_only_its_pieces_at_startup() {
     }
 }
 
+/// Reads every expected piece, replaces those that fail as repair would, and returns their number.
+async fn repair_pieces(fixture: &mut Fixture) -> usize {
+    let mut repaired_count = 0;
+    for piece in fixture.expected.clone().into_values() {
+        if let Err(error) = fixture.store.read_piece(piece.id).await {
+            assert!(error == PieceError::Corrupt || fixture.store.has_lost_pieces(), "{error}");
+            fixture.put_piece(piece).await.unwrap();
+            repaired_count += 1;
+        }
+    }
+    fixture.store.clear_lost_pieces();
+    repaired_count
+}
+
+#[test]
+fn a_permanently_bad_sector_damages_pieces_once_and_stays_allocated() {
+    let mut damaged_run_count = 0;
+    for (seed, setup) in (0..60).zip(std::iter::repeat_with(Setup::list_formats).flatten()) {
+        setup.run(seed, async |mut fixture| {
+            let (random, disk) =
+                (fixture.simulation.random.clone(), fixture.machine.disk().clone());
+            assert_eq!(fixture.put_pieces(0..300).await, []);
+            let (path, length) = random.choose_value(&disk.list_files());
+            disk.mark_unreadable(&path, random.sample_range(0..length.max(1)));
+            let mut damaged_round_count = 0;
+            for round in 1..12 {
+                if random.sample_bool(0.3) {
+                    // A container is checked once it is sealed, and is suspect only in memory.
+                    wait_for_cleaner().await;
+                    fixture.restart_process().await;
+                }
+                damaged_round_count += u32::from(repair_pieces(&mut fixture).await > 0);
+                wait_for_cleaner().await;
+                fixture.delete_pieces(|_| random.sample_bool(0.9));
+                let dead_numbers =
+                    (0..300 * round).filter(|number| !fixture.expected.contains_key(number));
+                fixture.store.delete_pieces(dead_numbers.map(build_id));
+                assert_eq!(fixture.put_pieces(300 * round..300 * (round + 1)).await, []);
+            }
+            assert!(damaged_round_count <= 1, "seed {seed}: {damaged_round_count} rounds");
+            // The file system would give a freed sector to the next file.
+            assert!(damaged_round_count == 0 || disk.has_allocated_bad_sector(), "seed {seed}");
+            wait_for_cleaner().await;
+            let retired_bytes = disk.count_used_bytes() - fixture.store.get_statistics().used_bytes;
+            assert!(retired_bytes <= 68 << 10, "seed {seed}: retired_bytes {retired_bytes}");
+            damaged_run_count += damaged_round_count;
+        });
+    }
+    assert!(damaged_run_count >= 30, "the sector damaged pieces in {damaged_run_count} runs");
+}
+
 #[test]
 fn an_unreadable_device_fails_the_startup_and_loses_nothing() {
     Setup { options: StoreOptions::default(), ..Setup::default() }.run(1, async |mut fixture| {
@@ -68,43 +130,56 @@ fn an_unreadable_device_fails_the_startup_and_loses_nothing() {
 
 #[test]
 fn a_corrupt_piece_stays_listed_until_it_is_replaced() {
-    Setup::without_volumes().run(1, async |mut fixture| {
-        corrupt_first_batch(&mut fixture, 1000).await;
-        let fragments =
-            [0, 5000].map(|offset| (Fragment { piece: build_id(0), offset, length: 10 }, None));
-        let (statuses, buffers) = fixture.store.read_fragments(&fragments).await.unwrap();
-        assert!(matches!(statuses[..], [FragmentStatus::Corrupt, FragmentStatus::Found { .. }]));
-        assert_eq!(buffers, [fixture.expected[&0].data.slice(5000..5010)]);
+    for setup in Setup::list_formats() {
+        setup.run(1, async |mut fixture| {
+            corrupt_first_piece(&mut fixture).await;
+            let fragments =
+                [0, 5000].map(|offset| (Fragment { piece: build_id(0), offset, length: 10 }, None));
+            let (statuses, buffers) = fixture.store.read_fragments(&fragments).await.unwrap();
+            assert!(matches!(
+                statuses[..],
+                [FragmentStatus::Corrupt, FragmentStatus::Found { .. }]
+            ));
+            assert_eq!(buffers, [fixture.expected[&0].data.slice(5000..5010)]);
 
-        fixture.restart_process().await;
-        wait_for_cleaner().await;
-        let info = fixture.store.get_piece_info(build_id(0)).unwrap();
-        assert_eq!(fixture.store.list_corrupt_pieces(), [info]);
-        assert_eq!(fixture.store.list_pieces(info.storage_group, None, 10), [info]);
+            fixture.restart_process().await;
+            wait_for_cleaner().await;
+            let info = fixture.store.get_piece_info(build_id(0)).unwrap();
+            assert_eq!(fixture.store.list_corrupt_pieces(), [info]);
+            assert_eq!(fixture.store.list_pieces(info.storage_group, None, 10), [info]);
 
-        fixture.put_piece(build_piece_with_length(0, 10_000)).await.unwrap();
-        fixture.verify_pieces().await;
-        fixture.machine.cut_power();
-        fixture.restart_process().await;
-        fixture.verify_pieces().await;
-    });
+            fixture.put_piece(build_piece_with_length(0, 10_000)).await.unwrap();
+            fixture.verify_pieces().await;
+            fixture.machine.cut_power();
+            fixture.restart_process().await;
+            fixture.verify_pieces().await;
+        });
+    }
 }
 
 #[test]
 fn lost_piece_ids_are_reported_until_the_node_has_caught_up() {
-    Setup::without_volumes().run(1, async |mut fixture| {
-        corrupt_first_batch(&mut fixture, 0).await;
-        for _ in 0..2 {
-            fixture.restart_process().await;
+    for setup in Setup::list_formats() {
+        setup.run(1, async |mut fixture| {
+            let path = write_three_batches(&mut fixture).await;
+            // In a volume, the header of the batch ends with the last block of its piece.
+            let header_offset = match path.extension().unwrap() == "volume" {
+                true => find_piece_offset(&fixture, &path, 1) - 1,
+                false => FIRST_BATCH_OFFSET,
+            };
+            fixture.machine.disk().flip_bit(&path, header_offset);
+            for _ in 0..2 {
+                fixture.restart_process().await;
+                wait_for_cleaner().await;
+                assert!(fixture.store.has_lost_pieces());
+            }
+            fixture.put_piece(build_piece_with_length(0, 10_000)).await.unwrap();
+            fixture.store.clear_lost_pieces();
             wait_for_cleaner().await;
-            assert!(fixture.store.has_lost_pieces());
-        }
-        fixture.put_piece(build_piece_with_length(0, 10_000)).await.unwrap();
-        fixture.store.clear_lost_pieces();
-        wait_for_cleaner().await;
-        fixture.restart_process().await;
-        fixture.verify_pieces().await;
-    });
+            fixture.restart_process().await;
+            fixture.verify_pieces().await;
+        });
+    }
 }
 
 #[test]
@@ -144,21 +219,28 @@ fn a_transient_read_error_destroys_nothing() {
 
 #[test]
 fn unverified_fragments_carry_checksums_that_expose_corruption() {
-    Setup::without_volumes().run(1, async |mut fixture| {
-        corrupt_first_batch(&mut fixture, 1000).await;
-        let fragments = [(0, 5, 5000), (1, 0, 10), (9, 0, 5000), (2, 4100, 5900)].map(
-            |(number, offset, length)| (Fragment { piece: build_id(number), offset, length }, None),
-        );
-        let (statuses, sources) = fixture.store.open_fragments(&fragments, 100).await.unwrap();
-        assert!(matches!(statuses[1..3], [FragmentStatus::Found { .. }, FragmentStatus::NotFound]));
-        for (status_index, source_index, is_intact) in [(0, 0, false), (3, 2, true)] {
-            let (FragmentStatus::Unverified { checksums, .. }, DataSource::File(range)) =
-                (&statuses[status_index], &sources[source_index])
-            else {
-                panic!("fragment {status_index} was copied");
-            };
-            let chunks = range.file.read_at(range.offset, range.length).await.unwrap();
-            assert_eq!(verify_chunks(&chunks, checksums), is_intact);
-        }
-    });
+    for setup in Setup::list_formats() {
+        setup.run(1, async |mut fixture| {
+            corrupt_first_piece(&mut fixture).await;
+            let fragments = [(0, 5, 5000), (1, 0, 10), (9, 0, 5000), (2, 4100, 5900)].map(
+                |(number, offset, length)| {
+                    (Fragment { piece: build_id(number), offset, length }, None)
+                },
+            );
+            let (statuses, sources) = fixture.store.open_fragments(&fragments, 100).await.unwrap();
+            assert!(matches!(
+                statuses[1..3],
+                [FragmentStatus::Found { .. }, FragmentStatus::NotFound]
+            ));
+            for (status_index, source_index, is_intact) in [(0, 0, false), (3, 2, true)] {
+                let (FragmentStatus::Unverified { checksums, .. }, DataSource::File(range)) =
+                    (&statuses[status_index], &sources[source_index])
+                else {
+                    panic!("fragment {status_index} was copied");
+                };
+                let chunks = range.file.read_at(range.offset, range.length).await.unwrap();
+                assert_eq!(verify_chunks(&chunks, checksums), is_intact);
+            }
+        });
+    }
 }

@@ -6,12 +6,13 @@ use piecelog_sim_platform::DiskFaults;
 use piecelog_storage::{PieceError, PutCause};
 use tokio::time::{sleep, timeout};
 
-use crate::fixture::{Setup, build_id, build_piece, wait_for_cleaner};
+use crate::fixture::{Fixture, Setup, build_id, build_piece, wait_for_cleaner};
 
 /// Returns false if the cleaner finished in fewer than `step` disk operations.
-fn cut_power_during_cleaning(step: u64) -> bool {
-    Setup::without_volumes().run(step, async |mut fixture| {
+fn cut_power_during_cleaning(setup: Setup, prepare: impl AsyncFn(&mut Fixture), step: u64) -> bool {
+    setup.run(step, async |mut fixture| {
         assert_eq!(fixture.put_pieces(0..150).await, []);
+        prepare(&mut fixture).await;
         fixture.delete_pieces(|number| number % 5 >= 2);
         let disk = fixture.machine.disk();
         let operations = disk.wait_for_operation_count(disk.count_operations() + step);
@@ -27,10 +28,36 @@ fn cut_power_during_cleaning(step: u64) -> bool {
     })
 }
 
+fn cut_power_at_each_step(create_setup: fn() -> Setup, prepare: impl AsyncFn(&mut Fixture)) {
+    let is_interrupted = |&step: &u64| cut_power_during_cleaning(create_setup(), &prepare, step);
+    let step_count = (0..2000).take_while(is_interrupted).count();
+    assert!((50..2000).contains(&step_count), "cleaning took {step_count} operations");
+}
+
 #[test]
 fn power_loss_at_each_step_of_cleaning_loses_nothing() {
-    let step_count = (0..2000).take_while(|&step| cut_power_during_cleaning(step)).count();
-    assert!((50..2000).contains(&step_count), "cleaning took {step_count} operations");
+    cut_power_at_each_step(Setup::without_volumes, async |_| {});
+}
+
+#[test]
+fn power_loss_at_each_step_of_the_migration_from_segments_to_volumes_loses_nothing() {
+    cut_power_at_each_step(Setup::without_volumes, async |fixture| {
+        fixture.setup = Setup::default();
+        fixture.restart_process().await;
+    });
+}
+
+#[test]
+fn power_loss_at_each_step_of_retiring_a_volume_loses_nothing() {
+    cut_power_at_each_step(Setup::default, async |fixture| {
+        (0..150).step_by(3).for_each(|number| fixture.release_chunks(number, 1..2));
+        wait_for_cleaner().await;
+        let disk = fixture.machine.disk().clone();
+        let mut paths = disk.list_files().into_iter().map(|(path, _)| path);
+        let path = paths.find(|path| path.extension() == Some("volume".as_ref())).unwrap();
+        disk.mark_unreadable(&path, 0);
+        fixture.restart_process().await;
+    });
 }
 
 #[test]

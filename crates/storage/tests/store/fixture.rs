@@ -114,7 +114,7 @@ impl Setup {
 pub struct Fixture {
     pub simulation: Simulation,
     pub machine: Machine,
-    setup: Setup,
+    pub setup: Setup,
     pub store: PieceStore,
     /// The acknowledged pieces that have not been deleted, by number.
     pub expected: BTreeMap<u64, Piece>,

@@ -123,6 +123,17 @@ fn a_full_disk_refuses_puts_until_pieces_are_deleted() {
 }
 
 #[test]
+fn a_store_beyond_its_limit_reports_no_higher_capacity() {
+    Setup::default().run(1, async |mut fixture| {
+        assert_eq!(fixture.put_pieces(0..1000).await, []);
+        let limit_bytes = fixture.store.get_statistics().piece_bytes * 3 / 4;
+        fixture.setup.options.capacity_bytes = Some(limit_bytes);
+        fixture.restart_process().await;
+        assert_eq!(fixture.store.get_statistics().capacity_bytes, limit_bytes);
+    });
+}
+
+#[test]
 fn cleaning_works_after_another_program_has_filled_the_disk() {
     for setup in Setup::list_formats() {
         setup.run(1, async |mut fixture| {
@@ -172,5 +183,17 @@ fn images_leave_space_to_the_logs_after_the_file_system_has_shrunk() {
         fixture.store.submit_put(build_piece(0), PutCause::Image, on_completion);
         assert_eq!(get_error_kind(receiver.await.unwrap()), ErrorKind::NoSpace);
         assert_eq!(disk.count_used_bytes(), used_bytes);
+    });
+}
+
+#[test]
+fn a_trimmed_volume_is_removed_when_its_last_small_piece_dies() {
+    Setup::default().run(1, async |mut fixture| {
+        fixture.put_piece(build_piece_with_length(0, 5000)).await.unwrap();
+        fixture.restart_process().await;
+        wait_for_cleaner().await;
+        fixture.delete_pieces(|_| true);
+        wait_for_cleaner().await;
+        assert_eq!(fixture.store.get_statistics().used_bytes, 0);
     });
 }

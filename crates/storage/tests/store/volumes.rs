@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use piecelog_proto::ErrorKind;
 use piecelog_proto::checksum::CHUNK_BYTES;
 use piecelog_proto::storage::{Fragment, FragmentStatus};
+use piecelog_proto::{ErrorKind, RpcError};
 use piecelog_sim_platform::DiskFaults;
-use piecelog_storage::PieceError;
+use piecelog_storage::{PieceError, PutCause};
 use tokio::time::sleep;
 
 use crate::fixture::{
@@ -91,9 +91,9 @@ fn power_loss_at_each_step_of_reuse_and_trimming_loses_and_corrupts_nothing() {
     assert!((300..1400).contains(&step_count), "the scenario took {step_count} operations");
 }
 
-/// A killed process may leave one superblock and its directory only in the page cache.
-#[test]
-fn a_crash_and_a_power_loss_in_consecutive_trims_lose_nothing() {
+/// Restarts the process at each step of one trim, after that step has run with `write_error_rate`,
+/// and cuts the power at each step of the next trim.
+fn interrupt_consecutive_trims(write_error_rate: f64) {
     const STEP_COUNT: u64 = 20;
     for seed in 0..10 * STEP_COUNT * STEP_COUNT {
         let mut setup = Setup::default();
@@ -111,12 +111,28 @@ fn a_crash_and_a_power_loss_in_consecutive_trims_lose_nothing() {
                 disk.wait_for_operation_count(disk.count_operations() + step).await;
                 if round == 1 {
                     fixture.machine.cut_power();
+                } else if write_error_rate > 0.0 {
+                    disk.update_faults(|faults| faults.write_error_rate = write_error_rate);
+                    sleep(Duration::from_millis(10)).await;
+                    disk.set_faults(DiskFaults::default());
                 }
                 fixture.restart_process().await;
             }
             fixture.verify_pieces().await;
         });
     }
+}
+
+/// A killed process may leave one superblock and its directory only in the page cache.
+#[test]
+fn a_crash_and_a_power_loss_in_consecutive_trims_lose_nothing() {
+    interrupt_consecutive_trims(0.0);
+}
+
+/// After a failed fsync, a directory may be intact in the page cache and torn on the disk.
+#[test]
+fn a_failed_fsync_and_a_power_loss_in_consecutive_trims_lose_nothing() {
+    interrupt_consecutive_trims(1.0);
 }
 
 #[test]
@@ -200,6 +216,51 @@ fn the_last_slot_stays_after_a_restart_and_a_copy_replaces_it() {
                 .unwrap();
             let result = fixture.put_piece(build_shard(0, 1, SHARD_PIECE_BYTES)).await;
             assert_eq!(get_error_kind(result), ErrorKind::InvalidArgument);
+            fixture.restart_process().await;
+            fixture.verify_pieces().await;
+        });
+    }
+}
+
+#[test]
+fn the_last_slot_stays_if_the_cleaner_moves_an_earlier_one_meanwhile() {
+    let mut moved_count = 0;
+    for step in 0..60 {
+        Setup::default().run(step, async |mut fixture| {
+            let disk = fixture.machine.disk().clone();
+            fixture.put_piece(build_shard(0, 1, SHARD_PIECE_BYTES)).await.unwrap();
+            disk.update_faults(|faults| faults.write_error_rate = 1.0);
+            fixture.put_piece(build_shard(1, 1, SHARD_PIECE_BYTES)).await.unwrap_err();
+            disk.set_faults(DiskFaults::default());
+            fixture.put_piece(build_shard(1, 1, SHARD_PIECE_BYTES)).await.unwrap();
+            disk.wait_for_operation_count(disk.count_operations() + step / 2).await;
+            while let Err(error) = fixture.put_piece(build_shard(0, 2, SHARD_PIECE_BYTES)).await {
+                assert_eq!(error, RpcError::Overloaded);
+                sleep(Duration::from_millis(1)).await;
+            }
+            sleep(Duration::from_secs(1)).await;
+            moved_count += u32::from(fixture.store.get_statistics().moved_bytes > 0);
+            fixture.restart_process().await;
+            fixture.verify_pieces().await;
+        });
+    }
+    assert!(moved_count >= 30, "the cleaner moved the shard in {moved_count} runs");
+}
+
+#[test]
+fn a_slot_that_returns_supersedes_its_own_earlier_shard() {
+    for seed in 0..40 {
+        let setup = Setup { directories: vec!["/a".into(), "/b".into()], ..Setup::default() };
+        setup.run(seed, async |mut fixture| {
+            // The other pieces open the volumes of both disks and causes in a random order.
+            for (number, slot) in (1..9).map(|number| (number, 0)).chain([(0, 1), (0, 2), (0, 1)]) {
+                let cause =
+                    fixture.simulation.random.choose_value(&[PutCause::Upload, PutCause::Repair]);
+                let piece = build_shard(number, slot, SHARD_PIECE_BYTES);
+                fixture.store.submit_put(piece.clone(), cause, Result::unwrap);
+                fixture.expected.insert(number, piece);
+                fixture.store.flush().await;
+            }
             fixture.restart_process().await;
             fixture.verify_pieces().await;
         });
