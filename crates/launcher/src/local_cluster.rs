@@ -9,7 +9,7 @@ use piecelog_server::generate_cluster_configs;
 use rustix::process::Signal;
 use serde::{Deserialize, Serialize};
 
-use crate::config_files::{write_cluster_configs, write_private_file};
+use crate::config_files::{get_node_config_path, write_cluster_configs, write_private_file};
 use crate::ports::PortAllocator;
 use crate::process::{Process, kill_processes, terminate_processes};
 use crate::{ClusterOptions, LocalNode, readiness};
@@ -65,8 +65,18 @@ impl LocalCluster {
         let path = directory.join(STATE_FILE_NAME);
         let text =
             std::fs::read_to_string(&path).with_context(|| format!("cannot read {path:?}"))?;
-        let state =
+        let state: ClusterState =
             serde_json::from_str(&text).with_context(|| format!("cannot parse {path:?}"))?;
+        // A copy would use the data, the addresses and the processes of its original.
+        for LocalNode { name, config_file, .. } in &state.nodes {
+            let resolve_parent = |path: &Path| path.parent()?.canonicalize().ok();
+            ensure!(
+                resolve_parent(config_file)
+                    == resolve_parent(&get_node_config_path(&directory, name)),
+                "{directory:?} is a copied or moved cluster, whose {name} uses {config_file:?}: \
+                 a local cluster runs only in the directory in which it was created"
+            );
+        }
         Ok(Self {
             binary: binary.to_owned(),
             directory,

@@ -164,3 +164,18 @@ fn status_names_what_holds_data() {
     };
     assert!(has_row("/grid@1", "tag checkpoint") && has_row("/grid@2", "pin of"), "{report}");
 }
+
+#[test]
+fn a_copied_cluster_directory_is_refused() {
+    let (original, copy) = (DataHome::new(), DataHome::new());
+    let (source, target) = (original.get_cluster_directory(), copy.0.path().join("copy"));
+    LocalCluster::create(get_binary_path(), &source, &ClusterOptions::default()).unwrap();
+    assert_cmd::Command::new("cp").arg("-a").args([&source, &target]).assert().success();
+    for command in ["down", "up"] {
+        let command_line = format!("cluster {command} --dir {}", target.display());
+        Cli::without_cluster().assert_failure(&command_line, 1, "is a copied or moved cluster");
+    }
+    let link = copy.0.path().join("link");
+    std::os::unix::fs::symlink(&source, &link).unwrap();
+    Cli::without_cluster().run(&format!("cluster down --dir {}", link.display()));
+}
