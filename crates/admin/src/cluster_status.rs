@@ -106,8 +106,13 @@ pub async fn collect_cluster_status(client: &Client) -> ClusterStatus {
     loop {
         let queried_map = client.router().get_map();
         let nodes = fetch_node_statuses(client, &queried_map).await;
+        if !nodes.iter().any(|node| node.is_up) {
+            // All addresses in the map may be outdated, in which case a seed has the new ones.
+            client.router().refresh_map(queried_map.version, None).await;
+        }
         let map = client.router().get_map();
-        if map.nodes.keys().eq(queried_map.nodes.keys()) {
+        let mut node_ids = map.nodes.keys().chain(queried_map.nodes.keys());
+        if node_ids.all(|&id| map.get_endpoint(id) == queried_map.get_endpoint(id)) {
             return ClusterStatus::new(&map, nodes);
         }
     }

@@ -22,7 +22,7 @@ pub use fsck::{FileDamage, FsckReport, verify_path};
 pub use node_status::NodeStatus;
 pub use operations::{
     change_node, create_token, fetch_settings, find_node, list_tokens, recover_groups,
-    revoke_token, set_settings,
+    revoke_token, update_settings,
 };
 pub use path_status::{
     FileSummary, PathKind, PathStatus, describe_path, get_path_status, list_directory,

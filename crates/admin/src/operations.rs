@@ -6,18 +6,19 @@ use std::time::Duration;
 use piecelog_client::{Client, Error, Result, classify_failed_change};
 use piecelog_proto::cluster::{ClusterMap, ClusterSettings, Endpoint, NodeState};
 use piecelog_proto::membership::{
-    ChangeNode, CreateToken, ListTokens, NodeChange, RecoverGroups, RevokeToken,
-    SetClusterSettings, TokenInfo,
+    ChangeNode, CreateToken, ListTokens, NodeChange, RecoverGroups, ReplaceClusterSettings,
+    RevokeToken, TokenInfo,
 };
 use piecelog_proto::{GroupId, NodeId, Request, Role, RpcError, format_error};
 use piecelog_rpc::Secret;
 use tokio::time::Instant;
 
 const RETRY_DELAY: Duration = Duration::from_millis(200);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Finds a node by its name, address or ID. A lost identity matches only if it has no successor.
-pub fn find_node(map: &ClusterMap, node: &str) -> Result<NodeId> {
-    Ok(find_identities(map, node)?[0])
+pub async fn find_node(client: &Client, node: &str) -> Result<NodeId> {
+    Ok(find_identities(&*client.router().fetch_newest_map().await, node)?[0])
 }
 
 /// Returns one or more identities, of which the lost ones come last.
@@ -39,10 +40,13 @@ pub async fn change_node(client: &Client, node: NodeId, change: NodeChange) -> R
 /// Rebuilds every Raft group that lost its majority with `lost_nodes`, declares those nodes lost,
 /// and returns the rebuilt groups. Commits that only the lost nodes had are discarded.
 pub async fn recover_groups(client: &Client, lost_nodes: &[String]) -> Result<Vec<GroupId>> {
-    let map = client.router().get_map();
+    let map = client.router().fetch_newest_map().await;
     let mut request = RecoverGroups { lost_nodes: Vec::new() };
     for node in lost_nodes {
-        request.lost_nodes.extend(find_identities(&map, node)?.last());
+        let identities = find_identities(&map, node)?;
+        // If the command is repeated, a running substitute may already have the name.
+        let has_substitute = identities.len() > 1 && is_running(client, &map, identities[0]).await;
+        request.lost_nodes.extend(&identities[usize::from(has_substitute)..]);
     }
     let survivors = map.nodes.iter().filter(|(id, node)| {
         node.roles.log && node.state != NodeState::Lost && !request.lost_nodes.contains(id)
@@ -61,6 +65,11 @@ pub async fn recover_groups(client: &Client, lost_nodes: &[String]) -> Result<Ve
             .map_err(describe_incomplete_recovery)?;
     }
     Ok(groups)
+}
+
+async fn is_running(client: &Client, map: &ClusterMap, node: NodeId) -> bool {
+    let endpoint = map.get_endpoint(node).expect("the node is in the map");
+    client.router().fetch_node_map(&endpoint, Instant::now() + PROBE_TIMEOUT).await.is_ok()
 }
 
 async fn send_recovery(
@@ -94,8 +103,20 @@ pub async fn fetch_settings(client: &Client) -> Result<ClusterSettings> {
     Ok(router.get_map().settings)
 }
 
-pub async fn set_settings(client: &Client, settings: ClusterSettings) -> Result<()> {
-    send_change(client, &SetClusterSettings { settings }).await
+/// Applies `update` to the current settings atomically, and returns the result.
+pub async fn update_settings(
+    client: &Client,
+    update: impl Fn(&mut ClusterSettings),
+) -> Result<ClusterSettings> {
+    let mut expected = fetch_settings(client).await?;
+    loop {
+        let mut settings = expected;
+        update(&mut settings);
+        expected = send_change(client, &ReplaceClusterSettings { expected, settings }).await?;
+        if expected == settings {
+            return Ok(settings);
+        }
+    }
 }
 
 /// Returns the text of a new token. Without a `lifetime`, it never expires.

@@ -62,6 +62,7 @@ impl LocalNode {
         let log = self.open_log().with_context(|| format!("cannot open {:?}", self.log_file))?;
         let mut command = Command::new(binary);
         command.args(["node", "run"]).arg(&self.config_file);
+        command.env("PIECELOG_NODE_NEW_CLUSTER", self.start_time.is_none().to_string());
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
         if is_detached {
             command.process_group(0);

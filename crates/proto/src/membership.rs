@@ -18,6 +18,7 @@ define_methods! {
     112, Admin: RecoverGroups => Vec<GroupId>;
     113, Admin: UpgradeFormat => ();
     114, Admin: GetFormatVersion => u32;
+    115, Admin: ReplaceClusterSettings => ClusterSettings;
     120, Admin: CreateToken => String;
     121, Admin: ListTokens => Vec<TokenInfo>;
     122, Admin: RevokeToken => ();
@@ -59,6 +60,13 @@ pub struct RecoverGroups {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SetClusterSettings {
+    pub settings: ClusterSettings,
+}
+
+/// Sets `settings` if the cluster has `expected`, and returns the settings that it has afterwards.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReplaceClusterSettings {
+    pub expected: ClusterSettings,
     pub settings: ClusterSettings,
 }
 

@@ -1,5 +1,6 @@
 //! A process's view of the cluster: the newest known map and the presumed leader of each group.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,12 +17,14 @@ use tokio::time::Instant;
 
 use crate::ConnectionPool;
 use crate::handshake::HandshakeError;
+use crate::moved_nodes::MovedNodes;
 use crate::relay::detour::Detours;
 use crate::relay::route::ChosenRelays;
 
 /// The delay after which the second seed is asked too, and after which a seed is asked again.
 const SEED_DELAY: Duration = Duration::from_millis(50);
 const FETCH_TIMEOUT: Duration = Duration::from_secs(2);
+const MAX_CONCURRENT_FETCHES: usize = 256;
 /// The least time between requests to a node that is known to have a newer map.
 const DIRECTED_REFRESH_INTERVAL: Duration = Duration::from_millis(10);
 /// The least time between requests to an arbitrary node.
@@ -35,6 +38,7 @@ struct Shared {
     pool: ConnectionPool,
     seeds: Vec<Arc<str>>,
     map: watch::Sender<Arc<ClusterMap>>,
+    moved_nodes: MovedNodes,
     leaders: RwLock<FxHashMap<GroupId, NodeId>>,
     /// The time until which the leader of a group counts as overloaded.
     overload_end_times: RwLock<FxHashMap<GroupId, Instant>>,
@@ -53,6 +57,7 @@ impl ClusterRouter {
             pool,
             seeds: seeds.iter().map(|seed| seed.as_str().into()).collect(),
             map: watch::Sender::default(),
+            moved_nodes: MovedNodes::default(),
             leaders: RwLock::default(),
             overload_end_times: RwLock::default(),
             relays: ChosenRelays::default(),
@@ -77,7 +82,15 @@ impl ClusterRouter {
 
     #[expect(clippy::disallowed_methods, reason = "the guard is released at once")]
     pub fn get_endpoint(&self, node: NodeId) -> Option<Endpoint> {
-        self.0.map.borrow().get_endpoint(node)
+        let mapped = self.0.map.borrow().get_endpoint(node)?;
+        Some(self.0.moved_nodes.resolve_endpoint(mapped))
+    }
+
+    /// Makes [`Self::get_endpoint`] prefer `endpoint` to the current map for some seconds.
+    pub fn record_address(&self, endpoint: &Endpoint) {
+        if let Some(mapped) = endpoint.node.and_then(|node| self.get_map().get_endpoint(node)) {
+            self.0.moved_nodes.record_address(mapped, endpoint.address.clone());
+        }
     }
 
     /// Adopts `map` if it is newer than the current one, and returns whether it was.
@@ -240,6 +253,26 @@ impl ClusterRouter {
             let _ = tokio::time::timeout(get_refresh_interval(source), newer_map).await;
         }
         self.get_map()
+    }
+
+    /// Returns the newest map that any reachable member has. It needs no root leader.
+    pub async fn fetch_newest_map(&self) -> Arc<ClusterMap> {
+        let mut queried = BTreeSet::new();
+        loop {
+            let map = self.get_map();
+            let members = map.list_member_nodes().map(|node| map.nodes[&node].address.clone());
+            let addresses =
+                Vec::from_iter(members.filter(|address| queried.insert(address.clone())));
+            if addresses.is_empty() {
+                return map;
+            }
+            let fetch = |address| async move {
+                let _ = self.fetch_map(address, Instant::now() + FETCH_TIMEOUT).await;
+            };
+            futures::stream::iter(addresses)
+                .for_each_concurrent(MAX_CONCURRENT_FETCHES, fetch)
+                .await;
+        }
     }
 
     /// Asks `address` once for the changes to the current map, and adopts them.

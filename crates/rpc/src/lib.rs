@@ -13,6 +13,7 @@ mod first_ready;
 mod frame;
 mod group_call;
 mod handshake;
+mod moved_nodes;
 mod pool;
 mod private_toml;
 mod relay;

@@ -207,11 +207,15 @@ impl DataDirectories {
         Ok(())
     }
 
-    async fn read_value<T: ControlValue>(&self, name: &str) -> io::Result<Option<T>> {
+    pub(crate) async fn read_value<T: ControlValue>(&self, name: &str) -> io::Result<Option<T>> {
         read_undamaged_value(self.environment.file_system(), &self.main_directory.join(name)).await
     }
 
-    async fn write_value(&self, name: &str, value: &impl ControlValue) -> io::Result<()> {
+    pub(crate) async fn write_value(
+        &self,
+        name: &str,
+        value: &impl ControlValue,
+    ) -> io::Result<()> {
         let path = self.main_directory.join(name);
         write_control_file(self.environment.file_system(), &path, value).await
     }

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use piecelog_proto::ClusterId;
 
@@ -28,6 +29,16 @@ pub enum NodeError {
     IdentityLost,
     #[error("the node was removed from the cluster; empty its data directories to add it again")]
     Removed,
+    #[error(
+        "the node at {address} has this node's name or identity; to replace that node, stop it and \
+         empty this node's data directories"
+    )]
+    Replaced { address: Arc<str> },
+    #[error(
+        "the node at {address} belongs to an earlier cluster that was formed from the same files; \
+         stop that cluster, or empty this node's data directories to join it"
+    )]
+    SecondFormation { address: Arc<str> },
 }
 
 impl From<piecelog_proto::Error> for NodeError {

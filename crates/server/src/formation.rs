@@ -3,6 +3,9 @@
 //! The first seed is the coordinator. It forms the cluster only when every seed, itself included,
 //! answers that it has no founding record. A wiped node, even the coordinator, therefore never
 //! starts a second cluster: it waits for a seed that has the record, and joins under a new ID.
+//!
+//! If all seeds are wiped, only the other members know of the cluster. The coordinator therefore
+//! waits for their announcement first, and a second cluster stops if one arrives later.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -15,7 +18,7 @@ use piecelog_proto::cluster::{ClusterMap, Endpoint, NodeInfo};
 use piecelog_proto::{NodeId, Result, RpcError};
 use piecelog_rpc::Router;
 use rand::seq::{IndexedRandom, IteratorRandom};
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, SetOnce};
 use tokio::time::Instant;
 
 use crate::config::{are_distinct, require};
@@ -38,6 +41,9 @@ pub(crate) struct Formation {
     directories: Arc<DataDirectories>,
     /// Stays locked while the identity is written, so that no answer precedes durability.
     state: Mutex<State>,
+    formation_delay: Duration,
+    /// The address of a member of an earlier formation that lists this node's address.
+    earlier_member: SetOnce<Arc<str>>,
 }
 
 struct State {
@@ -58,9 +64,17 @@ impl Formation {
         config: NodeConfig,
         directories: Arc<DataDirectories>,
         identity: Identity,
+        formation_delay: Duration,
     ) -> Arc<Self> {
         let state = Mutex::new(State { identity, denial_count: 0 });
-        Arc::new(Self { context, config, directories, state })
+        Arc::new(Self {
+            context,
+            config,
+            directories,
+            state,
+            formation_delay,
+            earlier_member: SetOnce::new(),
+        })
     }
 
     pub(crate) fn register(self: &Arc<Self>, router: &mut Router) {
@@ -83,10 +97,26 @@ impl Formation {
         })
     }
 
+    /// Notes whether `member`, which has announced itself, belongs to an earlier formation.
+    pub(crate) async fn check_announcer(&self, member: &Endpoint) -> Result<(), RpcError> {
+        let Some(own) = self.state.lock().await.identity.founding.clone() else { return Ok(()) };
+        let request = GetFormationState { is_from_coordinator: false };
+        if let FormationState::Formed(other) = self.context.call_node(member, &request).await?
+            && other.unix_ms < own.unix_ms
+        {
+            let _ = self.earlier_member.set(member.address.clone());
+        }
+        Ok(())
+    }
+
+    pub(crate) async fn wait_for_conflict(&self) -> NodeError {
+        NodeError::SecondFormation { address: self.earlier_member.wait().await.clone() }
+    }
+
     /// Returns the founding record once it is durable on this node.
     pub(crate) async fn obtain_record(&self) -> Result<FoundingRecord, NodeError> {
         let start_time = Instant::now();
-        let mut report_time = start_time + REPORT_INTERVAL;
+        let mut report_time = start_time + self.formation_delay + REPORT_INTERVAL;
         loop {
             let denial_count = match &*self.state.lock().await {
                 State { identity: Identity { founding: Some(founding), .. }, .. } => {
@@ -97,7 +127,9 @@ impl Formation {
             match self.poll_seeds().await {
                 PollResult::Formed(founding) => self.adopt_record(founding, denial_count).await?,
                 PollResult::Unformed { nodes, errors }
-                    if self.is_coordinator() && errors.is_empty() =>
+                    if self.is_coordinator()
+                        && errors.is_empty()
+                        && start_time.elapsed() >= self.formation_delay =>
                 {
                     self.adopt_record(self.create_record(nodes)?, denial_count).await?;
                 }

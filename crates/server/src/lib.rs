@@ -3,6 +3,8 @@
 //! [`generate_cluster_configs`] creates the [`NodeConfig`] of every node, and [`Node::start`] runs
 //! one. Nodes form the cluster, join it and replace failed members without an operator.
 
+mod address_exchange;
+mod address_history;
 mod authentication;
 mod compaction;
 mod config;

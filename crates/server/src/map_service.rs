@@ -9,16 +9,17 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use piecelog_proto::cluster::{MapUpdate, NodeInfo};
+use piecelog_proto::cluster::{Endpoint, MapUpdate, NodeInfo};
 use piecelog_proto::membership::{GetFormatVersion, GetMapUpdate};
-use piecelog_proto::{FORMAT_VERSION, GroupId, RpcError};
+use piecelog_proto::{ErrorKind, FORMAT_VERSION, GroupId, RpcError};
 use piecelog_rpc::Router;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::NodeContext;
+use crate::address_history::AddressHistory;
 use crate::context::CALL_TIMEOUT;
 use crate::data_directories::DataDirectories;
-use crate::protocol::{AnnounceMember, Heartbeat, Standing, WaitForMapUpdate};
+use crate::protocol::{Heartbeat, Standing, WaitForMapUpdate};
+use crate::{NodeContext, NodeError};
 
 /// After an update, a node waits this long for each node of the cluster before it asks again. That
 /// bounds the root leader's load at 5,000 updates a second, however fast the map changes.
@@ -29,6 +30,7 @@ const MAP_STORE_INTERVAL: Duration = Duration::from_millis(250);
 pub(crate) struct MapService {
     context: NodeContext,
     info: NodeInfo,
+    addresses: Arc<AddressHistory>,
     heartbeat_interval: Duration,
     is_map_current: AtomicBool,
 }
@@ -37,9 +39,16 @@ impl MapService {
     pub(crate) fn new(
         context: NodeContext,
         info: NodeInfo,
+        addresses: Arc<AddressHistory>,
         heartbeat_interval: Duration,
     ) -> Arc<Self> {
-        Arc::new(Self { context, info, heartbeat_interval, is_map_current: false.into() })
+        Arc::new(Self {
+            context,
+            info,
+            addresses,
+            heartbeat_interval,
+            is_map_current: false.into(),
+        })
     }
 
     pub(crate) fn register(self: &Arc<Self>, router: &mut Router) {
@@ -50,10 +59,16 @@ impl MapService {
             responder.respond(Ok(FORMAT_VERSION));
         });
         router.add_async_handler(self, Self::wait_for_update);
-        router.add_async_handler(self, |service, AnnounceMember { member }| async move {
-            let deadline = Instant::now() + CALL_TIMEOUT;
-            service.context.cluster_router.fetch_map(member.address, deadline).await
-        });
+    }
+
+    /// Fetches the map of `member`, and fails if this node must not be registered.
+    pub(crate) async fn check_registration(&self, member: Endpoint) -> Result<(), RpcError> {
+        let router = &self.context.cluster_router;
+        router.fetch_map(member.address, Instant::now() + CALL_TIMEOUT).await?;
+        match self.addresses.find_copy(&router.get_map()) {
+            Some(address) => Err(RpcError::Refused(NodeError::Replaced { address }.to_string())),
+            None => Ok(()),
+        }
     }
 
     fn create_update(&self, known_version: u64) -> Option<MapUpdate> {
@@ -75,16 +90,37 @@ impl MapService {
         self.is_map_current.load(Ordering::Acquire)
     }
 
-    /// Returns once this identity is no longer a member.
-    pub(crate) async fn run_heartbeats(&self) -> Standing {
+    /// Returns once this identity is no longer a member. Fails if another machine has replaced it.
+    pub(crate) async fn run_heartbeats(&self) -> Result<Standing, NodeError> {
+        let router = &self.context.cluster_router;
         let mut next_warning_time = Instant::now();
-        loop {
+        let successor_address = loop {
+            if let Some(address) = self.addresses.find_copy(&router.get_map()) {
+                break address;
+            }
             let next_time = Instant::now() + self.heartbeat_interval;
             let result = match self.send_heartbeat(true).await {
                 Ok(Standing::Member) => self.receive_updates(next_time).await,
-                Ok(standing) => return standing,
+                Ok(Standing::Removed) => return Ok(Standing::Removed),
+                // With a new identity, the node would displace its substitute at the next restart.
+                Ok(Standing::Lost) => match self.receive_updates(Instant::now()).await {
+                    Ok(()) => match self.find_substitute() {
+                        Some(substitute) => break substitute.address,
+                        None => return Ok(Standing::Lost),
+                    },
+                    Err(error) => Err(error),
+                },
                 Err(error) => Err(error),
             };
+            if result.is_ok() {
+                self.addresses.confirm_address(&router.get_map()).await;
+            } else if let Err(RpcError::Failed(error)) = &result
+                && error.kind == ErrorKind::AlreadyExists
+                && let Some(substitute) = self.find_substitute()
+                && self.context.probe_node(&substitute).await.is_ok()
+            {
+                break substitute.address;
+            }
             self.is_map_current.store(result.is_ok(), Ordering::Release);
             if let Err(error) = result
                 && Instant::now() >= next_warning_time
@@ -93,7 +129,16 @@ impl MapService {
                 next_warning_time = Instant::now() + WARNING_INTERVAL;
             }
             tokio::time::sleep_until(next_time).await;
-        }
+        };
+        Err(self.addresses.record_successor(successor_address, router.get_map()).await)
+    }
+
+    /// Returns the member that has this node's name, with another identity and address.
+    fn find_substitute(&self) -> Option<Endpoint> {
+        let map = self.context.cluster_router.get_map();
+        let owner = map.list_member_nodes().find(|node| map.nodes[node].name == self.info.name)?;
+        let endpoint = map.get_endpoint(owner)?;
+        (owner != self.context.node_id && endpoint.address != self.info.address).then_some(endpoint)
     }
 
     pub(crate) async fn send_heartbeat(&self, is_up: bool) -> Result<Standing, RpcError> {

@@ -1,5 +1,6 @@
 //! The membership requests that only nodes exchange.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use piecelog_proto::cluster::{ClusterMap, Endpoint, MapUpdate, NodeInfo};
@@ -18,6 +19,7 @@ define_methods! {
     156, Node: AnnounceMember => ();
     157, Node: GetFeatureLevel => u32;
     158, Node: GetRootFeatureLevel => u32;
+    164, Node: ExchangeAddresses => Vec<Endpoint>;
     165, Node: ReportUsage => ();
 }
 
@@ -49,10 +51,20 @@ pub(crate) enum FormationState {
 }
 
 /// The root leader sends it to the addresses of the nodes that are down. A node with an empty disk
-/// thus finds the cluster even if all of its other seeds have left.
+/// thus finds the cluster even if all of its other seeds have left. The recipient fetches the map
+/// of `member`, and fails if that shows that a copy of its data directory has taken its identity.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct AnnounceMember {
     pub(crate) member: Endpoint,
+}
+
+/// Tells the recipient the address of a host of the root group, and returns the addresses that the
+/// recipient knows for all of its hosts.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct ExchangeAddresses {
+    pub(crate) sender: Endpoint,
+    /// The addresses that the sender's may replace.
+    pub(crate) own_addresses: BTreeSet<Arc<str>>,
 }
 
 /// Tells the root leader that a node is up, and adds or updates its entry in the map.

@@ -21,6 +21,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
+use piecelog_proto::cluster::ClusterMap;
 use piecelog_proto::{NodeId, RpcError};
 use piecelog_raft::{RaftHost, Replica};
 use piecelog_rpc::{Router, Secret};
@@ -43,6 +44,9 @@ pub struct RootOptions {
     pub down_timeout: Duration,
     /// A preferred leader gets its groups back once it has been up for this long.
     pub leader_return_delay: Duration,
+    /// Seeds with empty disks wait this long for an existing cluster to announce itself before they
+    /// form one. It covers `down_timeout` twice, because a new root leader restarts that.
+    pub formation_delay: Duration,
     /// The most entries in one page of a directory listing.
     pub max_page_length: usize,
     /// The number of namespace results that are kept for retries. It must be equal on all nodes.
@@ -55,6 +59,7 @@ impl Default for RootOptions {
             heartbeat_interval: Duration::from_millis(500),
             down_timeout: Duration::from_secs(3),
             leader_return_delay: Duration::from_secs(10),
+            formation_delay: Duration::from_secs(8),
             max_page_length: 2048,
             max_result_count: 100_000,
         }
@@ -71,6 +76,8 @@ pub(crate) struct RootService {
     node_timers: IdleTimers<NodeId>,
     holder_timers: IdleTimers<u64>,
     usage: Mutex<ClusterUsage>,
+    /// Held from the comparison of the settings until their change is applied.
+    settings_lock: tokio::sync::Mutex<()>,
 }
 
 impl RootService {
@@ -89,6 +96,7 @@ impl RootService {
             node_timers: IdleTimers::default(),
             holder_timers: IdleTimers::default(),
             usage: Mutex::default(),
+            settings_lock: Default::default(),
         })
     }
 
@@ -128,8 +136,18 @@ impl RootService {
         tokio::join!(publish_maps, lead);
     }
 
-    pub(crate) async fn force_sole_voter(&self) -> Result<(), RpcError> {
-        self.get_replica()?.force_sole_voter(RootCommand::RecoverFromMinority).await
+    /// With `newest_map`, the command enables format version 3.
+    pub(crate) async fn force_sole_voter(
+        &self,
+        newest_map: Option<Arc<ClusterMap>>,
+    ) -> Result<(), RpcError> {
+        let command =
+            newest_map.map_or(RootCommand::RecoverFromMinority, RootCommand::RecoverWithMap);
+        self.get_replica()?.force_sole_voter(command).await
+    }
+
+    pub(crate) fn get_applied_map(&self) -> Result<Arc<ClusterMap>, RpcError> {
+        Ok(self.get_replica()?.read_state().membership.map.clone())
     }
 
     fn publish_map(&self, replica: &Replica<RootMachine>) {

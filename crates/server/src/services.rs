@@ -9,13 +9,15 @@ use piecelog_proto::statistics::GetRequestStatistics;
 use piecelog_rpc::Router;
 use piecelog_runtime::{Environment, Task};
 
+use crate::address_exchange::AddressExchange;
+use crate::address_history::AddressHistory;
 use crate::authentication::TokenAuthenticator;
 use crate::compaction::run_compaction;
 use crate::context::create_cluster_router;
 use crate::data_directories::DataDirectories;
 use crate::formation::Formation;
 use crate::map_service::MapService;
-use crate::protocol::Standing;
+use crate::protocol::{AnnounceMember, Standing};
 use crate::replicas::ReplicaManager;
 use crate::storage::StorageService;
 use crate::{NodeConfig, NodeContext, NodeError, NodeOptions};
@@ -29,6 +31,7 @@ pub(crate) struct Services {
     /// `None` without the storage role.
     pub(crate) storage: Option<StorageService>,
     _compactor: Option<Task>,
+    address_exchange: Arc<AddressExchange>,
     formation: Arc<Formation>,
     directories: Arc<DataDirectories>,
 }
@@ -50,6 +53,9 @@ impl Services {
         if let Some(map) = directories.load_map().await? {
             context.cluster_router.install_map(map);
         }
+        let (address, map) = (config.address.as_str().into(), context.cluster_router.get_map());
+        let addresses =
+            AddressHistory::open(directories.clone(), context.node_id, address, &map).await?;
         let directory = directories.get_identity_directory(context.node_id);
         let roles = config.roles;
         let (replicas, storage) = join(
@@ -62,8 +68,15 @@ impl Services {
         )
         .await;
         let heartbeat_interval = options.root.heartbeat_interval;
+        let replicas = replicas.transpose()?;
         Ok(Arc::new(Self {
-            replicas: replicas.transpose()?,
+            address_exchange: AddressExchange::new(
+                context.clone(),
+                config,
+                addresses.clone(),
+                replicas.clone(),
+            ),
+            replicas,
             storage: storage.transpose()?,
             _compactor: (roles.storage && options.compactor.max_bytes_per_second > 0).then(|| {
                 environment.spawn(run_compaction(context.clone(), options.compactor.clone()))
@@ -74,8 +87,14 @@ impl Services {
                 config.clone(),
                 directories.clone(),
                 identity,
+                options.root.formation_delay,
             ),
-            maps: MapService::new(context.clone(), config.describe_node(), heartbeat_interval),
+            maps: MapService::new(
+                context.clone(),
+                config.describe_node(),
+                addresses,
+                heartbeat_interval,
+            ),
             context,
             directories,
         }))
@@ -99,6 +118,11 @@ impl Services {
         );
         piecelog_rpc::register_relay(&mut router, &self.context.cluster_router);
         self.formation.register(&mut router);
+        router.add_async_handler(self, |services, AnnounceMember { member }| async move {
+            services.formation.check_announcer(&member).await?;
+            services.maps.check_registration(member).await
+        });
+        self.address_exchange.register(&mut router);
         self.maps.register(&mut router);
         if let Some(replicas) = &self.replicas {
             replicas.register(&mut router);
@@ -119,11 +143,13 @@ impl Services {
             Some(result) = OptionFuture::from(run_replicas) => {
                 Ok(result?)
             }
-            standing = self.maps.run_heartbeats() => match standing {
+            standing = self.maps.run_heartbeats() => match standing? {
                 Standing::Removed => Err(NodeError::Removed),
                 _ => { self.directories.discard_identity().await?; Err(NodeError::IdentityLost) }
             },
             never = self.maps.run_map_cache(&self.directories) => Ok(never),
+            error = self.formation.wait_for_conflict() => Err(error),
+            never = self.address_exchange.run() => Ok(never),
             never = self.authenticator.run_revocations() => Ok(never),
         }
     }

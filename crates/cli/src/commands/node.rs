@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use clap::{Args, Subcommand};
 use indicatif::{ProgressBar, ProgressFinish};
-use piecelog_admin::{change_node, find_node};
+use piecelog_admin::{change_node, fetch_settings, find_node};
 use piecelog_client::Client;
 use piecelog_proto::NodeId;
 use piecelog_proto::cluster::NodeState;
@@ -68,10 +68,22 @@ impl NodeCommand {
             Self::Activate { node } => (node, NodeChange::Activate, false),
         };
         options.run_with_client(async |client| {
-            let id = find_node(&client.router().get_map(), &node)?;
-            change_node(client, id, change).await?;
-            if should_wait {
-                wait_until_drained(client, id, change == NodeChange::Remove).await?;
+            let mut id = find_node(client, &node).await?;
+            loop {
+                change_node(client, id, change).await?;
+                if change == NodeChange::DeclareLost {
+                    break;
+                }
+                // This fetches the root leader's map, which has the change.
+                fetch_settings(client).await?;
+                if should_wait {
+                    wait_until_drained(client, id, change == NodeChange::Remove).await?;
+                }
+                // The node may have taken a new identity meanwhile.
+                match find_node(client, &node).await {
+                    Ok(successor) if successor != id => id = successor,
+                    _ => break,
+                }
             }
             options.print_change(&json!({ "node": node, "id": id }), "");
             Ok(())

@@ -6,7 +6,7 @@ use anyhow::Result;
 use clap::Args;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use humantime::format_duration;
-use piecelog_admin::{fetch_settings, set_settings, upgrade_format};
+use piecelog_admin::{fetch_settings, update_settings, upgrade_format};
 use piecelog_client::Client;
 use piecelog_proto::FORMAT_VERSION;
 use piecelog_proto::cluster::{ClusterSettings, Redundancy, RetentionPolicy};
@@ -72,10 +72,10 @@ impl SettingsArguments {
     }
 
     pub async fn run(self, client: &Client, options: &GlobalOptions) -> Result<()> {
-        let settings = self.apply(fetch_settings(client).await?);
-        if self != Self::default() {
-            set_settings(client, settings).await?;
-        }
+        let settings = match self == Self::default() {
+            true => fetch_settings(client).await?,
+            false => update_settings(client, |settings| *settings = self.apply(*settings)).await?,
+        };
         let report = json!({
             "retention_seconds": settings.retention.window.as_secs_f64(),
             "history_bytes": settings.retention.history_bytes,

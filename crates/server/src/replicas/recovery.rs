@@ -10,20 +10,18 @@ use futures::future::join_all;
 use piecelog_history::Command;
 use piecelog_proto::cluster::{ClusterMap, NodeState};
 use piecelog_proto::consensus::GetReplicaStatus;
-use piecelog_proto::membership::RecoverGroups;
+use piecelog_proto::membership::{GetFormatVersion, RecoverGroups};
 use piecelog_proto::{GroupId, NodeId, RpcError};
-use tokio::time::Instant;
 
 use super::ReplicaManager;
 use crate::config::require;
-use crate::context::CALL_TIMEOUT;
 
 impl ReplicaManager {
     pub(super) async fn recover_groups(
         self: Arc<Self>,
         request: RecoverGroups,
     ) -> Result<Vec<GroupId>, RpcError> {
-        let map = self.fetch_newest_map().await;
+        let map = self.context.cluster_router.fetch_newest_map().await;
         let checks = request.lost_nodes.iter().map(|&node| self.context.require_unreachable(node));
         join_all(checks).await.into_iter().collect::<Result<(), _>>()?;
         let mut lost_nodes = BTreeSet::from_iter(request.lost_nodes);
@@ -37,7 +35,7 @@ impl ReplicaManager {
                 // With one voter, an earlier attempt of the request has recovered the group.
                 if replica.voters.len() > 1 {
                     self.require_only_copy(&map, replica.group, &lost_nodes).await?;
-                    self.force_sole_voter(replica.group).await?;
+                    self.force_sole_voter(&map, replica.group, &lost_nodes).await?;
                 }
                 recovered_groups.push(replica.group);
             }
@@ -45,12 +43,37 @@ impl ReplicaManager {
         Ok(recovered_groups)
     }
 
-    async fn fetch_newest_map(&self) -> Arc<ClusterMap> {
-        let router = &self.context.cluster_router;
-        let (map, deadline) = (router.get_map(), Instant::now() + CALL_TIMEOUT);
-        let log_nodes = map.nodes.values().filter(|info| info.roles.log);
-        join_all(log_nodes.map(|info| router.fetch_map(info.address.clone(), deadline))).await;
-        router.get_map()
+    /// Returns whether the root group continues from `map`, which needs format version 3. Before
+    /// that version, it does so only if the survivor's own map would lose pieces or revocations.
+    async fn should_adopt_map(
+        &self,
+        map: &ClusterMap,
+        lost_nodes: &BTreeSet<NodeId>,
+    ) -> Result<bool, RpcError> {
+        if map.has_format_version(3) {
+            return Ok(true);
+        }
+        let own_map = self.root_service.get_applied_map()?;
+        let list_members = |map: &ClusterMap| {
+            let groups = map.storage_groups.iter();
+            Vec::from_iter(groups.map(|(&id, group)| (id, group.current.members.clone())))
+        };
+        if list_members(map) == list_members(&own_map)
+            && map.revoked_tokens == own_map.revoked_tokens
+        {
+            return Ok(false);
+        }
+        for node in map.list_member_nodes().filter(|node| !lost_nodes.contains(node)) {
+            let endpoint = map.get_endpoint(node).expect("a member is in the map");
+            let supported = self.context.call_node(&endpoint, &GetFormatVersion).await;
+            require!(
+                supported.is_ok_and(|version| version >= 3),
+                "the survivor has missed changes of the cluster map, and restoring them needs \
+                 format version 3: upgrade and start node {:?}, or name it as lost",
+                map.nodes[&node].name
+            );
+        }
+        Ok(true)
     }
 
     async fn require_only_copy(
@@ -73,10 +96,16 @@ impl ReplicaManager {
         Ok(())
     }
 
-    async fn force_sole_voter(&self, group: GroupId) -> Result<(), RpcError> {
+    async fn force_sole_voter(
+        &self,
+        map: &Arc<ClusterMap>,
+        group: GroupId,
+        lost_nodes: &BTreeSet<NodeId>,
+    ) -> Result<(), RpcError> {
         tracing::warn!(%group, "continuing as the only voter, which may discard commits");
         if group == GroupId::ROOT {
-            return self.root_service.force_sole_voter().await;
+            let newest_map = self.should_adopt_map(map, lost_nodes).await?.then(|| map.clone());
+            return self.root_service.force_sole_voter(newest_map).await;
         }
         let replica = self.log_replicas.lock().get(&group).cloned();
         replica.ok_or(RpcError::StaleMap)?.force_sole_voter(Command::RecoverFromMinority).await

@@ -3,10 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use piecelog_proto::cluster::Endpoint;
+use piecelog_proto::cluster::{ClusterSettings, Endpoint};
 use piecelog_proto::membership::{
-    ChangeNode, CreateToken, ListTokens, NodeChange, RevokeToken, SetClusterSettings, TokenInfo,
-    UpgradeFormat,
+    ChangeNode, CreateToken, ListTokens, NodeChange, ReplaceClusterSettings, RevokeToken,
+    SetClusterSettings, TokenInfo, UpgradeFormat,
 };
 use piecelog_proto::repair::ChangeStorageGroups;
 use piecelog_proto::{Epoch, FORMAT_VERSION, Request, RpcError};
@@ -17,7 +17,8 @@ use super::machine::{RootCommand, RootOutput};
 use super::membership::MembershipCommand;
 use crate::config::require;
 use crate::protocol::{
-    FinishVoterChange, GetGroupAssignment, GroupAssignment, Heartbeat, ReportUsage, Standing,
+    AnnounceMember, FinishVoterChange, GetGroupAssignment, GroupAssignment, Heartbeat, ReportUsage,
+    Standing,
 };
 
 impl RootService {
@@ -30,7 +31,12 @@ impl RootService {
         router.add_async_handler(self, Self::change_node);
         router.add_async_handler(self, Self::get_group_assignment);
         router.add_async_handler(self, Self::change_storage_groups);
-        router.add_async_handler(self, Self::set_settings);
+        router.add_async_handler(self, |service, SetClusterSettings { settings }| async move {
+            service.set_settings(None, settings).await.map(drop)
+        });
+        router.add_async_handler(self, |service, request: ReplaceClusterSettings| async move {
+            service.set_settings(Some(request.expected), request.settings).await
+        });
         router.add_async_handler(self, Self::upgrade_format);
         router.add_async_handler(self, Self::create_token);
         router.add_async_handler(self, Self::list_tokens);
@@ -71,7 +77,9 @@ impl RootService {
     async fn register_node(&self, Heartbeat { node, info }: Heartbeat) -> Result<(), RpcError> {
         let name_owner = self.get_replica()?.read_state().membership.find_name_owner(&info.name);
         let endpoint = Endpoint { node: Some(node), address: info.address.clone() };
-        self.context.probe_node(&endpoint).await.map_err(|error| {
+        let member = self.context.cluster_router.get_endpoint(self.context.node_id);
+        let announcement = AnnounceMember { member: member.ok_or(RpcError::StaleMap)? };
+        self.context.call_node(&endpoint, &announcement).await.map_err(|error| {
             RpcError::Refused(format!("the root group cannot reach the node's address: {error}"))
         })?;
         let (name, command) =
@@ -94,23 +102,33 @@ impl RootService {
     }
 
     async fn set_settings(
-        self: Arc<Self>,
-        SetClusterSettings { settings }: SetClusterSettings,
-    ) -> Result<(), RpcError> {
-        let enabled = self.query_latest(|state| state.membership.map.format_version).await?;
-        let required = settings.get_format_version();
+        &self,
+        expected: Option<ClusterSettings>,
+        settings: ClusterSettings,
+    ) -> Result<ClusterSettings, RpcError> {
+        let _guard = self.settings_lock.lock().await;
+        let replica = self.get_leading_replica()?;
+        let term = replica.get_leadership().term;
+        let map = self.query_latest(|state| state.membership.map.clone()).await?;
+        if expected.is_some_and(|expected| expected != map.settings) {
+            return Ok(map.settings);
+        }
+        let (required, enabled) = (settings.get_format_version(), map.format_version);
         require!(
             required <= enabled,
             "redundancy and max_index_size need format version {required}, but the cluster has \
              {enabled}: run `piecelog upgrade` first"
         );
         let command = MembershipCommand::SetSettings(settings);
-        self.execute_command(RootCommand::Membership(command)).await.map(drop)
+        replica.execute_in_term(term, RootCommand::Membership(command)).await??;
+        self.publish_map(&replica);
+        Ok(settings)
     }
 
     async fn upgrade_format(self: Arc<Self>, request: UpgradeFormat) -> Result<(), RpcError> {
         let version = request.format_version;
         require!(version <= FORMAT_VERSION, "format_version {version} exceeds {FORMAT_VERSION}");
+        let _guard = self.settings_lock.lock().await;
         // A node that is not verified may be unable to decode the command.
         self.query_latest(|state| state.membership.check_upgrade(&request)).await??;
         let command = MembershipCommand::UpgradeFormat(request);

@@ -24,7 +24,8 @@ const TICK: Duration = Duration::from_millis(100);
 const PLAN_INTERVAL: Duration = Duration::from_secs(1);
 /// Each node adds this to the interval, which bounds the share of time that planning takes.
 const PLAN_INTERVAL_PER_NODE: Duration = Duration::from_millis(5);
-const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(5);
+/// Must be far below [`super::RootOptions::formation_delay`].
+const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(500);
 
 pub(super) struct Controller<'a> {
     service: &'a RootService,
@@ -148,7 +149,7 @@ pub(super) async fn announce_leader(context: &NodeContext) {
     loop {
         tokio::time::sleep(ANNOUNCEMENT_INTERVAL).await;
         let map = context.cluster_router.get_map();
-        let Some(member) = map.get_endpoint(context.node_id) else { continue };
+        let Some(member) = context.cluster_router.get_endpoint(context.node_id) else { continue };
         let announcement = AnnounceMember { member };
         for info in map.nodes.values().filter(|info| !info.is_up) {
             let endpoint = Endpoint { node: None, address: info.address.clone() };

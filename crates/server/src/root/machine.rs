@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use piecelog_proto::cluster::ClusterMap;
 use piecelog_proto::codec::{self, DecodeError};
 use piecelog_proto::gateway::{RecordServedVersion, VersionKey};
 use piecelog_proto::membership::TokenInfo;
@@ -38,6 +39,8 @@ pub(crate) enum RootCommand {
     RecoverFromMinority,
     RecordServedVersion(RecordServedVersion),
     RaiseFeatureLevel(u32),
+    /// Like `RecoverFromMinority`, but first adopts the newest map that any node has.
+    RecoverWithMap(Arc<ClusterMap>),
 }
 
 #[derive(Debug)]
@@ -152,6 +155,12 @@ impl StateMachine for RootMachine {
                 RootOutput::Claims(claims)
             }
             RootCommand::RecoverFromMinority => {
+                self.skip_lost_commands();
+                RootOutput::Done
+            }
+            RootCommand::RecoverWithMap(map) => {
+                self.membership.adopt_map(map);
+                self.tokens.restore_revocations(&self.membership.map.revoked_tokens);
                 self.skip_lost_commands();
                 RootOutput::Done
             }

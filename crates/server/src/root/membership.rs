@@ -3,6 +3,7 @@
 //! The hosts of a Raft group in the map always include all of its voters. A change first adds the
 //! new voters to the hosts, and drops the old ones only when the group has committed the change.
 
+mod recovery;
 #[cfg(test)]
 mod tests;
 
@@ -183,11 +184,16 @@ impl Membership {
             let error = format_error!(AlreadyExists, "a node at {address} has the name {name:?}");
             return Err(error.into());
         }
+        // From format version 3, a new identity continues its predecessor's drain or removal.
+        let former = predecessor.filter(|_| self.map.has_format_version(3)).unwrap_or(node);
+        let state = self.map.nodes.get(&former).map_or(NodeState::Active, |known| known.state);
+        if self.pending_removals.contains(&former) {
+            self.pending_removals.insert(node);
+        }
         self.update_map(|map| {
             if let Some(predecessor) = predecessor {
                 set_state(map, predecessor, NodeState::Lost);
             }
-            let state = map.nodes.get(&node).map_or(NodeState::Active, |known| known.state);
             map.nodes.insert(node, NodeInfo { state, ..info });
         });
         Ok(())

@@ -1,5 +1,7 @@
 //! The replicated list of client tokens. It holds no secrets.
 
+use std::collections::BTreeSet;
+
 use imbl::OrdMap;
 use piecelog_proto::membership::TokenInfo;
 use piecelog_proto::{Result, Role, format_error};
@@ -70,6 +72,21 @@ impl TokenRegistry {
         }
         ids.iter().for_each(|id| self.0[id].is_revoked = true);
         Ok(())
+    }
+
+    /// Revokes `ids`, including those whose creation was lost in a recovery.
+    pub(crate) fn restore_revocations(&mut self, ids: &BTreeSet<u64>) {
+        for &id in ids {
+            let token = self.0.entry(id).or_insert_with(|| TokenInfo {
+                id,
+                name: format!("unknown-{id}"),
+                role: Role::Reader,
+                created_unix_ms: 0,
+                expires_unix_ms: None,
+                is_revoked: true,
+            });
+            token.is_revoked = true;
+        }
     }
 
     fn discard_expired_tokens(&mut self, unix_ms: u64) {

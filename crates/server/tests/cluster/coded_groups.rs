@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use piecelog_admin::{
-    FsckReport, Health, collect_cluster_status, fetch_settings, set_settings, verify_path,
+    FsckReport, Health, collect_cluster_status, fetch_settings, update_settings, verify_path,
 };
 use piecelog_client::{Bytes, Client, File};
 use piecelog_erasure::encode_piece;
-use piecelog_proto::cluster::{ClusterMap, ClusterSettings, NodeRoles, Redundancy};
+use piecelog_proto::cluster::{ClusterMap, NodeRoles, Redundancy};
 use piecelog_proto::membership::NodeChange;
 use piecelog_proto::storage::{UploadCause, UploadPart, UploadPiece};
 use piecelog_proto::{Epoch, ErrorKind, GroupId, PieceId, RpcError};
@@ -114,9 +114,10 @@ fn draining_the_sixth_node_converts_shards_to_copies() {
 #[test]
 fn the_setting_replicated_applies_only_to_new_pieces() {
     run_coded_cluster(6, async |_, client, file| {
-        let settings = fetch_settings(client).await.unwrap();
-        let settings = ClusterSettings { redundancy: Redundancy::Replicated, ..settings };
-        set_settings(client, settings).await.unwrap();
+        let settings =
+            update_settings(client, |settings| settings.redundancy = Redundancy::Replicated)
+                .await
+                .unwrap();
         assert_eq!(fetch_settings(client).await.unwrap(), settings);
         file.append(create_content()).await.unwrap();
         assert_eq!(wait_for_stored_percent(client).await, 153 + 300);

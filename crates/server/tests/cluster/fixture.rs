@@ -28,6 +28,7 @@ pub struct TestCluster {
     pub environment: Environment,
     pub configs: ClusterConfigs,
     pub machines: Vec<Machine>,
+    pub formation_delay: Duration,
     nodes: Vec<Option<Node>>,
 }
 
@@ -40,7 +41,15 @@ pub fn run_unstarted(seed: u64, spec: ClusterSpec, scenario: impl AsyncFnOnce(&m
         let machines =
             configs.nodes.iter().map(|node| simulation.add_machine(&node.name)).collect();
         let nodes = configs.nodes.iter().map(|_| None).collect();
-        scenario(&mut TestCluster { simulation, environment, configs, machines, nodes }).await;
+        scenario(&mut TestCluster {
+            simulation,
+            environment,
+            configs,
+            machines,
+            formation_delay: Duration::ZERO,
+            nodes,
+        })
+        .await;
     });
 }
 
@@ -100,6 +109,7 @@ impl TestCluster {
         options.raft.segment_bytes = 256 << 10;
         options.raft.log_bytes = 1 << 20;
         options.storage.store.segment_bytes = 8 << 20;
+        options.root.formation_delay = self.formation_delay;
         options.root.max_page_length = 100;
         options.history.max_lease_count = MAX_LEASE_COUNT;
         let start = Node::start(environment.clone(), self.configs.nodes[index].clone(), options);
@@ -115,6 +125,13 @@ impl TestCluster {
 
     /// Configures and starts a node that is not a seed, and returns its index.
     pub async fn add_node(&mut self) -> usize {
+        let index = self.add_machine();
+        self.start_nodes([index]).await;
+        index
+    }
+
+    /// Like [`Self::add_node`], but starts nothing.
+    pub fn add_machine(&mut self) -> usize {
         let (index, first) = (self.nodes.len(), &self.configs.nodes[0]);
         let spec = describe_node(index);
         let config =
@@ -122,7 +139,6 @@ impl TestCluster {
         self.machines.push(self.simulation.add_machine(&config.name));
         self.configs.nodes.push(config);
         self.nodes.push(None);
-        self.start_nodes([index]).await;
         index
     }
 

@@ -3,6 +3,7 @@
 use std::num::NonZero;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clap::Args;
@@ -34,6 +35,9 @@ pub struct RunCommand {
     /// Number of threads that run requests [default: one per core]
     #[arg(long = "threads", value_name = "N", env = "PIECELOG_NODE_THREADS")]
     thread_count: Option<NonZero<u8>>,
+    /// State that no cluster was formed from these files yet, so that it forms without a delay
+    #[arg(long, env = "PIECELOG_NODE_NEW_CLUSTER")]
+    new_cluster: bool,
     /// Override any key of the file, such as failure_domain=rack-2 or roles.log=false
     #[arg(long = "set", value_name = "KEY=VALUE", value_parser = parse_override)]
     #[arg(env = "PIECELOG_NODE_SET", hide_env_values = true, value_delimiter = ';')]
@@ -66,7 +70,11 @@ impl RunCommand {
     async fn run_node(&self, environment: Environment, path: &Path) -> Result<Option<NodeError>> {
         let mut hangup = signal(SignalKind::hangup())?;
         let config = self.load_config(path)?;
-        let mut node = match Node::start(environment, config, NodeOptions::default()).await {
+        let mut options = NodeOptions::default();
+        if self.new_cluster {
+            options.root.formation_delay = Duration::ZERO;
+        }
+        let mut node = match Node::start(environment, config, options).await {
             Ok(node) => node,
             Err(failure) => return Ok(Some(failure)),
         };

@@ -1,0 +1,115 @@
+//! Stops a node whose identity or name another machine has taken over.
+//!
+//! A data directory records the addresses at which it has run since the root group last confirmed
+//! one. A copy that moves inherits the original's address, but the original never has the copy's.
+//! An address in the map that the record lacks therefore belongs to a later copy of the directory.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use piecelog_proto::NodeId;
+use piecelog_proto::cluster::ClusterMap;
+use piecelog_runtime::control_file::ControlValue;
+use serde::{Deserialize, Serialize};
+
+use crate::NodeError;
+use crate::data_directories::DataDirectories;
+
+const RECORD_FILE: &str = "addresses";
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+struct AddressRecord {
+    node: NodeId,
+    addresses: BTreeSet<Arc<str>>,
+    /// Maps up to this version may have earlier addresses.
+    map_version: u64,
+    /// The address of the machine that has replaced this one.
+    successor_address: Option<Arc<str>>,
+}
+
+impl ControlValue for AddressRecord {
+    const MAGIC: [u8; 8] = *b"PLGADDRS";
+}
+
+pub(crate) struct AddressHistory {
+    directories: Arc<DataDirectories>,
+    address: Arc<str>,
+    record: Mutex<AddressRecord>,
+}
+
+impl AddressHistory {
+    /// Adds `address` to the record of `node`. Fails if the node has been replaced.
+    pub(crate) async fn open(
+        directories: Arc<DataDirectories>,
+        node: NodeId,
+        address: Arc<str>,
+        cached_map: &ClusterMap,
+    ) -> Result<Arc<Self>, NodeError> {
+        let stored = directories.read_value::<AddressRecord>(RECORD_FILE).await?;
+        let stored = stored.filter(|record| record.node == node);
+        let mut record = stored.clone().unwrap_or_else(|| AddressRecord {
+            node,
+            addresses: cached_map.get_endpoint(node).into_iter().map(|old| old.address).collect(),
+            map_version: cached_map.version.max(1),
+            successor_address: None,
+        });
+        if let Some(address) = record.successor_address {
+            return Err(NodeError::Replaced { address });
+        }
+        record.addresses.insert(address.clone());
+        let has_changed = stored.as_ref() != Some(&record);
+        let history = Self { directories, address, record: Mutex::new(record) };
+        if has_changed {
+            history.store_record().await;
+        }
+        Ok(Arc::new(history))
+    }
+
+    /// Returns the current address, and those that it may replace.
+    pub(crate) fn list_addresses(&self) -> BTreeSet<Arc<str>> {
+        self.record.lock().addresses.clone()
+    }
+
+    /// Returns the address of a copy of the data directory that has taken over the identity.
+    pub(crate) fn find_copy(&self, map: &ClusterMap) -> Option<Arc<str>> {
+        let record = self.record.lock();
+        let address = map.get_endpoint(record.node)?.address;
+        (map.version > record.map_version && !record.addresses.contains(&address))
+            .then_some(address)
+    }
+
+    /// Forgets the earlier addresses if `map`, which is the root leader's, has the current one.
+    pub(crate) async fn confirm_address(&self, map: &ClusterMap) {
+        {
+            let mut record = self.record.lock();
+            let info = map.nodes.get(&record.node);
+            if record.addresses.len() == 1 || info.is_none_or(|info| info.address != self.address) {
+                return;
+            }
+            (record.addresses, record.map_version) = ([self.address.clone()].into(), map.version);
+        }
+        self.store_record().await;
+    }
+
+    /// Makes every later start fail, so that a restart of the successor cannot revive this node.
+    pub(crate) async fn record_successor(
+        &self,
+        address: Arc<str>,
+        map: Arc<ClusterMap>,
+    ) -> NodeError {
+        self.record.lock().successor_address = Some(address.clone());
+        self.store_record().await;
+        // If an operator deletes the record, this map lets the node take its identity back.
+        let _ = self.directories.store_map(map).await;
+        NodeError::Replaced { address }
+    }
+
+    /// A full disk must not prevent the start.
+    async fn store_record(&self) {
+        let record = self.record.lock().clone();
+        if let Err(error) = self.directories.write_value(RECORD_FILE, &record).await {
+            tracing::warn!(%error, "cannot store the node's addresses");
+        }
+    }
+}

@@ -1,0 +1,131 @@
+//! Nodes restart at other addresses, with their disks intact.
+
+use std::time::Duration;
+
+use piecelog_admin::collect_cluster_status;
+use piecelog_proto::GroupId;
+use piecelog_proto::cluster::NodeRoles;
+use piecelog_server::ClusterSpec;
+use tokio::time::sleep;
+
+use crate::fixture::{
+    TestCluster, create_spec, read_text, run_cluster, run_unstarted, wait_until_resolved,
+};
+
+/// Changes the port of a stopped node in its own configuration.
+fn set_port(cluster: &mut TestCluster, index: usize, port: u16) {
+    cluster.configs.nodes[index].address = format!("server-{index}.test:{port}");
+}
+
+/// Lists the current addresses of the nodes `indexes` as the seeds in all configurations.
+fn set_seeds(cluster: &mut TestCluster, indexes: impl Iterator<Item = usize>) {
+    let configs = &mut cluster.configs;
+    configs.client.seeds = indexes.map(|index| configs.nodes[index].address.clone()).collect();
+    configs.nodes.iter_mut().for_each(|node| node.cluster.seeds = configs.client.seeds.clone());
+}
+
+/// Checks that the nodes keep their identities and data, and that the map has their addresses.
+fn run_address_change(seed: u64, spec: ClusterSpec, change: impl AsyncFn(&mut TestCluster)) {
+    let indexes = 0..spec.nodes.len();
+    run_unstarted(seed, spec, async |cluster| {
+        cluster.start_nodes(indexes.clone()).await;
+        let file = cluster.connect_client().await.create("/file", false).await.unwrap();
+        file.append("before".into()).await.unwrap();
+        cluster.wait_until_ready().await;
+        let nodes = Vec::from_iter(indexes.clone().map(|index| cluster.get_node_id(index)));
+        change(cluster).await;
+        cluster.wait_until_ready().await;
+        let map = cluster.get_map();
+        assert_eq!(map.nodes.len(), nodes.len());
+        for (node, config) in nodes.iter().zip(&cluster.configs.nodes) {
+            assert_eq!(*map.nodes[node].address, config.address);
+        }
+        let file = cluster.connect_client().await.open("/file").await.unwrap();
+        file.append(" and after".into()).await.unwrap();
+        assert_eq!(read_text(&file).await.unwrap(), "before and after");
+    });
+}
+
+#[test]
+fn any_number_of_nodes_change_their_addresses_at_once() {
+    for (node_count, moved_count) in [(3, 1), (3, 2), (3, 3), (7, 5), (7, 7)] {
+        run_address_change(1, create_spec(node_count), async |cluster| {
+            (0..node_count).for_each(|index| cluster.cut_power(index));
+            (0..moved_count).for_each(|index| set_port(cluster, index, 8000));
+            set_seeds(cluster, 0..node_count);
+            cluster.start_nodes(0..node_count).await;
+        });
+    }
+}
+
+#[test]
+fn one_unchanged_node_suffices_for_nodes_and_clients_with_the_old_seeds() {
+    run_cluster(3, async |cluster, client| {
+        for index in 0..2 {
+            cluster.cut_power(index);
+            set_port(cluster, index, 8000);
+        }
+        cluster.start_nodes(0..2).await;
+        let file = client.create("/file", false).await.unwrap();
+        file.append("data".into()).await.unwrap();
+        assert_eq!(read_text(&file).await.unwrap(), "data");
+    });
+}
+
+#[test]
+fn a_moved_majority_serves_requests_without_the_third_node() {
+    run_cluster(3, async |cluster, _| {
+        (0..3).for_each(|index| cluster.cut_power(index));
+        (0..2).for_each(|index| set_port(cluster, index, 8000));
+        set_seeds(cluster, 0..3);
+        cluster.start_nodes(0..2).await;
+    });
+}
+
+#[test]
+fn the_status_of_a_client_that_received_only_old_addresses_becomes_healthy() {
+    run_address_change(1, create_spec(3), async |cluster| {
+        (0..3).for_each(|index| cluster.cut_power(index));
+        (0..3).for_each(|index| set_port(cluster, index, 8000));
+        set_seeds(cluster, 0..3);
+        cluster.start_nodes(0..3).await;
+        let client = cluster.connect_client().await;
+        wait_until_resolved(async || collect_cluster_status(&client).await.problems.pop()).await;
+    });
+}
+
+#[test]
+fn the_root_hosts_find_each_other_through_seeds_without_the_log_role() {
+    let mut spec = create_spec(6);
+    for (index, node) in spec.nodes.iter_mut().enumerate() {
+        node.roles = NodeRoles { log: index < 3, storage: index >= 3 };
+    }
+    run_address_change(1, spec, async |cluster| {
+        assert!(cluster.get_map().raft_groups[&GroupId::ROOT].contains(&cluster.get_node_id(0)));
+        for index in 0..6 {
+            cluster.cut_power(index);
+            set_port(cluster, index, 8000);
+        }
+        set_seeds(cluster, 3..6);
+        cluster.start_nodes(0..6).await;
+    });
+}
+
+#[test]
+fn an_address_change_may_be_interrupted_by_another_or_reverted() {
+    for seed in 0..12 {
+        run_address_change(seed, create_spec(3), async |cluster| {
+            for _ in 0..4 {
+                for index in 0..3 {
+                    let port = cluster.simulation.random.choose_value(&[7000, 8000, 9000]);
+                    cluster.cut_power(index);
+                    set_port(cluster, index, port);
+                    set_seeds(cluster, 0..3);
+                    cluster.start_nodes([index]).await;
+                    let delay_ms = cluster.simulation.random.choose_value(&[0, 0, 1100, 2500]);
+                    sleep(Duration::from_millis(delay_ms)).await;
+                }
+            }
+        });
+    }
+}

@@ -1,0 +1,101 @@
+//! An operator's requests meet outdated maps, former identities and each other.
+
+use std::time::Duration;
+
+use piecelog_admin::{
+    create_token, fetch_settings, find_node, recover_groups, revoke_token, update_settings,
+};
+use piecelog_proto::cluster::NodeRoles;
+use piecelog_proto::membership::NodeChange;
+use piecelog_proto::{ErrorKind, Role};
+use piecelog_rpc::ClusterAccess;
+use tokio::time::sleep;
+
+use crate::fixture::{
+    TestCluster, change_node, create_spec, read_text, run_cluster, run_unstarted,
+};
+
+/// Replaces the disks of the nodes 1 and 2, and recovers from node 0.
+async fn recover_from_first_node(cluster: &mut TestCluster) {
+    (1..3).for_each(|index| cluster.wipe_node(index));
+    cluster.start_nodes(0..3).await;
+    let names = [1, 2].map(|index| cluster.configs.nodes[index].name.clone());
+    recover_groups(&cluster.connect_client().await, &names).await.unwrap();
+}
+
+#[test]
+fn a_recovery_keeps_the_moves_and_revocations_that_the_survivor_missed() {
+    let mut spec = create_spec(6);
+    for (index, node) in spec.nodes.iter_mut().enumerate() {
+        node.roles = NodeRoles { log: index < 3, storage: index >= 3 };
+    }
+    run_unstarted(1, spec, async |cluster| {
+        cluster.start_nodes(0..6).await;
+        let client = cluster.connect_client().await;
+        client.create("/file", false).await.unwrap().append("old".into()).await.unwrap();
+        cluster.wait_until_ready().await;
+        cluster.cut_power(0);
+        let token = create_token(&client, "leaked".into(), Role::Reader, None).await.unwrap();
+        revoke_token(&client, "leaked".into()).await.unwrap();
+        for drained_index in 3..6 {
+            let (index, node) = (cluster.add_machine(), cluster.get_node_id(drained_index));
+            cluster.configs.nodes[index].roles.log = false;
+            cluster.start_nodes([index]).await;
+            cluster.wait_for_map(|map| map.nodes.len() > index).await;
+            change_node(&client, node, NodeChange::Drain).await.unwrap();
+            cluster.wait_for_map(|map| map.count_groups(node) == 0).await;
+        }
+        sleep(Duration::from_secs(10)).await;
+        recover_from_first_node(cluster).await;
+        cluster.wait_until_ready().await;
+        sleep(Duration::from_secs(30)).await;
+
+        let client = cluster.connect_client().await;
+        assert_eq!(read_text(&client.open("/file").await.unwrap()).await.unwrap(), "old");
+        create_token(&client, "other".into(), Role::Reader, None).await.unwrap();
+        sleep(Duration::from_secs(2)).await;
+        let access = ClusterAccess { token, ..cluster.configs.client.clone() };
+        let error = cluster.connect_with(access).await.err().unwrap();
+        assert_eq!(error.kind, ErrorKind::PermissionDenied);
+    });
+}
+
+#[test]
+fn a_recovery_names_the_current_identity_beside_a_lost_one() {
+    run_unstarted(1, create_spec(3), async |cluster| {
+        cluster.start_nodes(0..3).await;
+        cluster.wait_until_ready().await;
+        cluster.wipe_node(1);
+        cluster.start_nodes([1]).await;
+        let mut maps = cluster.get_node(0).context().cluster_router.subscribe_map();
+        maps.wait_for(|map| map.nodes.len() == 4).await.unwrap();
+        recover_from_first_node(cluster).await;
+        cluster.connect_client().await.create("/file", false).await.unwrap();
+    });
+}
+
+#[test]
+fn a_name_is_resolved_in_the_newest_map() {
+    run_cluster(3, async |cluster, _| {
+        let idle_client = cluster.connect_client().await;
+        cluster.wipe_node(1);
+        cluster.start_nodes([1]).await;
+        cluster.wait_until_ready().await;
+        let node = find_node(&idle_client, &cluster.configs.nodes[1].name).await.unwrap();
+        assert_eq!(node, cluster.get_node_id(1));
+    });
+}
+
+#[test]
+fn concurrent_changes_of_different_settings_both_take_effect() {
+    run_cluster(3, async |_, client| {
+        let duration = Duration::from_secs(77);
+        tokio::try_join!(
+            update_settings(client, |settings| settings.retention.window = duration),
+            update_settings(client, |settings| settings.lease_timeout = duration),
+        )
+        .unwrap();
+        let settings = fetch_settings(client).await.unwrap();
+        assert_eq!([settings.retention.window, settings.lease_timeout], [duration; 2]);
+    });
+}
