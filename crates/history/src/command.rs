@@ -1,6 +1,7 @@
 //! The entries of a log group's replicated log, and their results.
 
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use piecelog_proto::cluster::RetentionPolicy;
 use piecelog_proto::gateway::AddTimedPin;
@@ -118,6 +119,8 @@ pub enum Command {
     /// Replaces a [`CommitInline`] whose data the leader does not log, and has the same outputs.
     DeclineInline(RequestHeader),
     StorePack(StorePack),
+    /// Records the lease timeout that every leader must enforce. Needs feature level 3.
+    SetLeaseTimeout(Duration),
 }
 
 impl Command {

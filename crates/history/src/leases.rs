@@ -9,6 +9,7 @@ mod sequence_map;
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use imbl::OrdSet;
 use piecelog_proto::limits::MAX_NAME_BYTES;
@@ -50,6 +51,9 @@ pub(crate) struct Lease {
     /// A snapshot encodes it separately.
     #[serde(skip)]
     pub secret: Option<LeaseSecret>,
+    /// The clock at its last logged request, from feature level 3. A snapshot encodes it separately.
+    #[serde(skip)]
+    pub renewal_ms: Option<u64>,
 }
 
 impl Lease {
@@ -130,14 +134,21 @@ pub(crate) struct LeaseTable {
     pub by_id: PagedMap<Lease>,
     /// The number of active leases. Restoring the leases counts it again.
     pub active_count: u64,
+    /// The value of the last `SetLeaseTimeout` command.
+    pub timeout: Option<Duration>,
 }
 
 impl LeaseTable {
-    pub fn open_lease(&mut self, client: &str, secret: Option<LeaseSecret>) -> LeaseId {
+    pub fn open_lease(
+        &mut self,
+        client: &str,
+        secret: Option<LeaseSecret>,
+        renewal_ms: Option<u64>,
+    ) -> LeaseId {
         let client = client[..client.floor_char_boundary(MAX_NAME_BYTES)].into();
         self.last_id = self.last_id.next();
         self.active_count += 1;
-        self.by_id.insert(self.last_id.0, Lease { client, secret, ..Lease::default() });
+        self.by_id.insert(self.last_id.0, Lease { client, secret, renewal_ms, ..Lease::default() });
         self.last_id
     }
 

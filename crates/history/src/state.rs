@@ -100,11 +100,10 @@ impl LogState {
             }
             Command::RecoverFromMinority => self.recover_from_minority(),
             Command::CloseTags(request) => self.close_tags(request)?,
-            Command::OpenLease { client } => {
-                return Ok(Output::Lease(self.context.leases.open_lease(&client, None)));
-            }
+            Command::SetLeaseTimeout(timeout) => self.context.leases.timeout = Some(timeout),
+            Command::OpenLease { client } => return Ok(self.open_lease(&client, None)),
             Command::OpenProtectedLease { client, secret } => {
-                return Ok(Output::Lease(self.context.leases.open_lease(&client, Some(secret))));
+                return Ok(self.open_lease(&client, Some(secret)));
             }
             Command::Commit(request) => return self.apply_commit(&request),
             Command::CommitInline(request) => return self.apply_inline_commit(request),

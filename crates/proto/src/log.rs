@@ -64,7 +64,8 @@ pub struct OpenProtectedLease {
     pub secret: LeaseSecret,
 }
 
-/// Restarts the timeout of a lease. It is logged only if `settled` is not empty.
+/// Restarts the timeout of a lease. It is logged if `settled` is not empty, or if the lease has had
+/// no logged request for 30 s.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RenewLease {
     pub group: GroupId,

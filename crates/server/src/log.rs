@@ -12,12 +12,15 @@ mod group;
 mod index_changes;
 mod inline_writes;
 mod leader;
+pub(crate) mod lease_timeout;
+mod leases;
 mod long_polls;
 mod machine;
 mod pack_uploads;
 mod pins;
 mod queries;
 mod query_threads;
+mod service_clock;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -129,11 +129,13 @@ impl LeaseTable {
 
 /// Sends a renewal whenever no other request has renewed the lease or carried its settlements.
 async fn renew_until_ended(lease: Arc<Lease>, settlement_delay: Duration) {
+    let mut maps = lease.router.subscribe_map();
     while !lease.is_ended() {
         let timeout = lease.router.poll_lease_timeout();
         let renewal_interval = timeout / 4;
         let tick = settlement_delay.min(renewal_interval / 2).max(MIN_RENEWAL_TICK);
-        tokio::time::sleep(tick).await;
+        let lower_timeout = maps.wait_for(|map| map.settings.lease_timeout < timeout);
+        let _ = tokio::time::timeout(tick, lower_timeout).await;
         let is_due = {
             let state = lease.state.lock();
             let interval = if state.unreported.is_empty() { renewal_interval } else { tick };

@@ -1,10 +1,13 @@
 //! Requests that take effect at most once (I2), and the settling of their sequences.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use piecelog_proto::gateway::AddTimedPin;
 use piecelog_proto::log::locks::SetLock;
-use piecelog_proto::log::{AcquirePin, Commit, CommitImage, LeaseHandle, RequestHeader};
+use piecelog_proto::log::{
+    AcquirePin, Commit, CommitImage, LeaseHandle, LeaseSecret, RequestHeader,
+};
 use piecelog_proto::publication::{
     AddTag, JoinCollectiveTag, RemoveTag, SetRetention, validate_tag_name,
 };
@@ -29,6 +32,24 @@ impl LogState {
         self.context.leases.find_response((lease, sequence))
     }
 
+    /// Returns the clock at the last logged request of a lease, if it has been recorded.
+    pub fn get_renewal_ms(&self, lease: LeaseId) -> Option<u64> {
+        self.context.leases.get(lease)?.renewal_ms
+    }
+
+    pub fn get_lease_timeout(&self) -> Option<Duration> {
+        self.context.leases.timeout
+    }
+
+    fn get_new_renewal_ms(&self) -> Option<u64> {
+        self.context.has_feature_level(3).then_some(self.context.clock.now_ms)
+    }
+
+    pub(super) fn open_lease(&mut self, client: &str, secret: Option<LeaseSecret>) -> Output {
+        let renewal_ms = self.get_new_renewal_ms();
+        Output::Lease(self.context.leases.open_lease(client, secret, renewal_ms))
+    }
+
     fn get_max_settled_ranges(&self) -> usize {
         if self.context.has_feature_level(1) {
             self.context.options.max_settled_ranges
@@ -42,7 +63,7 @@ impl LogState {
         handle @ LeaseHandle { id, .. }: LeaseHandle,
         settled: &[Range<Sequence>],
     ) -> Result<(), RpcError> {
-        let max_ranges = self.get_max_settled_ranges();
+        let (max_ranges, renewal_ms) = (self.get_max_settled_ranges(), self.get_new_renewal_ms());
         let lease = self.context.leases.get_mut(id).filter(|lease| lease.is_active());
         let lease = lease.ok_or(RpcError::LeaseEnded)?;
         lease.check_secret(handle)?;
@@ -50,6 +71,7 @@ impl LogState {
             self.end_lease(id);
             return Err(RpcError::LeaseEnded);
         }
+        lease.renewal_ms = renewal_ms;
         let resources = lease.settle_sequences(settled);
         self.release_resources(id, resources);
         Ok(())
@@ -112,7 +134,7 @@ impl LogState {
         header: &RequestHeader,
         execute: impl FnOnce(&mut Self) -> Result<StoredResult>,
     ) -> Response {
-        let max_ranges = self.get_max_settled_ranges();
+        let (max_ranges, renewal_ms) = (self.get_max_settled_ranges(), self.get_new_renewal_ms());
         let Some(lease) = self.context.leases.get_mut(header.lease.id) else {
             return Err(self.context.leases.describe_absent_lease(header.lease.id));
         };
@@ -122,6 +144,7 @@ impl LogState {
             let response = self.find_response(header.lease.id, header.sequence);
             return response.expect("an ended lease executes no request");
         }
+        lease.renewal_ms = renewal_ms;
         let resources = lease.settle_sequences(&header.settled);
         let is_full = lease.results.len() >= self.context.options.max_results_per_lease;
         let response = lease.find_response(header.sequence);

@@ -4,6 +4,7 @@
 //! encodes them on any thread while the state goes on changing.
 
 use std::iter::once;
+use std::time::Duration;
 
 use piecelog_proto::codec::{DecodeError, encode_into};
 use piecelog_proto::log::LeaseSecret;
@@ -47,6 +48,8 @@ enum Item {
     Staging(FileId, SequenceKey),
     OpenPackNumber(u64),
     Pack((u64, Arc<Pack>)),
+    LeaseTimeout(Duration),
+    LeaseRenewal(LeaseId, u64),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -77,6 +80,7 @@ impl LogState {
         let mut items = once(Item::Header(header))
             .chain((level > 0).then_some(Item::FeatureLevel(level)))
             .chain(context.index_limit_bytes.map(Item::IndexLimit))
+            .chain(context.leases.timeout.map(Item::LeaseTimeout))
             .chain(iter_lazily(&self.timers).map(Item::Timer))
             .chain(context.leases.by_id.iter_cloned().flat_map(split_lease))
             .chain(iter_lazily(&context.pieces).map(Item::Piece))
@@ -147,6 +151,11 @@ impl LogState {
                 let lease = context.leases.get_mut(id);
                 lease.ok_or(DecodeError::DeserializeBadEncoding)?.secret = Some(secret);
             }
+            Item::LeaseRenewal(id, renewal_ms) => {
+                let lease = context.leases.get_mut(id);
+                lease.ok_or(DecodeError::DeserializeBadEncoding)?.renewal_ms = Some(renewal_ms);
+            }
+            Item::LeaseTimeout(timeout) => context.leases.timeout = Some(timeout),
             Item::IndexLimit(max_bytes) => context.index_limit_bytes = Some(max_bytes),
             Item::Reservation(id, byte_count) => {
                 let total = context.reserved_index_bytes.checked_add(byte_count);
@@ -178,7 +187,8 @@ impl LogState {
 
 fn split_lease((id, lease): (u64, Lease)) -> impl Iterator<Item = Item> {
     let secret = lease.secret.map(|secret| Item::LeaseSecret(LeaseId(id), secret));
-    once(Item::Lease((id, lease))).chain(secret)
+    let renewal = lease.renewal_ms.map(|renewal_ms| Item::LeaseRenewal(LeaseId(id), renewal_ms));
+    once(Item::Lease((id, lease))).chain(secret).chain(renewal)
 }
 
 fn split_file(id: FileId, file: Arc<File>, is_packed: bool) -> impl Iterator<Item = Item> {

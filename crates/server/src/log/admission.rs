@@ -65,7 +65,7 @@ impl LogGroup {
     pub(super) async fn execute_command(&self, command: Command) -> Result<Output, RpcError> {
         command.check_limits()?;
         let _permit = self.admit_command(&command).await?;
-        self.refresh_clock();
+        self.refresh_clock()?;
         self.replica.execute(command).await?
     }
 

@@ -116,7 +116,9 @@ impl LogGroup {
         if let Err(error) = command.check_limits() {
             return on_result(Err(error.into()));
         }
-        self.refresh_clock();
+        if let Err(error) = self.refresh_clock() {
+            return on_result(Err(error));
+        }
         self.replica.propose(command, |result| on_result(result.flatten()));
     }
 }
@@ -153,8 +155,8 @@ fn open_lease<R: Request<Response = LeaseId>>(
         Some(secret) => Command::OpenProtectedLease { client, secret },
         None => Command::OpenLease { client },
     };
-    group.replica.clone().propose(command, move |result| {
-        let lease = result.flatten().and_then(LeaseId::from_output);
+    group.clone().submit_command(command, move |result| {
+        let lease = result.and_then(LeaseId::from_output);
         responder.respond(lease.inspect(|&id| group.track_lease(LeaseHandle { id, secret })));
     });
 }
@@ -163,7 +165,9 @@ fn open_lease<R: Request<Response = LeaseId>>(
 fn renew_lease(group: Arc<LogGroup>, request: RenewLease, responder: Responder<RenewLease>) {
     let RenewLease { lease, settled, .. } = request;
     match group.renew_lease(lease) {
-        Ok(true) if settled.is_empty() => responder.respond(Ok(())),
+        Ok(true) if settled.is_empty() && !group.must_log_renewal(lease.id) => {
+            responder.respond(Ok(()))
+        }
         Ok(_) => group.propose_command(Command::SettleLease { lease, settled }, responder),
         Err(error) => responder.respond(Err(error)),
     }
@@ -188,13 +192,6 @@ fn create_history(
     request: CreateHistory,
     responder: Responder<CreateHistory>,
 ) {
-    // A new group has no wall time until its first leader has started its term.
-    let unix_ms = group.context.environment.get_unix_ms();
-    if group.leader_state.lock().is_none() {
-        group
-            .replica
-            .propose(Command::AdvanceClock { now_ms: 0, unix_ms, applied_commit_count: 0 }, drop);
-    }
     let retention = group.get_settings().retention;
     group.propose_command(Command::CreateFile { file: request.file.id, retention }, responder);
 }

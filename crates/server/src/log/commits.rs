@@ -65,7 +65,7 @@ impl LogGroup {
         if !self.replica.read_state().needs_commit_steps(commit) {
             let _permit = self.admit_command(&command).await?;
             self.check_reservation(commit.file.id)?;
-            self.refresh_clock();
+            self.refresh_clock()?;
             let output = self.replica.execute(command.clone()).await??;
             if output != Output::Pending {
                 return Ok(output);
@@ -98,7 +98,7 @@ impl LogGroup {
         let plan = self.context.environment.run_blocking(move || state.plan_commit_steps(commit));
         for command in plan.await.into_iter().map(Command::CommitStep) {
             let _permit = self.admit_command(&command).await?;
-            self.refresh_clock();
+            self.refresh_clock()?;
             let output = self.replica.execute_in_term(term, command).await??;
             if output != Output::Pending {
                 return Ok(output);

@@ -1,48 +1,52 @@
-//! The duties of a log group's leader: advancing the replicated clock and expiring leases.
+//! The terms of a log group's leader, in which it advances the replicated clock.
 //!
-//! Both count only monotonic time within one term, so neither a clock step nor a failover makes
-//! anything expire early. Renewals are not logged, and a new leader restarts every lease timeout.
+//! Each term continues the clock with a [`ServiceClock`], so neither a clock step, a failover nor
+//! an outage makes anything expire early.
 
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::join;
 use piecelog_history::{Command, LogState};
-use piecelog_proto::log::{LeaseHandle, LeaseSecret};
-use piecelog_proto::{LeaseId, Result, RpcError, format_error};
-use rustc_hash::FxHashMap;
+use piecelog_proto::RpcError;
 use tokio::time::{Instant, sleep};
 
 use super::LogGroup;
-use crate::feature_level::{raise_feature_level, require_feature_level};
+use super::lease_timeout::replicate_lease_timeout;
+use super::leases::{ActiveLeases, load_active_leases};
+use super::service_clock::ServiceClock;
+use crate::feature_level::raise_feature_level;
 
 /// How often the leader checks whether the clock must advance.
-const CLOCK_POLL_INTERVAL: Duration = Duration::from_millis(50);
+pub(super) const CLOCK_POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// A command advances an older clock first, which bounds the error of modification times.
 const MAX_CLOCK_AGE_FOR_COMMANDS: Duration = Duration::from_millis(100);
 /// The most time that a failover loses while any timeout is running.
 const MAX_CLOCK_AGE: Duration = Duration::from_secs(10);
-const MAX_LEASE_SCAN_INTERVAL: Duration = Duration::from_secs(1);
+/// Only a clock command detects a stalled log, so they are this frequent before a deadline.
+const MAX_CLOCK_AGE_NEAR_DEADLINE: Duration = Duration::from_secs(1);
 
 pub(super) struct LeaderState {
     term: u64,
     start_time: Instant,
-    /// The replicated clock at `start_time`.
-    start_clock_ms: u64,
+    pub clock: ServiceClock,
     /// When `AdvanceClock` was last proposed in this term.
     clock_time: Option<Instant>,
-    leases: FxHashMap<LeaseId, ActiveLease>,
+    pub leases: ActiveLeases,
 }
 
-struct ActiveLease {
-    secret: Option<LeaseSecret>,
-    /// The sum of the scan intervals that began since the last renewal. A pause of this process
-    /// therefore counts as one interval at most.
-    age: Duration,
-}
-
-impl From<LeaseHandle> for ActiveLease {
-    fn from(handle: LeaseHandle) -> Self {
-        Self { secret: handle.secret, age: Duration::ZERO }
+impl LeaderState {
+    /// Returns `None` if nothing depends on the clock.
+    fn compute_max_clock_age(&self, maintenance_delay: Option<Duration>) -> Option<Duration> {
+        let max_age = match maintenance_delay {
+            Some(delay) if delay < 2 * MAX_CLOCK_AGE => delay.min(MAX_CLOCK_AGE_NEAR_DEADLINE),
+            // After a refused proposal, only another one lets the clock continue.
+            _ if self.clock.has_unapplied_proposal() => MAX_CLOCK_AGE_NEAR_DEADLINE,
+            None if self.leases.is_empty() => return None,
+            _ => MAX_CLOCK_AGE,
+        };
+        // Most of a short term must count too, or repeated failovers would stop the clock.
+        Some(max_age.min(MAX_CLOCK_AGE_NEAR_DEADLINE.max(self.start_time.elapsed() / 4)))
     }
 }
 
@@ -57,6 +61,8 @@ impl LogGroup {
                 biased;
                 _ = changes.wait_for(|current| *current != leadership) => {}
                 _ = join(self.drive_clock(leadership.term), raise_feature_level(&self.context, &self.replica, leadership.term)) => {}
+                () = self.run_service_clock() => {}
+                () = replicate_lease_timeout(&self.context, &self.replica, leadership.term) => {}
                 () = self.expire_leases(leadership.term) => {}
                 () = self.upload_packs() => {}
             }
@@ -67,18 +73,20 @@ impl LogGroup {
     fn start_term(&self, term: u64) {
         // While the state is locked, no lease can be opened and miss the new table.
         let state = self.replica.read_state();
-        let leases = state.list_active_leases().into_iter();
         *self.leader_state.lock() = Some(LeaderState {
             term,
             start_time: Instant::now(),
-            start_clock_ms: state.get_clock_ms(),
+            clock: ServiceClock::new(state.get_clock_ms()),
             clock_time: None,
-            leases: leases.map(|lease| (lease.id, lease.into())).collect(),
+            leases: load_active_leases(&state),
         });
     }
 
     /// Does nothing unless this node leads.
-    fn update_leader_state<T>(&self, update: impl FnOnce(&mut LeaderState) -> T) -> Option<T> {
+    pub(super) fn update_leader_state<T>(
+        &self,
+        update: impl FnOnce(&mut LeaderState) -> T,
+    ) -> Option<T> {
         self.leader_state.lock().as_mut().map(update)
     }
 
@@ -88,7 +96,8 @@ impl LogGroup {
             let commit_count = self.replica.read_state().get_commit_count();
             let delay = self.replica.read_state().get_maintenance_delay();
             let command = self.update_leader_state(|leader| {
-                self.create_clock_command(leader, delay?, commit_count)
+                let max_age = leader.compute_max_clock_age(delay)?;
+                self.create_clock_command(leader, max_age, commit_count)
             });
             if let Some(command) = command.flatten()
                 && self.replica.execute_in_term(term, command).await.is_ok()
@@ -112,15 +121,33 @@ impl LogGroup {
         }
     }
 
-    /// Brings the clock up to date for a command that is proposed next.
-    pub(super) fn refresh_clock(&self) {
+    async fn run_service_clock(&self) {
+        loop {
+            sleep(CLOCK_POLL_INTERVAL).await;
+            let applied_ms = self.replica.read_state().get_clock_ms();
+            self.update_leader_state(|leader| {
+                leader.clock.read_time();
+                leader.clock.record_applied_time(applied_ms);
+            });
+        }
+    }
+
+    /// Brings the clock up to date for a command that is proposed next, unless this fails.
+    pub(super) fn refresh_clock(&self) -> Result<(), RpcError> {
         // The state stays locked, so that no other command overtakes this proposal.
-        self.update_leader_state(|leader| {
-            if let Some(command) = self.create_clock_command(leader, MAX_CLOCK_AGE_FOR_COMMANDS, 0)
-            {
-                self.replica.propose(command, drop);
+        let mut leader_state = self.leader_state.lock();
+        let term = self.replica.get_leadership().term;
+        let command = match leader_state.as_mut().filter(|leader| leader.term == term) {
+            Some(leader) => self.create_clock_command(leader, MAX_CLOCK_AGE_FOR_COMMANDS, 0),
+            // An elected replica accepts commands before `start_term`. They need its wall time.
+            None => {
+                let unix_ms = self.context.environment.get_unix_ms();
+                Some(Command::AdvanceClock { now_ms: 0, unix_ms, applied_commit_count: 0 })
             }
-        });
+        };
+        // The first poll queues the command, or returns the refusal.
+        let result = command.and_then(|command| self.replica.execute(command).now_or_never());
+        result.transpose().map(drop)
     }
 
     /// Returns `None` if the term has ended or its last clock command is not yet `max_age` old.
@@ -135,76 +162,10 @@ impl LogGroup {
         (is_due && leader.term == self.replica.get_leadership().term).then(|| {
             leader.clock_time = Some(now);
             Command::AdvanceClock {
-                now_ms: leader.start_clock_ms + (now - leader.start_time).as_millis() as u64,
+                now_ms: leader.clock.begin_proposal(),
                 unix_ms: self.context.environment.get_unix_ms(),
                 applied_commit_count,
             }
         })
-    }
-
-    /// Fails if the group may not have another active lease.
-    pub(super) fn check_lease_count(&self) -> Result<()> {
-        let max_count = self.replica.read_state().options().max_lease_count;
-        if self.update_leader_state(|leader| leader.leases.len()) < Some(max_count) {
-            return Ok(());
-        }
-        let group = self.replica.get_group();
-        Err(format_error!(
-            Unavailable,
-            "log group {group} has reached its limit of {max_count} clients"
-        ))
-    }
-
-    pub(super) fn track_lease(&self, lease: LeaseHandle) {
-        self.update_leader_state(|leader| leader.leases.insert(lease.id, lease.into()));
-    }
-
-    pub(super) fn untrack_lease(&self, lease: LeaseHandle) {
-        self.update_leader_state(|leader| leader.leases.remove(&lease.id));
-    }
-
-    /// Restarts the timeout of a lease. Returns false unless this node leads and tracks a lease with
-    /// the ID and secret of `handle`. Fails if a command with `handle` may not be logged yet.
-    pub(super) fn renew_lease(&self, handle: LeaseHandle) -> Result<bool, RpcError> {
-        let reset_age = |leader: &mut LeaderState| {
-            let lease = leader.leases.get_mut(&handle.id)?;
-            (lease.secret == handle.secret).then(|| lease.age = Duration::ZERO)
-        };
-        let is_renewed = self.update_leader_state(reset_age).flatten().is_some();
-        if !is_renewed && handle.secret.is_some() {
-            require_feature_level(&self.replica, 2)?;
-        }
-        Ok(is_renewed)
-    }
-
-    async fn expire_leases(&self, term: u64) {
-        loop {
-            let timeout = self.context.cluster_router.get_enforced_lease_timeout();
-            let interval = (timeout / 8).clamp(CLOCK_POLL_INTERVAL, MAX_LEASE_SCAN_INTERVAL);
-            let expired = self.update_leader_state(|leader| leader.scan_leases(timeout, interval));
-            let mut remaining = expired.as_deref().unwrap_or_default();
-            while !remaining.is_empty() {
-                let lease_count = self.replica.read_state().count_endable_leases(remaining);
-                let leases =
-                    remaining.split_off(..lease_count).expect("the count is within bounds");
-                let command = Command::EndLeases { leases: leases.to_vec() };
-                if self.replica.execute_in_term(term, command).await.is_ok() {
-                    leases.iter().for_each(|&lease| self.untrack_lease(lease));
-                }
-            }
-            sleep(interval).await;
-        }
-    }
-}
-
-impl LeaderState {
-    /// Returns the leases whose age has reached `timeout`, and adds `next_interval` to every age.
-    fn scan_leases(&mut self, timeout: Duration, next_interval: Duration) -> Vec<LeaseHandle> {
-        let mut expired = Vec::new();
-        for (&id, ActiveLease { secret, age }) in &mut self.leases {
-            expired.extend((*age >= timeout).then_some(LeaseHandle { id, secret: *secret }));
-            *age += next_interval;
-        }
-        expired
     }
 }

@@ -1,6 +1,7 @@
 //! Adapts the state of a log group to the Raft host.
 
 use std::ops::Deref;
+use std::time::Duration;
 
 use piecelog_history::{
     Command, HistoryOptions, IndexChanges, LogState, MAX_FEATURE_LEVEL, Output,
@@ -9,6 +10,7 @@ use piecelog_proto::codec::DecodeError;
 use piecelog_proto::{GroupId, RpcError};
 use piecelog_raft::{SnapshotChunks, StateMachine};
 
+use super::lease_timeout::LeaseTimeouts;
 use crate::feature_level::FeatureLevels;
 use crate::protocol::GetFeatureLevel;
 
@@ -47,6 +49,16 @@ impl FeatureLevels for LogMachine {
 
     fn build_raise_command(level: u32) -> Command {
         Command::RaiseFeatureLevel { level }
+    }
+}
+
+impl LeaseTimeouts for LogMachine {
+    fn get_replicated_timeout(&self) -> Option<Duration> {
+        self.get_lease_timeout()
+    }
+
+    fn build_timeout_command(timeout: Duration) -> Command {
+        Command::SetLeaseTimeout(timeout)
     }
 }
 

@@ -21,7 +21,7 @@ use crate::fixture::{MAX_LEASE_COUNT, TestCluster, run_cluster};
 /// The lease timeout of the fixture is 10 s.
 const MOST_OF_LEASE_TIMEOUT: Duration = Duration::from_secs(8);
 
-async fn call_log<R: Request>(
+pub async fn call_log<R: Request>(
     client: &Client,
     file: &File,
     request: &R,
@@ -34,19 +34,19 @@ async fn call_log<R: Request>(
         .map_err(|failure| failure.error)
 }
 
-async fn open_lease(client: &Client, file: &File) -> LeaseId {
+pub async fn open_lease(client: &Client, file: &File) -> LeaseId {
     let request = OpenLease { group: file.key().group, client: "test".into() };
     call_log(client, file, &request).await.unwrap()
 }
 
-async fn renew_lease(client: &Client, file: &File, lease: LeaseId) -> Result<(), RpcError> {
+pub async fn renew_lease(client: &Client, file: &File, lease: LeaseId) -> Result<(), RpcError> {
     let request =
         RenewLease { group: file.key().group, lease: lease.into(), settled: Default::default() };
     call_log(client, file, &request).await
 }
 
 /// Cuts the power of the file's log leader, and returns its index.
-async fn stop_leader(cluster: &mut TestCluster, client: &Client, file: &File) -> usize {
+pub async fn stop_leader(cluster: &mut TestCluster, client: &Client, file: &File) -> usize {
     file.stat().await.unwrap();
     let leader = client.router().get_presumed_leader(file.key().group);
     let index = (0..3).find(|&index| Some(cluster.get_node_id(index)) == leader).unwrap();
@@ -54,7 +54,7 @@ async fn stop_leader(cluster: &mut TestCluster, client: &Client, file: &File) ->
     index
 }
 
-fn create_tag(name: &str) -> NewTag {
+pub fn create_tag(name: &str) -> NewTag {
     NewTag { name: name.into(), ..NewTag::default() }
 }
 

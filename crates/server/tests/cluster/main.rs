@@ -15,6 +15,7 @@ mod monitoring;
 mod moved_nodes;
 mod namespace;
 mod operator_requests;
+mod outages;
 mod permissions;
 mod recovery;
 mod replaced_files;
