@@ -5,7 +5,49 @@
 
 #include <ISO_Fortran_binding.h>
 #include <stdbool.h>
+#include <stddef.h>
 #include <string.h>
+
+#ifdef CFI_type_kind_shift /* Only gfortran defines it. */
+#define IS_GFORTRAN true
+#else
+#define IS_GFORTRAN false
+#endif
+
+/* gfortran's own array descriptor, whose layout is part of the ABI since version 8. */
+struct gfortran_descriptor {
+    void *base_address;
+    size_t offset, element_bytes;
+    int version;
+    signed char rank, type;
+    short attribute;
+    /* The unit of the strides, in bytes. */
+    ptrdiff_t span;
+    struct {
+        ptrdiff_t stride, lower_bound, upper_bound;
+    } dimensions[];
+};
+
+/* gfortran marks an assumed-size array by a last upper bound of -1. The result of an expression has
+ * the bounds 0 to n - 1, so an empty one has that mark too. */
+bool piecelog_is_empty_expression_(const struct gfortran_descriptor *array) {
+    if (!IS_GFORTRAN) return false;
+    for (int axis = 0; axis < array->rank; axis++) {
+        if (array->dimensions[axis].lower_bound != 0) return false;
+    }
+    return array->dimensions[array->rank - 1].upper_bound == -1;
+}
+
+/* For a polymorphic array, gfortran passes the size of the declared type, and that of the dynamic
+ * type only as the span. A pointer to a derived-type component has the same descriptor. */
+bool piecelog_has_known_element_size_(const struct gfortran_descriptor *array) {
+    if (!IS_GFORTRAN) return true;
+    enum { BT_INTEGER = 1, BT_COMPLEX = 4, BT_CHARACTER = 6 };
+    const bool is_intrinsic =
+        (array->type >= BT_INTEGER && array->type <= BT_COMPLEX) || array->type == BT_CHARACTER;
+    const ptrdiff_t element_bytes = array->element_bytes;
+    return is_intrinsic ? array->span >= element_bytes : array->span == element_bytes;
+}
 
 /* Returns the number of leading dimensions that are contiguous, and their size in `run_bytes`. */
 static int count_contiguous_dimensions(const CFI_cdesc_t *array, size_t *run_bytes) {

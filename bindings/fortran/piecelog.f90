@@ -147,7 +147,7 @@ contains
     integer(c_int64_t), intent(in), optional :: if_unchanged_since
     integer, intent(out), optional :: stat
     type(packed_array), target :: packed
-    call pack_array(data, packed)
+    if (.not. prepare_array(data, packed, stat)) return
     call commit_ranges(file, [build_range(offset, packed)], version, if_unchanged_since, stat)
   end subroutine
 
@@ -160,7 +160,7 @@ contains
     integer(c_int64_t), intent(in), optional :: if_unchanged_since
     integer, intent(out), optional :: stat
     type(packed_array), target :: packed
-    call pack_array(data, packed)
+    if (.not. prepare_array(data, packed, stat)) return
     call commit_ranges( &
       file, [build_range(offset, packed, length, stride)], version, if_unchanged_since, stat)
   end subroutine
@@ -177,11 +177,13 @@ contains
     integer(c_int8_t), pointer :: bytes(:)
     type(packed_array), target :: packed
     integer :: index
-    call pack_array(data, packed)
+    if (.not. prepare_array(data, packed, stat)) return
     call c_f_pointer(packed%address, bytes, [packed%byte_count])
     if (size(lengths) /= size(offsets) .or. any(lengths < 0) &
         .or. sum(lengths) /= packed%byte_count) then
-      error stop "piecelog: lengths must have one entry per offset and add up to the size of data"
+      call reject_argument( &
+        "lengths must have one entry per offset and add up to the size of data", stat)
+      return
     end if
     allocate (ranges(size(offsets)))
     do index = 1, size(offsets)
@@ -197,7 +199,7 @@ contains
     integer(c_int64_t), intent(out), optional :: version, offset
     integer, intent(out), optional :: stat
     type(packed_array), target :: packed
-    call pack_array(data, packed)
+    if (.not. prepare_array(data, packed, stat)) return
     call check_status( &
       c_append(file%handle, packed%address, packed%byte_count, version, offset), stat)
   end subroutine
@@ -219,7 +221,7 @@ contains
     integer(c_int64_t), intent(in), optional :: length, stride
     integer, intent(out), optional :: stat
     type(packed_array), target :: packed
-    call pack_array(data, packed)
+    if (.not. prepare_array(data, packed, stat)) return
     call check_status(c_start_write( &
       file%handle, [build_range(offset, packed, length, stride)], 1_c_size_t, request%handle), stat)
   end subroutine
@@ -256,7 +258,7 @@ contains
     integer(c_int64_t), intent(in), optional :: length, stride
     integer, intent(out), optional :: stat
     type(packed_array), target :: packed
-    call pack_array(data, packed)
+    if (.not. prepare_array(data, packed, stat)) return
     call check_status(c_transaction_writev( &
       transaction%handle, [build_range(offset, packed, length, stride)], 1_c_size_t), stat)
   end subroutine
@@ -286,7 +288,7 @@ contains
     character(kind=c_char), allocatable :: c_selector(:)
     type(packed_array), target :: packed
     if (present(selector)) c_selector = encode_text(selector)
-    call pack_array(buffer, packed)
+    if (.not. prepare_array(buffer, packed, stat)) return
     call check_status(c_read(file%handle, offset, packed%address, packed%byte_count, c_selector, &
                              get_flag(allow_stale), byte_count, version), stat)
     call unpack_array(packed, buffer)
@@ -315,7 +317,7 @@ contains
     integer(c_size_t), intent(out), optional :: byte_count
     integer, intent(out), optional :: stat
     type(packed_array), target :: packed
-    call pack_array(buffer, packed)
+    if (.not. prepare_array(buffer, packed, stat)) return
     call check_status( &
       c_read_into(snapshot%handle, offset, packed%address, packed%byte_count, byte_count), stat)
     call unpack_array(packed, buffer)
@@ -329,7 +331,7 @@ contains
     integer(c_size_t), intent(out), optional :: byte_count
     integer, intent(out), optional :: stat
     type(packed_array), target :: packed
-    call pack_array(buffer, packed)
+    if (.not. prepare_array(buffer, packed, stat)) return
     call check_status(c_read_strided(snapshot%handle, offset, length, stride, packed%address, &
                                      packed%byte_count, byte_count), stat)
     call unpack_array(packed, buffer)
@@ -426,6 +428,27 @@ contains
       error stop "piecelog: "//piecelog_get_message()
     end if
   end subroutine
+
+  subroutine reject_argument(message, stat)
+    character(*), intent(in) :: message
+    integer, intent(out), optional :: stat
+    call check_status(c_reject_argument(encode_text(message)), stat)
+  end subroutine
+
+  !> Packs `array`, or else reports an invalid argument and returns false.
+  logical function prepare_array(array, packed, stat) result(is_valid)
+    type(*), intent(in), target :: array(..)
+    type(packed_array), intent(out), target :: packed
+    integer, intent(out), optional :: stat
+    character(:), allocatable :: problem
+    call find_array_problem(array, problem)
+    is_valid = .not. allocated(problem)
+    if (is_valid) then
+      call pack_array(array, packed)
+    else
+      call reject_argument(problem, stat)
+    end if
+  end function
 
   type(c_range) function build_range(offset, packed, length, stride) result(range)
     integer(c_int64_t), intent(in) :: offset

@@ -7,7 +7,7 @@ module piecelog_arrays
   implicit none
   private
 
-  public :: pack_array, unpack_array
+  public :: find_array_problem, pack_array, unpack_array
 
   !> The elements of an array in array element order. A variable must have the `target` attribute.
   type, public :: packed_array
@@ -21,6 +21,17 @@ module piecelog_arrays
     integer(c_size_t) function c_get_element_bytes(array) bind(c, name="piecelog_get_element_bytes")
       import
       type(*), intent(in) :: array(..)
+    end function
+
+    !> Without `bind(c)`, the next two C functions receive the compiler's own array descriptor.
+    logical(c_bool) function piecelog_is_empty_expression(array)
+      import
+      type(*), intent(in), target :: array(..)
+    end function
+
+    logical(c_bool) function piecelog_has_known_element_size(array)
+      import
+      type(*), intent(in), target :: array(..)
     end function
 
     logical(c_bool) function c_is_contiguous(array) bind(c, name="piecelog_is_contiguous")
@@ -38,15 +49,27 @@ module piecelog_arrays
 
 contains
 
-  !> Scalars are refused, because gfortran 12 passes an incorrect length for a character scalar.
+  !> Allocates `problem` if gfortran 12 does not describe the elements of `array` unambiguously.
+  subroutine find_array_problem(array, problem)
+    type(*), intent(in), target :: array(..)
+    character(:), allocatable, intent(out) :: problem
+    if (rank(array) == 0) then
+      ! The length of a character scalar is incorrect.
+      problem = "data must be an array; pass a scalar x as [x]"
+    else if (size(array, kind=c_size_t) < 0) then
+      if (piecelog_is_empty_expression(array)) return
+      problem = "data is an assumed-size array or a section x(i:i-2); pass x(1:n), n >= 0"
+    else if (size(array, kind=c_size_t) > 0) then
+      if (piecelog_has_known_element_size(array)) return
+      problem = "the compiler does not pass the element size of data; pass a polymorphic array &
+        &under `type is`, and a derived-type component as a%b instead of through a pointer"
+    end if
+  end subroutine
+
   subroutine pack_array(array, packed)
     type(*), intent(in), target :: array(..)
     type(packed_array), intent(out), target :: packed
-    if (rank(array) == 0) error stop "piecelog: data must be an array; pass a scalar x as [x]"
-    ! gfortran 12 describes both kinds of argument by a last extent of -1.
-    if (size(array, kind=c_size_t) < 0) then
-      error stop "piecelog: data is an assumed-size array or a section x(i:i-2); pass x(1:n), n >= 0"
-    end if
+    if (size(array, kind=c_size_t) <= 0) return
     packed%byte_count = c_get_element_bytes(array)*size(array, kind=c_size_t)
     if (packed%byte_count == 0) return
     if (c_is_contiguous(array)) then

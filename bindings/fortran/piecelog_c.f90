@@ -15,6 +15,11 @@ module piecelog_c
   end type
 
   interface
+    integer(c_int) function c_reject_argument(message) bind(c, name="piecelog_reject_argument")
+      import
+      character(kind=c_char), intent(in) :: message(*)
+    end function
+
     integer(c_size_t) function c_strlen(text) bind(c, name="strlen")
       import
       type(c_ptr), value :: text

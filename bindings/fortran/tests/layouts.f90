@@ -9,6 +9,10 @@ program test_layouts
     integer :: level = -1
   end type
 
+  type, extends(cell) :: moist_cell
+    integer :: humidity = -1
+  end type
+
   type :: column_view
     integer, pointer :: levels(:)
   end type
@@ -27,6 +31,9 @@ program test_layouts
   call test_reads()
   call test_strides()
   call test_components()
+  call test_empty_arrays(command_argument_count() - 1)
+  call test_derived_types()
+  call test_polymorphic_arrays()
   print *, "passed"
   call write_assumed_size(INTERIOR_VALUES)
 
@@ -130,6 +137,72 @@ contains
     integer, intent(in) :: values(*)
     call file%write(ZERO, values)
   end subroutine
+
+  subroutine test_empty_arrays(element_count)
+    integer, intent(in) :: element_count
+    integer :: values(3), grid(3, 3), halo(-2:-1)
+    type(cell) :: cells(3)
+    values = 1
+    grid = 1
+    call file%append(pack(values, values > 1))
+    call file%append(real(values(1:element_count)))
+    call file%append(grid(:, 1:element_count) + 1)
+    call file%append(cells(1:element_count)%level)
+    call file%append([(values(index), index=1, element_count)])
+    call check_and_clear([integer ::], "empty arrays")
+    halo = [1, 2]
+    call file%append(halo)
+    call check_and_clear([1, 2], "upper bound -1")
+  end subroutine
+
+  subroutine test_derived_types()
+    type(cell), allocatable :: cells(:), grid(:, :)
+    type(piecelog_file_status) :: status
+    cells = [(cell(0, index), index=1, 4)]
+    grid = reshape(cells, [2, 2])
+    call file%append(cells)
+    call file%append(cells(1:4:2))
+    call file%append(grid)
+    call file%append(transpose(grid))
+    call file%append(pack(cells, cells%level > 2))
+    call file%append(spread(cells, 1, 2))
+    call file%stat(status)
+    call check_condition(status%size == 24*8, "derived types")
+    call file%truncate(ZERO)
+  end subroutine
+
+  !> Each call must either transfer whole elements, or fail and change nothing.
+  subroutine test_polymorphic_arrays()
+    class(cell), allocatable :: cells(:)
+    class(*), pointer :: field(:)
+    integer, target :: memory(8)
+    type(piecelog_file_status) :: status
+    integer :: stat
+    allocate (moist_cell :: cells(6))
+    call file%write(ZERO, cells, stat=stat)
+    call file%stat(status)
+    call check_condition(status%size == merge(0, 72, is_refused(stat)), "extended type")
+    select type (cells)
+    type is (moist_cell)
+      call file%write(ZERO, cells)
+    end select
+    call file%stat(status)
+    call check_condition(status%size == 72, "select type")
+    call file%write(ZERO, [(index, index=1, 8)])
+    field => memory(1:4)
+    memory = 0
+    call file%read(ZERO, field, stat=stat)
+    call check_condition(count(memory /= 0) == merge(0, 4, is_refused(stat)), "class(*)")
+    memory = 0
+    call file%read(ZERO, field(1:2), stat=stat)
+    call check_condition(count(memory /= 0) == merge(0, 2, is_refused(stat)), "class(*) section")
+    call file%truncate(ZERO)
+  end subroutine
+
+  logical function is_refused(stat)
+    integer, intent(in) :: stat
+    is_refused = stat == PIECELOG_STATUS_INVALID_ARGUMENT
+  end function
 
   !> Checks the whole content of the file, and then empties it.
   subroutine check_and_clear(expected, description)

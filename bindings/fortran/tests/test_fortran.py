@@ -20,3 +20,45 @@ def test_noncontiguous_arguments(run_program, directory, optimization):
     assert result.stdout.strip() == "passed", result.stderr
     assert result.returncode == 1
     assert "assumed-size" in result.stderr
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="gfortran 12 describes it like another argument"
+)
+@pytest.mark.parametrize(
+    ("argument", "expected_outputs"),
+    [
+        ("values(3:command_argument_count() + 1)", ["0 0"]),
+        ("values", ["3 0"]),
+        ("levels", ["3 0", "0 12"]),
+    ],
+)
+def test_ambiguous_argument(run_program, tmp_path, directory, argument, expected_outputs):
+    """The program prints `stat` and the file size."""
+    source = tmp_path / "ambiguous.f90"
+    source.write_text(f"""
+        call append_argument([1, 2, 3])
+        contains
+        subroutine append_argument(values)
+          use piecelog
+          type :: cell
+            integer :: level = 1, flags(2) = 0
+          end type
+          integer :: values(0:*), stat
+          type(piecelog_client) :: client
+          type(piecelog_file) :: file
+          type(piecelog_file_status) :: status
+          type(cell), target :: cells(3)
+          class(*), pointer :: levels(:)
+          levels => cells%level
+          call client%connect()
+          call client%create("{directory}/levels", file)
+          call file%append({argument}, stat=stat)
+          call file%stat(status)
+          print "(i0, 1x, i0)", stat, status%size
+        end subroutine
+        end
+    """)
+    result = run_program(["gfortran"], source, "piecelog-fortran")
+    result.check_returncode()
+    assert result.stdout.strip() in expected_outputs
