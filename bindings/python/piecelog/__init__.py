@@ -1,8 +1,5 @@
 """Client for piecelog, a distributed file store in which every write is a version."""
 
-from functools import cache
-from pathlib import Path
-
 from piecelog._native import VERSION, Client, File, Snapshot, Transaction, connect
 from piecelog.errors import (
     AlreadyExistsError,
@@ -65,9 +62,3 @@ __all__ = [
     "connect",
 ]
 __version__ = VERSION
-
-
-@cache
-def _connect_shared(config: Path, timeout: float) -> Client:
-    """Return the client that all unpickled objects with these arguments share."""
-    return connect(config, timeout)

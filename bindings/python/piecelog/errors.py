@@ -36,7 +36,7 @@ class ConflictError(Error):
 
 
 class FencedError(Error):
-    """The file was opened before a fencing restore."""
+    """The file was opened before a fencing restore, or from a replica that lacked the restore."""
 
 
 class NoSpaceError(Error):

@@ -2,15 +2,14 @@
 
 use std::path::{self, PathBuf};
 
-use piecelog_client::{
-    ClientOptions, FileId, FileKey, GroupId, blocking, find_config_path, load_config,
-};
+use piecelog_client::{ClientOptions, blocking, find_config_path, load_config};
+use piecelog_proto::codec::{DecodeError, decode, encode};
 use pyo3::prelude::*;
 use pyo3::types::PyTuple;
 
 use crate::arguments::convert_seconds;
-use crate::call::{run_detached, run_signal_handlers};
-use crate::file::File;
+use crate::call::{reject_argument, run_detached, run_signal_handlers};
+use crate::file::{File, FileState};
 use crate::results::{NamedTuple, convert_entry, convert_status};
 use crate::snapshot::Snapshot;
 
@@ -39,6 +38,13 @@ pub(crate) struct Client {
     handle: blocking::Client,
     config_path: PathBuf,
     timeout: f64,
+}
+
+impl Client {
+    /// A pickle holds the path of the configuration, and never the token.
+    pub(crate) fn get_connection_arguments(&self) -> (&PathBuf, f64, u64) {
+        (&self.config_path, self.timeout, self._cluster_id())
+    }
 }
 
 #[pymethods]
@@ -99,24 +105,33 @@ impl Client {
         py.detach(|| self.handle.close());
     }
 
+    /// Identifies the cluster. File IDs and versions are unique only within one cluster.
+    #[getter]
+    fn _cluster_id(&self) -> u64 {
+        self.handle.get_cluster_id().0
+    }
+
     /// Rebuild a pickled file.
-    fn _attach_file(
-        this: Py<Self>,
-        py: Python<'_>,
-        path: &str,
-        group: u16,
-        id: u64,
-        fence_count: u64,
-    ) -> PyResult<File> {
-        let key = FileKey { group: GroupId(group), id: FileId(id) };
-        let handle = run_detached(py, || this.get().handle.attach_file(key, fence_count))?;
+    fn _attach_file(this: Py<Self>, py: Python<'_>, path: &str, state: &[u8]) -> PyResult<File> {
+        let (key, fence_count, observations): FileState = decode(state).map_err(reject_pickle)?;
+        let handle = run_detached(py, || {
+            let file = this.get().handle.attach_file(key, fence_count)?;
+            file.get_handle()?.merge_observations(&observations);
+            Ok(file)
+        })?;
         Ok(File::new(this, path, handle))
     }
 
-    /// A pickle holds the path of the configuration, and never the token.
     fn __reduce__<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyTuple>> {
-        let connect_shared = py.import("piecelog")?.getattr("_connect_shared")?;
-        (connect_shared, (&self.config_path, self.timeout)).into_pyobject(py)
+        let state = run_detached(py, || Ok(encode(&self.handle.get_handle()?.get_observations())))?;
+        let restore_client = py.import("piecelog.pickling")?.getattr("restore_client")?;
+        (restore_client, self.get_connection_arguments(), state).into_pyobject(py)
+    }
+
+    fn __setstate__(&self, py: Python<'_>, state: &[u8]) -> PyResult<()> {
+        let observations = decode(state).map_err(reject_pickle)?;
+        run_detached(py, || self.handle.get_handle())?.set_observations(observations);
+        Ok(())
     }
 
     fn __enter__(this: Py<Self>) -> Py<Self> {
@@ -131,4 +146,8 @@ impl Client {
     fn __repr__(&self) -> String {
         format!("<piecelog.Client config={:?}>", self.config_path)
     }
+}
+
+fn reject_pickle(error: DecodeError) -> PyErr {
+    reject_argument(format!("the pickle is not from this release of piecelog: {error}"))
 }

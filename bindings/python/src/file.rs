@@ -2,7 +2,10 @@
 
 use std::{future, process};
 
-use piecelog_client::{Lock, LockKind, LockMode, NewTag, TransactionMode, Version, blocking};
+use piecelog_client::{
+    FileKey, Lock, LockKind, LockMode, NewTag, Observations, TransactionMode, Version, blocking,
+};
+use piecelog_proto::codec::encode;
 use piecelog_proto::namespace::WRITER_LOCK_RANGE;
 use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyTuple};
@@ -21,6 +24,9 @@ use crate::transaction::Transaction;
 /// A longer read first learns the file size, so that it can fill its result in place.
 const MAX_COPIED_READ_BYTES: u64 = 4 << 20;
 const WRITER_LOCK_OWNER: u64 = 1;
+
+/// The key, the fence count and the observations in the pickle of a file.
+pub(crate) type FileState = (FileKey, u64, Observations);
 
 /// An open file. Each write is one durable version, and each read returns exactly one version.
 #[pyclass(module = "piecelog", frozen)]
@@ -343,10 +349,10 @@ impl File {
     }
 
     fn __reduce__<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyTuple>> {
-        let key = self.handle.key();
-        let fence_count = run_detached(py, || self.handle.get_fence_count())?;
-        let arguments = (&self.path, key.group.0, key.id.0, fence_count);
-        (self.client.getattr(py, "_attach_file")?, arguments).into_pyobject(py)
+        let file = run_detached(py, || self.handle.get_handle())?;
+        let state: FileState = (file.key(), file.fence_count(), file.get_observations());
+        let arguments = (self.client.get().get_connection_arguments(), &self.path, encode(&state));
+        (py.import("piecelog.pickling")?.getattr("restore_file")?, arguments).into_pyobject(py)
     }
 
     fn __repr__(&self) -> String {

@@ -1,30 +1,16 @@
 """Threads, signals, fork, pickling and resource usage."""
 
-import multiprocessing
 import pickle
 import signal
 import subprocess
 import sys
-import textwrap
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from cluster_fixtures import is_expired, wait_until
+from process_helpers import run_forked, run_script
 
 import piecelog
-
-
-def run_forked(function):
-    process = multiprocessing.get_context("fork").Process(target=function)
-    process.start()
-    process.join(60)
-    process.kill()
-    assert process.exitcode == 0
-
-
-def run_script(cluster, script):
-    command = [sys.executable, "-c", textwrap.dedent(script)]
-    subprocess.run(command, env=cluster.get_environment(), check=True, timeout=120)
 
 
 def test_threads_share_a_file(file):

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::{MappedMutexGuard, MutexGuard};
 use piecelog_proto::log::{FileStatus, VersionSelector};
 use piecelog_proto::namespace::{
     ChangeNamespace, ChangeNamespaceIf, ChangeOptions, DirectoryPage, Entry, EntryKind,
@@ -10,16 +11,19 @@ use piecelog_proto::namespace::{
     LookupInode, LookupPath, NamespaceChange, Precondition,
 };
 use piecelog_proto::path::StorePath;
-use piecelog_proto::{ErrorKind, FileKey, GroupId, Request, Result, format_error};
+use piecelog_proto::{Error, ErrorKind, FileKey, GroupId, Request, Result, format_error};
 use piecelog_rpc::{ClusterAccess, ClusterRouter, ConnectionPool, PoolOptions};
 use piecelog_runtime::Environment;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use crate::lease::classify_failed_change;
+use crate::observations::ObservedPaths;
 use crate::session::Session;
-use crate::{ClientOptions, File, Snapshot};
+use crate::{ClientOptions, File, Observations, Snapshot};
 
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long a stale open waits for a majority, which alone knows every fencing restore.
+const FENCE_COUNT_TIMEOUT: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct DirectoryEntry {
@@ -63,6 +67,16 @@ impl Client {
 
     pub fn options(&self) -> &ClientOptions {
         &self.session.options
+    }
+
+    /// Returns everything that this client has seen, for a client that continues its work.
+    pub fn get_observations(&self) -> Observations {
+        self.session.observations.lock().clone()
+    }
+
+    /// Makes the stale reads and opens of a new client respect what another has seen.
+    pub fn set_observations(&self, observations: Observations) {
+        *self.session.observations.lock() = observations;
     }
 
     /// Ends the client's leases, which releases its pins and uncommitted pieces at once instead of
@@ -152,9 +166,16 @@ impl Client {
         let request = ListDirectory { path: StorePath::parse(path)?, start_after: None };
         let deadline = self.session.compute_deadline();
         while Instant::now() < deadline {
-            let page = self.session.query_group(GroupId::ROOT, &request).await?;
+            let start_time = self.lock_observed_paths().begin_call();
+            let result = self.session.query_group(GroupId::ROOT, &request).await;
+            if let Err(error @ Error { kind: ErrorKind::NotFound, .. }) = &result {
+                self.lock_observed_paths().record_lookup(&request.path, Err(error), start_time);
+            }
+            let page = result?;
             if !page.has_more {
-                return Ok(list_page_entries(page).collect());
+                let entries = Vec::from_iter(list_page_entries(page));
+                self.lock_observed_paths().record_listing(&request.path, &entries, start_time);
+                return Ok(entries);
             }
             // All pages must come from one directory, although a rename may replace it.
             let expected = ExpectedEntry::Directory(self.lookup_inode(path).await?.id);
@@ -174,12 +195,15 @@ impl Client {
     ) -> Result<Vec<DirectoryEntry>> {
         let request = ListDirectory { path: StorePath::parse(path)?, start_after: None };
         let (mut request, mut entries) = (ListDirectoryIf { request, precondition }, Vec::new());
+        let start_time = self.lock_observed_paths().begin_call();
         loop {
             let page = self.session.query_group(GroupId::ROOT, &request).await?;
             request.request.start_after = page.entries.last().map(|(name, _)| name.clone());
             let has_more = page.has_more;
             entries.extend(list_page_entries(page));
             if !has_more {
+                let path = &request.request.path;
+                self.lock_observed_paths().record_listing(path, &entries, start_time);
                 return Ok(entries);
             }
         }
@@ -222,8 +246,20 @@ impl Client {
 
     /// Like [`Self::lookup`], but also returns the mode and the modification time.
     pub async fn lookup_entry(&self, path: &str, allow_stale: bool) -> Result<Entry> {
-        let request = LookupPath { path: StorePath::parse(path)?, allow_stale };
-        let entry = self.session.query_group(GroupId::ROOT, &request).await?;
+        let mut request = LookupPath { path: StorePath::parse(path)?, allow_stale };
+        let entry = loop {
+            let start_time = self.lock_observed_paths().begin_call();
+            let result = self.session.query_group(GroupId::ROOT, &request).await;
+            let kind = result.as_ref().map(|entry| entry.kind);
+            let mut observed = self.lock_observed_paths();
+            let may_be_outdated = |kind| !observed.permits_answer(&request.path, kind);
+            if request.allow_stale && kind.is_ok_and(may_be_outdated) {
+                request.allow_stale = false;
+                continue;
+            }
+            observed.record_lookup(&request.path, kind, start_time);
+            break result?;
+        };
         if path.ends_with('/') && entry.kind != EntryKind::Directory {
             return Err(format_error!(NotADirectory, "{path:?} is not a directory"));
         }
@@ -233,7 +269,11 @@ impl Client {
     /// Like [`Self::lookup_entry`], with the ID that tells two directories of the same path apart.
     pub async fn lookup_inode(&self, path: &str) -> Result<Inode> {
         let request = LookupInode { path: StorePath::parse(path)? };
-        self.session.query_group(GroupId::ROOT, &request).await
+        let start_time = self.lock_observed_paths().begin_call();
+        let result = self.session.query_group(GroupId::ROOT, &request).await;
+        let kind = result.as_ref().map(|inode| inode.entry.kind);
+        self.lock_observed_paths().record_lookup(&request.path, kind, start_time);
+        result
     }
 
     /// Like [`Self::lookup_inode`], for `name` in a directory, whatever its current path is.
@@ -264,9 +304,18 @@ impl Client {
         let known_revision =
             router.call_group(GroupId::ROOT, &GetNamespaceRevision, deadline).await?;
         let [high, low] = [(); 2].map(|()| u128::from(environment.generate_random()));
+        let request_id = high << 64 | low;
         let request =
-            build_request(ChangeNamespace { request_id: high << 64 | low, known_revision, change });
-        router.call_group(GroupId::ROOT, &request, deadline).await.map_err(classify_failed_change)
+            build_request(ChangeNamespace { request_id, known_revision, change: change.clone() });
+        let start_time = self.lock_observed_paths().begin_call();
+        let result = router.call_group(GroupId::ROOT, &request, deadline).await;
+        let entry = result.map_err(classify_failed_change)?;
+        self.lock_observed_paths().record_change(&change, entry.kind, start_time);
+        Ok(entry)
+    }
+
+    fn lock_observed_paths(&self) -> MappedMutexGuard<'_, ObservedPaths> {
+        MutexGuard::map(self.session.observations.lock(), |observations| &mut observations.paths)
     }
 
     async fn open_path(&self, path: &str, allow_stale: bool) -> Result<File> {
@@ -274,6 +323,11 @@ impl Client {
     }
 
     async fn open_file(&self, key: FileKey, allow_stale: bool) -> Result<File> {
+        if allow_stale
+            && let Ok(Ok(status)) = Box::pin(timeout(FENCE_COUNT_TIMEOUT, self.stat_key(key))).await
+        {
+            return Ok(self.attach_file(key, status.fence_count));
+        }
         let status = self.session.fetch_file_status(key, allow_stale).await?;
         Ok(self.attach_file(key, status.fence_count))
     }

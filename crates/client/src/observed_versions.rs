@@ -2,10 +2,11 @@
 
 use piecelog_proto::{FileId, Version};
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 
 const MAX_FILE_COUNT: usize = 200_000;
 
-#[derive(Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct ObservedVersions {
     /// The highest version of each file that was written or read, if it exceeds `evicted_version`.
     by_file: FxHashMap<FileId, Version>,
@@ -15,6 +16,10 @@ pub(crate) struct ObservedVersions {
 }
 
 impl ObservedVersions {
+    pub(crate) fn new_unknown() -> Self {
+        Self { evicted_version: Version(u64::MAX), ..Self::default() }
+    }
+
     pub(crate) fn record_version(&mut self, file: FileId, version: Version) {
         if version <= self.get_min_version(file) {
             return;

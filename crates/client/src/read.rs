@@ -179,15 +179,22 @@ impl File {
         };
         let (mut extents, mut inline_data) = (Vec::new(), Vec::new());
         loop {
-            let mut plan =
-                self.session.router.call_group(self.key.group, &request, deadline).await?;
+            let start_time = self.begin_tag_call();
+            let call = self.session.router.call_group(self.key.group, &request, deadline);
+            let result = call.await.map_err(Error::from);
+            let version = result.as_ref().map(|plan| plan.version);
+            if version.is_ok_and(|version| self.may_be_outdated(&request, version)) {
+                request.consistency = Consistency::Linearizable;
+                continue;
+            }
+            self.observe_selection(&request.selector, version, start_time);
+            let mut plan = result?;
             extract_inline_data(&mut plan, &mut inline_data);
             resolve_extents(&plan, &request.ranges, &mut extents);
             let (version, size) = (plan.version, plan.size);
             request.selector = VersionSelector::Number(version);
             request.ranges = clip_ranges(&request.ranges, plan.resolved_end, size);
             if request.ranges.is_empty() {
-                self.session.observe_version(self.key, version);
                 return Ok(Resolution {
                     version,
                     size,
@@ -197,6 +204,13 @@ impl File {
                 });
             }
         }
+    }
+
+    /// Returns whether a replica may have selected `version` by older tags than the client has seen.
+    fn may_be_outdated(&self, request: &ResolveRead, version: Version) -> bool {
+        let VersionSelector::Tag(name) = &request.selector else { return false };
+        request.consistency != Consistency::Linearizable
+            && !self.session.observations.lock().tags.permits_answer(self.key.id, name, version)
     }
 
     /// Fetches the data of `resolution`. After a failure it resolves the version again, because

@@ -13,7 +13,7 @@ use tokio::time::Instant;
 use crate::ClientOptions;
 use crate::hedge::HedgePolicy;
 use crate::lease::LeaseTable;
-use crate::observed_versions::ObservedVersions;
+use crate::observations::Observations;
 use crate::peers::{Health, PeerTable};
 use crate::placement::Placement;
 use crate::upload_window::UploadWindow;
@@ -28,7 +28,7 @@ pub(crate) struct Session {
     pub(crate) peers: Mutex<PeerTable>,
     pub(crate) hedge_policy: Mutex<HedgePolicy>,
     pub(crate) upload_window: UploadWindow,
-    observed_versions: Mutex<ObservedVersions>,
+    pub(crate) observations: Mutex<Observations>,
 }
 
 impl Session {
@@ -40,7 +40,7 @@ impl Session {
             placement: Mutex::new(Placement::new(environment.create_rng())),
             peers: Mutex::default(),
             upload_window: UploadWindow::new(),
-            observed_versions: Mutex::default(),
+            observations: Mutex::default(),
             environment,
             router,
             options,
@@ -77,14 +77,14 @@ impl Session {
     }
 
     pub(crate) fn observe_version(&self, file: FileKey, version: Version) {
-        self.observed_versions.lock().record_version(file.id, version);
+        self.observations.lock().versions.record_version(file.id, version);
     }
 
     pub(crate) fn get_consistency(&self, file: FileKey, allow_stale: bool) -> Consistency {
         if !allow_stale {
             return Consistency::Linearizable;
         }
-        let min_version = self.observed_versions.lock().get_min_version(file.id);
+        let min_version = self.observations.lock().versions.get_min_version(file.id);
         Consistency::Stale { min_version }
     }
 

@@ -2,14 +2,14 @@
 
 use std::sync::Arc;
 
-use piecelog_proto::format_error;
+use piecelog_proto::{ClusterId, format_error};
 
 use super::executor::{Executor, InterruptCheck};
 use super::process_local::ProcessLocal;
 use super::{File, Snapshot};
 use crate::{
-    ClientOptions, ClusterAccess, DirectoryEntry, EntryKind, FileKey, FileStatus, Result,
-    VersionSelector, describe_current_process,
+    ClientOptions, ClusterAccess, DirectoryEntry, EntryKind, FileKey, FileStatus, Observations,
+    Result, VersionSelector, describe_current_process,
 };
 
 /// A connection to a cluster. It closes when it and all of its files have been dropped.
@@ -66,6 +66,10 @@ impl Client {
     ) -> Result<Self> {
         let connection = ProcessLocal::new(Connection::open(&access, &options, is_interrupted)?);
         Ok(Self(Arc::new(Shared { access, options, is_interrupted, connection })))
+    }
+
+    pub fn get_cluster_id(&self) -> ClusterId {
+        self.0.access.cluster_id
     }
 
     forward_methods! { Client:
@@ -135,13 +139,21 @@ impl Client {
         Ok(&self.get_connection()?.executor)
     }
 
-    pub(super) fn get_handle(&self) -> Result<&crate::Client> {
+    /// Returns the asynchronous client, for its methods that need no runtime.
+    pub fn get_handle(&self) -> Result<&crate::Client> {
         Ok(&self.get_connection()?.client)
     }
 
     fn get_connection(&self) -> Result<&Connection> {
         let Shared { access, options, is_interrupted, connection } = &*self.0;
-        connection.get_or_replace(|_| Connection::open(access, options, *is_interrupted))
+        connection.get_or_replace(|inherited| {
+            // A lock that another thread held during the fork is never released.
+            let observations = (inherited.client.session.observations.try_lock())
+                .map_or_else(Observations::new_unknown, |observations| observations.clone());
+            let connection = Connection::open(access, options, *is_interrupted)?;
+            connection.client.set_observations(observations);
+            Ok(connection)
+        })
     }
 
     fn open_with(

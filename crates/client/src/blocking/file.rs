@@ -135,7 +135,8 @@ impl File {
         Ok(Snapshot::new(self.clone(), self.run_operation(open)?))
     }
 
-    pub(super) fn get_handle(&self) -> Result<&crate::File> {
+    /// Returns the asynchronous file, for its methods that need no runtime.
+    pub fn get_handle(&self) -> Result<&crate::File> {
         self.handle.get_or_replace(|inherited| {
             let session = self.client.get_handle()?.session.clone();
             Ok(crate::File::new(session, inherited.key(), inherited.fence_count()))

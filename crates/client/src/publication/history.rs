@@ -11,6 +11,7 @@ use piecelog_proto::publication::{
 use piecelog_proto::{ByteRange, Result, Version};
 
 use crate::client::{get_file_key, parse_file_path};
+use crate::observations::TagState;
 use crate::read::merge_overlaps;
 use crate::{Client, File};
 
@@ -21,7 +22,7 @@ impl File {
         mut before: Option<Version>,
         max_count: usize,
     ) -> Result<Vec<VersionSummary>> {
-        let mut summaries = Vec::new();
+        let (mut summaries, start_time) = (Vec::new(), self.begin_tag_call());
         while summaries.len() < max_count {
             let page_limit = MAX_PAGE_ITEMS.min(max_count - summaries.len());
             let request = ListVersions { file: self.key, before, max_count: page_limit as u32 };
@@ -35,6 +36,10 @@ impl File {
         }
         if let Some(newest) = summaries.first() {
             self.session.observe_version(self.key, newest.version);
+        }
+        for VersionSummary { version, tags, .. } in &summaries {
+            let state = TagState::AtLeast(*version);
+            tags.iter().for_each(|name| self.observe_tag(name, state, start_time));
         }
         Ok(summaries)
     }

@@ -11,6 +11,7 @@ use piecelog_rpc::CallError;
 
 use crate::File;
 use crate::lease::LeaseError;
+use crate::observations::{LogicalTime, TagState};
 
 impl File {
     /// Tags a retained version, which then stays retained, and returns it.
@@ -23,8 +24,10 @@ impl File {
             tag: tag.clone(),
             selector: selector.clone(),
         };
+        let start_time = self.begin_tag_call();
         let (version, _) = self.send_request(build_request).await?;
-        self.session.observe_version(self.key, version);
+        self.observe_selection(&selector, Ok(version), start_time);
+        self.observe_new_tag(&tag, version, start_time);
         Ok(version)
     }
 
@@ -40,7 +43,7 @@ impl File {
         timeout: Option<Duration>,
     ) -> Result<Version> {
         validate_tag_name(&tag.name)?;
-        let session = &self.session;
+        let (session, start_time) = (&self.session, self.begin_tag_call());
         let guard = self.acquire_lease(session.compute_deadline()).await?.allocate_sequence();
         let request = JoinCollectiveTag {
             header: guard.build_header(),
@@ -58,7 +61,7 @@ impl File {
             let result = session.router.poll_group(self.key.group, &request, deadline).await;
             match guard.lease.check_result(result) {
                 Ok(Some(version)) => {
-                    session.observe_version(self.key, version);
+                    self.observe_new_tag(&request.tag, version, start_time);
                     return Ok(version);
                 }
                 Ok(None) => has_joined = true,
@@ -74,22 +77,36 @@ impl File {
     pub async fn remove_tag(&self, name: &str) -> Result<Version> {
         validate_tag_name(name)?;
         let build_request = |header| RemoveTag { header, file: self.key, name: name.to_owned() };
+        let start_time = self.begin_tag_call();
         let (version, _) = self.send_request(build_request).await?;
         self.session.observe_version(self.key, version);
+        self.observe_tag(name, TagState::Absent { former_version: Some(version) }, start_time);
         Ok(version)
     }
 
     /// Returns the tags, ordered by name.
     pub async fn list_tags(&self) -> Result<Vec<Tag>> {
         let mut tags: Vec<Tag> = Vec::new();
+        let start_time = self.begin_tag_call();
         loop {
             let start_after = tags.last().map(|tag| tag.name.clone());
             let page = self.query_log(&ListTags { file: self.key, start_after }).await?;
             page.tags.iter().for_each(|tag| self.session.observe_version(self.key, tag.version));
             tags.extend(page.tags);
             if !page.has_more {
+                self.session.observations.lock().tags.record_listing(
+                    self.key.id,
+                    &tags,
+                    start_time,
+                );
                 return Ok(tags);
             }
         }
+    }
+
+    fn observe_new_tag(&self, tag: &NewTag, version: Version, start_time: LogicalTime) {
+        self.session.observe_version(self.key, version);
+        let build_state = if tag.replace { TagState::Exactly } else { TagState::AtLeast };
+        self.observe_tag(&tag.name, build_state(version), start_time);
     }
 }

@@ -60,6 +60,7 @@ impl File {
         let poll_timeout = session.get_poll_timeout();
         let mut request = WaitForVersion { file: self.key, selector, min_version, poll_timeout };
         loop {
+            let start_time = self.begin_tag_call();
             request.poll_timeout = poll_timeout.min(end_time - Instant::now());
             let deadline =
                 (session.compute_deadline() + poll_timeout).min(end_time + RESPONSE_ALLOWANCE);
@@ -67,6 +68,7 @@ impl File {
                 session.router.poll_group(self.key.group, &request, deadline).await?
             {
                 session.observe_version(self.key, reached.status.version);
+                self.observe_selection(&request.selector, Ok(reached.version), start_time);
                 return Ok(reached);
             }
             if Instant::now() >= end_time {

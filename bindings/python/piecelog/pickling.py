@@ -1,0 +1,25 @@
+"""Rebuilds pickled clients and files."""
+
+from functools import cache
+from pathlib import Path
+
+from piecelog._native import Client, File, connect
+from piecelog.errors import InvalidArgumentError
+
+
+def restore_client(config: Path, timeout: float, cluster_id: int) -> Client:
+    client = connect(config, timeout)
+    if client._cluster_id != cluster_id:
+        raise InvalidArgumentError(
+            f"the pickle belongs to cluster_id {cluster_id}, but {str(config)!r} has cluster_id "
+            f"{client._cluster_id}"
+        )
+    return client
+
+
+# Unpickled files share a client. It is never handed out, so nothing closes it.
+_get_shared_client = cache(restore_client)
+
+
+def restore_file(connection_arguments: tuple[Path, float, int], path: str, state: bytes) -> File:
+    return _get_shared_client(*connection_arguments)._attach_file(path, state)

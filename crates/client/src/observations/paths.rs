@@ -1,0 +1,221 @@
+//! The paths that a client has looked up, listed or changed.
+
+use std::path::Path;
+
+use piecelog_proto::namespace::{EntryKind, NamespaceChange};
+use piecelog_proto::path::StorePath;
+use piecelog_proto::{Error, ErrorKind};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+use super::{ENTRY_BYTES, LogicalTime, MAX_TABLE_BYTES};
+use crate::DirectoryEntry;
+
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+enum PathState {
+    Present(EntryKind),
+    Absent,
+    /// Overlapping calls disagreed.
+    #[default]
+    Unknown,
+}
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+struct Observation {
+    state: PathState,
+    /// The latest start and end of the calls that saw the path.
+    start_time: LogicalTime,
+    end_time: LogicalTime,
+    /// When all paths below this one were last seen to be removed or replaced.
+    subtree_change_time: LogicalTime,
+    /// When this directory was last listed.
+    listing_time: LogicalTime,
+    /// The `listing_time` of the last listing that contained this path.
+    listed_time: LogicalTime,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct ObservedPaths {
+    by_path: FxHashMap<Box<str>, Observation>,
+    byte_count: usize,
+    discard_time: LogicalTime,
+    clock: LogicalTime,
+}
+
+impl ObservedPaths {
+    /// Returns the `start_time` of a call that is about to be sent.
+    pub(crate) fn begin_call(&mut self) -> LogicalTime {
+        self.clock.advance()
+    }
+
+    /// Returns whether a stale answer agrees with everything that was recorded.
+    pub(crate) fn permits_answer(&self, path: &StorePath, kind: EntryKind) -> bool {
+        let own = self.by_path.get(path.as_str());
+        if own.is_some_and(|own| own.state != PathState::Present(kind)) {
+            return false;
+        }
+        let start_time = own.map(|own| own.start_time).unwrap_or_default();
+        // The time at which the child of the current ancestor was last known to exist.
+        let mut child_time = start_time.max(own.map(|own| own.listed_time).unwrap_or_default());
+        for ancestor in Path::new(path.as_str()).ancestors().skip(1).filter_map(Path::to_str) {
+            let ancestor = self.by_path.get(ancestor).copied().unwrap_or_default();
+            if ancestor.subtree_change_time > start_time || ancestor.listing_time > child_time {
+                return false;
+            }
+            child_time = start_time.max(ancestor.start_time).max(ancestor.listed_time);
+        }
+        start_time >= self.discard_time
+    }
+
+    pub(crate) fn record_lookup(
+        &mut self,
+        path: &StorePath,
+        result: Result<EntryKind, &Error>,
+        start_time: LogicalTime,
+    ) {
+        let state = match result.map_err(|error| error.kind) {
+            Ok(kind) => PathState::Present(kind),
+            Err(ErrorKind::NotFound | ErrorKind::NotADirectory) => PathState::Absent,
+            Err(_) => return,
+        };
+        self.record_state(path.as_str(), state, start_time);
+    }
+
+    pub(crate) fn record_listing(
+        &mut self,
+        directory: &StorePath,
+        entries: &[DirectoryEntry],
+        start_time: LogicalTime,
+    ) {
+        let (directory, listing_time) = (directory.as_str(), self.clock.advance());
+        let state = PathState::Present(EntryKind::Directory);
+        self.record_state(directory, state, start_time).listing_time = listing_time;
+        for entry in entries {
+            let path = format!("{}/{}", directory.trim_end_matches('/'), entry.name);
+            let state = PathState::Present(entry.kind);
+            self.record_state(&path, state, start_time).listed_time = listing_time;
+        }
+    }
+
+    /// `kind` is that of the entry which `change` created, moved or removed.
+    pub(crate) fn record_change(
+        &mut self,
+        change: &NamespaceChange,
+        kind: EntryKind,
+        start_time: LogicalTime,
+    ) {
+        let state = PathState::Present(kind);
+        match change {
+            NamespaceChange::Rename { source, target, .. } => {
+                if source != target {
+                    self.record_state(source.as_str(), PathState::Absent, start_time);
+                }
+                let target = self.record_state(target.as_str(), state, start_time);
+                target.subtree_change_time = target.end_time;
+            }
+            NamespaceChange::Remove { path } => {
+                self.record_state(path.as_str(), PathState::Absent, start_time);
+            }
+            NamespaceChange::CreateFile { path, .. }
+            | NamespaceChange::CreateDirectory { path, .. }
+            | NamespaceChange::CloneFile { target: path, .. }
+            | NamespaceChange::SetAttributes { path, .. } => {
+                self.record_state(path.as_str(), state, start_time);
+            }
+        }
+    }
+
+    /// From now on, a path needs a majority until it has been seen again.
+    pub(super) fn discard_entries(&mut self) {
+        let now = self.clock.advance();
+        *self = Self { discard_time: now, clock: now, ..Self::default() };
+    }
+
+    fn record_state(
+        &mut self,
+        path: &str,
+        state: PathState,
+        start_time: LogicalTime,
+    ) -> &mut Observation {
+        if self.byte_count > MAX_TABLE_BYTES {
+            self.discard_entries();
+        }
+        let observation = self.by_path.entry(path.into()).or_insert_with(|| {
+            self.byte_count += ENTRY_BYTES + path.len();
+            Observation::default()
+        });
+        let is_ambiguous = observation.end_time > start_time && observation.state != state;
+        observation.state = if is_ambiguous { PathState::Unknown } else { state };
+        observation.start_time = observation.start_time.max(start_time);
+        observation.end_time = self.clock.advance();
+        if state != PathState::Present(EntryKind::Directory) {
+            observation.subtree_change_time = observation.end_time;
+        }
+        observation
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use piecelog_proto::{FileId, FileKey, GroupId};
+
+    use super::*;
+
+    fn build_kind(id: u64) -> EntryKind {
+        EntryKind::File(FileKey { group: GroupId(1), id: FileId(id) })
+    }
+
+    fn parse_path(path: &str) -> StorePath {
+        StorePath::parse(path).unwrap()
+    }
+
+    fn record_file(paths: &mut ObservedPaths, path: &str, id: u64) {
+        let start_time = paths.begin_call();
+        paths.record_lookup(&parse_path(path), Ok(build_kind(id)), start_time);
+    }
+
+    fn permits_file(paths: &ObservedPaths, path: &str, id: u64) -> bool {
+        paths.permits_answer(&parse_path(path), build_kind(id))
+    }
+
+    #[test]
+    fn a_directory_rename_invalidates_both_subtrees_and_overlapping_lookups() {
+        let mut paths = ObservedPaths::default();
+        record_file(&mut paths, "/new/grid", 1);
+        let (lookup_time, rename_time) = (paths.begin_call(), paths.begin_call());
+        let (source, target) = (parse_path("/old"), parse_path("/new"));
+        let change = NamespaceChange::Rename { source, target, replace: true };
+        paths.record_change(&change, EntryKind::Directory, rename_time);
+        paths.record_lookup(&parse_path("/old/grid"), Ok(build_kind(2)), lookup_time);
+        assert!(!permits_file(&paths, "/old/grid", 2) && !permits_file(&paths, "/new/grid", 1));
+        record_file(&mut paths, "/new/grid", 2);
+        assert!(permits_file(&paths, "/new/grid", 2) && permits_file(&paths, "/other", 3));
+    }
+
+    #[test]
+    fn a_listing_excludes_the_names_that_it_lacks() {
+        let mut paths = ObservedPaths::default();
+        record_file(&mut paths, "/removed/grid", 1);
+        let entries = [DirectoryEntry { name: "kept".into(), kind: EntryKind::Directory }];
+        let start_time = paths.begin_call();
+        paths.record_listing(&parse_path("/"), &entries, start_time);
+        assert!(permits_file(&paths, "/kept/grid", 2) && !permits_file(&paths, "/removed/grid", 1));
+    }
+
+    #[test]
+    fn overlapping_lookups_that_disagree_permit_neither_answer() {
+        let mut paths = ObservedPaths::default();
+        let start_time = paths.begin_call();
+        record_file(&mut paths, "/grid", 2);
+        paths.record_lookup(&parse_path("/grid"), Ok(build_kind(1)), start_time);
+        assert!(!permits_file(&paths, "/grid", 1) && !permits_file(&paths, "/grid", 2));
+    }
+
+    #[test]
+    fn the_memory_limit_permits_no_outdated_answer() {
+        let mut paths = ObservedPaths::default();
+        (0..200_000).for_each(|id| record_file(&mut paths, &format!("/{id}"), id));
+        assert!(paths.by_path.len() <= MAX_TABLE_BYTES / ENTRY_BYTES);
+        assert!(!permits_file(&paths, "/0", 7) && permits_file(&paths, "/199999", 199_999));
+    }
+}

@@ -1,0 +1,195 @@
+//! The versions that tag names and patterns have selected for a client.
+
+use piecelog_proto::publication::Tag;
+use piecelog_proto::{FileId, Version};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use wildmatch::WildMatchPattern;
+
+use super::{ENTRY_BYTES, LogicalTime, MAX_TABLE_BYTES};
+
+/// What a tag name or pattern may select in a stale answer.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(crate) enum TagState {
+    AtLeast(Version),
+    /// The tag may have moved to a lower version, so a higher one can be outdated too.
+    Exactly(Version),
+    Absent {
+        former_version: Option<Version>,
+    },
+    /// Overlapping calls disagreed.
+    Unknown,
+}
+
+impl TagState {
+    pub(crate) const ABSENT: Self = Self::Absent { former_version: None };
+
+    fn apply_later_state(self, later: Self) -> Self {
+        match (self, later) {
+            (Self::AtLeast(old), Self::AtLeast(new)) if old <= new => later,
+            (Self::ABSENT, _) => later,
+            (_, Self::AtLeast(new)) => Self::Exactly(new),
+            (Self::AtLeast(old) | Self::Exactly(old), Self::ABSENT) => {
+                Self::Absent { former_version: Some(old) }
+            }
+            (_, Self::ABSENT) => self,
+            _ => later,
+        }
+    }
+
+    fn merge_overlapping_state(self, other: Self) -> Self {
+        match (self, other) {
+            (Self::AtLeast(left), Self::AtLeast(right)) => Self::AtLeast(left.max(right)),
+            (Self::AtLeast(left), Self::Exactly(right)) if left == right => other,
+            (Self::Exactly(left), Self::AtLeast(right)) if left == right => self,
+            _ if self == other => self,
+            _ => Self::Unknown,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Observation {
+    state: TagState,
+    /// The latest start and end of the calls that saw the name or pattern.
+    start_time: LogicalTime,
+    end_time: LogicalTime,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct ObservedTags {
+    by_file: FxHashMap<FileId, FxHashMap<Box<str>, Observation>>,
+    byte_count: usize,
+    discard_time: LogicalTime,
+    clock: LogicalTime,
+}
+
+impl ObservedTags {
+    /// Returns the `start_time` of a call that is about to be sent.
+    pub(crate) fn begin_call(&mut self) -> LogicalTime {
+        self.clock.advance()
+    }
+
+    /// Returns whether a stale answer agrees with everything that was recorded.
+    pub(crate) fn permits_answer(&self, file: FileId, selector: &str, version: Version) -> bool {
+        let agrees = |observation: &Observation| match observation.state {
+            TagState::AtLeast(min_version) => version >= min_version,
+            TagState::Exactly(expected) => version == expected,
+            TagState::Absent { former_version } => former_version != Some(version),
+            TagState::Unknown => false,
+        };
+        let own = self.by_file.get(&file).and_then(|tags| tags.get(selector));
+        let start_time = own.map(|own| own.start_time).unwrap_or_default();
+        if own.is_some_and(|own| matches!(own.state, TagState::Absent { .. }) || !agrees(own))
+            || start_time < self.discard_time
+        {
+            return false;
+        }
+        let pattern = WildMatchPattern::<'*', '\0'>::new(selector);
+        !selector.contains('*')
+            || (self.list_observations(file))
+                .filter(|(name, other)| other.end_time > start_time && pattern.matches(name))
+                .all(|(_, other)| agrees(other))
+    }
+
+    pub(crate) fn record_state(
+        &mut self,
+        file: FileId,
+        selector: &str,
+        state: TagState,
+        start_time: LogicalTime,
+    ) {
+        if self.byte_count > MAX_TABLE_BYTES {
+            self.discard_entries();
+        }
+        let end_time = self.clock.advance();
+        let tags = self.by_file.entry(file).or_insert_with(|| {
+            self.byte_count += 2 * ENTRY_BYTES;
+            FxHashMap::default()
+        });
+        let Some(previous) = tags.get_mut(selector) else {
+            tags.insert(selector.into(), Observation { state, start_time, end_time });
+            self.byte_count += ENTRY_BYTES + selector.len();
+            return;
+        };
+        let state = if previous.end_time > start_time {
+            previous.state.merge_overlapping_state(state)
+        } else {
+            previous.state.apply_later_state(state)
+        };
+        let start_time = previous.start_time.max(start_time);
+        *previous = Observation { state, start_time, end_time };
+    }
+
+    /// Records all of the file's `tags`, which are ordered by name.
+    pub(crate) fn record_listing(&mut self, file: FileId, tags: &[Tag], start_time: LogicalTime) {
+        let is_listed = |name| tags.binary_search_by_key(&name, |tag| tag.name.as_str()).is_ok();
+        let removed_names: Vec<_> = (self.list_observations(file))
+            .filter(|(name, _)| !name.contains('*') && !is_listed(name))
+            .map(|(name, _)| name.to_owned())
+            .collect();
+        for name in removed_names {
+            self.record_state(file, &name, TagState::ABSENT, start_time);
+        }
+        for tag in tags {
+            self.record_state(file, &tag.name, TagState::AtLeast(tag.version), start_time);
+        }
+    }
+
+    /// The calls of another client count as overlapping with all calls of this one.
+    pub(super) fn merge_file(&mut self, file: FileId, other: &Self) {
+        if other.discard_time > LogicalTime::default() {
+            self.discard_entries();
+        }
+        for (selector, observation) in other.list_observations(file) {
+            self.record_state(file, selector, observation.state, LogicalTime::default());
+        }
+    }
+
+    /// From now on, a name or pattern needs a majority until it has been seen again.
+    pub(super) fn discard_entries(&mut self) {
+        let now = self.clock.advance();
+        *self = Self { discard_time: now, clock: now, ..Self::default() };
+    }
+
+    fn list_observations(&self, file: FileId) -> impl Iterator<Item = (&str, &Observation)> {
+        let tags = self.by_file.get(&file).into_iter().flatten();
+        tags.map(|(selector, observation)| (&**selector, observation))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::TagState::{Absent, AtLeast};
+    use super::*;
+
+    /// Returns the versions from 1 to 4 that `selector` may select after `history`.
+    fn list_permitted(history: &[(&str, TagState)], selector: &str) -> Vec<u64> {
+        let mut tags = ObservedTags::default();
+        for &(name, state) in history {
+            let start_time = tags.begin_call();
+            tags.record_state(FileId(1), name, state, start_time);
+        }
+        (1..=4)
+            .filter(|&number| tags.permits_answer(FileId(1), selector, Version(number)))
+            .collect()
+    }
+
+    #[test]
+    fn a_tag_constrains_only_its_own_name_and_the_patterns_that_match_it() {
+        let history = [("step-2", AtLeast(Version(3)))];
+        assert_eq!(list_permitted(&history, "step-2"), [3, 4]);
+        assert_eq!(list_permitted(&history, "step-*"), [3, 4]);
+        assert_eq!(list_permitted(&history, "step-1"), [1, 2, 3, 4]);
+        assert_eq!(list_permitted(&history, "run-*"), [1, 2, 3, 4]);
+    }
+
+    #[test]
+    fn a_removed_or_lowered_tag_does_not_return() {
+        let removal = ("step-2", Absent { former_version: Some(Version(3)) });
+        assert_eq!(list_permitted(&[removal], "step-2"), [0; 0]);
+        assert_eq!(list_permitted(&[removal], "step-*"), [1, 2, 4]);
+        let history = [("step-*", AtLeast(Version(3))), removal, ("step-*", AtLeast(Version(2)))];
+        assert_eq!(list_permitted(&history, "step-*"), [2]);
+    }
+}
