@@ -8,7 +8,6 @@ from __future__ import annotations
 
 import posixpath
 from contextlib import suppress
-from functools import cached_property
 from typing import Any
 
 from fsspec.callbacks import DEFAULT_CALLBACK
@@ -21,7 +20,7 @@ from piecelog import paths
 
 
 class BulkOperations(AbstractFileSystem):
-    @cached_property
+    @property
     def client(self) -> piecelog.Client:
         raise NotImplementedError
 
@@ -78,6 +77,7 @@ class BulkOperations(AbstractFileSystem):
         **options: Any,
     ) -> None:
         """Rename each source, with its versions and tags. `recursive` merges directories."""
+        self._reject_transaction("mv")
         pending = paths.pair_paths(
             self, path1, self, path2, recursive, maxdepth, literal_brackets=True
         )[::-1]
@@ -116,6 +116,12 @@ class BulkOperations(AbstractFileSystem):
             raise piecelog.InvalidArgumentError(f"cannot remove {path!r}, the root directory")
         for selected_path, depth in sorted(depth_by_path.items(), reverse=True):
             self._remove_tree(selected_path, depth if recursive else 0)
+
+    def _reject_transaction(self, method_name: str) -> None:
+        if self._intrans:
+            raise piecelog.InvalidArgumentError(
+                f"a transaction cannot undo {method_name}; call it before or after the transaction"
+            )
 
     def _remove_tree(self, path: str, maxdepth: int | None) -> None:
         """Remove `path` and `maxdepth` levels below it, including unfinished writes."""

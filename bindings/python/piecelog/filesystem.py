@@ -9,10 +9,9 @@ from __future__ import annotations
 import io
 import os
 import posixpath
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from datetime import UTC, datetime
-from functools import cache, cached_property
+from functools import cache
 from typing import TYPE_CHECKING, Any
 
 from fsspec.callbacks import DEFAULT_CALLBACK
@@ -23,13 +22,12 @@ from fsspec.spec import AbstractBufferedFile
 import piecelog
 from piecelog._native import is_temporary_name
 from piecelog.bulk_operations import BulkOperations
-from piecelog.reader import SnapshotReader, describe_file, describe_snapshot
+from piecelog.reader import ContentId, SnapshotReader, describe_file, find_commit_time
 from piecelog.writer import EncodingWriter, TextWriter, TransactionWriter
+from piecelog.xarray_tokens import install_token_hook
 
 if TYPE_CHECKING:
     from typing_extensions import Buffer
-
-_STAT_THREAD_COUNT = 16
 
 
 class SelectorNotFoundError(piecelog.NotFoundError, piecelog.VersionNotFoundError):
@@ -46,10 +44,14 @@ class PiecelogFileSystem(BulkOperations):
         super().__init__(**options)
         self._config = config
         self._timeout = timeout
+        self._client: piecelog.Client | None = None
 
-    @cached_property
+    @property
     def client(self) -> piecelog.Client:
-        return piecelog.connect(self._config, self._timeout)
+        # In Python 3.11, `cached_property` holds a lock that a forked child may inherit.
+        if self._client is None:
+            self._client = piecelog.connect(self._config, self._timeout)
+        return self._client
 
     @classmethod
     def _strip_protocol(cls, path: Any) -> Any:
@@ -59,22 +61,25 @@ class PiecelogFileSystem(BulkOperations):
 
     def info(self, path: str, **options: Any) -> dict[str, Any]:
         path = self._strip_protocol(path)
-        try:
-            while True:
-                file = self.client.open(path)
-                # A rename may replace the file between both calls.
-                with suppress(FileNotFoundError):
-                    status = file.stat()
-                    return describe_file(file, status.version, status.size, status.modified_time)
-        except IsADirectoryError:
-            return {"name": path, "type": "directory", "size": 0}
-        except NotADirectoryError as error:
-            raise piecelog.NotFoundError(str(error)) from error
-        except FileNotFoundError:
-            if "@" not in path:
-                raise
-        with self._pin_path(path) as snapshot:
-            return describe_snapshot(snapshot)
+        while True:
+            try:
+                source: piecelog.File | piecelog.Snapshot = self.client.open(path)
+            except IsADirectoryError:
+                return _describe_directory(path)
+            except NotADirectoryError as error:
+                raise piecelog.NotFoundError(str(error)) from error
+            except (FileNotFoundError, piecelog.InvalidArgumentError):
+                if "@" not in path:
+                    raise
+                source = self._pin_path(path)
+            # A rename may have replaced the file since.
+            with suppress(FileNotFoundError):
+                if isinstance(source, piecelog.File):
+                    return self._describe_status(path, source.id, source.stat())
+                with source:
+                    file, commit_time = source.file, find_commit_time(source)
+                content_id = ContentId(file._cluster_id, file.id, source.version)
+                return describe_file(path, content_id, source.size, commit_time)
 
     # The base versions of the next four methods report a failure, such as an unreachable cluster
     # or a revoked token, as absence.
@@ -101,20 +106,28 @@ class PiecelogFileSystem(BulkOperations):
     def ls(self, path: str, detail: bool = True, **options: Any) -> list[Any]:
         path = self._strip_protocol(path)
         try:
-            names = [entry.name for entry in self.client.list(path)]
-            paths = [posixpath.join(path, name) for name in names if not is_temporary_name(name)]
-        except (NotADirectoryError, FileNotFoundError):
-            paths = [self.info(path)["name"]]
+            entries = self.client.list(path)
+        except (NotADirectoryError, FileNotFoundError, piecelog.InvalidArgumentError):
+            info = self.info(path)
+            return [info if detail else path]
+        is_directory = {
+            posixpath.join(path, entry.name): entry.is_directory
+            for entry in entries
+            if not is_temporary_name(entry.name)
+        }
         if not detail:
-            return paths
-        with ThreadPoolExecutor(_STAT_THREAD_COUNT) as executor:
-            return [info for info in executor.map(self._find_info, paths) if info is not None]
+            return list(is_directory)
+        infos = {name: _describe_directory(name) for name in is_directory if is_directory[name]}
+        file_paths = [name for name in is_directory if name not in infos]
+        for name, file_id, status in self.client._stat_files(file_paths):
+            infos[name] = self._describe_status(name, file_id, status)
+        return [infos[name] for name in is_directory if name in infos]
 
     def modified(self, path: str) -> datetime:
         info = self.info(path)
-        if info["type"] == "directory":
-            raise piecelog.IsADirectoryError(f"{path!r} is a directory")
-        return datetime.fromtimestamp(info["mtime"], UTC)
+        is_file = info["type"] == "file"
+        timestamp = info["mtime"] if is_file else self.client._get_entry_time(info["name"])
+        return datetime.fromtimestamp(timestamp, UTC)
 
     def mkdir(self, path: str, create_parents: bool = True, **options: Any) -> None:
         if not create_parents:
@@ -125,9 +138,11 @@ class PiecelogFileSystem(BulkOperations):
         self.client.create_directory(self._strip_protocol(path), exist_ok)
 
     def rmdir(self, path: str) -> None:
+        self._reject_transaction("rmdir")
         self.client.remove(f"{self._strip_protocol(path)}/")
 
     def rm_file(self, path: str) -> None:
+        self._reject_transaction("rm")
         self.client.remove(self._strip_protocol(path))
 
     def touch(self, path: str, truncate: bool = True, **options: Any) -> None:
@@ -143,11 +158,13 @@ class PiecelogFileSystem(BulkOperations):
         if source == target:
             raise piecelog.InvalidArgumentError(f"source and target are the same file {source!r}")
         with self._pin_path(source) as snapshot:
-            try:
-                snapshot.file.clone(target, snapshot.version)
-            except FileExistsError:
-                with self.open(target, "wb") as writer:
-                    writer.writelines(snapshot.scan())
+            # A transaction could not undo a clone.
+            if not self._intrans:
+                with suppress(FileExistsError):
+                    snapshot.file.clone(target, snapshot.version)
+                    return
+            with self.open(target, "wb") as writer:
+                writer.writelines(snapshot.scan())
 
     def cat_ranges(
         self,
@@ -206,6 +223,8 @@ class PiecelogFileSystem(BulkOperations):
         compression: str | None = None,
         **options: Any,
     ) -> Any:
+        if "r" in mode and compression == "infer":
+            compression = get_compression(self._strip_selector(path), compression)
         if "r" in mode or ("b" in mode and compression is None):
             return super().open(path, mode, block_size, cache_options, compression, **options)
         compress = compr[get_compression(self._strip_protocol(path), compression)]
@@ -226,6 +245,7 @@ class PiecelogFileSystem(BulkOperations):
 
     def _pin_path(self, path: str) -> piecelog.Snapshot:
         """Pin `PATH` or `PATH@SELECTOR`. Every kind of absence raises `FileNotFoundError`."""
+        install_token_hook()
         try:
             return self.client.pin(path)
         except piecelog.VersionNotFoundError as error:
@@ -236,6 +256,22 @@ class PiecelogFileSystem(BulkOperations):
             # The text after an `@` is not a valid selector, so it is part of the name.
             return self.client.open(path).pin()
 
+    def _strip_selector(self, path: str) -> str:
+        """Return `path` without its `@SELECTOR`, unless that is part of a file's name."""
+        path = self._strip_protocol(path)
+        if "@" in posixpath.basename(path):
+            try:
+                self.client.stat(path)
+            except (FileNotFoundError, NotADirectoryError, piecelog.InvalidArgumentError):
+                return path.rpartition("@")[0]
+        return path
+
+    def _describe_status(
+        self, path: str, file_id: int, status: piecelog.FileStatus
+    ) -> dict[str, Any]:
+        content_id = ContentId(self.client._cluster_id, file_id, status.version)
+        return describe_file(path, content_id, status.size, status.modified_time)
+
     def _find_info(self, path: str) -> dict[str, Any] | None:
         with suppress(FileNotFoundError, piecelog.VersionExpiredError):
             return self.info(path)
@@ -243,6 +279,10 @@ class PiecelogFileSystem(BulkOperations):
 
     def _find_type(self, path: str) -> str | None:
         return (self._find_info(path) or {}).get("type")
+
+
+def _describe_directory(path: str) -> dict[str, Any]:
+    return {"name": path, "type": "directory", "size": 0}
 
 
 def _raise_unless_absent(error: OSError) -> None:

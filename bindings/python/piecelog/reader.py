@@ -2,19 +2,27 @@
 
 from __future__ import annotations
 
-from functools import cached_property
-from pathlib import Path
-from typing import TYPE_CHECKING, Any
+from contextlib import suppress
+from typing import TYPE_CHECKING, Any, NamedTuple
 
 from fsspec.caching import BaseCache, MMapCache
 from fsspec.spec import AbstractBufferedFile
 
 import piecelog
+from piecelog.block_cache import VerifiedBlockCache
 
 if TYPE_CHECKING:
     from typing_extensions import Buffer
 
     from piecelog.filesystem import PiecelogFileSystem
+
+
+class ContentId(NamedTuple):
+    """Differs between any two versions, files or clusters."""
+
+    cluster_id: int
+    id: int
+    version: int
 
 
 class SnapshotReader(AbstractBufferedFile):
@@ -26,6 +34,8 @@ class SnapshotReader(AbstractBufferedFile):
     def __init__(self, fs: PiecelogFileSystem, snapshot: piecelog.Snapshot, **options: Any) -> None:
         self.snapshot = snapshot
         self.version = snapshot.version
+        self._content_id = ContentId(snapshot.file._cluster_id, snapshot.file.id, snapshot.version)
+        self._commit_time: float | None = None
         self._options = options
         if options.get("cache_type") == "blockcache":
             # By default, this cache fetches through the path, which may name a newer version.
@@ -33,9 +43,13 @@ class SnapshotReader(AbstractBufferedFile):
             options["cache_options"] = {**cache_options, "multi_fetcher": None}
         super().__init__(fs, snapshot.file.path, **{**options, "size": snapshot.size})
 
-    @cached_property
+    @property
     def details(self) -> dict[str, Any]:
-        return describe_snapshot(self.snapshot)
+        """`mtime` is `None` if the file was removed or replaced before the first call."""
+        if self._commit_time is None:
+            with suppress(FileNotFoundError):
+                self._commit_time = find_commit_time(self.snapshot)
+        return describe_file(self.path, self._content_id, self.size, self._commit_time)
 
     @property
     def cache(self) -> BaseCache:
@@ -44,8 +58,20 @@ class SnapshotReader(AbstractBufferedFile):
     @cache.setter
     def cache(self, cache: BaseCache) -> None:
         """The `blockcache::` file system assigns its cache after it has opened the file."""
-        is_persistent = isinstance(cache, MMapCache) and cache.location is not None
-        self._cache = self._bind_cache_file(cache) if is_persistent else cache
+        if isinstance(cache, MMapCache) and cache.location is not None:
+            cache.close()
+            cache = VerifiedBlockCache(
+                self.blocksize, self._fetch_range, self.size, cache.location, self._content_id
+            )
+        self._cache = cache
+
+    def __setattr__(self, name: str, value: object) -> None:
+        """Ignore the `close` hook of `blockcache::`.
+
+        It can mark the cache file as complete, after which fsspec would return that file's bytes.
+        """
+        if name != "close" or not isinstance(self.cache, VerifiedBlockCache):
+            super().__setattr__(name, value)
 
     def read(self, length: int | None = -1) -> Any:
         length = self.size if length is None or length < 0 else length
@@ -70,60 +96,36 @@ class SnapshotReader(AbstractBufferedFile):
         is_large = length > self.blocksize
         return is_large and not self.closed and self.cache.name in ("readahead", "none")
 
-    def _bind_cache_file(self, cache: MMapCache) -> BaseCache:
-        """Return a cache that holds only this version, in the file of `cache` if possible.
-
-        fsspec keeps one cache file and one list of its blocks per path. A label beside the file
-        records the version to which they belong.
-        """
-        cache_file, label_file = Path(cache.location), Path(f"{cache.location}.version")
-        label = label_file.read_text() if label_file.exists() else ""
-        expected_label = f"{self.snapshot.file.id}@{self.version}"
-        cache.close()
-        if label != expected_label:
-            # Open readers of the other version keep their mapping of the removed file.
-            cache_file.unlink(missing_ok=True)
-            # fsspec passes `size` with an existing block list. It starts another list once the
-            # file is missing, but merges the old one into it if both are of the same version.
-            if self._options.get("size") is not None or label == f"removed {expected_label}":
-                label_file.write_text(f"removed {label.removeprefix('removed ')}")
-                return MMapCache(self.blocksize, self._fetch_range, self.size)
-            label_file.write_text(expected_label)
-        return MMapCache(self.blocksize, self._fetch_range, self.size, cache.location, cache.blocks)
-
     def _fetch_range(self, start: int, end: int) -> bytes:
         return self.snapshot.read(start, max(end - start, 0))
 
     def __hash__(self) -> int:
-        return hash((self.snapshot.file.id, self.version))
+        return hash(self._content_id)
 
     def __reduce__(self) -> tuple[Any, ...]:
         return _reopen_reader, (self.fs, self.snapshot, self._options), {"loc": self.loc}
 
     def __dask_tokenize__(self) -> Any:
-        return self.fs, self.snapshot.file.id, self.version
+        return "piecelog", *self._content_id
 
 
 def describe_file(
-    file: piecelog.File, version: int, size: int, commit_time: float | None
+    path: str, content_id: ContentId, size: int, commit_time: float | None
 ) -> dict[str, Any]:
     """Return the result of `info`. pyarrow reads `mtime`, in seconds since the Unix epoch."""
     return {
-        "name": file.path,
+        "name": path,
         "type": "file",
         "size": size,
-        "id": file.id,
-        "version": version,
+        **content_id._asdict(),
         "mtime": commit_time,
     }
 
 
-def describe_snapshot(snapshot: piecelog.Snapshot) -> dict[str, Any]:
-    """`mtime` is `None` if `snapshot` is closed and its version has expired."""
+def find_commit_time(snapshot: piecelog.Snapshot) -> float | None:
+    """Return `None` if `snapshot` is closed and its version has expired."""
     summaries = snapshot.file.list_versions(1, before=snapshot.version + 1)
-    commit_times = {summary.version: summary.commit_time for summary in summaries}
-    commit_time = commit_times.get(snapshot.version)
-    return describe_file(snapshot.file, snapshot.version, snapshot.size, commit_time)
+    return {summary.version: summary.commit_time for summary in summaries}.get(snapshot.version)
 
 
 def _reopen_reader(

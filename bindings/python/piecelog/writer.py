@@ -4,10 +4,14 @@ from __future__ import annotations
 
 import io
 import os
+import sys
+import traceback
+import warnings
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from typing import TYPE_CHECKING, Any, Self
 
+from fsspec.core import OpenFile, OpenFiles
 from fsspec.spec import AbstractBufferedFile
 
 import piecelog
@@ -20,8 +24,9 @@ if TYPE_CHECKING:
 
 
 class TransactionWriter(AbstractBufferedFile):
-    """A seekable stream that `close` commits. An exception in a `with` block discards it.
+    """A seekable stream that `close` commits.
 
+    An exception in a `with` block discards it, and so does the garbage collector.
     It belongs to the process that opened it: a forked child neither commits nor discards it.
     """
 
@@ -37,6 +42,9 @@ class TransactionWriter(AbstractBufferedFile):
             )
         mode = mode.replace("+", "")
         self._process_id = os.getpid()
+        self._is_deferred = not options.get("autocommit", True)
+        self._is_discarded = False
+        self._ignores_next_close = False
         self._content = PendingVersion(fs.client, path, mode)
         super().__init__(fs, path, mode, **options)
         self.loc = self.size = self._content.start_offset
@@ -101,7 +109,18 @@ class TransactionWriter(AbstractBufferedFile):
             if self.autocommit:
                 self.commit()
 
+    def close(self) -> None:
+        if self._ignores_next_close:
+            self._ignores_next_close = False
+            return
+        if not self.closed and _is_leaving_failed_open_file():
+            self.discard()
+        super().close()
+
     def commit(self) -> None:
+        # `fs.transaction` commits all of its files, and an error would stop it halfway.
+        if self._is_deferred and self._is_discarded:
+            return
         if self._is_inherited():
             raise piecelog.InvalidArgumentError(
                 f"process {self._process_id} opened {self.path!r}, so its child cannot commit it"
@@ -115,8 +134,13 @@ class TransactionWriter(AbstractBufferedFile):
 
     def discard(self) -> None:
         self.autocommit = False
+        self._is_discarded = True
         if not self._is_inherited():
             self._content.discard()
+
+    def _dealloc_warn(self, wrapper: object) -> None:
+        """An `io` wrapper that is collected while open calls this, flushes, and calls `close`."""
+        self._ignores_next_close = True
 
     def _is_inherited(self) -> bool:
         return os.getpid() != self._process_id
@@ -154,18 +178,34 @@ class TransactionWriter(AbstractBufferedFile):
         self.close()
 
     def __del__(self) -> None:
-        if not self.closed and not self._is_inherited():
-            self.close()
+        if self.closed or self._is_inherited() or self._is_discarded or self.version is not None:
+            return
+        try:
+            message = f"the writer of {self.path!r} was never closed, so its data is discarded"
+            warnings.warn(message, RuntimeWarning, stacklevel=2)
+        finally:
+            self.discard()
 
     def __hash__(self) -> int:
         return id(self)
 
 
+def _is_leaving_failed_open_file() -> bool:
+    """Return whether the caller is `with fsspec.open(...)`, after an exception in its block.
+
+    That context manager only closes its file, and passes no exception on.
+    """
+    exit_codes = (OpenFile.__exit__.__code__, OpenFiles.__exit__.__code__)
+    return sys.exception() is not None and any(
+        frame.f_code in exit_codes and any(frame.f_locals.get("args", ()))
+        for frame, _ in traceback.walk_stack(sys._getframe())
+    )
+
+
 class EncodingWriter:
     """A text or compressing `stream` that commits or discards its `writer` when it ends.
 
-    By itself, a text stream would commit after an exception, and a compressor would leave the
-    commit to the garbage collector, which hides its errors.
+    By itself, a text stream would commit after an exception, and a compressor would never commit.
     """
 
     def __init__(self, stream: Any, writer: TransactionWriter) -> None:

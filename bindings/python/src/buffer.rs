@@ -21,14 +21,16 @@ impl<'py> FromPyObject<'_, 'py> for InputBuffer {
     type Error = PyErr;
 
     fn extract(object: Borrowed<'_, 'py, PyAny>) -> PyResult<Self> {
-        if let Ok(buffer) = PyUntypedBuffer::get(&object) {
-            reject_object_items(&buffer)?;
-            if buffer.is_c_contiguous() {
-                return Ok(Self(buffer));
-            }
+        // A memory view supplies the strides that some exporters, such as ctypes, omit.
+        let (py, view) = (object.py(), PyMemoryView::from(&object)?);
+        if let Ok(buffer) = PyUntypedBuffer::get(view.as_any())
+            && buffer.is_c_contiguous()
+        {
+            reject_object_items(buffer.format().to_bytes())?;
+            return Ok(Self(buffer));
         }
-        let copy = PyMemoryView::from(&object)?.call_method0(intern!(object.py(), "tobytes"))?;
-        PyUntypedBuffer::get(&copy).map(Self)
+        reject_object_items(view.getattr(intern!(py, "format"))?.extract::<String>()?.as_bytes())?;
+        PyUntypedBuffer::get(&view.call_method0(intern!(py, "tobytes"))?).map(Self)
     }
 }
 
@@ -50,7 +52,7 @@ impl<'py> FromPyObject<'_, 'py> for OutputBuffer {
 
     fn extract(object: Borrowed<'_, 'py, PyAny>) -> PyResult<Self> {
         let buffer = PyUntypedBuffer::get(PyMemoryView::from(&object)?.as_any())?;
-        reject_object_items(&buffer)?;
+        reject_object_items(buffer.format().to_bytes())?;
         if buffer.readonly() || !buffer.is_c_contiguous() {
             return Err(reject_argument("buffer must be writable and C-contiguous"));
         }
@@ -68,9 +70,9 @@ impl OutputBuffer {
     }
 }
 
-fn reject_object_items(buffer: &PyUntypedBuffer) -> PyResult<()> {
+fn reject_object_items(format: &[u8]) -> PyResult<()> {
     // In a struct format, field names stand between colons.
-    let mut type_codes = buffer.format().to_bytes().split(|&byte| byte == b':').step_by(2);
+    let mut type_codes = format.split(|&byte| byte == b':').step_by(2);
     if type_codes.any(|codes| codes.contains(&b'O')) {
         return Err(reject_argument("buffer holds references to Python objects instead of data"));
     }

@@ -2,7 +2,10 @@
 
 use std::path::{self, PathBuf};
 
-use piecelog_client::{ClientOptions, blocking, find_config_path, load_config};
+use futures::{StreamExt, TryStreamExt, stream};
+use piecelog_client::{
+    ClientOptions, ErrorKind, FileId, FileKey, FileStatus, blocking, find_config_path, load_config,
+};
 use piecelog_proto::codec::{DecodeError, decode, encode};
 use pyo3::prelude::*;
 use pyo3::types::PyTuple;
@@ -12,6 +15,8 @@ use crate::call::{reject_argument, run_detached, run_signal_handlers};
 use crate::file::{File, FileState};
 use crate::results::{NamedTuple, convert_entry, convert_status};
 use crate::snapshot::Snapshot;
+
+const MAX_CONCURRENT_STAT_COUNT: usize = 16;
 
 /// Connect to the cluster that the configuration file `config` describes.
 ///
@@ -107,8 +112,30 @@ impl Client {
 
     /// Identifies the cluster. File IDs and versions are unique only within one cluster.
     #[getter]
-    fn _cluster_id(&self) -> u64 {
+    pub(crate) fn _cluster_id(&self) -> u64 {
         self.handle.get_cluster_id().0
+    }
+
+    /// Return the path, ID and status of each of `paths` that is a file.
+    fn _stat_files<'py>(
+        &self,
+        py: Python<'py>,
+        paths: Vec<String>,
+    ) -> PyResult<Vec<(String, u64, NamedTuple<'py>)>> {
+        let stat_all = async |client: &piecelog_client::Client| {
+            let calls = stream::iter(paths).map(|path| find_file_status(client, path));
+            calls.buffered(MAX_CONCURRENT_STAT_COUNT).try_collect::<Vec<_>>().await
+        };
+        let files = run_detached(py, || self.handle.run_operation(stat_all))?.into_iter().flatten();
+        files.map(|(path, id, status)| Ok((path, id.0, convert_status(py, status)?))).collect()
+    }
+
+    /// Return the modification time of a directory, in seconds since the Unix epoch.
+    fn _get_entry_time(&self, py: Python<'_>, path: &str) -> PyResult<f64> {
+        let entry = run_detached(py, || {
+            self.handle.run_operation(async |client| client.lookup_entry(path, false).await)
+        })?;
+        Ok(entry.modified.unix_ns as f64 / 1e9)
     }
 
     /// Rebuild a pickled file.
@@ -145,6 +172,20 @@ impl Client {
 
     fn __repr__(&self) -> String {
         format!("<piecelog.Client config={:?}>", self.config_path)
+    }
+}
+
+/// Returns `None` if `path` is not a file.
+async fn find_file_status(
+    client: &piecelog_client::Client,
+    path: String,
+) -> piecelog_client::Result<Option<(String, FileId, FileStatus)>> {
+    use ErrorKind::{IsADirectory, NotADirectory, NotFound};
+    let stat = |key: FileKey| async move { Ok((key.id, client.stat_key(key).await?)) };
+    match client.run_on_path(&path, false, stat).await {
+        Ok((id, status)) => Ok(Some((path, id, status))),
+        Err(error) if matches!(error.kind, NotFound | NotADirectory | IsADirectory) => Ok(None),
+        Err(error) => Err(error),
     }
 }
 

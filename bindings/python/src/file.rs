@@ -64,6 +64,11 @@ impl File {
         self.handle.key().id.0
     }
 
+    #[getter]
+    fn _cluster_id(&self) -> u64 {
+        self.client.get()._cluster_id()
+    }
+
     /// Write `data` at `offset`, and return the new version.
     ///
     /// Raise ConflictError if a version after `if_unchanged_since` touched these bytes.

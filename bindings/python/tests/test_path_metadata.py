@@ -1,0 +1,45 @@
+"""What fsspec derives from a path, with and without a selector."""
+
+import gzip
+
+from cluster_fixtures import wait_until
+
+import piecelog.filesystem
+
+
+def test_version_of_a_path_exists_while_it_is_replaced(fs, republished_path):
+    for _ in range(100):
+        assert fs.info(f"{republished_path}@1")["mtime"] is not None
+
+
+def test_info_follows_a_replacement_after_its_pin(fs, client, file, monkeypatch):
+    def pin_and_replace(self, path):
+        monkeypatch.undo()
+        snapshot = fs._pin_path(path)
+        client.rename(new_file.path, file.path, replace=True)
+        return snapshot
+
+    file.write(0, b"old")
+    new_file = file.clone(f"{file.path}.new")
+    with fs.open(file.path) as reader:
+        monkeypatch.setattr(piecelog.filesystem.PiecelogFileSystem, "_pin_path", pin_and_replace)
+        assert fs.info(f"{file.path}@1")["id"] == new_file.id
+        assert reader.info()["id"] == file.id
+
+
+def test_selector_is_not_part_of_the_name(fs, directory):
+    path = f"{directory}/{'a' * 252}.gz"
+    fs.pipe_file(path, gzip.compress(b"data"))
+    assert fs.ls(f"{path}@1")[0]["version"] == 1
+    with fs.open(f"{path}@1", compression="infer") as reader:
+        assert reader.read() == b"data"
+
+
+def test_directory_has_a_modification_time(fs, file, directory):
+    def change_directory():
+        fs.touch(f"{directory}/new")
+        fs.rm(f"{directory}/new")
+        return fs.modified(directory)
+
+    initial_time = fs.modified(directory)
+    wait_until(lambda: change_directory() > initial_time)

@@ -1,0 +1,69 @@
+"""fsspec publishes nothing of interrupted work."""
+
+import gc
+import io
+import json
+from contextlib import suppress
+
+import fsspec
+import pytest
+
+import piecelog
+
+
+@pytest.mark.parametrize("is_in_cycle", [False, True])
+@pytest.mark.parametrize(
+    ("mode", "compression", "data"),
+    [("wb", None, b"half"), ("w", None, "half"), ("wb", "gzip", b"half"), ("w", "gzip", "half")],
+)
+def test_unclosed_writer_is_discarded(fs, file, mode, compression, data, is_in_cycle):
+    references = [fs.open(file.path, mode, compression=compression)]
+    references[0].write(data)
+    if is_in_cycle:
+        references.append(references)
+    with pytest.warns(RuntimeWarning, match="never closed"):
+        del references
+        gc.collect()
+    assert file.stat().version == 0
+
+
+def test_collected_text_wrapper_leaves_the_commit_to_its_writer(fs, file):
+    with fs.open(file.path, "wb") as writer:
+        json.dump([1], io.TextIOWrapper(writer))
+    assert file.read() == (1, b"[1]")
+
+
+@pytest.mark.parametrize(("mode", "data"), [("wb", b"data"), ("w", "data")])
+def test_exception_discards_the_file_of_fsspec_open(cluster, file, mode, data):
+    url, config = f"piecelog://{file.path}", str(cluster.config)
+    with pytest.raises(KeyError), fsspec.open_files([url], mode, config=config) as [writer]:
+        writer.write(data[:1])
+        raise KeyError
+    try:
+        with fsspec.open(url, mode, config=config) as writer:
+            writer.write(data[:2])
+            raise KeyError
+    except KeyError:
+        with fsspec.open(url, mode, config=config) as writer:
+            writer.write(data)
+    assert file.read() == (1, b"data")
+
+
+def test_handled_exception_discards_only_its_own_file_of_a_transaction(fs, directory):
+    with fs.transaction:
+        fs.pipe(f"{directory}/1", b"1")
+        with suppress(KeyError), fs.open(f"{directory}/2", "wb"):
+            raise KeyError
+        fs.pipe(f"{directory}/3", b"3")
+    assert fs.find(directory) == [f"{directory}/1", f"{directory}/3"]
+
+
+def test_failed_transaction_neither_copies_nor_moves_nor_removes(fs, file, directory):
+    for change in (fs.rm, lambda path: fs.mv(path, f"{directory}/moved")):
+        with pytest.raises(piecelog.InvalidArgumentError, match="transaction"), fs.transaction:
+            fs.copy(file.path, f"{directory}/copy")
+            change(file.path)
+    assert fs.find(directory) == [file.path]
+    with fs.transaction:
+        fs.copy(file.path, f"{directory}/copy")
+    assert fs.exists(f"{directory}/copy")
