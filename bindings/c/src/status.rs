@@ -1,6 +1,6 @@
 //! Status codes, and the message of each thread's latest error.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::ffi::{CString, c_char};
 
 use piecelog_client::{ErrorKind, Result};
@@ -9,6 +9,8 @@ use crate::arguments::{Output, convert_to_c_string, store_output};
 
 thread_local! {
     static ERROR_MESSAGE: RefCell<CString> = RefCell::default();
+    /// Replaces `ERROR_MESSAGE` in exit handlers, which run after its destructor. It is never freed.
+    static EXIT_ERROR_MESSAGE: Cell<*const c_char> = const { Cell::new(c"".as_ptr()) };
 }
 
 /// Every failure except OUTCOME_UNKNOWN means that nothing was applied.
@@ -59,12 +61,15 @@ impl From<ErrorKind> for Status {
 /// Returns the message of this thread's latest failure. It is valid until the next failure.
 #[unsafe(no_mangle)]
 pub extern "C" fn piecelog_get_error_message() -> *const c_char {
-    ERROR_MESSAGE.with_borrow(|message| message.as_ptr())
+    ERROR_MESSAGE.try_with(|message| message.borrow().as_ptr()).unwrap_or(EXIT_ERROR_MESSAGE.get())
 }
 
 pub(crate) fn run_call(call: impl FnOnce() -> Result<()>) -> Status {
     let Err(error) = call() else { return Status::Ok };
-    ERROR_MESSAGE.set(convert_to_c_string(&error.message));
+    let build_message = || convert_to_c_string(&error.message);
+    if ERROR_MESSAGE.try_with(|message| message.replace(build_message())).is_err() {
+        EXIT_ERROR_MESSAGE.set(build_message().into_raw());
+    }
     error.kind.into()
 }
 

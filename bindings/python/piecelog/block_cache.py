@@ -51,7 +51,7 @@ class VerifiedBlockCache(BaseCache):
             if is_cached:
                 self.hit_count += len(run)
             else:
-                blocks |= self._download_blocks(run)
+                blocks.update(self._download_blocks(run))
         self._last_block = {indexes[-1]: blocks[indexes[-1]]}
         offset = start % self.blocksize
         return b"".join(blocks.values())[offset : offset + end - start]

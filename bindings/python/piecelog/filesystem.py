@@ -224,7 +224,8 @@ class PiecelogFileSystem(BulkOperations):
         **options: Any,
     ) -> Any:
         if "r" in mode and compression == "infer":
-            compression = get_compression(self._strip_selector(path), compression)
+            name = self._strip_selector(self._strip_protocol(path))
+            compression = get_compression(name, compression)
         if "r" in mode or ("b" in mode and compression is None):
             return super().open(path, mode, block_size, cache_options, compression, **options)
         compress = compr[get_compression(self._strip_protocol(path), compression)]
@@ -258,7 +259,6 @@ class PiecelogFileSystem(BulkOperations):
 
     def _strip_selector(self, path: str) -> str:
         """Return `path` without its `@SELECTOR`, unless that is part of a file's name."""
-        path = self._strip_protocol(path)
         if "@" in posixpath.basename(path):
             try:
                 self.client.stat(path)

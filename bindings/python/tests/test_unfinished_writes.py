@@ -17,13 +17,17 @@ import piecelog
     [("wb", None, b"half"), ("w", None, "half"), ("wb", "gzip", b"half"), ("w", "gzip", "half")],
 )
 def test_unclosed_writer_is_discarded(fs, file, mode, compression, data, is_in_cycle):
+    def collect_writer():
+        nonlocal references
+        del references
+        gc.collect()
+
     references = [fs.open(file.path, mode, compression=compression)]
     references[0].write(data)
     if is_in_cycle:
         references.append(references)
     with pytest.warns(RuntimeWarning, match="never closed"):
-        del references
-        gc.collect()
+        collect_writer()
     assert file.stat().version == 0
 
 

@@ -20,6 +20,8 @@ mod file;
 mod process_local;
 mod snapshot;
 mod stream;
+mod suspended_calls;
+mod thread_exit;
 mod transaction;
 
 pub use client::Client;

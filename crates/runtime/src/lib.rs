@@ -9,6 +9,7 @@ pub mod control_file;
 mod environment;
 mod file_range;
 mod file_system;
+pub mod library_threads;
 pub mod network;
 mod system;
 mod task;

@@ -9,15 +9,22 @@ use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::task::Context;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, SystemTime};
 
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, maybe_done};
 use piecelog_proto::{Result, format_error};
+use piecelog_runtime::library_threads::{
+    compute_stack_bytes, run_with_blocked_signals, spawn_thread,
+};
 use piecelog_runtime::{AbortHandle, Environment, FileSystem, Network, Platform};
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::Notify;
 use tokio::time::Instant;
+
+use super::suspended_calls::{poll_suspended_calls, run_while_suspended};
+use super::thread_exit::run_with_thread_locals;
 
 const HELPER_THREAD_COUNT: usize = 2;
 /// A call is short if it takes less than this. The helpers resume when none ends for this long.
@@ -57,7 +64,10 @@ impl Drop for DrainedTaskQueue {
 impl Executor {
     pub(super) fn new(is_interrupted: InterruptCheck) -> std::io::Result<Self> {
         let shared = Arc::new(Shared {
-            runtime: Builder::new_current_thread().enable_all().build()?,
+            runtime: Builder::new_current_thread()
+                .enable_all()
+                .thread_stack_size(compute_stack_bytes())
+                .build()?,
             tasks: DrainedTaskQueue(Arc::default()),
             has_short_call: AtomicBool::new(false),
             is_stopped: AtomicBool::new(false),
@@ -65,19 +75,20 @@ impl Executor {
         });
         let mut executor = Self { shared, helpers: Vec::new(), is_interrupted };
         for _ in 0..HELPER_THREAD_COUNT {
-            let (shared, builder) = (executor.shared.clone(), thread::Builder::new());
-            executor
-                .helpers
-                .push(builder.name("piecelog".into()).spawn(move || shared.run_helper())?);
+            let shared = executor.shared.clone();
+            executor.helpers.push(spawn_thread("piecelog", move || shared.run_helper())?);
         }
         Ok(executor)
     }
 
     pub(super) fn create_environment(&self) -> Environment {
-        let _context = self.shared.runtime.enter();
+        let system = run_with_thread_locals(|| {
+            let _context = self.shared.runtime.enter();
+            Environment::from_current_runtime()
+        });
         Environment::new(Arc::new(QueuePlatform {
-            system: Environment::from_current_runtime(),
-            runtime: Handle::current(),
+            system,
+            runtime: self.shared.runtime.handle().clone(),
             tasks: self.shared.tasks.0.clone(),
         }))
     }
@@ -104,18 +115,27 @@ impl Executor {
     }
 
     pub(super) fn run_to_completion<T>(&self, future: impl Future<Output = T>) -> T {
-        self.shared.run_tasks_until(future)
+        run_with_thread_locals(|| self.shared.run_tasks_until(future))
     }
 
     fn run_interruptible<T>(&self, future: impl Future<Output = Result<T>>) -> Result<T> {
-        let mut future = pin!(future);
+        let mut future = pin!(maybe_done(future));
         loop {
-            let slice = async { tokio::time::timeout(INTERRUPT_CHECK_INTERVAL, &mut future).await };
-            if let Ok(result) = self.run_to_completion(slice) {
-                return result;
+            let calls = poll_fn(|context| {
+                poll_suspended_calls(self, context);
+                future.as_mut().poll(context)
+            });
+            let slice = async { tokio::time::timeout(INTERRUPT_CHECK_INTERVAL, calls).await };
+            if self.run_to_completion(slice).is_ok() {
+                return future.take_output().expect("the future is complete");
             }
+            let poll_call = |executor: &Self, context: &mut Context<'_>| {
+                if Arc::ptr_eq(&executor.shared, &self.shared) {
+                    let _ = future.as_mut().poll(context);
+                }
+            };
             // Outside the runtime, the check may itself call the client, as a signal handler might.
-            if (self.is_interrupted)() {
+            if run_while_suspended(poll_call, self.is_interrupted) {
                 return Err(format_error!(OutcomeUnknown, "the operation was interrupted"));
             }
         }
@@ -169,7 +189,7 @@ impl Platform for QueuePlatform {
     }
 
     fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>) -> AbortHandle {
-        self.runtime.spawn_blocking(job).abort_handle()
+        run_with_blocked_signals(|| self.runtime.spawn_blocking(job)).abort_handle()
     }
 
     fn get_system_time(&self) -> SystemTime {

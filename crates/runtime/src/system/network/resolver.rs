@@ -10,6 +10,8 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
+use crate::library_threads::spawn_thread;
+
 /// How long a lookup may take before the previous answer is used. A name server that is down delays
 /// each lookup by 5 s.
 const REFRESH_TIMEOUT: Duration = Duration::from_millis(50);
@@ -67,8 +69,7 @@ impl Resolver {
         if entry.waiters.is_none() {
             let (resolver, address) = (self.clone(), address.to_owned());
             // In Tokio's blocking pool, slow lookups would delay disk I/O and the runtime's shutdown.
-            let thread = std::thread::Builder::new().name("piecelog-lookup".into());
-            thread.spawn(move || resolver.run_lookup(&address))?;
+            spawn_thread("piecelog-lookup", move || resolver.run_lookup(&address))?;
         }
         entry.waiters.get_or_insert_default().push(waiter);
         Ok(entry.addresses.clone())
