@@ -30,6 +30,8 @@ class VerifiedBlockCache(BaseCache):
         content_id: tuple[int, ...],
     ) -> None:
         super().__init__(blocksize, fetcher, size)
+        # fsspec could not map an empty cache file for a later version.
+        location = location if size else os.devnull
         self._file = io.FileIO(os.open(location, os.O_RDWR | os.O_CREAT, 0o666), "r+")
         self._content_id = content_id
         # The last block of the previous read, which a sequence of small reads verifies only once.

@@ -87,10 +87,9 @@ def test_move_keeps_a_file_that_is_created_after_its_listing(fs, directory, monk
 
 def test_move_in_a_discarded_transaction_loses_nothing(fs, directory):
     create_files(fs, directory, "inbox/a", "done/a")
-    with pytest.raises(KeyError), fs.transaction:
+    with pytest.raises(ValueError, match="cannot undo"), fs.transaction:
         fs.mv(f"{directory}/inbox/*", f"{directory}/done/")
-        raise KeyError
-    assert read_tree(fs, directory) == {"done/a": "inbox/a"}
+    assert read_tree(fs, directory) == {"done/a": "done/a", "inbox/a": "inbox/a"}
 
 
 def test_brackets_never_remove_or_move_a_sibling(fs, directory):

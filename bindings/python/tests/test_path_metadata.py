@@ -2,6 +2,8 @@
 
 import gzip
 
+import fsspec
+import pytest
 from cluster_fixtures import wait_until
 
 import piecelog.filesystem
@@ -32,6 +34,14 @@ def test_selector_is_not_part_of_the_name(fs, directory):
     fs.pipe_file(path, gzip.compress(b"data"))
     assert fs.ls(f"{path}@1")[0]["version"] == 1
     with fs.open(f"{path}@1", compression="infer") as reader:
+        assert reader.read() == b"data"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="fsspec examines only the URL's text")
+def test_fsspec_open_infers_the_compression_despite_a_selector(cluster, fs, directory):
+    fs.pipe_file(f"{directory}/table.gz", gzip.compress(b"data"))
+    url = f"piecelog://{directory}/table.gz@1"
+    with fsspec.open(url, compression="infer", config=str(cluster.config)) as reader:
         assert reader.read() == b"data"
 
 

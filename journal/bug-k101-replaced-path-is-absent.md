@@ -1,0 +1,15 @@
+# fsspec reported `PATH@1` as absent during a replacement
+
+**Found by.** An independent test of the bindings.
+
+**Symptom.** `exists` returned false, and `info` of an open file failed.
+
+**Cause.** The commit time comes from `list_versions`, which fails for a removed file even while it is pinned.
+
+**Fix.** `fs.info` pins the path again. An open file reports `mtime` as `None`. Two leads nearby were confirmed and fixed: `info`
+refused `NAME@SELECTOR` beyond 255 bytes, and `fs.open(compression="infer")` took the selector for part of the suffix.
+
+**Test.** `bindings/python/tests/test_path_metadata.py`.
+
+**Still open.** `fsspec.open` infers the compression from the text before it calls the file system, and returns the stored bytes.
+`test_fsspec_open_infers_the_compression_despite_a_selector` is expected to fail.

@@ -1,0 +1,25 @@
+# Fortran transferred polymorphic arrays with the wrong element size
+
+**Found by.** An independent test of the bindings.
+
+**Symptom.** A `class(cell)` array of an extended type was stored without the extension, and a read into a `class(*)` pointer
+overwrote memory beyond it. Both reported success.
+
+**Cause.** For a `type(*)` argument, gfortran 12 passes the size of the declared type, or 8 for `class(*)`. The size of the
+dynamic type is only in the span of its own descriptor.
+
+**Fix.** The module compares the span with the element size, and returns `INVALID_ARGUMENT` if they differ for a non-intrinsic
+type. The original script now ends with that error.
+
+**Failed attempts.** Taking the span as the size is wrong for a pointer to a derived-type component that was associated in another
+scope: its descriptor is identical (size 8, type 5, span 12), and a read would overwrite the neighbouring components. A `class(*)`
+argument gives the right size, but gfortran then passes `cells%temperature` without the component's offset. A `contiguous`
+assumed-shape argument packs the pointer, but silently cuts `cells(1:6:2)` to the declared type.
+
+**Cost.** That pointer worked before, and is now refused too.
+
+**Test.** `test_polymorphic_arrays` and `test_derived_types` in `bindings/fortran/tests/layouts.f90`.
+
+**Still open.** For a `class(*)` pointer to a component, gfortran passes a copy with 8-byte elements, whose descriptor equals that
+of a `c_ptr` array (`test_ambiguous_argument[levels]`, expected to fail). In a descriptor probe, it also copied a polymorphic
+component `w%c` with the declared size when the same scope had pointed another component of `w` at an array's component.
