@@ -36,6 +36,8 @@ pub(crate) struct HostContext {
     pub snapshot_permit: Arc<Semaphore>,
     pub drivers: RwLock<BTreeMap<GroupId, Arc<DriverHandle>>>,
     pub lost_nodes: Mutex<BTreeSet<NodeId>>,
+    /// The nodes whose name and address another ID has taken.
+    pub wiped_nodes: Mutex<BTreeSet<NodeId>>,
 }
 
 /// The part of a replica that does not depend on the type of its state machine.
@@ -64,13 +66,16 @@ impl DriverHandle {
 }
 
 impl HostContext {
-    /// Returns whether `node` is a current host of `group` that will never answer again. A former
-    /// host does not count, because a replica that awaits it has yet to learn the newer membership.
-    pub fn is_lost(&self, group: GroupId, node: NodeId) -> bool {
+    /// Returns the hosts of `group` in this node's map, which may be outdated.
+    pub fn list_hosts(&self, group: GroupId) -> Vec<NodeId> {
+        self.cluster_router.get_map().raft_groups.get(&group).cloned().unwrap_or_default()
+    }
+
+    /// Returns whether the root group or an operator has declared that `node` never answers again.
+    pub fn is_lost(&self, node: NodeId) -> bool {
         let map = self.cluster_router.get_map();
-        let is_lost = map.nodes.get(&node).is_some_and(|info| info.state == NodeState::Lost)
-            || self.lost_nodes.lock().contains(&node);
-        is_lost && map.raft_groups.get(&group).is_some_and(|hosts| hosts.contains(&node))
+        map.nodes.get(&node).is_some_and(|info| info.state == NodeState::Lost)
+            || self.lost_nodes.lock().contains(&node)
     }
 
     pub fn list_replica_statuses(&self) -> Vec<ReplicaStatus> {

@@ -16,7 +16,7 @@ use tokio::time::Instant;
 
 use crate::context::HostContext;
 use crate::driver::{Event, start_replica};
-use crate::message::{Envelope, GetNodeId};
+use crate::message::{Envelope, GetNodeIdentity};
 use crate::snapshot::SnapshotDirectory;
 use crate::startup::{create_replica, load_replica};
 use crate::state_machine::StateFactory;
@@ -89,6 +89,7 @@ impl RaftHost {
             snapshot_permit: Arc::new(Semaphore::new(1)),
             drivers: Default::default(),
             lost_nodes: Mutex::default(),
+            wiped_nodes: Mutex::default(),
         });
         let groups = Mutex::new(groups);
         tasks.push(context.environment.spawn(detect_successors(context.clone())));
@@ -100,13 +101,13 @@ impl RaftHost {
         self.0.context.wal.is_disk_full().await
     }
 
-    pub fn register_methods(&self, router: &mut Router) {
+    pub fn register_methods(&self, router: &mut Router, node_name: String) {
         let context = &self.0.context;
         router.add_handler(context, |context, envelope: Envelope, _, _| {
             context.deliver_envelope(envelope);
         });
-        router.add_handler(context, |context, GetNodeId, _, responder| {
-            responder.respond(Ok(context.node));
+        router.add_handler(context, move |context, GetNodeIdentity, _, responder| {
+            responder.respond(Ok((context.node, node_name.clone())));
         });
         router.add_handler(context, |context, GetReplicaStatus, _, responder| {
             responder.respond(Ok(context.list_replica_statuses()));

@@ -18,7 +18,8 @@ use crate::snapshot::SnapshotMetadata;
 define_methods! {
     700, Node: Envelope => ();
     701, Node: FetchSnapshotFrame => Bytes;
-    702, Node: GetNodeId => NodeId;
+    // 702 is reserved, because nodes of format versions 1 and 2 call it.
+    703, Node: GetNodeIdentity => (NodeId, String);
 }
 
 /// A random number that identifies a replica from its opening until it stops.
@@ -69,9 +70,9 @@ pub(crate) struct FetchSnapshotFrame {
     pub offset: u64,
 }
 
-/// Asks which node serves an address.
+/// Asks for the ID and the name of the node that serves an address.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct GetNodeId;
+pub(crate) struct GetNodeIdentity;
 
 /// The types that cross the network. A type is encoded as its index in this table.
 const MESSAGE_TYPES: [MessageType; 10] = [

@@ -8,11 +8,21 @@
 //! A leader can commit an entry on its two followers, and then lose its own copy in a crash. Reports
 //! from before and after that crash could all miss the entry. They therefore count only together
 //! with others of the same *round*, which begins anew whenever a peer shows a new incarnation.
+//!
+//! The membership that the replica knows may be outdated. A quorum of its voters has stored the next
+//! one, so the reports lead to the current membership, provided that only this replica has lost
+//! data. A removed voter deletes its replica, and may later get a *new* one, which has never had
+//! the group's state. For a replica that is new or has lost data, neither a new replica nor a wiped
+//! disk therefore answers for a voter: each may hide that the group has moved on. A new replica does
+//! not count itself either. It casts no vote, and follows a leader only after reports from a quorum
+//! of other voters that are caught up.
 
+#[cfg(test)]
+mod membership_model;
 #[cfg(test)]
 mod model;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use piecelog_proto::NodeId;
 use serde::{Deserialize, Serialize};
@@ -24,6 +34,7 @@ use crate::message::Incarnation;
 /// The state of a replica, at some time after the recipient's restart.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Report {
+    /// It is 0 if, and only if, the replica is new.
     pub term: u64,
     /// Includes entries that are not durable yet, because the recipient may have acknowledged them.
     pub last_position: LogPosition,
@@ -41,6 +52,34 @@ pub(crate) struct VoteLimits {
     pub position: LogPosition,
 }
 
+/// What a recovering replica knows besides the reports.
+#[derive(Debug, Default)]
+pub(crate) struct RecoveryContext {
+    /// Whether the replica has never had the group's state.
+    pub is_new: bool,
+    /// Whether the replica is new, or there are signs of corruption or of a rollback of its disk.
+    pub is_suspect: bool,
+    /// The hosts of the group in the node's map.
+    pub hosts: Vec<NodeId>,
+    /// Those of `hosts` that the root group or an operator has declared lost. A former host does not
+    /// count, because a replica that awaits it has yet to learn the newer membership.
+    pub lost_hosts: Vec<NodeId>,
+    /// Those of `hosts` whose name and address another ID has taken.
+    pub wiped_hosts: Vec<NodeId>,
+}
+
+impl RecoveryContext {
+    /// Returns whether the replica may proceed without a report from `node`.
+    pub fn is_exempt(&self, node: NodeId) -> bool {
+        self.lost_hosts.contains(&node) || (!self.is_suspect && self.wiped_hosts.contains(&node))
+    }
+
+    /// Returns whether the report of a peer counts. One that is not caught up may have lost data.
+    pub fn accepts_report(&self, is_peer_caught_up: bool) -> bool {
+        is_peer_caught_up || !self.is_new
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Recovery {
     node: NodeId,
@@ -51,6 +90,8 @@ pub(crate) struct Recovery {
     round: u64,
     /// From each peer's first report in `round`.
     last_positions: BTreeMap<NodeId, LogPosition>,
+    /// The peers in `last_positions` whose replicas are new. A later report replaces theirs.
+    new_peers: BTreeSet<NodeId>,
     /// The newest known membership, since the one on the disk may be outdated.
     membership: Membership,
     membership_position: LogPosition,
@@ -68,6 +109,7 @@ impl Recovery {
             incarnations: BTreeMap::new(),
             round: 0,
             last_positions: BTreeMap::new(),
+            new_peers: BTreeSet::new(),
             membership: Membership::default(),
             membership_position: LogPosition::default(),
             was_nonvoter: false,
@@ -98,6 +140,7 @@ impl Recovery {
         if is_new {
             self.round += 1;
             self.last_positions.clear();
+            self.new_peers.clear();
         }
         is_new
     }
@@ -105,13 +148,18 @@ impl Recovery {
     /// Takes the answer to a request that was sent in `round`.
     pub fn record_report(&mut self, peer: NodeId, round: u64, report: &Report) {
         self.record_membership(report.committed_position, &report.membership);
-        if round != self.round || self.has_report(peer) {
+        if round != self.round || self.has_report_with_state(peer) {
             return;
+        }
+        if report.term == 0 {
+            self.new_peers.insert(peer);
+        } else {
+            self.new_peers.remove(&peer);
         }
         self.highest_term = self.highest_term.max(report.term);
         self.last_positions.insert(peer, report.last_position);
-        self.was_nonvoter |=
-            self.has_quorum_of_reports() && !self.membership.list_voters().contains(&self.node);
+        self.was_nonvoter |= self.has_quorum_of_reports(false)
+            && !self.membership.list_voters().contains(&self.node);
     }
 
     pub fn has_report(&self, peer: NodeId) -> bool {
@@ -122,18 +170,40 @@ impl Recovery {
         self.membership.list_voters().into_iter().filter(|&voter| voter != self.node)
     }
 
+    /// Returns the nodes whose reports the replica needs and lacks.
+    pub fn list_missing_reports(&self, context: &RecoveryContext) -> BTreeSet<NodeId> {
+        let is_missing = |&voter: &NodeId| {
+            !self.has_report(voter) || (context.is_suspect && self.new_peers.contains(&voter))
+        };
+        let mut nodes: BTreeSet<_> = self.list_other_voters().filter(is_missing).collect();
+        if context.is_suspect && self.list_other_voters().any(|voter| context.is_exempt(voter)) {
+            // The lost voter may have been the only one to know of a newer membership. The map that
+            // records the loss lists the voters of that membership as hosts.
+            let other_hosts = context.hosts.iter().filter(|&&host| host != self.node);
+            nodes.extend(other_hosts.filter(|&&host| !self.has_report(host)));
+        }
+        nodes.retain(|&node| !context.is_exempt(node));
+        nodes
+    }
+
     /// Returns `None` while reports are missing.
-    pub fn compute_limits(&self, is_lost: impl Fn(NodeId) -> bool) -> Option<VoteLimits> {
-        let voters: Vec<_> = self.list_other_voters().filter(|&voter| !is_lost(voter)).collect();
-        let has_all_reports = voters.iter().all(|&voter| self.has_report(voter));
+    pub fn compute_limits(&self, context: &RecoveryContext) -> Option<VoteLimits> {
+        let has_all_reports = self.list_missing_reports(context).is_empty();
         // The limit binds a former voter too, or it could form a quorum of an outdated membership.
-        let positions = voters.iter().filter_map(|voter| self.last_positions.get(voter));
+        let voters = self.list_other_voters().filter(|&voter| !context.is_exempt(voter));
+        let positions = voters.filter_map(|voter| self.last_positions.get(&voter));
         let position = positions.copied().max().unwrap_or_default();
-        (self.has_quorum_of_reports() && (has_all_reports || self.was_nonvoter))
+        (self.has_quorum_of_reports(!context.is_new) && (has_all_reports || self.was_nonvoter))
             .then_some(VoteLimits { term: self.highest_term, position })
     }
 
-    fn has_quorum_of_reports(&self) -> bool {
-        self.membership.has_quorum(|voter| voter == self.node || self.has_report(voter))
+    fn has_report_with_state(&self, peer: NodeId) -> bool {
+        self.has_report(peer) && !self.new_peers.contains(&peer)
+    }
+
+    fn has_quorum_of_reports(&self, includes_self: bool) -> bool {
+        self.membership.has_quorum(|voter| {
+            (includes_self && voter == self.node) || self.has_report_with_state(voter)
+        })
     }
 }

@@ -1,4 +1,4 @@
-//! Notices that an awaited node was wiped, because a new identity answers at its address.
+//! Notices that an awaited node was wiped, because a new ID answers with its name and address.
 //!
 //! The root group normally records that in the cluster map, but it may itself be waiting.
 
@@ -10,7 +10,7 @@ use piecelog_proto::cluster::Endpoint;
 use tokio::time::Instant;
 
 use crate::context::HostContext;
-use crate::message::GetNodeId;
+use crate::message::GetNodeIdentity;
 
 pub(crate) async fn detect_successors(host: Arc<HostContext>) {
     loop {
@@ -19,11 +19,12 @@ pub(crate) async fn detect_successors(host: Arc<HostContext>) {
             .list_replica_statuses()
             .into_iter()
             .flat_map(|status| status.awaited_nodes)
+            .filter(|node| !host.wiped_nodes.lock().contains(node))
             .collect();
         for node in awaited_nodes {
             if let Some(successor) = find_successor(&host, node).await {
-                tracing::warn!("node {node} is lost: node {successor} answers at its address");
-                host.lost_nodes.lock().insert(node);
+                tracing::warn!("node {node} was wiped: node {successor} answers at its address");
+                host.wiped_nodes.lock().insert(node);
             }
         }
     }
@@ -34,7 +35,8 @@ async fn find_successor(host: &HostContext, node: NodeId) -> Option<NodeId> {
     let info = map.nodes.get(&node)?;
     let endpoint = Endpoint { node: None, address: info.address.clone() };
     let deadline = Instant::now() + host.options.recovery_timeout;
-    let responder = host.cluster_router.pool().call(&endpoint, &GetNodeId, deadline).await.ok()?;
-    let is_other_member = map.nodes.get(&responder).is_some_and(|other| other.name != info.name);
-    (responder != node && !is_other_member).then_some(responder)
+    let call = host.cluster_router.pool().call(&endpoint, &GetNodeIdentity, deadline);
+    let (responder, name) = call.await.ok()?;
+    // Another name proves nothing: `node` may have moved with its disk.
+    (responder != node && name == info.name).then_some(responder)
 }

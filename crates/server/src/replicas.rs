@@ -1,7 +1,8 @@
 //! Opens and removes Raft replicas, so that a node hosts those that the cluster map assigns to it.
 //!
 //! A replica is removed only after a linearizable read from the root group shows that the node is
-//! not a host, because a restarted node's map can be older than its replicas.
+//! not a host, because a restarted node's map can be older than its replicas. The group itself must
+//! confirm that too, because a root group that was recovered from one member can be outdated.
 
 mod leader;
 mod recovery;
@@ -13,9 +14,13 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::StreamExt;
+use futures::future::join_all;
+use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use piecelog_proto::cluster::ClusterMap;
-use piecelog_proto::{GroupId, RpcError};
+use piecelog_proto::consensus::{GetReplicaStatus, ReplicaStatus};
+use piecelog_proto::{GroupId, NodeId, RpcError};
 use piecelog_raft::{GroupOrigin, RaftHost, Replica, StateMachine};
 use piecelog_rpc::{ClusterRouter, Router};
 use piecelog_runtime::Task;
@@ -41,6 +46,7 @@ pub(crate) struct ReplicaManager {
     pub(crate) host: RaftHost,
     /// Has connections that only Raft uses, so that bulk data never delays its messages.
     pub(crate) raft_router: ClusterRouter,
+    node_name: String,
     witness: DiskWitness,
     root_service: Arc<RootService>,
     pub(crate) log_service: Arc<LogService>,
@@ -94,6 +100,7 @@ impl ReplicaManager {
             context: context.clone(),
             options: options.clone(),
             host,
+            node_name: config.name.clone(),
             witness,
             raft_router,
             log_replicas: Mutex::default(),
@@ -103,7 +110,7 @@ impl ReplicaManager {
     }
 
     pub(crate) fn register(self: &Arc<Self>, router: &mut Router) {
-        self.host.register_methods(router);
+        self.host.register_methods(router, self.node_name.clone());
         self.witness.register_methods(router);
         self.root_service.register(router);
         self.log_service.register(router);
@@ -179,10 +186,11 @@ impl ReplicaManager {
             let groups = groups.map(|&group| (group, GroupOrigin::Learner)).collect();
             self.open_replicas(&mut replicas, groups, founding).await?;
             self.reconciled_version.send_replace(map.version);
-            for &group in stored_groups.difference(&assigned_groups) {
-                if !self.remove_unassigned_replica(&mut replicas, group).await? {
-                    break;
-                }
+            let checks = stored_groups.difference(&assigned_groups).map(|&group| async move {
+                self.is_replica_obsolete(group).await.then_some(group)
+            });
+            for group in join_all(Vec::from_iter(checks)).await.into_iter().flatten() {
+                self.remove_replica(&mut replicas, group).await?;
             }
             let _ = timeout(REMOVAL_RETRY_INTERVAL, maps.changed()).await;
         }
@@ -243,17 +251,28 @@ impl ReplicaManager {
         self.context.environment.spawn(duties.run(self.is_stopping.subscribe()))
     }
 
-    /// Returns false if the root group does not confirm that this node is no longer a host.
-    async fn remove_unassigned_replica(
-        &self,
-        replicas: &mut OpenReplicas,
-        group: GroupId,
-    ) -> io::Result<bool> {
-        let assignment =
-            self.context.call_group(GroupId::ROOT, &GetGroupAssignment { group }).await;
-        if !assignment.is_ok_and(|assignment| !assignment.hosts.contains(&self.context.node_id)) {
-            return Ok(false);
-        }
+    /// Returns whether the root group confirms that this node is no host of `group`, and a host has
+    /// a later state of the group in which this node is no member.
+    async fn is_replica_obsolete(&self, group: GroupId) -> bool {
+        let (context, node) = (&self.context, self.context.node_id);
+        let hosts = match context.call_group(GroupId::ROOT, &GetGroupAssignment { group }).await {
+            Ok(assignment) if !assignment.hosts.contains(&node) => assignment.hosts,
+            _ => return false,
+        };
+        let local = select_status(self.host.list_replica_statuses(), group);
+        let supersedes_local = |remote: ReplicaStatus| {
+            !remote.voters.is_empty()
+                && !remote.voters.contains(&node)
+                && !remote.learners.contains(&node)
+                && (remote.committed_index >= local.committed_index || remote.term > local.term)
+        };
+        let calls = hosts.into_iter().map(|host| fetch_replica_status(context, host, group));
+        FuturesUnordered::from_iter(calls)
+            .any(|result| std::future::ready(result.is_ok_and(supersedes_local)))
+            .await
+    }
+
+    async fn remove_replica(&self, replicas: &mut OpenReplicas, group: GroupId) -> io::Result<()> {
         tracing::info!(%group, "removing a replica");
         replicas.remove(&group);
         self.log_replicas.lock().remove(&group);
@@ -261,6 +280,20 @@ impl ReplicaManager {
             GroupId::ROOT => self.root_service.set_replica(None),
             _ => self.log_service.detach_replica(group),
         }
-        self.host.remove_group(group).await.map(|()| true)
+        self.host.remove_group(group).await
     }
+}
+
+/// Returns the status of an empty replica if `node` has none of `group`.
+async fn fetch_replica_status(
+    context: &NodeContext,
+    node: NodeId,
+    group: GroupId,
+) -> Result<ReplicaStatus, RpcError> {
+    let endpoint = context.cluster_router.get_endpoint(node).ok_or(RpcError::StaleMap)?;
+    Ok(select_status(context.call_node(&endpoint, &GetReplicaStatus).await?, group))
+}
+
+fn select_status(statuses: Vec<ReplicaStatus>, group: GroupId) -> ReplicaStatus {
+    statuses.into_iter().find(|status| status.group == group).unwrap_or_default()
 }

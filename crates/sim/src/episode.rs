@@ -5,6 +5,7 @@
 
 mod coded;
 mod disks;
+mod former_members;
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -69,6 +70,9 @@ pub enum Episode {
     /// One of a node's two disks dies or becomes read-only, while it runs or before it starts. The
     /// status must report it, and its pieces must regain full redundancy.
     FailedDataDirectory,
+    /// The groups move to new nodes while a member is stopped. The new nodes crash just after the
+    /// groups were assigned back, and the stopped member returns.
+    FormerMemberReturns,
 }
 
 impl Episode {
@@ -97,6 +101,7 @@ impl Episode {
             Self::OverwritesFillDisks => script.fill_disks_with_overwrites().await?,
             Self::FullClusterGrowth => script.add_nodes_to_full_cluster().await?,
             Self::FailedDataDirectory => script.fail_data_directory().await?,
+            Self::FormerMemberReturns => script.return_former_member().await?,
         }
         tracing::info!(episode = ?self, "episode ends");
         Ok(())

@@ -149,6 +149,18 @@ impl Inspector {
         Ok(())
     }
 
+    /// Waits until the nodes `names` are the only hosts of all Raft groups.
+    pub(crate) async fn wait_for_hosts(&self, names: &[&str]) -> Result<()> {
+        wait_until("the Raft groups have moved", async || {
+            self.client.router().request_map_refresh(None);
+            let map = self.client.router().get_map();
+            let mut hosts = map.raft_groups.values().flatten();
+            ensure!(hosts.all(|host| names.contains(&map.nodes[host].name.as_str())), "{map:?}");
+            Ok(())
+        })
+        .await
+    }
+
     pub(crate) async fn wait_for_removal(&self, node: &SimulatedNode) -> Result<()> {
         wait_until("the node is removed", async || {
             self.client.router().request_map_refresh(None);

@@ -16,7 +16,8 @@ fn run_seeds(episode: Option<Episode>) {
             | Episode::LostFifthShard
             | Episode::OverwritesFillDisks
             | Episode::FullClusterGrowth
-            | Episode::FailedDataDirectory,
+            | Episode::FailedDataDirectory
+            | Episode::FormerMemberReturns,
         ) => LONG_SEED_COUNT,
         _ => SEED_COUNT,
     };
@@ -70,4 +71,5 @@ define_tests! {
     writes_resume_after_overwrites_have_filled_the_disks: Some(Episode::OverwritesFillDisks);
     added_nodes_relieve_a_full_cluster: Some(Episode::FullClusterGrowth);
     the_pieces_of_a_failed_disk_regain_their_redundancy: Some(Episode::FailedDataDirectory);
+    a_former_member_revives_no_group: Some(Episode::FormerMemberReturns);
 }

@@ -61,7 +61,8 @@ impl Evidence {
     /// Replaces an undecided lineage, so that the generation can rise again.
     pub fn abandon_confirmation(&mut self) {
         if self.lineage_state == LineageState::Undecided {
-            self.replace_lineage();
+            self.record.lineage = self.record.lineage.create_successor();
+            self.lineage_state = LineageState::Replaced;
         }
     }
 
@@ -85,6 +86,11 @@ impl Evidence {
         self.lineage_state == LineageState::Confirmed
             && lineage == self.record.lineage
             && reachable_peers.iter().all(|&peer| self.has_answer(peer))
+    }
+
+    pub fn is_suspect(&self, lineage: Lineage, reachable_peers: &[NodeId]) -> bool {
+        !self.record.lineage.is_descendant_of(lineage)
+            || !reachable_peers.iter().all(|&peer| self.has_answer(peer))
     }
 
     /// Returns whether `peer` would confirm the lineage after a power loss.

@@ -25,4 +25,14 @@ pub struct Lineage(u64);
 impl Lineage {
     /// The lineage of a new disk.
     pub const INITIAL: Self = Self(0);
+
+    /// Returns the lineage after a restart that neither showed nor ruled out a rollback. One that
+    /// shows a rollback leads to a random lineage instead.
+    fn create_successor(self) -> Self {
+        Self(self.0.wrapping_add(1))
+    }
+
+    fn is_descendant_of(self, ancestor: Self) -> bool {
+        self.0.wrapping_sub(ancestor.0) <= u16::MAX.into()
+    }
 }

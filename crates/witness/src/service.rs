@@ -106,7 +106,7 @@ impl DiskWitness {
         self.shared.has_activity.store(true, Ordering::Relaxed);
     }
 
-    /// Returns the lineage that an up-to-date group member stores. It changes at most once while
+    /// Returns the lineage that an up-to-date group member stores. It changes at most twice while
     /// the process runs, and the member then stores it again.
     pub fn get_lineage(&self) -> Lineage {
         self.shared.evidence.lock().record.lineage
@@ -122,6 +122,12 @@ impl DiskWitness {
     /// judgement of at least `reachable_peers`. The result may become true as answers arrive.
     pub fn is_intact(&self, lineage: Lineage, reachable_peers: &[NodeId]) -> bool {
         self.shared.evidence.lock().is_intact(lineage, reachable_peers)
+    }
+
+    /// Returns whether a rollback has shown since a member stored `lineage`, or one of
+    /// `reachable_peers` has yet to answer. A disk that no peer confirms is neither suspect nor intact.
+    pub fn is_suspect(&self, lineage: Lineage, reachable_peers: &[NodeId]) -> bool {
+        self.shared.evidence.lock().is_suspect(lineage, reachable_peers)
     }
 }
 

@@ -37,6 +37,10 @@ impl<S: StateMachine> Driver<S> {
         let Envelope { sender, sender_incarnation: incarnation, .. } = envelope;
         let is_current = envelope.recipient_incarnation == Some(self.incarnation);
         let peer = self.peers.entry(sender).or_default();
+        if peer.incarnation != Some(incarnation) {
+            // The sender has moved with its disk, whichever node answers at its old address.
+            self.host.wiped_nodes.lock().remove(&sender);
+        }
         peer.contact_time = is_current.then(Instant::now);
         if peer.incarnation.replace(incarnation).is_some_and(|old| old != incarnation) {
             (peer.is_caught_up, peer.delay_filter) = (false, DelayFilter::default());

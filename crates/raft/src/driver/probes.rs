@@ -22,6 +22,7 @@ impl<S: StateMachine> Driver<S> {
             self.host.start_time.elapsed().div_duration_f64(self.host.options.tick_interval);
         if let Some(recovery) = &self.recovery {
             peers.extend(recovery.list_other_voters().chain(self.peers.keys().copied()));
+            peers.extend(recovery.list_missing_reports(&self.build_recovery_context(recovery)));
         } else if !(tick_count as u64).is_multiple_of(PROBE_INTERVAL_TICKS) {
             peers.retain(|&peer| self.get_contact_time(peer).is_none());
         }
@@ -47,8 +48,14 @@ impl<S: StateMachine> Driver<S> {
     }
 
     pub(super) fn handle_probe_response(&mut self, sender: NodeId, probe: &Probe) {
-        if let Some(recovery) = &mut self.recovery {
-            recovery.record_report(sender, probe.origin.recovery_round, &probe.report);
+        let context = self.recovery.as_ref().map(|recovery| self.build_recovery_context(recovery));
+        if let Some((recovery, context)) = self.recovery.as_mut().zip(context) {
+            let report = &probe.report;
+            if context.accepts_report(probe.is_caught_up) {
+                recovery.record_report(sender, probe.origin.recovery_round, report);
+            } else {
+                recovery.record_membership(report.committed_position, &report.membership);
+            }
             self.advance_recovery();
         }
         if let Some(peer) = self.peers.get_mut(&sender) {
@@ -83,7 +90,7 @@ impl<S: StateMachine> Driver<S> {
 
     fn create_probe(&self, origin: ProbeOrigin) -> Probe {
         let report = Report {
-            term: self.node.raft.term,
+            term: if self.is_new() { 0 } else { self.node.raft.term },
             last_position: self.get_last_position(),
             committed_position: self.dispatched_position,
             membership: self.membership.clone(),

@@ -6,7 +6,7 @@ use raft::eraftpb::{Message, MessageType};
 use super::Driver;
 use crate::StateMachine;
 use crate::log::LogPosition;
-use crate::recovery::{Recovery, VoteLimits};
+use crate::recovery::{Recovery, RecoveryContext, VoteLimits};
 
 impl<S: StateMachine> Driver<S> {
     pub(super) fn advance_recovery(&mut self) {
@@ -29,9 +29,31 @@ impl<S: StateMachine> Driver<S> {
         self.lineage = Some(self.witness.get_lineage());
     }
 
+    /// Returns whether the replica has never had the group's state.
+    pub(super) fn is_new(&self) -> bool {
+        self.get_last_position().index == 0
+            && self.recovery.as_ref().is_some_and(|recovery| recovery.known_committed_index() == 0)
+    }
+
+    pub(super) fn build_recovery_context(&self, recovery: &Recovery) -> RecoveryContext {
+        let hosts = self.host.list_hosts(self.replica.group);
+        let reachable =
+            Vec::from_iter(recovery.list_other_voters().filter(|&voter| !self.is_silent(voter)));
+        let is_wiped = |host: &NodeId| self.host.wiped_nodes.lock().contains(host);
+        RecoveryContext {
+            is_new: self.is_new(),
+            is_suspect: self
+                .lineage
+                .is_none_or(|lineage| self.witness.is_suspect(lineage, &reachable)),
+            lost_hosts: hosts.iter().copied().filter(|&host| self.host.is_lost(host)).collect(),
+            wiped_hosts: hosts.iter().copied().filter(is_wiped).collect(),
+            hosts,
+        }
+    }
+
     /// Once the limits are known, gives up the vote in every term in which it may have been cast.
     fn enforce_term_limit(&mut self, recovery: &Recovery) -> Option<VoteLimits> {
-        let limits = recovery.compute_limits(|node| self.host.is_lost(self.replica.group, node));
+        let limits = recovery.compute_limits(&self.build_recovery_context(recovery));
         self.vote_limits =
             limits.filter(|limits| !self.detect_lost_commits(recovery, limits.position));
         let term = self.vote_limits?.term;
@@ -86,15 +108,20 @@ impl<S: StateMachine> Driver<S> {
         );
         let position = LogPosition { term: message.log_term, index: message.index };
         recovery.has_report(NodeId(message.from))
+            && !(is_vote_request && self.is_new())
             && self
                 .vote_limits
                 .is_some_and(|limits| !is_vote_request || position >= limits.position)
     }
 
     pub(super) fn list_awaited_nodes(&self) -> Vec<NodeId> {
-        let voters = self.recovery.iter().flat_map(Recovery::list_other_voters);
-        voters
-            .filter(|&voter| self.is_silent(voter) && !self.host.is_lost(self.replica.group, voter))
-            .collect()
+        let Some(recovery) = &self.recovery else { return Vec::new() };
+        let context = self.build_recovery_context(recovery);
+        let mut nodes = recovery.list_missing_reports(&context);
+        nodes.retain(|&node| self.is_silent(node) || recovery.has_report(node));
+        // A voter that fell silent after its report may have the only log that reaches the limit.
+        let silent_voters = recovery.list_other_voters().filter(|&voter| self.is_silent(voter));
+        nodes.extend(silent_voters.filter(|&voter| !context.is_exempt(voter)));
+        nodes.into_iter().collect()
     }
 }

@@ -14,6 +14,8 @@ use super::*;
 const NODES: [usize; 3] = [0, 1, 2];
 /// The node whose disk may be rolled back.
 const UNRELIABLE_NODE: usize = 0;
+/// The model counts its terms from this one.
+const FOUNDING_TERM: u64 = 1;
 
 /// The rules, or the rules with one defect.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -129,13 +131,18 @@ impl RestartModel {
     fn compute_limits(&self, node: &Node) -> Option<VoteLimits> {
         let unlimited = VoteLimits { term: 0, position: LogPosition::default() };
         let Some(recovery) = &node.recovery else { return Some(unlimited) };
-        let is_lost =
-            |peer| self.variant == Variant::QuorumOfReportsSuffices && !recovery.has_report(peer);
-        recovery.compute_limits(is_lost).map(|limits| match self.variant {
-            Variant::NoTermLimit => VoteLimits { term: 0, ..limits },
-            Variant::NoPositionLimit => VoteLimits { term: limits.term, ..unlimited },
-            _ => limits,
-        })
+        let mut context = RecoveryContext::default();
+        if self.variant == Variant::QuorumOfReportsSuffices {
+            context.lost_hosts = Vec::from_iter(recovery.list_missing_reports(&context));
+        }
+        recovery
+            .compute_limits(&context)
+            .map(|limits| VoteLimits { term: limits.term - FOUNDING_TERM, ..limits })
+            .map(|limits| match self.variant {
+                Variant::NoTermLimit => VoteLimits { term: 0, ..limits },
+                Variant::NoPositionLimit => VoteLimits { term: limits.term, ..unlimited },
+                _ => limits,
+            })
     }
 
     fn advance_recovery(&self, index: usize, node: &mut Node) {
@@ -235,7 +242,7 @@ impl RestartModel {
         };
         let voters = NODES.map(|index| NodeId(index as u64)).to_vec();
         let report = Report {
-            term: sender.disk.term,
+            term: FOUNDING_TERM + sender.disk.term,
             last_position: get_last_position(&log),
             committed_position: LogPosition { term: 0, index: 1 },
             membership: Membership { voters, ..Membership::default() },

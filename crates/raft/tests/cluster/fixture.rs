@@ -8,13 +8,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use piecelog_proto::NodeId;
-use piecelog_proto::cluster::ClusterMap;
+use piecelog_proto::cluster::{ClusterMap, NodeInfo};
 use piecelog_proto::codec::{self, DecodeError};
 use piecelog_raft::{RaftOptions, Replica, SnapshotChunks, StateMachine};
-use piecelog_sim_platform::{Disk, Machine, Simulation};
+use piecelog_sim_platform::{Disk, DiskImage, Machine, Simulation};
 use tokio::time::{sleep, timeout};
 
-use crate::node::{FOUNDERS, Node, NodeSettings, create_map, start_node};
+use crate::node::{FOUNDERS, GROUPS, Node, NodeSettings, create_map, start_node};
 
 /// Appends each number that exceeds the last, so that a repeated command has no effect.
 #[derive(Default)]
@@ -96,6 +96,22 @@ impl Cluster {
         for &id in ids {
             self.try_start_node(id).await.unwrap();
         }
+    }
+
+    /// Wipes the disk of node `id`, and starts a node with another ID and `name` at its address.
+    pub async fn start_successor(&mut self, id: u64, name: &str) {
+        let successor = id + 10;
+        self.get_disk(id).restore_files(DiskImage::default());
+        self.machines.insert(successor, self.machines[&id].clone());
+        let info = NodeInfo { name: name.into(), ..self.map.nodes[&NodeId(id)].clone() };
+        self.map.nodes.insert(NodeId(successor), info);
+        self.start_nodes(&[successor]).await;
+        self.map.nodes.remove(&NodeId(successor));
+    }
+
+    /// Sets the hosts of the first group in the map of the nodes that start later.
+    pub fn set_hosts(&mut self, ids: &[u64]) {
+        self.map.raft_groups.insert(GROUPS[0], ids.iter().copied().map(NodeId).collect());
     }
 
     pub fn cut_power(&mut self, ids: &[u64]) {

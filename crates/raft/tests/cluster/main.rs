@@ -3,6 +3,7 @@
 
 mod failover;
 mod fixture;
+mod former_members;
 mod membership;
 mod node;
 mod random_faults;

@@ -68,6 +68,7 @@ pub async fn start_node<S: StateMachine + Default>(
     };
     let pool = ConnectionPool::new(environment.clone(), &access, PoolOptions::default());
     let peers = ClusterRouter::new(pool.map_err(io::Error::other)?, &[]);
+    let name = map.nodes[&id].name.clone();
     peers.install_map(Arc::new(map));
 
     let mut router = Router::new(environment.clone());
@@ -81,7 +82,7 @@ pub async fn start_node<S: StateMachine + Default>(
     .await?;
     witness.register_methods(&mut router);
     let host = RaftHost::open(environment, &directory, id, peers, witness, options).await?;
-    host.register_methods(&mut router);
+    host.register_methods(&mut router, name);
     let identity = ServerIdentity { cluster_id: CLUSTER_ID, node_id: id, certificate: None };
     let authenticator = Arc::new(NodeAuthenticator);
     let server = Server::start(listener, identity, authenticator, router, Default::default());

@@ -81,22 +81,39 @@ fn a_leader_replaces_a_corrupt_snapshot_that_a_follower_needs() {
 }
 
 #[test]
-fn a_successor_or_an_operator_answers_for_a_lost_node() {
-    for has_successor in [true, false] {
-        run_cluster(0, async |cluster| {
-            damage_second_node(cluster, |disk, _| disk.restore_files(disk.copy_files())).await;
-            if has_successor {
-                cluster.get_disk(1).restore_files(DiskImage::default());
-                cluster.machines.insert(11, cluster.machines[&1].clone());
-                cluster.map.nodes.insert(NodeId(11), cluster.map.nodes[&NodeId(1)].clone());
-                cluster.start_nodes(&[11]).await;
-            } else {
-                cluster.nodes[&2].host.declare_lost(NodeId(1));
-            }
-            cluster.append_numbers(20..30).await;
-            cluster.wait_for_numbers(&[2, 3], 30).await;
-        });
-    }
+fn only_an_operator_answers_for_a_lost_node_to_a_restored_one() {
+    run_cluster(0, async |cluster| {
+        cluster.set_hosts(&FOUNDERS);
+        damage_second_node(cluster, |disk, _| disk.restore_files(disk.copy_files())).await;
+        cluster.start_successor(1, "node-1").await;
+        sleep(Duration::from_secs(10)).await;
+        assert_eq!(cluster.find_leader(), None);
+        cluster.nodes[&2].host.declare_lost(NodeId(1));
+        cluster.append_numbers(20..30).await;
+        cluster.wait_for_numbers(&[2, 3], 30).await;
+    });
+}
+
+#[test]
+fn only_a_successor_with_its_name_answers_for_a_wiped_node() {
+    run_cluster(0, async |cluster| {
+        cluster.append_numbers(0..1).await;
+        // Node 3 misses too many disk generations to confirm node 2.
+        cluster.cut_power(&[3]);
+        for number in 1..6 {
+            cluster.append_numbers(number..number + 1).await;
+            sleep(Duration::from_secs(2)).await;
+        }
+        cluster.cut_power(&[1, 2]);
+        cluster.start_successor(1, "unrelated").await;
+        cluster.start_nodes(&[2, 3]).await;
+        sleep(Duration::from_secs(10)).await;
+        assert_eq!(cluster.find_leader(), None);
+        cluster.kill_node(11);
+        cluster.start_successor(1, "node-1").await;
+        cluster.append_numbers(6..10).await;
+        cluster.wait_for_numbers(&[2, 3], 10).await;
+    });
 }
 
 #[test]

@@ -9,13 +9,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use piecelog_proto::cluster::{ClusterMap, NodeState, QUORUM_COUNT, REPLICA_COUNT};
-use piecelog_proto::{GroupId, RpcError};
+use piecelog_proto::{GroupId, NodeId, RpcError};
 use piecelog_raft::{Replica, StateMachine};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
+use super::fetch_replica_status;
 use crate::NodeContext;
-use crate::protocol::{FinishVoterChange, GetGroupAssignment, VoterChange, WaitForReplicas};
+use crate::protocol::{
+    FinishVoterChange, GetGroupAssignment, GroupAssignment, VoterChange, WaitForReplicas,
+};
 
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 /// A leader ignores a transfer to a node that is behind at that moment.
@@ -86,11 +89,12 @@ impl<S: StateMachine> LeaderDuties<S> {
     }
 
     async fn execute_pending_change(&self, term: u64) -> Result<(), RpcError> {
-        let change = self.get_pending_change().await?;
+        let GroupAssignment { hosts, change } = self.fetch_assignment().await?;
+        self.check_descent(&hosts).await?;
         let wait_until_superseded = async {
             loop {
                 sleep(CHANGE_POLL_INTERVAL).await;
-                if self.get_pending_change().await.is_ok_and(|other| other != change) {
+                if self.fetch_assignment().await.is_ok_and(|other| other.change != change) {
                     return Ok(());
                 }
             }
@@ -102,9 +106,33 @@ impl<S: StateMachine> LeaderDuties<S> {
         }
     }
 
-    async fn get_pending_change(&self) -> Result<VoterChange, RpcError> {
+    async fn fetch_assignment(&self) -> Result<GroupAssignment, RpcError> {
         let request = GetGroupAssignment { group: self.replica.get_group() };
-        Ok(self.context.call_group(GroupId::ROOT, &request).await?.change)
+        self.context.call_group(GroupId::ROOT, &request).await
+    }
+
+    /// Refuses to change a membership that does not descend from the recorded one, whose voters are
+    /// the first of `hosts`. They would delete their replicas afterwards.
+    ///
+    /// All voters of a descendant are hosts, unless a recovery of the root group has discarded the
+    /// record of a change. Most recorded voters then still vote, or no longer have a replica.
+    async fn check_descent(&self, hosts: &[NodeId]) -> Result<(), RpcError> {
+        let (group, voters) = (self.replica.get_group(), self.replica.get_status().voters);
+        if voters.iter().all(|voter| hosts.contains(voter)) {
+            return Ok(());
+        }
+        let map = self.context.cluster_router.get_map();
+        let mut rival_count = 0;
+        for &host in hosts.iter().take(REPLICA_COUNT).filter(|host| !voters.contains(host)) {
+            if map.nodes.get(&host).is_none_or(|info| info.state != NodeState::Lost) {
+                let status = fetch_replica_status(&self.context, host, group).await;
+                rival_count += usize::from(!status.is_ok_and(|status| status.last_index == 0));
+            }
+        }
+        if rival_count < QUORUM_COUNT {
+            return Ok(());
+        }
+        Err(RpcError::Refused(format!("voters {voters:?} do not descend from hosts {hosts:?}")))
     }
 
     async fn change_voters(&self, term: u64, change: &VoterChange) -> Result<(), RpcError> {

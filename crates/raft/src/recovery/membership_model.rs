@@ -1,0 +1,280 @@
+//! Model-checks [`Recovery`] while a group moves among five nodes, and former members return.
+//!
+//! The log consists of memberships, and a replica has a prefix of it. A node that is no host may
+//! keep its replica or delete it, and gets a new one if it becomes a host again. One disk may be
+//! rolled back and one wiped, but not both among the hosts. Terms are left to the restart model.
+//!
+//! Safety: no replica that lacks a committed entry has a quorum of its own, outdated membership,
+//! either as a candidate or as a leader that was paused.
+
+use stateright::{Checker, HasDiscoveries, Model, Property};
+
+use super::*;
+
+const NODES: [NodeId; 5] = [NodeId(0), NodeId(1), NodeId(2), NodeId(3), NodeId(4)];
+/// The voters after each change. Node 2 leaves first, then node 1, and then node 1 returns.
+const VOTER_SETS: [[u64; 3]; 4] = [[0, 1, 2], [0, 1, 3], [0, 3, 4], [1, 3, 4]];
+
+/// The rules, or the rules with one defect.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Variant {
+    Correct,
+    NewReplicaCountsItself,
+    NewReplicaTrustsAnyPeer,
+    NewReplicaAnswersForVoter,
+    WipedDiskAnswersForVoter,
+    LostVoterNeedsNoHosts,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct Replica {
+    log_length: usize,
+    /// The log length that it demands of others: 0 after its recovery, and `None` while it handles
+    /// no Raft message.
+    limit: Option<usize>,
+}
+
+const NEW_REPLICA: Replica = Replica { log_length: 0, limit: None };
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct State {
+    replicas: BTreeMap<NodeId, Replica>,
+    hosts: BTreeSet<NodeId>,
+    /// The length of the leader's log. All entries but the last are committed.
+    log_length: usize,
+    restored_node: Option<NodeId>,
+    wiped_node: Option<NodeId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Action {
+    AppendEntry,
+    Replicate(NodeId),
+    AssignHost(NodeId),
+    UnassignHost(NodeId),
+    DeleteReplica(NodeId),
+    WipeDisk(NodeId),
+    RestoreDisk {
+        node: NodeId,
+        log_length: usize,
+    },
+    /// Collects the reports of the nodes in `peer_mask`, with the current map or the first one.
+    Recover {
+        node: NodeId,
+        peer_mask: u8,
+        has_current_map: bool,
+    },
+}
+
+struct MembershipModel {
+    variant: Variant,
+    /// The membership at each log length.
+    memberships: Vec<Membership>,
+}
+
+impl MembershipModel {
+    fn new(variant: Variant) -> Self {
+        let create = |voters: &[u64], outgoing_voters: &[u64]| Membership {
+            voters: voters.iter().copied().map(NodeId).collect(),
+            outgoing_voters: outgoing_voters.iter().copied().map(NodeId).collect(),
+            learners: Vec::new(),
+        };
+        let mut memberships = vec![Membership::default(), create(&VOTER_SETS[0], &[])];
+        for pair in VOTER_SETS.windows(2) {
+            memberships.extend([create(&pair[1], &pair[0]), create(&pair[1], &[])]);
+        }
+        Self { variant, memberships }
+    }
+
+    /// Returns `None` if `action` is not enabled.
+    fn apply_action(&self, state: &mut State, action: Action) -> Option<()> {
+        let membership = &self.memberships[state.log_length];
+        match action {
+            Action::AppendEntry => {
+                let next_voters = self.memberships.get(state.log_length + 1)?.list_voters();
+                let has_log = |node| {
+                    state
+                        .replicas
+                        .get(&node)
+                        .is_some_and(|replica| replica.log_length == state.log_length)
+                };
+                (membership.has_quorum(has_log) && next_voters.is_subset(&state.hosts))
+                    .then_some(())?;
+                state.log_length += 1;
+            }
+            Action::Replicate(node) => {
+                membership.list_voters().get(&node)?;
+                let replica = state.replicas.get_mut(&node)?;
+                replica.limit?;
+                *replica = Replica { log_length: state.log_length, limit: Some(0) };
+            }
+            Action::AssignHost(node) => {
+                (state.wiped_node != Some(node) && state.hosts.insert(node)).then_some(())?;
+                state.replicas.entry(node).or_insert(NEW_REPLICA);
+            }
+            Action::UnassignHost(node) => {
+                let mut last_two = self.memberships[state.log_length - 1..=state.log_length].iter();
+                last_two
+                    .all(|membership| !membership.list_voters().contains(&node))
+                    .then_some(())?;
+                state.hosts.take(&node)?;
+            }
+            Action::DeleteReplica(node) => {
+                state.replicas.remove(&node).filter(|_| !state.hosts.contains(&node))?;
+            }
+            Action::WipeDisk(node) => {
+                state.wiped_node.replace(node).is_none().then_some(())?;
+                state.replicas.remove(&node);
+            }
+            Action::RestoreDisk { node, log_length } => {
+                self.memberships[log_length].list_voters().get(&node)?;
+                let is_first = state.restored_node.replace(node).is_none();
+                (is_first && state.wiped_node != Some(node)).then_some(())?;
+                state.replicas.insert(node, Replica { log_length, limit: None });
+            }
+            Action::Recover { node, peer_mask, has_current_map } => {
+                let limits = self.collect_reports(state, node, peer_mask, has_current_map)?;
+                let (replica, limit) =
+                    (state.replicas.get_mut(&node)?, limits.position.index as usize);
+                replica.limit = Some(if replica.log_length < limit { limit } else { 0 });
+            }
+        }
+        Some(())
+    }
+
+    fn create_report(&self, replica: Replica) -> Report {
+        let has_state =
+            replica.log_length > 0 || self.variant == Variant::NewReplicaAnswersForVoter;
+        let position = LogPosition { term: 0, index: replica.log_length as u64 };
+        Report {
+            term: has_state.into(),
+            last_position: position,
+            committed_position: position,
+            membership: self.memberships[replica.log_length].clone(),
+        }
+    }
+
+    fn collect_reports(
+        &self,
+        state: &State,
+        node: NodeId,
+        peer_mask: u8,
+        has_current_map: bool,
+    ) -> Option<VoteLimits> {
+        let (mut recovery, replica) = (Recovery::new(node, 0), state.replicas[&node]);
+        let own_report = self.create_report(replica);
+        recovery.record_membership(own_report.committed_position, &own_report.membership);
+        let mut context = RecoveryContext {
+            is_new: replica.log_length == 0,
+            is_suspect: true,
+            hosts: self.memberships[1].voters.clone(),
+            lost_hosts: Vec::new(),
+            wiped_hosts: Vec::from_iter(state.wiped_node),
+        };
+        if has_current_map {
+            context.hosts = state.hosts.iter().copied().collect();
+        }
+        context.wiped_hosts.retain(|node| context.hosts.contains(node));
+        if has_current_map || self.variant == Variant::WipedDiskAnswersForVoter {
+            context.lost_hosts = context.wiped_hosts.clone();
+        }
+        if self.variant == Variant::LostVoterNeedsNoHosts {
+            context.hosts.clear();
+        }
+        for peer in NODES.into_iter().filter(|peer| peer_mask & (1 << peer.0) != 0) {
+            let replica = *state.replicas.get(&peer)?;
+            if context.accepts_report(replica.limit == Some(0))
+                || self.variant == Variant::NewReplicaTrustsAnyPeer
+            {
+                recovery.record_report(peer, 0, &self.create_report(replica));
+            }
+        }
+        context.is_new &= self.variant != Variant::NewReplicaCountsItself;
+        context.is_suspect &=
+            self.variant != Variant::NewReplicaCountsItself || replica.log_length > 0;
+        recovery.compute_limits(&context)
+    }
+
+    fn has_outdated_quorum(&self, state: &State) -> bool {
+        let is_supported = |node, log_length| {
+            state.replicas.get(&node).is_some_and(|replica| {
+                replica.limit.is_some_and(|limit| limit.max(replica.log_length) <= log_length)
+            })
+        };
+        state.replicas.iter().any(|(&node, &Replica { log_length, .. })| {
+            log_length + 1 < state.log_length
+                && is_supported(node, log_length)
+                && self.memberships[log_length].has_quorum(|voter| is_supported(voter, log_length))
+        })
+    }
+}
+
+impl Model for MembershipModel {
+    type State = State;
+    type Action = Action;
+
+    fn init_states(&self) -> Vec<State> {
+        let hosts = self.memberships[1].list_voters();
+        let founder = Replica { log_length: 1, limit: Some(0) };
+        let replicas = hosts.iter().map(|&node| (node, founder)).collect();
+        vec![State { replicas, hosts, log_length: 1, restored_node: None, wiped_node: None }]
+    }
+
+    fn actions(&self, state: &State, actions: &mut Vec<Action>) {
+        use Action::*;
+        actions.push(AppendEntry);
+        for node in NODES {
+            let kinds = [Replicate, AssignHost, UnassignHost, DeleteReplica, WipeDisk];
+            actions.extend(kinds.map(|action| action(node)));
+            actions
+                .extend((1..state.log_length).map(|log_length| RestoreDisk { node, log_length }));
+        }
+        for (&node, _) in state.replicas.iter().filter(|(_, replica)| replica.limit.is_none()) {
+            for peer_mask in (0..1 << NODES.len()).filter(|mask| mask & (1 << node.0) == 0) {
+                let recover = |has_current_map| Recover { node, peer_mask, has_current_map };
+                actions.extend([false, true].map(recover));
+            }
+        }
+    }
+
+    fn next_state(&self, state: &State, action: Action) -> Option<State> {
+        let mut state = state.clone();
+        self.apply_action(&mut state, action).map(|()| state)
+    }
+
+    fn within_boundary(&self, state: &State) -> bool {
+        let is_host = |node: Option<NodeId>| node.is_some_and(|node| state.hosts.contains(&node));
+        !(is_host(state.restored_node) && is_host(state.wiped_node))
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::<Self>::always("safety", |model, state| !model.has_outdated_quorum(state)),
+            Property::<Self>::sometimes("all changes complete", |model, state| {
+                state.log_length + 1 == model.memberships.len()
+            }),
+        ]
+    }
+}
+
+#[test]
+fn no_outdated_membership_regains_a_quorum() {
+    let checker = MembershipModel::new(Variant::Correct).checker().threads(4).spawn_bfs().join();
+    println!("{} states", checker.unique_state_count());
+    checker.assert_properties();
+}
+
+#[test]
+fn each_rule_for_former_members_is_necessary() {
+    for variant in [
+        Variant::NewReplicaCountsItself,
+        Variant::NewReplicaTrustsAnyPeer,
+        Variant::NewReplicaAnswersForVoter,
+        Variant::WipedDiskAnswersForVoter,
+        Variant::LostVoterNeedsNoHosts,
+    ] {
+        let checker = MembershipModel::new(variant).checker();
+        let checker = checker.finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join();
+        assert!(checker.discovery("safety").is_some(), "{variant:?} does not violate safety");
+    }
+}
