@@ -1,6 +1,5 @@
 //! The attributes of files and directories, and the statistics of the file system.
 
-use std::hash::BuildHasher;
 use std::time::{Duration, Instant, SystemTime};
 
 use fuser::asynchronous::{AttrResponse, StatfsResponse};
@@ -11,12 +10,12 @@ use piecelog_proto::cluster::RedundancyScheme;
 use piecelog_proto::limits::MAX_FILE_BYTES;
 use piecelog_proto::namespace::{Entry, Inode, ModificationTime, NamespaceChange};
 use piecelog_proto::path::StorePath;
-use rustc_hash::FxBuildHasher;
 use rustix::process::{getgid, getuid};
 
 use crate::caller::Caller;
 use crate::change_checks::confirm_fence;
 use crate::error::{Result, convert_error};
+use crate::handles::Access;
 use crate::helper_threads::is_own_thread;
 use crate::mount::Mount;
 use crate::nodes::Node;
@@ -41,6 +40,10 @@ impl VersionStatus {
     /// What a terminated mount leaves in the kernel.
     pub(crate) const FINAL: Self =
         Self { version: Version(u64::MAX), size: MAX_FILE_BYTES, commit_unix_ms: 0 };
+
+    pub(crate) fn increment_time(self) -> Self {
+        Self { commit_unix_ms: self.commit_unix_ms + 1, ..self }
+    }
 
     /// Returns the commit time since the epoch, with a fraction of a millisecond that names the version.
     pub(crate) fn compute_unique_time(self) -> Duration {
@@ -97,6 +100,9 @@ impl Mount {
                 // `read_guard` seeks before a read, which must see the descriptor's own writes.
                 if is_seek && is_own_thread(thread_id) {
                     file.commit_batch().await?;
+                }
+                if let (Access::Snapshot(pinned), true) = (&file.access, is_seek) {
+                    self.pass_read_barrier(number, pinned, thread_id).await?;
                 }
                 file.fetch_status().await?
             }
@@ -264,18 +270,12 @@ impl Mount {
     }
 }
 
-/// Returns the `st_ino` and the type of an entry. A directory has no ID, so its path is hashed.
-pub(crate) fn identify_entry(path: &str, kind: EntryKind) -> (INodeNo, FileType) {
-    match kind {
-        EntryKind::File(key) => (INodeNo(key.id.0 + 1), FileType::RegularFile),
-        EntryKind::Directory => {
-            (INodeNo(FxBuildHasher.hash_one(path) | 1 << 63), FileType::Directory)
-        }
-    }
+pub(crate) fn get_file_type(kind: EntryKind) -> FileType {
+    if kind == EntryKind::Directory { FileType::Directory } else { FileType::RegularFile }
 }
 
 pub(crate) fn build_attributes(node: &Node, status: VersionStatus) -> FileAttr {
-    let (ino, kind) = identify_entry(&node.path, node.entry.kind);
+    let (ino, kind) = (node.compute_inode_number(status.version), get_file_type(node.entry.kind));
     let modified = node.entry.modified;
     let time = convert_from_unix_ns(if modified.version == status.version {
         modified.unix_ns

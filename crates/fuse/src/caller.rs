@@ -3,16 +3,13 @@
 //! io_uring sends requests while a thread is in an unrelated call, and each of its workers shows the
 //! call during which it was created.
 
-use std::{fs, io};
+use std::io;
 
 use fuser::INodeNo;
 use rustix::fs::CWD;
 
-use crate::attributes::identify_entry;
 use crate::mount::{Mount, get_device, read_cached_status};
-
-/// The index of `flags` among the fields of `/proc/TID/stat` that follow the name.
-const FLAGS_FIELD_INDEX: usize = 6;
+use crate::thread_status::{StatField, read_stat_field};
 
 /// The thread and the file of a request.
 #[derive(Clone, Copy)]
@@ -33,26 +30,19 @@ impl Caller {
         {
             return Err(io::Error::other("the caller is in a system call on another file"));
         }
-        if self.read_thread_flags()? & libc::PF_IO_WORKER as u32 != 0 {
+        if read_stat_field(self.thread_id, StatField::Flags)? & libc::PF_IO_WORKER as u64 != 0 {
             return Err(io::Error::other("the caller is a worker of io_uring"));
         }
         Ok(())
-    }
-
-    fn read_thread_flags(self) -> io::Result<u32> {
-        let bytes = fs::read(format!("/proc/{0}/task/{0}/stat", self.thread_id))?;
-        let text = String::from_utf8_lossy(&bytes);
-        let fields = text.rsplit(')').next().unwrap_or_default();
-        let flags = fields.split_whitespace().nth(FLAGS_FIELD_INDEX);
-        Ok(flags.and_then(|flags| flags.parse().ok()).ok_or(io::ErrorKind::InvalidData)?)
     }
 }
 
 impl Mount {
     pub(crate) fn identify_caller(&self, thread_id: u32, number: INodeNo) -> Caller {
         let mut nodes = self.nodes.lock();
-        let file_number =
-            nodes.get_node(number).map(|node| identify_entry(&node.path, node.entry.kind).0);
+        let file_number = nodes.get_node(number).map(|node| {
+            node.compute_inode_number(node.reported_status.unwrap_or_default().version)
+        });
         let inode_numbers = [number, file_number.unwrap_or(number)];
         Caller { thread_id, device: self.device.get().copied(), inode_numbers }
     }

@@ -3,6 +3,7 @@
 use std::ffi::OsStr;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use fuser::asynchronous::{
@@ -79,7 +80,7 @@ impl AsyncFilesystem for Dispatcher {
         number: INodeNo,
         handle: Option<FileHandle>,
     ) -> Result<AttrResponse> {
-        // With direct I/O, the kernel names a handle only for `lseek`.
+        // The kernel names a handle only for `lseek`, and before a read without direct I/O.
         self.0.get_attributes(context.pid(), number, handle.is_some()).await
     }
 
@@ -161,25 +162,24 @@ impl AsyncFilesystem for Dispatcher {
         self.0.rename_path(source, target, flags).await
     }
 
-    async fn opendir(
-        &self,
-        _: &RequestContext,
-        number: INodeNo,
-        _: OpenFlags,
-    ) -> Result<OpenResponse> {
-        let listing = Arc::new(self.0.list_directory(number).await?);
-        Ok(OpenResponse::new(self.0.listings.insert_item(listing), FopenFlags::empty()))
+    async fn opendir(&self, _: &RequestContext, _: INodeNo, _: OpenFlags) -> Result<OpenResponse> {
+        Ok(OpenResponse::new(self.0.listings.insert_item(Arc::default()), FopenFlags::empty()))
     }
 
     async fn readdir(
         &self,
         _: &RequestContext,
-        _: INodeNo,
+        number: INodeNo,
         handle: FileHandle,
         offset: u64,
         mut builder: DirEntListBuilder,
     ) -> Result<DirEntList> {
         let listing = self.0.listings.get_item(handle)?;
+        if offset == 0 || listing.lock().is_empty() {
+            let entries = self.0.list_directory(number).await?;
+            *listing.lock() = entries;
+        }
+        let listing = listing.lock();
         for (index, (name, ino, file_type)) in listing.iter().enumerate().skip(offset as usize) {
             if builder.add(index as u64 + 1, name, *ino, *file_type).is_err() {
                 break;
@@ -364,8 +364,12 @@ impl AsyncFilesystem for Dispatcher {
             return Ok(());
         }
         let result = self.fsync(context, number, handle, false).await;
-        let key = self.0.files.get_item(handle)?.file.key();
-        self.0.release_locks(key, |request| request.owner == owner).await;
+        let open_file = self.0.files.get_item(handle)?;
+        open_file.has_closed_descriptor.store(true, Ordering::SeqCst);
+        let is_released = |request: &LockRequest| {
+            request.owner == owner && request.inode_number == open_file.inode_number
+        };
+        self.0.release_locks(open_file.file.key(), is_released).await;
         result.and(self.0.shutdown.require_running())
     }
 
@@ -401,7 +405,9 @@ impl AsyncFilesystem for Dispatcher {
         lock_type: LockType,
     ) -> Result<Option<LockResponse>> {
         let (kind, range) = (LockKind::Fcntl, ByteRange::new(start, last + 1));
-        let request = LockRequest { handle, kind, owner, range, lock_type, process_id: 0 };
+        let inode_number = self.0.files.get_item(handle)?.inode_number;
+        let request =
+            LockRequest { handle, inode_number, kind, owner, range, lock_type, process_id: 0 };
         self.0.find_lock_conflict(self.0.resolve_lock_range(context.pid(), request).await?).await
     }
 
@@ -418,7 +424,9 @@ impl AsyncFilesystem for Dispatcher {
         non_blocking: bool,
     ) -> Result<()> {
         let (kind, range) = (LockKind::Fcntl, ByteRange::new(start, last + 1));
-        let request = LockRequest { handle, kind, owner, range, lock_type, process_id };
+        let inode_number = self.0.files.get_item(handle)?.inode_number;
+        let request =
+            LockRequest { handle, inode_number, kind, owner, range, lock_type, process_id };
         let request = self.0.resolve_lock_range(context.pid(), request).await?;
         self.0.set_range_lock(context, number, request, !non_blocking).await
     }
@@ -434,7 +442,9 @@ impl AsyncFilesystem for Dispatcher {
         non_blocking: bool,
     ) -> Result<()> {
         let (kind, range) = (LockKind::Flock, WHOLE_FILE);
-        let request = LockRequest { handle, kind, owner, range, lock_type, process_id };
+        let inode_number = self.0.files.get_item(handle)?.inode_number;
+        let request =
+            LockRequest { handle, inode_number, kind, owner, range, lock_type, process_id };
         self.0.set_flock(context, number, request, !non_blocking).await
     }
 }

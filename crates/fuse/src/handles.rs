@@ -1,6 +1,6 @@
 //! Open files. A read-only one is a pinned version, and any other follows the latest version.
 
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -21,7 +21,7 @@ use crate::mount::Mount;
 use crate::parallel_readahead::ParallelReadahead;
 use crate::pinned_version::PinnedVersion;
 use crate::shutdown::Shutdown;
-use crate::system_call::{is_copy_shortened, is_splicing};
+use crate::system_call::{Activity, find_activity, is_copy_shortened};
 use crate::writer::Writer;
 
 /// The kernel releases a file and its `flock` only after `close` has returned. A request that conflicts
@@ -61,6 +61,12 @@ pub(crate) struct OpenFile {
     pub(crate) file: File,
     /// The process that opened the file.
     pub(crate) process_id: Option<u32>,
+    /// The start of that process's stack, which `fork` keeps and `execve` changes.
+    pub(crate) stack_address: Option<u64>,
+    /// Until this is set, that process has the file open.
+    pub(crate) has_closed_descriptor: AtomicBool,
+    /// The `st_ino`, which never changes.
+    pub(crate) inode_number: INodeNo,
     /// The node, from the end of the open.
     pub(crate) number: OnceLock<INodeNo>,
     /// Whether the name selects a version or a tag, which no lock can change.
@@ -116,6 +122,9 @@ impl OpenFile {
         length: u64,
         shutdown: &Shutdown,
     ) -> Result<Bytes> {
+        if let Access::Snapshot(version) = &self.access {
+            version.record_reader(caller.thread_id);
+        }
         match &self.access {
             Access::Snapshot(version) if is_direct => {
                 version.use_version().read_range(offset, length).await
@@ -135,7 +144,9 @@ impl OpenFile {
             }
             // In some kernels, splicing ignores `FOPEN_DIRECT_IO`, and would return these pages
             // again after they are overwritten. `EINVAL` makes callers fall back to `read`.
-            Access::Latest(_) if is_splicing(caller.thread_id).await => Err(Errno::EINVAL),
+            Access::Latest(_) if find_activity(caller.thread_id).await == Activity::Splice => {
+                Err(Errno::EINVAL)
+            }
             Access::Latest(_) => {
                 shutdown.require_running()?;
                 Ok(self.file.read(offset, length).await.map_err(convert_error)?.data)

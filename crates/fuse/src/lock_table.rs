@@ -3,8 +3,8 @@
 //! While any process holds a lock on a file, this mount writes to the file only under the lease of
 //! that lock. If the lease expires, another machine may take the lock, and those writes fail.
 
+use std::future;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::{future, iter};
 
 use fuser::{Errno, FileHandle, LockOwner, LockType};
 use parking_lot::Mutex;
@@ -34,6 +34,7 @@ pub(crate) struct Holder {
 impl Holder {
     fn is_sender_of(&self, request: &LockRequest) -> bool {
         (self.last_request.kind, self.last_request.owner) == (request.kind, request.owner)
+            && self.last_request.inode_number == request.inode_number
     }
 }
 
@@ -120,24 +121,13 @@ impl LockTable {
         self.holders.lock().is_empty()
     }
 
-    /// Applies the shared `request` only to the ranges that its owner has locked through other
-    /// descriptors, which must continue to exclude writers.
-    pub(crate) async fn downgrade_locks(
-        &self,
-        open_file: &OpenFile,
-        request: LockRequest,
-    ) -> Result<()> {
-        let requested = RangeSet::from_iter(iter::once(request.range.start..request.range.end));
-        let held_ranges: Vec<_> = self.update_holders(open_file.file.key(), |holders| {
-            let senders = holders.iter().filter(|holder| holder.is_sender_of(&request));
-            senders.flat_map(|holder| holder.ranges.intersection(&requested)).collect()
-        });
-        for range in held_ranges {
-            let request = LockRequest { range: ByteRange::new(range.start, range.end), ..request };
-            // A conflict means that the owner did not hold this range.
-            self.send_request(open_file, request, future::ready(())).await?;
-        }
-        Ok(())
+    /// Returns whether the owner of `request` has locked part of its range under another `st_ino`.
+    pub(crate) fn overlaps_own_lock(&self, key: FileKey, request: &LockRequest) -> bool {
+        self.holders.lock().get(&key).into_iter().flatten().any(|holder| {
+            (holder.last_request.kind, holder.last_request.owner) == (request.kind, request.owner)
+                && !holder.is_sender_of(request)
+                && holder.ranges.overlaps(&(request.range.start..request.range.end))
+        })
     }
 
     /// Returns whether the request was granted before `cancellation` resolved.

@@ -3,7 +3,7 @@
 use std::future;
 
 use fuser::asynchronous::{LockResponse, RequestContext};
-use fuser::{Errno, FileHandle, LockOwner, LockType};
+use fuser::{Errno, FileHandle, INodeNo, LockOwner, LockType};
 use piecelog_client::{ByteRange, FileKey};
 use piecelog_proto::log::locks::{Lock, LockKind, LockMode};
 
@@ -21,6 +21,8 @@ pub(crate) const ALL_RANGES: ByteRange = ByteRange { start: 0, end: u64::MAX };
 #[derive(Clone, Copy)]
 pub(crate) struct LockRequest {
     pub(crate) handle: FileHandle,
+    /// Programs such as SQLite keep one lock state per `st_ino`, so each is another holder.
+    pub(crate) inode_number: INodeNo,
     pub(crate) kind: LockKind,
     pub(crate) owner: LockOwner,
     pub(crate) range: ByteRange,
@@ -107,7 +109,7 @@ impl Mount {
     ) -> Result<()> {
         self.commit_batches(Some(open_file.file.key())).await?;
         if request.is_redundant(open_file) {
-            return self.locks.downgrade_locks(open_file, request).await;
+            return Ok(());
         }
         if request.kind == LockKind::Flock {
             if self.locks.send_request(open_file, request, future::ready(())).await? {
@@ -117,6 +119,9 @@ impl Mount {
             let unlock = LockRequest { lock_type: LockType::Unlock, ..request };
             self.locks.send_request(open_file, unlock, future::ready(())).await?;
         }
+        let is_deadlock =
+            is_blocking && self.locks.overlaps_own_lock(open_file.file.key(), &request);
+        let is_blocking = is_blocking && !is_deadlock;
         let cancellation = async {
             if is_blocking {
                 let _ = context.interruptible(future::pending::<()>()).await;
@@ -126,6 +131,7 @@ impl Mount {
         };
         match self.locks.send_request(open_file, request, cancellation).await? {
             true => Ok(()),
+            false if is_deadlock => Err(Errno::EDEADLK),
             false if is_blocking => Err(Errno::EINTR),
             false => Err(Errno::EAGAIN),
         }

@@ -17,6 +17,7 @@ use crate::attribute_lookups::AttributeLookups;
 use crate::error::Result;
 use crate::handles::{HandleTable, OpenFile};
 use crate::holds::HeldFiles;
+use crate::inode_numbers::PrivateNumbers;
 use crate::kernel_cache::KernelCache;
 use crate::lock_table::LockTable;
 use crate::lookup_retries::RetriedPaths;
@@ -67,7 +68,8 @@ pub(crate) struct Mount {
     pub(crate) shutdown: Shutdown,
     pub(crate) nodes: Mutex<NodeTable>,
     pub(crate) files: HandleTable<OpenFile>,
-    pub(crate) listings: HandleTable<Listing>,
+    pub(crate) private_numbers: Mutex<PrivateNumbers>,
+    pub(crate) listings: HandleTable<Mutex<Listing>>,
     pub(crate) kernel_cache: KernelCache,
     pub(crate) read_guard: ReadGuard,
     pub(crate) locks: LockTable,
@@ -87,6 +89,7 @@ impl Mount {
             shutdown: Shutdown::default(),
             nodes: Mutex::new(NodeTable::new()),
             files: HandleTable::new(),
+            private_numbers: Mutex::default(),
             listings: HandleTable::new(),
             kernel_cache: KernelCache::new(AttributeLookups::new(directory)),
             read_guard: ReadGuard::default(),

@@ -5,22 +5,26 @@ use std::time::Duration;
 
 use fuser::asynchronous::EntryResponse;
 use fuser::{Errno, FileAttr, FileType, Generation, INodeNo, Mode, RenameFlags};
-use piecelog_client::{EntryKind, ErrorKind, VersionSelector, parse_selector};
+use futures::{StreamExt, TryStreamExt, stream};
+use piecelog_client::{DirectoryEntry, EntryKind, ErrorKind, VersionSelector, parse_selector};
 use piecelog_proto::limits::MAX_NAME_BYTES;
 use piecelog_proto::namespace::{
     ChangeOptions, Entry, ExpectedEntry, NamespaceChange, Precondition,
 };
 use piecelog_proto::path::StorePath;
 
-use crate::attributes::{VersionStatus, build_attributes, identify_entry};
+use crate::attributes::{VersionStatus, build_attributes, get_file_type};
 use crate::error::{Result, convert_error, convert_namespace_error};
+use crate::inode_numbers::{get_directory_number, get_file_number};
 use crate::mount::Mount;
 use crate::nodes::Node;
 
 /// A cached directory entry is never wrong, because every use of the node resolves its path again.
 const DIRECTORY_ENTRY_TTL: Duration = Duration::from_secs(1);
+/// A listing lacks the IDs of subdirectories, so each needs a lookup.
+const MAX_CONCURRENT_LOOKUPS: usize = 64;
 
-/// The entries of a directory at the time when it was opened.
+/// The entries of a directory at the time of the last read from its start.
 pub(crate) type Listing = Vec<(String, INodeNo, FileType)>;
 
 /// The path of a name in a directory, which is valid only while `parent` holds.
@@ -145,21 +149,36 @@ impl Mount {
 
     pub(crate) async fn list_directory(&self, number: INodeNo) -> Result<Listing> {
         let node = self.get_node(number)?;
+        let directory_id = node.get_directory_id()?;
         let (precondition, path) = (node.build_precondition()?, node.path);
-        let describe_entry = |name: &str, path: &str, kind| {
-            let (ino, file_type) = identify_entry(path, kind);
-            (name.to_owned(), ino, file_type)
-        };
         let parent_path = &path[..path.rfind('/').unwrap_or(0).max(1)];
-        let mut listing = vec![
-            describe_entry(".", &path, EntryKind::Directory),
-            describe_entry("..", parent_path, EntryKind::Directory),
-        ];
-        for entry in
-            self.client.list_if(&path, precondition).await.map_err(convert_namespace_error)?
-        {
-            listing.push(describe_entry(&entry.name, &join_path(&path, &entry.name), entry.kind));
-        }
+        let entries = self.client.list_if(&path, precondition).await;
+        let describe_entry = |entry: DirectoryEntry| async move {
+            let number = match entry.kind {
+                EntryKind::File(key) => Ok(get_file_number(key)),
+                EntryKind::Directory => {
+                    let inode = match entry.name.as_str() {
+                        ".." => self.client.lookup_inode(parent_path).await,
+                        name => self.client.lookup_child(directory_id, name).await,
+                    };
+                    inode.map(|inode| get_directory_number(inode.id))
+                }
+            };
+            match number.map_err(convert_error) {
+                Err(Errno::ENOENT) => Ok(None),
+                number => Ok(Some((entry.name, number?, get_file_type(entry.kind)))),
+            }
+        };
+        let parent = DirectoryEntry { name: "..".to_owned(), kind: EntryKind::Directory };
+        let entries = [parent].into_iter().chain(entries.map_err(convert_namespace_error)?);
+        let entries: Result<Vec<_>> = stream::iter(entries)
+            .map(describe_entry)
+            .buffered(MAX_CONCURRENT_LOOKUPS)
+            .try_collect()
+            .await;
+        let mut listing =
+            vec![(".".to_owned(), get_directory_number(directory_id), FileType::Directory)];
+        listing.extend(entries?.into_iter().flatten());
         Ok(listing)
     }
 

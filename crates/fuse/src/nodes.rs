@@ -2,7 +2,7 @@
 //!
 //! The kernel keeps one page cache, one size and one write lock per node. Every lookup of a file
 //! therefore creates a new node, so that each open has its own: readers of different versions never
-//! share a page, and writers never wait for each other. `st_ino` still identifies the file.
+//! share a page, and writers never wait for each other. `inode_numbers` assigns `st_ino`.
 
 use std::sync::{Arc, Weak};
 

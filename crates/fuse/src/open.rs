@@ -16,7 +16,7 @@ use crate::mount::Mount;
 use crate::nodes::Node;
 use crate::parallel_readahead::ParallelReadahead;
 use crate::pinned_version::PinnedVersion;
-use crate::thread_status::find_process_id;
+use crate::thread_status::{StatField, find_process_id, read_stat_field};
 use crate::writer::Writer;
 
 impl Mount {
@@ -132,16 +132,31 @@ impl Mount {
             }
             (file, Access::Latest(Box::new(Writer::new(self.options, *self.device.wait().await))))
         };
-        let file = Arc::new(OpenFile {
+        let version = match &access {
+            Access::Snapshot(pinned) => pinned.get_status().version,
+            Access::Latest(_) => Default::default(),
+        };
+        let mut file = OpenFile {
             file,
             process_id: find_process_id(thread_id),
+            stack_address: read_stat_field(thread_id, StatField::StackAddress).ok(),
+            has_closed_descriptor: false.into(),
+            inode_number: node.compute_inode_number(version),
             number: OnceLock::new(),
             has_selected_version: is_snapshot && node.selector.is_some(),
             access,
             readahead: ParallelReadahead::default(),
             _hold: hold,
             _first_open: first_open.clone(),
-        });
+        };
+        let may_be_ambiguous = is_snapshot && node.selector.is_none() && first_open.is_none();
+        let is_ambiguous = may_be_ambiguous && self.has_ambiguous_descriptor(&file).await;
+        // Until the file is in the table, a concurrent open would not find it.
+        let mut private_numbers = self.private_numbers.lock();
+        if is_ambiguous || may_be_ambiguous && self.has_ambiguous_open(&file) {
+            file.inode_number = private_numbers.allocate_number();
+        }
+        let file = Arc::new(file);
         node.open_file = Arc::downgrade(first_open.as_ref().unwrap_or(&file));
         node.is_pinned = Some(is_snapshot);
         node.has_been_pinned |= is_snapshot;

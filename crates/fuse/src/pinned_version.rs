@@ -5,19 +5,38 @@ use std::sync::Arc;
 
 use fuser::INodeNo;
 use parking_lot::Mutex;
-use piecelog_client::{File, Snapshot, VersionSelector};
+use piecelog_client::{Snapshot, VersionSelector};
+use rustc_hash::FxHashSet;
 
 use crate::attributes::{VersionStatus, describe_snapshot};
 use crate::error::{Result, convert_error};
+use crate::handles::OpenFile;
+use crate::helper_threads::is_own_thread;
 use crate::mount::Mount;
 use crate::prefetch::Prefetcher;
+use crate::thread_status::find_process_id;
 
-pub(crate) struct PinnedVersion(Mutex<State>);
+pub(crate) struct PinnedVersion {
+    state: Mutex<State>,
+    pub(crate) readers: Mutex<Readers>,
+}
+
+#[derive(Default)]
+pub(crate) struct Readers {
+    /// The processes that have sent a request for a read.
+    pub(crate) process_ids: FxHashSet<u32>,
+    /// The processes whose own locks apply to this open.
+    pub(crate) locking_process_ids: FxHashSet<u32>,
+    /// The threads that wait in `pass_read_barrier`.
+    pub(crate) delayed_threads: FxHashSet<u32>,
+    last_thread_id: u32,
+}
 
 struct State {
     prefetcher: Arc<Prefetcher>,
     status: VersionStatus,
     usage: Usage,
+    use_count: u64,
 }
 
 /// What depends on a pinned version, in ascending order.
@@ -33,49 +52,67 @@ impl PinnedVersion {
     pub(crate) async fn new(snapshot: Snapshot) -> Result<Self> {
         let status = describe_snapshot(&snapshot).await?;
         let prefetcher = Arc::new(Prefetcher::new(snapshot));
-        Ok(Self(Mutex::new(State { prefetcher, status, usage: Usage::Unread })))
+        let state = State { prefetcher, status, usage: Usage::Unread, use_count: 0 };
+        Ok(Self { state: Mutex::new(state), readers: Mutex::default() })
     }
 
     pub(crate) fn get_status(&self) -> VersionStatus {
-        self.0.lock().status
+        self.state.lock().status
     }
 
     /// Returns the reader of the version, and records that it is read.
     pub(crate) fn use_version(&self) -> Arc<Prefetcher> {
-        let mut state = self.0.lock();
+        let mut state = self.state.lock();
         state.usage = state.usage.max(Usage::Read);
+        state.use_count += 1;
         state.prefetcher.clone()
     }
 
+    pub(crate) fn get_use_count(&self) -> u64 {
+        self.state.lock().use_count
+    }
+
+    pub(crate) fn record_reader(&self, thread_id: u32) {
+        let last_thread_id = mem::replace(&mut self.readers.lock().last_thread_id, thread_id);
+        if last_thread_id != thread_id && !is_own_thread(thread_id) {
+            let process_id = find_process_id(thread_id);
+            self.readers.lock().process_ids.extend(process_id);
+        }
+    }
+
     pub(crate) fn record_reopen(&self) {
-        self.0.lock().usage = Usage::Reopened;
+        self.state.lock().usage = Usage::Reopened;
     }
 }
 
 impl Mount {
-    /// Moves `pinned`, an open of the node `number`, to the latest version of `file`, and drops its
+    /// Moves `pinned`, an open of the node `number`, to the latest version of `open_file`, and drops its
     /// cached pages. Returns false if it is at an earlier one and its usage exceeds `max_usage`.
     pub(crate) async fn advance_pin(
         &self,
         number: INodeNo,
-        file: &File,
+        open_file: &OpenFile,
         pinned: &PinnedVersion,
         max_usage: Usage,
     ) -> Result<bool> {
         // Another thread may have closed the file.
         let Ok(node) = self.get_node(number) else { return Ok(true) };
         let _guard = node.open_lock.lock().await;
+        let file = &open_file.file;
         if file.stat().await.map_err(convert_error)?.version == pinned.get_status().version {
             return Ok(true);
         }
+        if max_usage >= Usage::Read && pinned.state.lock().usage <= max_usage {
+            self.wait_for_reads(number, open_file, pinned).await?;
+        }
         let snapshot = file.pin(VersionSelector::Latest).await.map_err(convert_error)?;
-        let latest = PinnedVersion::new(snapshot).await?.0.into_inner();
-        let previous = match &mut *pinned.0.lock() {
+        let latest = PinnedVersion::new(snapshot).await?.state.into_inner();
+        let previous = match &mut *pinned.state.lock() {
             state if state.usage > max_usage => return Ok(false),
             state => mem::replace(state, State { usage: state.usage, ..latest }),
         };
         let result =
             self.kernel_cache.set_exact_size(file.key(), number, pinned.get_status()).await;
-        result.map(|()| true).inspect_err(|_| *pinned.0.lock() = previous)
+        result.map(|()| true).inspect_err(|_| *pinned.state.lock() = previous)
     }
 }

@@ -1,17 +1,21 @@
 //! Makes the reads under a shared `fcntl` lock reflect every write that was completed before it.
 //!
 //! Such a lock belongs to the process, and SQLite reads through all of its descriptors under one lock.
-//! The lock therefore advances each pinned version of the file that the process has opened.
+//! The lock therefore advances each pinned version with that `st_ino` that the process has opened,
+//! unless it has passed it on to another reader.
+
+use std::sync::atomic::Ordering::SeqCst;
 
 use fuser::asynchronous::RequestContext;
 use fuser::{Errno, INodeNo, LockType};
 use futures::future::join_all;
 
-use crate::error::Result;
+use crate::error::{Result, convert_error};
 use crate::handles::{Access, OpenFile};
 use crate::locks::LockRequest;
 use crate::mount::Mount;
 use crate::pinned_version::Usage;
+use crate::thread_status::find_process_id;
 
 impl Mount {
     /// Like [`Self::set_lock`], for an `fcntl` lock on the node `number`.
@@ -48,13 +52,49 @@ impl Mount {
         process_id: u32,
     ) -> Result<()> {
         let opens = self.files.list_items(|other| {
-            other.file.key() == open_file.file.key()
+            other.inode_number == open_file.inode_number
                 && (other.number.get() == Some(&number) || other.process_id == Some(process_id))
         });
-        for is_current in join_all(opens.iter().map(|other| self.advance_open(other))).await {
+        let advances = opens.iter().map(|other| self.advance_for_lock(other, number, process_id));
+        for is_current in join_all(advances).await {
             is_current?.then_some(()).ok_or(Errno::ESTALE)?;
         }
         Ok(())
+    }
+
+    /// Like [`Self::advance_open`], if the lock of `process_id` on `locked_number` applies to `open_file`.
+    async fn advance_for_lock(
+        &self,
+        open_file: &OpenFile,
+        locked_number: INodeNo,
+        process_id: u32,
+    ) -> Result<bool> {
+        let (Access::Snapshot(pinned), Some(&number)) = (&open_file.access, open_file.number.get())
+        else {
+            return Ok(true);
+        };
+        if number != locked_number {
+            let has_node = |id| self.has_open_node(Some(id), &["fd", "map_files"], vec![number]);
+            if open_file.has_closed_descriptor.load(SeqCst)
+                && !has_node(process_id).await.unwrap_or(true)
+            {
+                return Ok(true);
+            }
+            let (has_read, unlocked_readers) = {
+                let readers = pinned.readers.lock();
+                let unlocked_readers = &readers.process_ids - &readers.locking_process_ids;
+                (readers.process_ids.contains(&process_id), unlocked_readers)
+            };
+            for id in unlocked_readers.into_iter().filter(|&id| id != process_id) {
+                if has_node(id).await.unwrap_or_else(|_| find_process_id(id).is_some()) {
+                    // If both read it, one needs the old version and the other the new one.
+                    let status = open_file.file.stat().await.map_err(convert_error)?;
+                    return Ok(!has_read || status.version == pinned.get_status().version);
+                }
+            }
+        }
+        pinned.readers.lock().locking_process_ids.insert(process_id);
+        self.advance_open(open_file).await
     }
 
     /// Must end each open, because a concurrent lock may have missed it after it had pinned a version.
@@ -69,7 +109,7 @@ impl Mount {
     async fn advance_open(&self, open_file: &OpenFile) -> Result<bool> {
         match (&open_file.access, open_file.number.get()) {
             (Access::Snapshot(pinned), Some(&number)) if !open_file.has_selected_version => {
-                self.advance_pin(number, &open_file.file, pinned, Usage::Read).await
+                self.advance_pin(number, open_file, pinned, Usage::Read).await
             }
             _ => Ok(true),
         }

@@ -36,7 +36,7 @@ impl Mount {
                     result => result?,
                 }
                 set_range(WHOLE_FILE, LockType::Unlock).await?;
-                self.advance_pin(number, file, pinned, Usage::Unread).await.map(drop)
+                self.advance_pin(number, &open_file, pinned, Usage::Unread).await.map(drop)
             }
             LockType::Read | LockType::Unlock => set_range(ALL_RANGES, LockType::Unlock).await,
             LockType::Write => {
@@ -45,7 +45,7 @@ impl Mount {
                 let is_current = if has_selector {
                     Ok(true)
                 } else {
-                    self.advance_pin(number, file, pinned, Usage::Unread).await
+                    self.advance_pin(number, &open_file, pinned, Usage::Unread).await
                 };
                 if is_current != Ok(true) && !was_held {
                     set_range(ALL_RANGES, LockType::Unlock).await?;

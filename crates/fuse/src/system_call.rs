@@ -13,12 +13,17 @@ use tokio::task::yield_now;
 
 use crate::caller::Caller;
 use crate::caller_memory::{CallerBuffers, read_words};
+use crate::thread_status::count_cpu_ticks;
 
 pub(crate) const MAX_REQUEST_BYTES: u32 = 1 << 20;
 /// A caller that was preempted after it queued its request is polled this often without a delay.
 const IMMEDIATE_POLL_COUNT: u32 = 64;
 const MAX_POLL_COUNT: u32 = 30_000;
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
+/// A thread whose CPU time rises by this much has run for over 10 ms, so it awaits no response.
+const COMPUTATION_TICK_COUNT: u64 = 3;
+const READ_CALLS: [libc::c_long; 5] =
+    [libc::SYS_read, libc::SYS_pread64, libc::SYS_readv, libc::SYS_preadv, libc::SYS_preadv2];
 // From `linux/aio_abi.h`.
 const IOCB_CMD_PREAD: u16 = 0;
 const IOCB_CMD_PWRITE: u16 = 1;
@@ -148,11 +153,7 @@ pub(crate) async fn classify_read(caller: Caller) -> io::Result<ReadKind> {
     let thread_id = caller.thread_id;
     let (number, [descriptor, offset_address, ..]) = read_arguments(thread_id).await?;
     match number {
-        libc::SYS_read
-        | libc::SYS_pread64
-        | libc::SYS_readv
-        | libc::SYS_preadv
-        | libc::SYS_preadv2 => Ok(caller
+        _ if READ_CALLS.contains(&number) => Ok(caller
             .require_descriptor(descriptor)
             .map_or(ReadKind::Cached, |()| ReadKind::Direct)),
         libc::SYS_sendfile | libc::SYS_splice | libc::SYS_io_submit => Ok(ReadKind::Cached),
@@ -194,9 +195,39 @@ pub(crate) async fn is_truncating(caller: Caller, size: u64) -> io::Result<bool>
     }
 }
 
-/// Returns whether `thread_id` is known to be in `sendfile`, `splice` or `copy_file_range`.
-pub(crate) async fn is_splicing(thread_id: u32) -> bool {
-    read_arguments(thread_id).await.is_ok_and(|(number, _)| SPLICE_CALLS.contains(&number))
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Activity {
+    Read {
+        descriptor: RawFd,
+    },
+    /// `sendfile`, `splice` or `copy_file_range`.
+    Splice,
+    /// The thread runs without blocking, inside or outside of system calls.
+    Computation,
+    /// It is blocked elsewhere, or cannot be inspected.
+    Other,
+}
+
+/// Inspects a thread that need not be waiting for a response, as after it has started readahead.
+pub(crate) async fn find_activity(thread_id: u32) -> Activity {
+    let wait_for_computation = async {
+        let max_tick_count = count_cpu_ticks(thread_id)? + COMPUTATION_TICK_COUNT;
+        while count_cpu_ticks(thread_id)? < max_tick_count {
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+        io::Result::Ok(())
+    };
+    tokio::select! {
+        biased;
+        result = read_arguments(thread_id) => match result {
+            Ok((number, _)) if SPLICE_CALLS.contains(&number) => Activity::Splice,
+            Ok((number, [descriptor, ..])) if READ_CALLS.contains(&number) => {
+                Activity::Read { descriptor: descriptor as RawFd }
+            }
+            _ => Activity::Other,
+        },
+        Ok(()) = wait_for_computation => Activity::Computation,
+    }
 }
 
 /// Returns whether `thread_id` is known to be in a `copy_file_range` of more than `byte_count`.

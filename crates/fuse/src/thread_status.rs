@@ -1,4 +1,4 @@
-//! The fields of `/proc/TID/status` and `/proc/TID/limits` that the mount needs.
+//! The fields of `status`, `stat` and `limits` in `/proc/TID` that the mount needs.
 
 use std::{fs, io};
 
@@ -45,6 +45,36 @@ pub(crate) fn find_file_size_limit(thread_id: u32) -> io::Result<Option<u64>> {
     let text = fs::read_to_string(format!("/proc/{thread_id}/limits"))?;
     let limits = text.lines().find_map(|line| line.strip_prefix("Max file size"));
     Ok(limits.and_then(|limits| limits.split_whitespace().next()?.parse().ok()))
+}
+
+/// The numbers of fields in proc_pid_stat(5).
+#[derive(Clone, Copy)]
+pub(crate) enum StatField {
+    Flags = 9,
+    UserTicks = 14,
+    SystemTicks = 15,
+    /// It is 0 without the permission to trace the thread.
+    StackAddress = 28,
+}
+
+pub(crate) fn read_stat_field(thread_id: u32, field: StatField) -> io::Result<u64> {
+    let bytes = fs::read(format!("/proc/{thread_id}/task/{thread_id}/stat"))?;
+    let text = String::from_utf8_lossy(&bytes);
+    // Field 2 is the name, which may contain any character.
+    let fields = text.rsplit(')').next().unwrap_or_default();
+    let value = fields.split_whitespace().nth(field as usize - 3);
+    Ok(value.and_then(|value| value.parse().ok()).ok_or(io::ErrorKind::InvalidData)?)
+}
+
+pub(crate) fn count_cpu_ticks(thread_id: u32) -> io::Result<u64> {
+    let fields = [StatField::UserTicks, StatField::SystemTicks];
+    fields.into_iter().map(|field| read_stat_field(thread_id, field)).sum()
+}
+
+/// A process that has exited has none.
+pub(crate) fn list_threads(process_id: u32) -> impl Iterator<Item = u32> {
+    let entries = fs::read_dir(format!("/proc/{process_id}/task")).into_iter().flatten();
+    entries.filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok())
 }
 
 fn contains_signal(set: u64, signal: i32) -> bool {

@@ -53,19 +53,16 @@ def test_shared_flock_and_shared_lock_of_a_selected_version_never_conflict(paths
             fcntl.flock(reader, fcntl.LOCK_EX | fcntl.LOCK_NB)
 
 
-def test_shared_lock_of_a_selected_version_downgrades_the_write_lock_of_its_process(paths):
-    with (
-        paths[0].open("r+b") as writer,
-        open(f"{paths[0]}@0", "rb") as reader,
-        paths[1].open("r+b") as other,
-    ):
+def test_lock_and_close_of_a_selected_version_keep_the_write_lock_of_its_process(paths):
+    with paths[0].open("r+b") as writer, paths[1].open("r+b") as other:
         fcntl.lockf(writer, fcntl.LOCK_EX, 10, 10)
-        fcntl.lockf(reader, fcntl.LOCK_SH, 15, 0)
-        for mode, offset in ((fcntl.LOCK_EX, 14), (fcntl.LOCK_SH, 15)):
+        with open(f"{paths[0]}@0", "rb") as reader:
+            fcntl.lockf(reader, fcntl.LOCK_SH, 15, 0)
+            fcntl.lockf(other, fcntl.LOCK_EX | fcntl.LOCK_NB, 10, 0)
+            fcntl.lockf(reader, fcntl.LOCK_UN)
+        for offset in (10, 14, 15, 19):
             with pytest.raises(BlockingIOError):
-                fcntl.lockf(other, mode | fcntl.LOCK_NB, 1, offset)
-        fcntl.lockf(other, fcntl.LOCK_EX | fcntl.LOCK_NB, 10, 0)
-        fcntl.lockf(other, fcntl.LOCK_SH | fcntl.LOCK_NB, 5, 10)
+                fcntl.lockf(other, fcntl.LOCK_SH | fcntl.LOCK_NB, 1, offset)
 
 
 def test_interrupted_wait_is_never_granted(paths):

@@ -1,0 +1,129 @@
+"""No program takes one version or directory for another, and no lock mixes versions."""
+
+import errno
+import fcntl
+import multiprocessing
+import os
+import sqlite3
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, closing
+from threading import Event
+
+import h5py
+import pytest
+from mount_calls import MIB, expect_error
+
+
+def test_hdf5_reads_several_versions_at_once(paths, file):
+    with ExitStack() as stack:
+        readers = []
+        for step in range(3):
+            with h5py.File(paths[1], "w") as writer:
+                writer["step"] = step
+            for suffix in ("", f"@{file.stat().version}"):
+                readers.append(stack.enter_context(h5py.File(f"{paths[0]}{suffix}")))
+        assert [reader["step"][()] for reader in readers] == [0, 0, 1, 1, 2, 2]
+
+
+def get_inode_of_new_open(path):
+    with open(path, "rb") as stream:
+        return os.fstat(stream.fileno()).st_ino
+
+
+def test_open_has_the_inode_of_its_path_unless_its_program_reads_another_version(path, file):
+    inode = path.stat().st_ino
+    with path.open("rb") as old:
+        file.write(0, b"new")
+        assert inode not in (get_inode_of_new_open(path), get_inode_of_new_open(f"{path}@"))
+        child = multiprocessing.get_context("fork").Process(
+            target=lambda: sys.exit(get_inode_of_new_open(path) == inode)
+        )
+        child.start()
+        child.join()
+        assert child.exitcode == 0
+        # cp refuses a source whose inode differs between `stat` and `fstat`.
+        for source in (path, f"{path}@1"):
+            subprocess.run(["cp", source, path.with_name("copy")], stdin=old, check=True)
+    assert get_inode_of_new_open(path) == path.stat().st_ino == inode
+
+
+def test_sqlite_keeps_its_lock_while_it_reads_a_selected_version(paths, file):
+    def connect(name, mode):
+        uri = f"file:{name}?mode={mode}"
+        return closing(sqlite3.connect(uri, uri=True, timeout=0, isolation_level=None))
+
+    with connect(paths[0], "rw") as latest, connect(paths[1], "rw") as other:
+        latest.executescript("CREATE TABLE cells (x); INSERT INTO cells VALUES (1), (2), (3)")
+        with connect(f"{paths[0]}@{file.stat().version}", "ro") as selected:
+            rows = selected.execute("SELECT x FROM cells")
+            latest.executescript("BEGIN; SELECT x FROM cells")
+            assert len(rows.fetchall()) == 3
+        with pytest.raises(sqlite3.OperationalError, match="locked"):
+            other.execute("INSERT INTO cells VALUES (4)")
+
+
+def test_process_never_waits_for_its_own_lock_under_another_inode(path):
+    with open(f"{path}@", "rb") as reader, path.open("r+b") as writer:
+        fcntl.lockf(reader, fcntl.LOCK_SH)
+        with expect_error(errno.EDEADLK):
+            fcntl.lockf(writer, fcntl.LOCK_EX)
+
+
+@pytest.mark.parametrize("is_closed", [False, True])
+def test_lock_keeps_the_version_that_its_process_has_passed_on(path, file, is_closed):
+    file.write(0, b"1" * 4 * MIB)
+    with (
+        path.open("rb") as source,
+        subprocess.Popen(["dd", "bs=64K"], stdin=source, stdout=subprocess.PIPE) as child,
+    ):
+        if is_closed:
+            source.close()
+        content = child.stdout.read(MIB)
+        file.write(0, b"2" * 4 * MIB)
+        with path.open("r+b") as stream:
+            fcntl.lockf(stream, fcntl.LOCK_SH)
+        assert (content + child.stdout.read()).count(b"1") == 4 * MIB
+
+
+def test_read_of_another_thread_never_spans_the_versions_of_a_lock(path, file):
+    def read_until_stopped():
+        while not stop.is_set():
+            data = os.pread(reader.fileno(), size, 0)
+            assert (len(data), data[0]) == (size, data[-1])
+            os.posix_fadvise(reader.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
+    size, stop = 16 * MIB, Event()
+    file.truncate(size)
+    with path.open("rb") as reader, path.open("rb") as other, ThreadPoolExecutor() as executor:
+        results = [executor.submit(read_until_stopped) for _ in range(2)]
+        try:
+            for index in range(1, 21):
+                file.writev([(0, bytes([index])), (size - 1, bytes([index]))])
+                fcntl.lockf(other, fcntl.LOCK_SH)
+                assert os.pread(reader.fileno(), 1, 0)[0] == index
+        finally:
+            stop.set()
+        for result in results:
+            result.result()
+
+
+def test_directory_keeps_its_inode_through_a_rename(paths):
+    current, previous = paths[0].with_name("current"), paths[0].with_name("previous")
+    current.mkdir()
+    inode = current.stat().st_ino
+    current.rename(previous)
+    current.mkdir()
+    assert current.stat().st_ino != inode == previous.stat().st_ino
+    assert all(entry.inode() == entry.stat().st_ino for entry in os.scandir(paths[1].parent))
+
+
+def test_rewound_directory_shows_later_changes(paths):
+    descriptor = os.open(paths[0].parent, os.O_RDONLY)
+    try:
+        assert os.listdir(descriptor) == ["grid"]
+        paths[1].rename(paths[1].with_name("moved"))
+        assert os.listdir(descriptor) == ["moved"]
+    finally:
+        os.close(descriptor)
