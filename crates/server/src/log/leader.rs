@@ -19,7 +19,7 @@ use crate::feature_level::raise_feature_level;
 
 /// How often the leader checks whether the clock must advance.
 pub(super) const CLOCK_POLL_INTERVAL: Duration = Duration::from_millis(50);
-/// A command advances an older clock first, which bounds the error of modification times.
+/// A command advances an older clock first, which bounds the error of its timeouts.
 const MAX_CLOCK_AGE_FOR_COMMANDS: Duration = Duration::from_millis(100);
 /// The most time that a failover loses while any timeout is running.
 const MAX_CLOCK_AGE: Duration = Duration::from_secs(10);
@@ -32,6 +32,8 @@ pub(super) struct LeaderState {
     pub clock: ServiceClock,
     /// When `AdvanceClock` was last proposed in this term.
     clock_time: Option<Instant>,
+    /// The wall time that the next command would get, or 0 if that is unknown.
+    clock_unix_ms: u64,
     pub leases: ActiveLeases,
 }
 
@@ -78,6 +80,7 @@ impl LogGroup {
             start_time: Instant::now(),
             clock: ServiceClock::new(state.get_clock_ms()),
             clock_time: None,
+            clock_unix_ms: 0,
             leases: load_active_leases(&state),
         });
     }
@@ -137,17 +140,26 @@ impl LogGroup {
         // The state stays locked, so that no other command overtakes this proposal.
         let mut leader_state = self.leader_state.lock();
         let term = self.replica.get_leadership().term;
-        let command = match leader_state.as_mut().filter(|leader| leader.term == term) {
-            Some(leader) => self.create_clock_command(leader, MAX_CLOCK_AGE_FOR_COMMANDS, 0),
-            // An elected replica accepts commands before `start_term`. They need its wall time.
-            None => {
-                let unix_ms = self.context.environment.get_unix_ms();
-                Some(Command::AdvanceClock { now_ms: 0, unix_ms, applied_commit_count: 0 })
-            }
-        };
+        // An elected replica accepts commands before `start_term`. They need its wall time too.
+        let mut leader = leader_state.as_mut().filter(|leader| leader.term == term);
+        let unix_ms = self.context.environment.get_unix_ms();
+        let command = (leader.as_mut())
+            .and_then(|leader| self.create_clock_command(leader, MAX_CLOCK_AGE_FOR_COMMANDS, 0));
+        // Programs such as make compare the commit times of files in different groups.
+        if leader.as_ref().is_some_and(|leader| leader.clock_unix_ms == unix_ms) {
+            return Ok(());
+        }
+        let command = command.unwrap_or(Command::AdvanceClock {
+            now_ms: 0,
+            unix_ms,
+            applied_commit_count: 0,
+        });
         // The first poll queues the command, or returns the refusal.
-        let result = command.and_then(|command| self.replica.execute(command).now_or_never());
-        result.transpose().map(drop)
+        self.replica.execute(command).now_or_never().transpose()?;
+        if let Some(leader) = leader {
+            leader.clock_unix_ms = unix_ms;
+        }
+        Ok(())
     }
 
     /// Returns `None` if the term has ended or its last clock command is not yet `max_age` old.
@@ -160,7 +172,7 @@ impl LogGroup {
         let (now, max_age) = (Instant::now(), max_age.min(MAX_CLOCK_AGE));
         let is_due = leader.clock_time.is_none_or(|clock_time| now - clock_time >= max_age);
         (is_due && leader.term == self.replica.get_leadership().term).then(|| {
-            leader.clock_time = Some(now);
+            (leader.clock_time, leader.clock_unix_ms) = (Some(now), 0);
             Command::AdvanceClock {
                 now_ms: leader.clock.begin_proposal(),
                 unix_ms: self.context.environment.get_unix_ms(),
