@@ -56,22 +56,28 @@ impl AttributeLookups {
     ) -> Result<()> {
         let lookups = self.clone();
         let apply_updates = move || {
-            let thread_id = rustix::thread::gettid().as_raw_pid() as u32;
             let result = updates.into_iter().try_for_each(|update| {
-                lookups.pending_updates.lock().insert(thread_id, update);
-                match apply_update(&lookups, update.1) {
+                match lookups.run_on_node(update, |_| apply_update(&lookups, update.1)) {
                     // The node has been closed meanwhile, or the mount is stopping.
                     Err(rustix::io::Errno::BADF) => Ok(()),
                     result => result,
                 }
             });
-            lookups.pending_updates.lock().remove(&thread_id);
             Ok(result?)
         };
         start_helper_thread(apply_updates, drop).await.map_err(|error| {
             tracing::warn!(%error, "cannot update an open file; the mount point may have moved");
             Errno::EIO
         })
+    }
+
+    /// Runs `action` with a path that names the node of `update` for this helper thread.
+    pub(crate) fn run_on_node<T>(&self, update: Update, action: impl FnOnce(&Path) -> T) -> T {
+        let thread_id = rustix::thread::gettid().as_raw_pid() as u32;
+        self.pending_updates.lock().insert(thread_id, update);
+        let result = action(&self.path);
+        self.pending_updates.lock().remove(&thread_id);
+        result
     }
 
     /// The kernel ignores the response if a write through the node has completed since the request.
@@ -124,7 +130,8 @@ impl Mount {
         // The kernel drops the pages if the time differs.
         let mtime = SystemTime::UNIX_EPOCH + status.compute_unique_time();
         let size = size.unwrap_or(status.size);
-        let attributes = FileAttr { ino: number, size, mtime, ..build_attributes(&node, status) };
+        let attributes =
+            FileAttr { ino: number, size, mtime, nlink: 1, ..build_attributes(&node, status) };
         Ok(EntryResponse::new(Duration::ZERO, Duration::ZERO, attributes, Generation(0)))
     }
 }

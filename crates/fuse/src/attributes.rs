@@ -8,9 +8,8 @@ use piecelog_admin::collect_cluster_status;
 use piecelog_client::{EntryKind, FileStatus, Snapshot, Version, VersionSelector};
 use piecelog_proto::cluster::RedundancyScheme;
 use piecelog_proto::limits::MAX_FILE_BYTES;
-use piecelog_proto::namespace::{Entry, Inode, ModificationTime, NamespaceChange};
+use piecelog_proto::namespace::{Entry, ModificationTime, NamespaceChange, Owner};
 use piecelog_proto::path::StorePath;
-use rustix::process::{getgid, getuid};
 
 use crate::caller::Caller;
 use crate::change_checks::confirm_fence;
@@ -25,8 +24,8 @@ const PREFERRED_IO_BYTES: u32 = 1 << 20;
 const STATFS_BLOCK_BYTES: u32 = 4096;
 /// Every MPI rank calls `statfs` when it opens a file, and an answer needs a request to every node.
 const SPACE_TTL: Duration = Duration::from_secs(30);
-/// The attributes of a pinned version never change.
-const SNAPSHOT_ATTRIBUTE_TTL: Duration = Duration::from_secs(3600);
+/// The kernel checks the attributes before each read of a pinned version. Only its link count changes.
+const SNAPSHOT_ATTRIBUTE_TTL: Duration = Duration::from_millis(250);
 
 /// The attributes of one version of a file.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -104,6 +103,10 @@ impl Mount {
                 if let (Access::Snapshot(pinned), true) = (&file.access, is_seek) {
                     self.pass_read_barrier(number, pinned, thread_id).await?;
                 }
+                if !is_seek {
+                    self.refresh_open_entry(number, &file).await?;
+                    node = self.get_node(number)?;
+                }
                 file.fetch_status().await?
             }
             None => {
@@ -118,12 +121,12 @@ impl Mount {
                 self.kernel_cache.set_exact_size(key, number, status).await?;
             }
         } else {
-            node.entry = self.confirm_path(&node).await?;
-            self.nodes.lock().get_node(number)?.entry = node.entry;
+            node = self.confirm_path(number).await?;
+            self.nodes.lock().get_node(number)?.record_entry(&node);
         }
         self.shutdown.require_running()?;
         self.nodes.lock().get_node(number)?.reported_status = Some(status);
-        let ttl = if is_snapshot { SNAPSHOT_ATTRIBUTE_TTL } else { Duration::ZERO };
+        let ttl = if is_snapshot && is_seek { SNAPSHOT_ATTRIBUTE_TTL } else { Duration::ZERO };
         Ok(AttrResponse::new(ttl, build_attributes(&node, status)))
     }
 
@@ -144,13 +147,17 @@ impl Mount {
         changes: SetAttr,
         handle: Option<FileHandle>,
     ) -> Result<AttrResponse> {
-        let mut node = self.get_node(number)?;
+        let node = self.get_node(number)?;
         if node.selector.is_some() {
             return Err(Errno::EROFS);
         }
-        if changes.uid.is_some_and(|uid| uid != getuid().as_raw())
-            || changes.gid.is_some_and(|gid| gid != getgid().as_raw())
-        {
+        let old_owner = node.get_owner();
+        let owner = Some(Owner {
+            user_id: changes.uid.unwrap_or(old_owner.user_id),
+            group_id: changes.gid.unwrap_or(old_owner.group_id),
+        })
+        .filter(|&owner| owner != old_owner);
+        if owner.is_some() && !self.has_inode_details() {
             return Err(Errno::EPERM);
         }
         if let EntryKind::File(key) = node.entry.kind {
@@ -164,10 +171,8 @@ impl Mount {
         let mode = changes.mode.map(|mode| mode.bits());
         // A truncation sets the time by itself.
         let time = changes.mtime.filter(|_| changes.size.is_none());
-        if mode.is_some() || time.is_some() {
-            let entry = self.store_attributes(&node, mode, time).await;
-            node.entry = entry.map_err(|error| self.request_new_lookup(&node, error))?;
-            self.nodes.lock().get_node(number)?.entry = node.entry;
+        if owner.is_some() || mode.is_some() || time.is_some() {
+            let node = self.store_attributes(number, owner, mode, time).await?;
             // After a later `ESTALE`, the kernel would repeat the change on another directory.
             if node.entry.kind == EntryKind::Directory {
                 let attributes = build_attributes(&node, Default::default());
@@ -177,9 +182,35 @@ impl Mount {
         self.get_attributes(thread_id, number, false).await
     }
 
-    async fn store_attributes(
+    /// Stores the attributes that are not `None`, and returns the updated node `number`.
+    pub(crate) async fn store_attributes(
+        &self,
+        number: INodeNo,
+        owner: Option<Owner>,
+        mode: Option<u16>,
+        time: Option<TimeOrNow>,
+    ) -> Result<Node> {
+        let mut node = self.get_node(number)?;
+        // The kernel has authorized the caller from its cached owner, which may precede a `chown`.
+        if node.details.owner.is_some()
+            && let Ok(current) = self.confirm_path(number).await
+            && current.get_owner() != node.get_owner()
+        {
+            return Err(Errno::ESTALE);
+        }
+        let entry = self.send_attributes(&node, owner, mode, time).await;
+        node.entry = entry.map_err(|error| self.request_new_lookup(&node, error))?;
+        node.details.owner = owner.or(node.details.owner);
+        node.details.changed_unix_ms =
+            Some(self.client.router().pool().environment().get_unix_ms());
+        self.nodes.lock().get_node(number)?.record_entry(&node);
+        Ok(node)
+    }
+
+    async fn send_attributes(
         &self,
         node: &Node,
+        owner: Option<Owner>,
         mode: Option<u16>,
         time: Option<TimeOrNow>,
     ) -> Result<Entry> {
@@ -195,8 +226,18 @@ impl Mount {
             modified = Some(ModificationTime { unix_ns: convert_to_unix_ns(time)?, version });
         }
         let path = StorePath::parse(&node.path).map_err(convert_error)?;
-        let change = NamespaceChange::SetAttributes { path, mode, modified };
-        match self.apply_change(change, vec![node.build_precondition()?], None).await {
+        let owner_change =
+            owner.map(|owner| NamespaceChange::SetOwner { path: path.clone(), owner });
+        let other_change = (mode.is_some() || modified.is_some())
+            .then_some(NamespaceChange::SetAttributes { path, mode, modified });
+        let apply_changes = async {
+            let mut entry = node.entry;
+            for change in [owner_change, other_change].into_iter().flatten() {
+                entry = self.apply_change(change, vec![node.build_precondition()?], None).await?;
+            }
+            Ok(entry)
+        };
+        match apply_changes.await {
             // A removed file has no entry in the root group, so only this node changes.
             Err(Errno::ENOENT) => Ok(Entry {
                 mode: mode.unwrap_or(node.entry.mode),
@@ -247,26 +288,21 @@ impl Mount {
             Some(handle) => {
                 let open_file = self.files.get_item(handle)?;
                 let writer = open_file.get_writer().ok_or(Errno::EBADF)?;
-                writer.require_explicit_truncation(caller, size).await?;
+                let may_be_rollback = async {
+                    let key = open_file.file.key();
+                    let updated_size = (open_file.number.get())
+                        .and_then(|&number| self.kernel_cache.find_size(key, number));
+                    // A holder of a lock commonly empties what its predecessor has written.
+                    Ok(size == updated_size.unwrap_or(node.cached_size)
+                        && !self.locks.has_holders(key)
+                        && size < open_file.fetch_status().await?.size)
+                };
+                writer.require_explicit_truncation(caller, size, may_be_rollback).await?;
                 open_file.file.clone()
             }
             None => self.client.open_key(node.get_file_key()?).await.map_err(convert_error)?,
         };
         self.prepare_size_change(&file).await?.truncate(size).await.map(drop).map_err(convert_error)
-    }
-
-    /// Returns the entry at the node's path. If another machine has moved or replaced that entry,
-    /// `ESTALE` makes the kernel resolve the path of its system call again.
-    async fn confirm_path(&self, node: &Node) -> Result<Entry> {
-        match self.client.lookup_inode(&node.path).await.map_err(convert_error) {
-            Ok(Inode { id, entry })
-                if entry.kind == node.entry.kind && node.directory_id.unwrap_or(id) == id =>
-            {
-                Ok(entry)
-            }
-            Ok(_) | Err(Errno::ENOENT | Errno::ENOTDIR) => Err(Errno::ESTALE),
-            Err(number) => Err(number),
-        }
     }
 }
 
@@ -282,19 +318,25 @@ pub(crate) fn build_attributes(node: &Node, status: VersionStatus) -> FileAttr {
     } else {
         ModificationTime::from_unix_ms(status.commit_unix_ms).unix_ns
     });
+    let changed_unix_ms = match node.entry.kind {
+        EntryKind::File(_) => node.details.changed_unix_ms.max(Some(status.commit_unix_ms)),
+        EntryKind::Directory => node.details.changed_unix_ms,
+    };
+    let changed = changed_unix_ms.map_or(modified, ModificationTime::from_unix_ms);
+    let owner = node.get_owner();
     FileAttr {
         ino,
         size: status.size,
         blocks: status.size.div_ceil(512),
         atime: time,
         mtime: time,
-        ctime: time,
+        ctime: convert_from_unix_ns(changed.unix_ns),
         crtime: time,
         kind,
         perm: node.entry.mode,
-        nlink: 1,
-        uid: getuid().as_raw(),
-        gid: getgid().as_raw(),
+        nlink: (!node.is_unlinked).into(),
+        uid: owner.user_id,
+        gid: owner.group_id,
         rdev: 0,
         blksize: PREFERRED_IO_BYTES,
         flags: 0,
@@ -309,7 +351,11 @@ fn convert_from_unix_ns(unix_ns: i64) -> SystemTime {
 fn convert_to_unix_ns(time: TimeOrNow) -> Result<i64> {
     let time = match time {
         TimeOrNow::SpecificTime(time) => time,
-        TimeOrNow::Now => SystemTime::now(),
+        // A later commit in the same millisecond must not get an earlier time.
+        TimeOrNow::Now => {
+            let unix_ns = convert_to_unix_ns(TimeOrNow::SpecificTime(SystemTime::now()))?;
+            return Ok(unix_ns - unix_ns % 1_000_000);
+        }
     };
     let unix_ns = match time.duration_since(SystemTime::UNIX_EPOCH) {
         Ok(distance) => distance.as_nanos() as i128,

@@ -3,13 +3,17 @@
 //! io_uring sends requests while a thread is in an unrelated call, and each of its workers shows the
 //! call during which it was created.
 
-use std::io;
+use std::{fs, io};
 
 use fuser::INodeNo;
 use rustix::fs::CWD;
 
 use crate::mount::{Mount, get_device, read_cached_status};
 use crate::thread_status::{StatField, read_stat_field};
+
+/// The kernel calls these through pointers, so they are never inlined.
+const IO_URING_FUNCTIONS: [&str; 6] =
+    ["io_read", "io_write", "io_read_fixed", "io_write_fixed", "tctx_task_work", "io_wq_worker"];
 
 /// The thread and the file of a request.
 #[derive(Clone, Copy)]
@@ -21,6 +25,17 @@ pub(crate) struct Caller {
 }
 
 impl Caller {
+    /// Fails if io_uring runs a request in the thread, as it does at the end of any call. Only a mount
+    /// with `CAP_SYS_ADMIN` can tell.
+    pub(crate) fn require_own_request(self) -> io::Result<()> {
+        let stack =
+            fs::read_to_string(format!("/proc/{}/stack", self.thread_id)).unwrap_or_default();
+        if stack.split([' ', '+', '.']).any(|function| IO_URING_FUNCTIONS.contains(&function)) {
+            return Err(io::Error::other("the request comes from io_uring"));
+        }
+        Ok(())
+    }
+
     /// Fails unless the thread can have sent the request through `descriptor`.
     pub(crate) fn require_descriptor(self, descriptor: u64) -> io::Result<()> {
         let path = format!("/proc/{}/fd/{}", self.thread_id, descriptor as u32);

@@ -106,10 +106,11 @@ impl AsyncFilesystem for Dispatcher {
         name: &OsStr,
         mode: Mode,
         _umask: Mode,
-        _: Owner,
+        creator: Owner,
         _: &[SecurityContext<'_>],
     ) -> Result<EntryResponse> {
-        self.0.create_directory(self.0.build_path(parent, name)?, mode).await
+        let path = self.0.build_path(parent, name)?;
+        self.0.create_directory(&self.0.get_node(parent)?, path, mode, creator).await
     }
 
     async fn create(
@@ -121,14 +122,15 @@ impl AsyncFilesystem for Dispatcher {
         _umask: Mode,
         flags: OpenFlags,
         _kill_suid_gid: bool,
-        _: Owner,
+        creator: Owner,
         _: &[SecurityContext<'_>],
     ) -> Result<(EntryResponse, OpenResponse)> {
         let (path, exist_ok) = (self.0.build_path(parent, name)?, flags.0 & libc::O_EXCL == 0);
         if flags.acc_mode() == OpenAccMode::O_RDWR {
             self.0.require_read_guard()?;
         }
-        let mut node = self.0.create_file(path, mode, exist_ok).await?;
+        let mut node =
+            self.0.create_file(&self.0.get_node(parent)?, path, mode, creator, exist_ok).await?;
         let (handle, response) = self.0.open_node(context.pid(), &mut node, flags).await?;
         let status = match node.open_file.upgrade().filter(|file| file.is_snapshot()) {
             Some(file) => file.fetch_status().await?,
@@ -269,7 +271,7 @@ impl AsyncFilesystem for Dispatcher {
             open_file.commit_batch().await?;
         }
         let (cache, end) = (&self.0.kernel_cache, offset + u64::from(length));
-        cache.record_write(file.key(), number, end).await;
+        self.0.record_write(file.key(), number, end).await;
         if is_synchronous || !self.0.options.batch_writes {
             cache.refresh_process(&open_file, if is_append { u64::MAX } else { end }).await;
         }
@@ -291,7 +293,7 @@ impl AsyncFilesystem for Dispatcher {
         let _token = self.0.shutdown.register_call();
         let (open_file, end) = (self.0.files.get_item(handle)?, offset.saturating_add(length));
         self.0.extend_file(&open_file, end).await?;
-        self.0.kernel_cache.record_write(open_file.file.key(), number, end).await;
+        self.0.record_write(open_file.file.key(), number, end).await;
         self.0.kernel_cache.refresh_process(&open_file, end).await;
         Ok(())
     }
@@ -333,7 +335,7 @@ impl AsyncFilesystem for Dispatcher {
             self.0.copy_range(context.pid(), &source, range, &target, target_offset).await?;
         if byte_count > 0 {
             let (cache, end) = (&self.0.kernel_cache, target_offset + byte_count);
-            cache.record_write(target.file.key(), target_number, end).await;
+            self.0.record_write(target.file.key(), target_number, end).await;
             cache.refresh_process(&target, end).await;
         }
         Ok(byte_count)
@@ -391,6 +393,7 @@ impl AsyncFilesystem for Dispatcher {
         if Arc::into_inner(open_file).is_some_and(|file| file.is_snapshot()) {
             self.0.free_page_cache(number);
         }
+        tokio::spawn(self.0.clone().remove_marks(number));
         result
     }
 

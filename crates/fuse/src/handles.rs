@@ -163,6 +163,14 @@ impl OpenFile {
 }
 
 impl Mount {
+    /// Records that the kernel extends the node `number` of the file `key` to `end` by itself.
+    pub(crate) async fn record_write(&self, key: FileKey, number: INodeNo, end: u64) {
+        if let Ok(node) = self.nodes.lock().get_node(number) {
+            node.cached_size = node.cached_size.max(end);
+        }
+        self.kernel_cache.record_write(key, number, end).await;
+    }
+
     /// No later open uses the pages of a closed node, and the next lookup of its path would
     /// otherwise wait while the kernel frees them.
     pub(crate) fn free_page_cache(&self, number: INodeNo) {

@@ -3,6 +3,8 @@
 //! While any process holds a lock on a file, this mount writes to the file only under the lease of
 //! that lock. If the lease expires, another machine may take the lock, and those writes fail.
 
+mod deadlocks;
+
 use std::future;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -10,7 +12,7 @@ use fuser::{Errno, FileHandle, LockOwner, LockType};
 use parking_lot::Mutex;
 use piecelog_client::{ByteRange, ErrorKind, File, FileKey};
 use piecelog_proto::log::locks::LockKind;
-use rangemap::RangeSet;
+use rangemap::RangeMap;
 use rustc_hash::FxHashMap;
 
 use crate::error::{Result, convert_error};
@@ -25,7 +27,7 @@ pub(crate) struct Holder {
     /// A handle that is bound to the lease of the locks.
     file: File,
     /// The ranges that may be locked.
-    ranges: RangeSet<u64>,
+    ranges: RangeMap<u64, LockType>,
     running_request_count: usize,
     /// False while it has taken only shared locks on snapshots, whose expiry must not stop other owners.
     is_binding: bool,
@@ -42,6 +44,8 @@ impl Holder {
 pub(crate) struct LockTable {
     holders: Mutex<FxHashMap<FileKey, Vec<Holder>>>,
     last_holder_id: AtomicU64,
+    /// The blocking `fcntl` requests in progress.
+    waits: Mutex<Vec<(FileKey, LockRequest)>>,
 }
 
 impl LockTable {
@@ -75,7 +79,9 @@ impl LockTable {
     /// Returns whether the sender of `request` may hold a lock on the first byte of the file `key`.
     pub(crate) fn holds_first_byte(&self, key: FileKey, request: &LockRequest) -> bool {
         self.update_holders(key, |holders| {
-            holders.iter().any(|holder| holder.is_sender_of(request) && holder.ranges.contains(&0))
+            holders
+                .iter()
+                .any(|holder| holder.is_sender_of(request) && holder.ranges.contains_key(&0))
         })
     }
 
@@ -121,15 +127,6 @@ impl LockTable {
         self.holders.lock().is_empty()
     }
 
-    /// Returns whether the owner of `request` has locked part of its range under another `st_ino`.
-    pub(crate) fn overlaps_own_lock(&self, key: FileKey, request: &LockRequest) -> bool {
-        self.holders.lock().get(&key).into_iter().flatten().any(|holder| {
-            (holder.last_request.kind, holder.last_request.owner) == (request.kind, request.owner)
-                && !holder.is_sender_of(request)
-                && holder.ranges.overlaps(&(request.range.start..request.range.end))
-        })
-    }
-
     /// Returns whether the request was granted before `cancellation` resolved.
     pub(crate) async fn send_request(
         &self,
@@ -160,10 +157,10 @@ impl LockTable {
                 let range = request.range.start..request.range.end;
                 match (is_unlock, result) {
                     (true, Ok(true)) => holder.ranges.remove(range),
-                    (false, Ok(true)) => holder.ranges.insert(range),
+                    (false, Ok(true)) => holder.ranges.insert(range, request.lock_type),
                     // The outcome is unknown.
                     (false, Err(Errno::EIO)) if !file.has_lost_lease() => {
-                        holder.ranges.insert(range)
+                        holder.ranges.insert(range, request.lock_type)
                     }
                     _ => {}
                 }
@@ -187,7 +184,7 @@ impl LockTable {
                     id: self.last_holder_id.fetch_add(1, Ordering::Relaxed) + 1,
                     last_request: request,
                     file: bound_file,
-                    ranges: RangeSet::new(),
+                    ranges: RangeMap::new(),
                     running_request_count: 0,
                     is_binding,
                 }),

@@ -14,11 +14,10 @@ use crate::mount::Mount;
 use crate::system_call::find_lock_distance_from_end;
 
 pub(crate) const WHOLE_FILE: ByteRange = ByteRange { start: 0, end: 1 << 63 };
-/// The range of a snapshot's shared `flock`, which overlaps no lock of a writable descriptor.
-pub(crate) const SNAPSHOT_RANGE: ByteRange = ByteRange { start: WHOLE_FILE.end, end: u64::MAX };
+/// Mounts of earlier releases take the shared `flock` of a snapshot beyond `WHOLE_FILE`.
 pub(crate) const ALL_RANGES: ByteRange = ByteRange { start: 0, end: u64::MAX };
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub(crate) struct LockRequest {
     pub(crate) handle: FileHandle,
     /// Programs such as SQLite keep one lock state per `st_ino`, so each is another holder.
@@ -94,7 +93,13 @@ impl Mount {
     ) -> Result<()> {
         let open_file = self.files.get_item(request.handle)?;
         self.request_lock(context, &open_file, request, is_blocking).await?;
-        if request.lock_type != LockType::Unlock && !open_file.is_snapshot() {
+        if request.lock_type == LockType::Unlock {
+            return Ok(());
+        }
+        if open_file.is_snapshot() {
+            // The previous holder may have removed the file.
+            self.invalidate_attributes(|node| node.get_file_key() == Ok(open_file.file.key()));
+        } else {
             self.kernel_cache.refresh_process(&open_file, u64::MAX).await;
         }
         Ok(())
@@ -119,20 +124,23 @@ impl Mount {
             let unlock = LockRequest { lock_type: LockType::Unlock, ..request };
             self.locks.send_request(open_file, unlock, future::ready(())).await?;
         }
-        let is_deadlock =
-            is_blocking && self.locks.overlaps_own_lock(open_file.file.key(), &request);
-        let is_blocking = is_blocking && !is_deadlock;
+        let is_tracked = is_blocking && request.kind == LockKind::Fcntl;
+        let _wait =
+            is_tracked.then(|| self.locks.begin_wait(open_file.file.key(), request)).transpose()?;
+        let mut is_interrupted = false;
         let cancellation = async {
             if is_blocking {
                 let _ = context.interruptible(future::pending::<()>()).await;
+                is_interrupted = true;
             } else if request.kind == LockKind::Flock {
                 tokio::time::sleep(RELEASE_DELAY).await;
             }
         };
         match self.locks.send_request(open_file, request, cancellation).await? {
             true => Ok(()),
-            false if is_deadlock => Err(Errno::EDEADLK),
-            false if is_blocking => Err(Errno::EINTR),
+            false if is_interrupted => Err(Errno::EINTR),
+            // The log group has ended the wait.
+            false if is_blocking => Err(Errno::EDEADLK),
             false => Err(Errno::EAGAIN),
         }
     }

@@ -1,31 +1,27 @@
-//! Looks up, creates, removes, renames and lists entries.
+//! Looks up, creates, removes and renames entries.
 
 use std::ffi::OsStr;
 use std::time::Duration;
 
 use fuser::asynchronous::EntryResponse;
-use fuser::{Errno, FileAttr, FileType, Generation, INodeNo, Mode, RenameFlags};
-use futures::{StreamExt, TryStreamExt, stream};
-use piecelog_client::{DirectoryEntry, EntryKind, ErrorKind, VersionSelector, parse_selector};
+use fuser::{Errno, FileAttr, Generation, INodeNo, Mode, RenameFlags};
+use piecelog_client::{EntryKind, VersionSelector, parse_selector};
 use piecelog_proto::limits::MAX_NAME_BYTES;
 use piecelog_proto::namespace::{
-    ChangeOptions, Entry, ExpectedEntry, NamespaceChange, Precondition,
+    ChangeOptions, Entry, ExpectedEntry, LookupChild, LookupDetails, NamespaceChange, Owner,
+    Precondition,
 };
 use piecelog_proto::path::StorePath;
 
-use crate::attributes::{VersionStatus, build_attributes, get_file_type};
+use crate::attributes::{VersionStatus, build_attributes};
 use crate::error::{Result, convert_error, convert_namespace_error};
-use crate::inode_numbers::{get_directory_number, get_file_number};
+use crate::inode_details::get_default_owner;
 use crate::mount::Mount;
 use crate::nodes::Node;
 
 /// A cached directory entry is never wrong, because every use of the node resolves its path again.
 const DIRECTORY_ENTRY_TTL: Duration = Duration::from_secs(1);
-/// A listing lacks the IDs of subdirectories, so each needs a lookup.
-const MAX_CONCURRENT_LOOKUPS: usize = 64;
-
-/// The entries of a directory at the time of the last read from its start.
-pub(crate) type Listing = Vec<(String, INodeNo, FileType)>;
+const SETGID_BIT: u16 = libc::S_ISGID as u16;
 
 /// The path of a name in a directory, which is valid only while `parent` holds.
 pub(crate) struct ChildPath {
@@ -75,7 +71,7 @@ impl Mount {
         mut node: Node,
         status: VersionStatus,
     ) -> (INodeNo, EntryResponse) {
-        node.reported_status = Some(status);
+        (node.reported_status, node.cached_size) = (Some(status), status.size);
         let attributes = build_attributes(&node, status);
         let entry_ttl =
             if node.directory_id.is_some() { DIRECTORY_ENTRY_TTL } else { Duration::ZERO };
@@ -94,26 +90,53 @@ impl Mount {
         self.client.change_namespace_if(change, options).await.map_err(convert_namespace_error)
     }
 
+    /// Returns the owner to store for an entry that `creator` adds to the directory `parent`.
+    fn select_owner(&self, parent: &Node, creator: fuser::Owner) -> Option<Owner> {
+        let inherits_group = parent.entry.mode & SETGID_BIT != 0;
+        let group_id = if inherits_group { parent.get_owner().group_id } else { creator.gid };
+        let owner = Owner { user_id: creator.uid, group_id };
+        (owner != get_default_owner() && self.has_inode_details()).then_some(owner)
+    }
+
     pub(crate) async fn create_directory(
         &self,
+        directory: &Node,
         ChildPath { parent, path }: ChildPath,
         mode: Mode,
+        creator: fuser::Owner,
     ) -> Result<EntryResponse> {
-        let change = NamespaceChange::CreateDirectory { path: path.clone(), exist_ok: false };
-        let entry = self.apply_change(change, vec![parent], Some(mode.bits())).await?;
+        let (name, owner) = (path.to_string(), self.select_owner(directory, creator));
+        let change = match owner {
+            Some(owner) => NamespaceChange::CreateOwned { path, is_directory: true, owner },
+            None => NamespaceChange::CreateDirectory { path, exist_ok: false },
+        };
+        let mode = mode.bits() | directory.entry.mode & SETGID_BIT;
+        let mut node = Node::new(name, self.apply_change(change, vec![parent], Some(mode)).await?);
+        node.details.owner = owner;
         // A lookup of the ID could fail, although the directory has been created.
-        Ok(self.register_node(Node::new(path.to_string(), entry), VersionStatus::default()).1)
+        Ok(self.register_node(node, VersionStatus::default()).1)
     }
 
     pub(crate) async fn create_file(
         &self,
+        directory: &Node,
         ChildPath { parent, path }: ChildPath,
         mode: Mode,
+        creator: fuser::Owner,
         exist_ok: bool,
     ) -> Result<Node> {
-        let change = NamespaceChange::CreateFile { path: path.clone(), exist_ok };
-        let entry = self.apply_change(change, vec![parent], Some(mode.bits())).await?;
-        Ok(Node::new(path.to_string(), entry))
+        let (name, owner) = (path.to_string(), self.select_owner(directory, creator));
+        let change = match owner {
+            Some(owner) => NamespaceChange::CreateOwned { path, is_directory: false, owner },
+            None => NamespaceChange::CreateFile { path, exist_ok },
+        };
+        let mut node = match self.apply_change(change, vec![parent], Some(mode.bits())).await {
+            // The kernel repeats the open, and checks the permissions of the file that it then finds.
+            Err(Errno::EEXIST) if exist_ok => return Err(Errno::ESTALE),
+            entry => Node::new(name, entry?),
+        };
+        node.details.owner = owner;
+        Ok(node)
     }
 
     pub(crate) async fn remove_path(
@@ -123,7 +146,10 @@ impl Mount {
     ) -> Result<()> {
         self.prepare_name_change(&path, false).await?;
         let preconditions = vec![parent, Precondition { path: path.clone(), expected }];
-        self.apply_change(NamespaceChange::Remove { path }, preconditions, None).await.map(drop)
+        let entry =
+            self.apply_change(NamespaceChange::Remove { path }, preconditions, None).await?;
+        self.invalidate_attributes(|node| node.entry.kind == entry.kind);
+        Ok(())
     }
 
     pub(crate) async fn rename_path(
@@ -143,52 +169,22 @@ impl Mount {
             replace: flags.is_empty(),
         };
         self.apply_change(change, vec![source.parent, target.parent], None).await?;
+        self.invalidate_attributes(|node| node.path == target.path.as_str());
         self.nodes.lock().record_rename(source.path.as_str(), target.path.as_str());
         Ok(())
-    }
-
-    pub(crate) async fn list_directory(&self, number: INodeNo) -> Result<Listing> {
-        let node = self.get_node(number)?;
-        let directory_id = node.get_directory_id()?;
-        let (precondition, path) = (node.build_precondition()?, node.path);
-        let parent_path = &path[..path.rfind('/').unwrap_or(0).max(1)];
-        let entries = self.client.list_if(&path, precondition).await;
-        let describe_entry = |entry: DirectoryEntry| async move {
-            let number = match entry.kind {
-                EntryKind::File(key) => Ok(get_file_number(key)),
-                EntryKind::Directory => {
-                    let inode = match entry.name.as_str() {
-                        ".." => self.client.lookup_inode(parent_path).await,
-                        name => self.client.lookup_child(directory_id, name).await,
-                    };
-                    inode.map(|inode| get_directory_number(inode.id))
-                }
-            };
-            match number.map_err(convert_error) {
-                Err(Errno::ENOENT) => Ok(None),
-                number => Ok(Some((entry.name, number?, get_file_type(entry.kind)))),
-            }
-        };
-        let parent = DirectoryEntry { name: "..".to_owned(), kind: EntryKind::Directory };
-        let entries = [parent].into_iter().chain(entries.map_err(convert_namespace_error)?);
-        let entries: Result<Vec<_>> = stream::iter(entries)
-            .map(describe_entry)
-            .buffered(MAX_CONCURRENT_LOOKUPS)
-            .try_collect()
-            .await;
-        let mut listing =
-            vec![(".".to_owned(), get_directory_number(directory_id), FileType::Directory)];
-        listing.extend(entries?.into_iter().flatten());
-        Ok(listing)
     }
 
     /// Resolves `PATH` or, if that does not exist, `PATH@SELECTOR`. It names the parent by ID,
     /// because the kernel does not repeat a `mkdir` whose lookup fails with `ESTALE`.
     async fn find_node(&self, parent_id: u64, path: &str) -> Result<Node> {
         let name_start = path.rfind('/').map_or(0, |index| index + 1);
-        match self.client.lookup_child(parent_id, &path[name_start..]).await {
-            Err(error) if error.kind == ErrorKind::NotFound => {}
-            result => return Ok(Node::from_inode(path, result.map_err(convert_error)?)),
+        let look_up_child = |path: &str| {
+            let request = LookupChild { directory_id: parent_id, name: path[name_start..].into() };
+            self.look_up_details(LookupDetails::Child(request))
+        };
+        match look_up_child(path).await {
+            Err(Errno::ENOENT) => {}
+            result => return Ok(Node::from_inode(path, result?)),
         }
         let (path, selector) =
             path.rsplit_once('@').filter(|(_, text)| !text.contains('/')).ok_or(Errno::ENOENT)?;
@@ -196,10 +192,9 @@ impl Mount {
             "" => Some(VersionSelector::Latest),
             text => Some(parse_selector(text).map_err(|_| Errno::ENOENT)?),
         };
-        let inode = self.client.lookup_child(parent_id, &path[name_start..]).await;
-        let entry = inode.map_err(convert_error)?.entry;
-        match entry.kind {
-            EntryKind::File(_) => Ok(Node { selector, ..Node::new(path.to_owned(), entry) }),
+        let node = Node::from_inode(path, look_up_child(path).await?);
+        match node.entry.kind {
+            EntryKind::File(_) => Ok(Node { selector, ..node }),
             EntryKind::Directory => Err(Errno::ENOENT),
         }
     }

@@ -8,7 +8,7 @@ use std::sync::{Arc, Weak};
 
 use fuser::{Errno, INodeNo};
 use piecelog_client::{EntryKind, FileKey, VersionSelector};
-use piecelog_proto::namespace::{Entry, ExpectedEntry, Inode, Precondition};
+use piecelog_proto::namespace::{Entry, ExpectedEntry, Inode, InodeDetails, Precondition};
 use piecelog_proto::path::StorePath;
 use rustc_hash::FxHashMap;
 
@@ -21,6 +21,8 @@ pub(crate) struct Node {
     /// The path as far as this mount knows, without a selector.
     pub(crate) path: String,
     pub(crate) entry: Entry,
+    pub(crate) details: InodeDetails,
+    pub(crate) is_unlinked: bool,
     /// Requests name a directory by its path, which another directory may have taken. The node
     /// that `mkdir` returns has no ID, and the kernel replaces it with a lookup before any use.
     pub(crate) directory_id: Option<u64>,
@@ -30,10 +32,14 @@ pub(crate) struct Node {
     pub(crate) open_file: Weak<OpenFile>,
     /// The last attributes that the kernel received.
     pub(crate) reported_status: Option<VersionStatus>,
+    /// The last size that the kernel received, or the end of a later write through the node.
+    pub(crate) cached_size: u64,
     /// Whether the last open pinned a version.
     pub(crate) is_pinned: Option<bool>,
     /// Once an open has, `read_guard` ignores the node.
     pub(crate) has_been_pinned: bool,
+    /// Whether `read_guard` has added fanotify marks to the node.
+    pub(crate) has_marks: bool,
     /// Held while the node is opened or its pinned version advances.
     pub(crate) open_lock: Arc<tokio::sync::Mutex<()>>,
     /// For each thread whose call `read_guard` may restart, the kernel's least size since that call.
@@ -46,20 +52,28 @@ impl Node {
         Self {
             path,
             entry,
+            details: InodeDetails::default(),
+            is_unlinked: false,
             directory_id: None,
             selector: None,
             open_file: Weak::new(),
             reported_status: None,
+            cached_size: 0,
             is_pinned: None,
             has_been_pinned: false,
+            has_marks: false,
             open_lock: Arc::default(),
             min_sizes: FxHashMap::default(),
         }
     }
 
-    pub(crate) fn from_inode(path: &str, inode: Inode) -> Self {
+    pub(crate) fn from_inode(path: &str, (inode, details): (Inode, InodeDetails)) -> Self {
         let directory_id = inode.is_directory().then_some(inode.id);
-        Self { directory_id, ..Self::new(path.to_owned(), inode.entry) }
+        Self { directory_id, details, ..Self::new(path.to_owned(), inode.entry) }
+    }
+
+    pub(crate) fn record_entry(&mut self, copy: &Self) {
+        (self.entry, self.details) = (copy.entry, copy.details);
     }
 
     /// Takes over what an open has recorded in `copy`, a clone of this node.
@@ -70,6 +84,7 @@ impl Node {
 
     /// Must precede each response that can lower the kernel's size to `size`.
     pub(crate) fn record_size(&mut self, size: u64) {
+        self.cached_size = size;
         self.min_sizes.values_mut().for_each(|min_size| *min_size = size.min(*min_size));
     }
 
@@ -106,7 +121,8 @@ impl NodeTable {
     pub(crate) fn new() -> Self {
         let mut table =
             Self { nodes: FxHashMap::default(), directories: FxHashMap::default(), last_number: 0 };
-        let root = table.add_lookup(Node::from_inode("/", Inode::new_root(0)));
+        let root =
+            table.add_lookup(Node::from_inode("/", (Inode::new_root(0), Default::default())));
         assert_eq!(root, INodeNo::ROOT);
         table
     }

@@ -6,7 +6,7 @@
 use std::sync::{Arc, OnceLock};
 
 use fuser::asynchronous::OpenResponse;
-use fuser::{Errno, FileHandle, FopenFlags, INodeNo, OpenAccMode, OpenFlags};
+use fuser::{Errno, FileHandle, FopenFlags, INodeNo, OpenAccMode, OpenFlags, TimeOrNow};
 use piecelog_client::{File, Snapshot, VersionSelector};
 
 use crate::attributes::VersionStatus;
@@ -37,6 +37,13 @@ impl Mount {
             self.kernel_cache.set_exact_size(node.get_file_key()?, number, status).await?;
             self.nodes.lock().get_node(number)?.reported_status = Some(status);
             node.reported_status = Some(status);
+        }
+        if flags.0 & libc::O_TRUNC != 0
+            && node.selector.is_none()
+            && node.reported_status.is_some_and(|status| status.size == 0)
+        {
+            // The truncation creates no version, but `: > stamp` must still set the time.
+            self.store_attributes(number, None, None, Some(TimeOrNow::Now)).await?;
         }
         let result = self.open_node(thread_id, &mut node, flags).await;
         if matches!(result, Err(Errno::ESTALE)) && node.open_file.strong_count() > 0 {

@@ -68,6 +68,11 @@ impl PinnedVersion {
         state.prefetcher.clone()
     }
 
+    /// Returns the version for a read whose result no program sees.
+    pub(crate) fn get_snapshot(&self) -> Snapshot {
+        self.state.lock().prefetcher.snapshot.clone()
+    }
+
     pub(crate) fn get_use_count(&self) -> u64 {
         self.state.lock().use_count
     }

@@ -1,8 +1,12 @@
 //! Reads ahead of a sequential reader of a snapshot, further than the kernel does.
 //!
-//! The distance equals the bytes read sequentially so far, so at most half of the data is wasted.
+//! The distance equals the bytes read sequentially so far, so at most half of the data is wasted. All
+//! readers share one limit, beyond which they fetch only what the kernel requests.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -10,6 +14,7 @@ use futures::future::{Shared, try_join_all};
 use parking_lot::Mutex;
 use piecelog_client::{ByteRange, Environment, Snapshot};
 use piecelog_runtime::Task;
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::error::{Result, convert_error};
 
@@ -17,12 +22,17 @@ const CHUNK_BYTES: u64 = 1 << 20;
 const MAX_DISTANCE_BYTES: u64 = 32 << 20;
 /// The kernel's own readahead requests arrive out of order by up to this distance.
 const REORDER_BYTES: u64 = 2 << 20;
+const MAX_TOTAL_BYTES: u64 = 512 << 20;
+/// A reader that is idle for this long leaves its part of the limit to others.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
+
+static CHUNK_PERMITS: Semaphore = Semaphore::const_new((MAX_TOTAL_BYTES / CHUNK_BYTES) as usize);
 
 type Chunk = Shared<Task<piecelog_client::Result<Bytes>>>;
 
 pub(crate) struct Prefetcher {
     pub(crate) snapshot: Snapshot,
-    state: Mutex<State>,
+    state: Arc<Mutex<State>>,
 }
 
 #[derive(Default)]
@@ -31,12 +41,13 @@ struct State {
     span: ByteRange,
     /// The number of bytes of `span` that were read.
     read_bytes: u64,
-    chunks: BTreeMap<u64, Chunk>,
+    chunks: BTreeMap<u64, (Chunk, SemaphorePermit<'static>)>,
+    idle_timer: Option<Task>,
 }
 
 impl Prefetcher {
     pub(crate) fn new(snapshot: Snapshot) -> Self {
-        Self { snapshot, state: Mutex::default() }
+        Self { snapshot, state: Arc::default() }
     }
 
     pub(crate) async fn read_range(&self, offset: u64, length: u64) -> Result<Bytes> {
@@ -72,16 +83,35 @@ impl Prefetcher {
         for index in
             first_index..self.snapshot.size().min(range.end + distance).div_ceil(CHUNK_BYTES)
         {
-            state.chunks.entry(index).or_insert_with(|| self.start_chunk(index));
+            if let Entry::Vacant(entry) = state.chunks.entry(index) {
+                let Ok(permit) = CHUNK_PERMITS.try_acquire() else { break };
+                entry.insert((self.start_chunk(index), permit));
+            }
         }
-        let chunks = state.chunks.range(first_index..range.end.div_ceil(CHUNK_BYTES));
-        Some(chunks.map(|(_, chunk)| chunk.clone()).collect())
+        state.idle_timer.get_or_insert_with(|| {
+            Environment::from_current_runtime().spawn(reset_when_idle(Arc::downgrade(&self.state)))
+        });
+        let indices = first_index..range.end.div_ceil(CHUNK_BYTES);
+        indices.map(|index| Some(state.chunks.get(&index)?.0.clone())).collect()
     }
 
     fn start_chunk(&self, index: u64) -> Chunk {
         let snapshot = self.snapshot.clone();
         let read = async move { snapshot.read(index * CHUNK_BYTES, CHUNK_BYTES).await };
         Environment::from_current_runtime().spawn(read).shared()
+    }
+}
+
+async fn reset_when_idle(state: Weak<Mutex<State>>) {
+    let mut read_bytes = 0;
+    loop {
+        tokio::time::sleep(IDLE_TIMEOUT).await;
+        let Some(state) = state.upgrade() else { return };
+        let mut state = state.lock();
+        if std::mem::replace(&mut read_bytes, state.read_bytes) == state.read_bytes {
+            *state = State::default();
+            return;
+        }
     }
 }
 

@@ -7,7 +7,7 @@
 use std::hash::BuildHasher;
 use std::os::fd::{AsRawFd, BorrowedFd};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock, mpsc};
 use std::{io, mem, thread};
 
 use fuser::{Errno, INodeNo};
@@ -24,6 +24,7 @@ use tokio::sync::SetOnce;
 
 use crate::caller_stop::restart_call;
 use crate::error::Result;
+use crate::event_marks::MarkRemoval;
 use crate::guard_holder::{MAX_EVENT_DESCRIPTOR, start_holder, watch_unmount};
 use crate::helper_threads::start_helper_thread;
 use crate::mount::{Mount, read_cached_status};
@@ -40,6 +41,12 @@ pub(crate) struct ReadGuard {
     is_running: SetOnce<bool>,
     /// For each listening thread, the nodes of the events that it is receiving, in their order.
     event_nodes: Mutex<FxHashMap<u32, Vec<INodeNo>>>,
+    pub(crate) mark_removals: OnceLock<tokio::sync::Mutex<mpsc::Sender<MarkRemoval>>>,
+}
+
+/// Returns the index of the group that receives the later events of the node `number`.
+pub(crate) fn select_group(number: INodeNo) -> usize {
+    FxBuildHasher.hash_one(number) as usize % GROUP_COUNT
 }
 
 impl ReadGuard {
@@ -95,6 +102,7 @@ fn start_listeners(mount: &Arc<Mount>, directory: &Path) -> io::Result<()> {
     let unmount_watch = watch_unmount(directory)?;
     store_groups(&unmount_watch, &groups);
     start_holder(unmount_watch, groups.clone())?;
+    mount.start_mark_removals(groups.clone())?;
     for index in 0..GROUP_COUNT {
         let runtime = Builder::new_current_thread().enable_time().build()?;
         let listener = Arc::new(Listener { mount: mount.clone(), groups: groups.clone(), index });
@@ -185,13 +193,14 @@ impl PendingRead {
 
     /// Moves the node's events from group 0 to its own group. A pinned version needs none.
     fn move_later_events(&self, is_pinned: bool) -> nix::Result<()> {
+        self.update_node(|node| node.has_marks = true);
         let add_mark = |index: usize, flags| {
-            let flags = flags | MarkFlags::FAN_MARK_ADD | MarkFlags::FAN_MARK_EVICTABLE;
+            let flags = flags | MarkFlags::FAN_MARK_ADD;
             let group = &self.listener.groups[index];
             group.mark(flags, MaskFlags::FAN_ACCESS_PERM, self.get_file(), None::<&Path>)
         };
         if !is_pinned {
-            let index = FxBuildHasher.hash_one(self.number) as usize % GROUP_COUNT;
+            let index = select_group(self.number);
             if index == self.listener.index {
                 return Ok(());
             }

@@ -6,6 +6,7 @@ use std::{fs, io};
 
 use fuser::asynchronous::AsyncAdapter;
 use fuser::{Config, MountOption, Session, SessionACL};
+use futures::future::join;
 use piecelog_client::Client;
 use rustix::fs::CWD;
 use tokio::runtime::Handle;
@@ -13,6 +14,7 @@ use tokio::task::spawn_blocking;
 
 use crate::dispatch::Dispatcher;
 use crate::mount::{Mount, MountOptions, find_device};
+use crate::mount_point::MountPoint;
 use crate::service_manager::report_readiness;
 
 /// The number of threads that copy requests from the kernel.
@@ -29,13 +31,14 @@ pub async fn serve_mount(
     if !fs::metadata(directory)?.is_dir() {
         return Err(io::ErrorKind::NotADirectory.into());
     }
-    let mount = Arc::new(Mount::new(client, &directory.canonicalize()?, options));
+    let mount_point = MountPoint::open(directory)?;
+    let mount = Arc::new(Mount::new(client, &mount_point.path, options));
     let adapter = AsyncAdapter::with_runtime(Dispatcher(mount.clone()), Handle::current());
     let path = directory.to_owned();
     let mut session =
         spawn_blocking(move || Session::new(adapter, path, &build_config(options))).await??;
     mount.notifier.get_or_init(|| session.notifier());
-    let mut unmounter = session.unmount_callable();
+    let unmounter = session.unmount_callable();
     let requests = spawn_blocking(|| session.run());
     mount.start_read_guard(directory.to_owned()).await;
     tracing::info!(?directory, "mounted");
@@ -54,16 +57,10 @@ pub async fn serve_mount(
     tokio::select! {
         result = requests => return commit_batches().await.and(result?),
         () = termination => mount.prepare_unmount().await,
-        () = mount.held_files.renew_holds() => {}
+        _ = join(mount.held_files.renew_holds(), mount.wait_for_inode_details()) => {}
     }
     let result = commit_batches().await;
-    let path = directory.to_owned();
-    // After `umount -l`, the directory has no mount, or that of a successor.
-    let unmount = move || match find_device(CWD, &path) {
-        Ok(other_device) if other_device != device => Ok(()),
-        _ => unmounter.unmount(),
-    };
-    result.and(spawn_blocking(unmount).await?)
+    result.and(spawn_blocking(move || mount_point.unmount(device, unmounter)).await?)
 }
 
 fn build_config(options: MountOptions) -> Config {

@@ -1,14 +1,16 @@
-//! `flock` on a pinned version. Its holder reads what earlier holders have written, and a shared one
-//! never conflicts with a writable descriptor.
+//! `flock` on a pinned version. Its holder reads what earlier holders have written.
 
 use fuser::asynchronous::RequestContext;
 use fuser::{Errno, INodeNo, LockType};
+use futures::future::try_join_all;
 
-use crate::error::Result;
+use crate::error::{Result, convert_error};
 use crate::handles::Access;
-use crate::locks::{ALL_RANGES, LockRequest, SNAPSHOT_RANGE, WHOLE_FILE};
+use crate::locks::{ALL_RANGES, LockRequest};
 use crate::mount::Mount;
-use crate::pinned_version::Usage;
+use crate::pinned_version::{PinnedVersion, Usage};
+
+const HDF5_SIGNATURE: &[u8] = b"\x89HDF\r\n\x1a\n";
 
 impl Mount {
     /// Like [`Self::set_lock`], for a `flock` on the node `number`.
@@ -28,14 +30,12 @@ impl Mount {
         };
         let (file, has_selector) = (&open_file.file, open_file.has_selected_version);
         match request.lock_type {
-            // HDF5 readers never wait, and must not need a commit.
-            LockType::Read if !has_selector && (is_blocking || pinned.get_status().size == 0) => {
-                match set_range(SNAPSHOT_RANGE, LockType::Read).await {
-                    // The role `reader` cannot take locks.
-                    Err(Errno::EACCES) => return Ok(()),
-                    result => result?,
-                }
-                set_range(WHOLE_FILE, LockType::Unlock).await?;
+            // HDF5 takes a non-blocking lock only to keep its file from changing, as the pin does.
+            LockType::Read if !has_selector && (is_blocking || !is_hdf5_file(pinned).await?) => {
+                // Nodes of an earlier release refuse the role `reader`.
+                let result = set_range(ALL_RANGES, LockType::Read).await;
+                result
+                    .map_err(|error| if error == Errno::EACCES { Errno::ENOLCK } else { error })?;
                 self.advance_pin(number, &open_file, pinned, Usage::Unread).await.map(drop)
             }
             LockType::Read | LockType::Unlock => set_range(ALL_RANGES, LockType::Unlock).await,
@@ -54,4 +54,20 @@ impl Mount {
             }
         }
     }
+}
+
+/// The superblock of an HDF5 file is at offset 0, or at a power of two from 512.
+async fn is_hdf5_file(pinned: &PinnedVersion) -> Result<bool> {
+    let snapshot = pinned.get_snapshot();
+    let offsets = [0].into_iter().chain((9..u64::BITS).map(|exponent| 1 << exponent));
+    let reads = offsets
+        .take_while(|&offset| offset < snapshot.size())
+        .map(|offset| snapshot.read(offset, HDF5_SIGNATURE.len() as u64));
+    let mut reads = Vec::from_iter(reads).into_iter();
+    if let Some(first_read) = reads.next()
+        && first_read.await.map_err(convert_error)? == HDF5_SIGNATURE
+    {
+        return Ok(true);
+    }
+    Ok(try_join_all(reads).await.map_err(convert_error)?.iter().any(|data| data == HDF5_SIGNATURE))
 }

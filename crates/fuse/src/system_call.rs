@@ -93,6 +93,7 @@ pub(crate) async fn inspect_call(request: Request) -> io::Result<SystemCall> {
     let Request { caller: caller @ Caller { thread_id, .. }, direction, offset, length, .. } =
         request;
     let (number, arguments) = read_arguments(thread_id).await?;
+    caller.require_own_request()?;
     let buffers = match (direction, number) {
         (Direction::Read, libc::SYS_read | libc::SYS_pread64)
         | (Direction::Write, libc::SYS_write | libc::SYS_pwrite64) => {
@@ -187,9 +188,9 @@ pub(crate) async fn find_lock_distance_from_end(thread_id: u32) -> io::Result<Op
 /// Returns true if `caller` is in an `ftruncate` to `size`, and false if it submits asynchronous I/O.
 pub(crate) async fn is_truncating(caller: Caller, size: u64) -> io::Result<bool> {
     match read_arguments(caller.thread_id).await? {
-        (libc::SYS_ftruncate, [descriptor, length, ..]) => {
-            Ok(length == size && caller.require_descriptor(descriptor).is_ok())
-        }
+        (libc::SYS_ftruncate, [descriptor, length, ..]) => Ok(length == size
+            && caller.require_descriptor(descriptor).is_ok()
+            && caller.require_own_request().is_ok()),
         (libc::SYS_io_submit | libc::SYS_io_uring_enter, _) => Ok(false),
         (number, _) => Err(describe_unexpected_call(number)),
     }

@@ -99,15 +99,18 @@ impl Writer {
 
     /// Fails unless `caller` has asked for `size`. After a failed asynchronous write, the kernel
     /// truncates the file to its cached size, which would remove the bytes of other writers.
+    /// `may_be_rollback` decides about an unknown caller, whose write may have failed without a request.
     pub(crate) async fn require_explicit_truncation(
         &self,
         caller: Caller,
         size: u64,
+        may_be_rollback: impl Future<Output = Result<bool>>,
     ) -> Result<()> {
         match is_truncating(caller, size).await {
             Ok(true) => Ok(()),
             Err(error) if !self.has_failed_write.load(Relaxed) => {
-                self.options.accept_unknown_call(caller.thread_id, &error)
+                self.options.accept_unknown_call(caller.thread_id, &error)?;
+                if may_be_rollback.await? { Err(Errno::EPERM) } else { Ok(()) }
             }
             Ok(false) | Err(_) => Err(Errno::EPERM),
         }

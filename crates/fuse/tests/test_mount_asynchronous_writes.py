@@ -2,6 +2,7 @@
 
 import ctypes
 import errno
+import mmap
 import os
 import platform
 import subprocess
@@ -12,6 +13,7 @@ from mount_calls import IOCB_CMD_PWRITE, WITHOUT_PTRACE, submit_call
 
 pytestmark = pytest.mark.skipif(platform.machine() != "x86_64", reason="system call numbers differ")
 MAX_FILE_BYTES = 1 << 50
+NEEDS_STACKS = pytest.mark.skipif(os.geteuid() != 0, reason="only root can read kernel stacks")
 
 
 def assert_failure_keeps_an_append(mount, file, flags, offset):
@@ -50,7 +52,10 @@ def test_append_flag_overwrites_no_data(path, file, offset):
 
 
 @pytest.mark.parametrize("options", [[], ["--allow-split-calls"]])
-def test_write_does_not_take_the_length_of_an_unrelated_call(start_mount, file, tmp_path, options):
+@pytest.mark.parametrize("arguments", [[], pytest.param(["append"], marks=NEEDS_STACKS)])
+def test_write_does_not_take_the_arguments_of_an_unrelated_call(
+    start_mount, file, tmp_path, options, arguments
+):
     program = tmp_path / "delayed_write"
     source = Path(__file__).with_name("programs") / "delayed_write.c"
     subprocess.run(["cc", "-o", program, source], check=True)
@@ -59,7 +64,24 @@ def test_write_does_not_take_the_length_of_an_unrelated_call(start_mount, file, 
     for _ in range(10):
         file.write(0, b"x" * 100_000)
         with path.open("r+b") as stream:
-            status = subprocess.run([program], stdout=stream, timeout=60, check=False).returncode
+            status = subprocess.run(
+                [program, *arguments], stdout=stream, timeout=60, check=False
+            ).returncode
         if status == 255:
             pytest.skip("io_uring is unavailable")
         assert (status, file.read().data.count(0)) == expected
+        assert file.stat().size == 100_000
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root has a capability to drop")
+@pytest.mark.parametrize("flags", [0, os.O_DIRECT])
+def test_invalid_buffer_of_an_unknown_caller_removes_no_data(start_mount, file, flags):
+    mount = start_mount("--allow-split-calls", launcher=WITHOUT_PTRACE)
+    buffer = (ctypes.c_char * 3).from_address(mmap.PAGESIZE)
+    with open(os.open(f"{mount.path}{file.path}", os.O_WRONLY | flags), "wb", 0) as stream:
+        stream.write(b"older")
+        stream.truncate(2)
+        os.pwrite(stream.fileno(), b"d", 2)
+        file.append(b"new")
+        assert submit_call(IOCB_CMD_PWRITE, stream.fileno(), buffer, 100) == -errno.EFAULT
+    assert file.read().data == b"oldnew"

@@ -130,7 +130,7 @@ def assert_copies_fail(source):
                 os.copy_file_range(source.fileno(), source.fileno(), MIB, offset, 2 * MIB)
 
 
-@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGHUP])
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGUSR1])
 def test_holder_denies_copies_until_the_last_close(
     start_process, open_source, mount_point, file, stack, signal_number
 ):

@@ -43,7 +43,7 @@ def test_flock_is_available_as_soon_as_its_holder_has_closed(paths):
             fcntl.flock(stream, fcntl.LOCK_EX | fcntl.LOCK_NB)
 
 
-@pytest.mark.parametrize(("lock", "suffix"), [(fcntl.flock, ""), (fcntl.lockf, "@0")])
+@pytest.mark.parametrize(("lock", "suffix"), [(fcntl.flock, "@0"), (fcntl.lockf, "@0")])
 def test_shared_flock_and_shared_lock_of_a_selected_version_never_conflict(paths, lock, suffix):
     with paths[0].open("r+b") as writer, open(f"{paths[1]}{suffix}", "rb") as reader:
         fcntl.flock(writer, fcntl.LOCK_EX)
@@ -186,6 +186,6 @@ def test_read_only_descriptors_of_a_lock_file_exclude_each_other(paths, first_mo
                 fcntl.flock(second, second_mode | fcntl.LOCK_NB)
             for stream in (first, second):
                 fcntl.flock(stream, fcntl.LOCK_SH | fcntl.LOCK_NB)
-            with paths[1].open("r+b") as writer:
+            with paths[1].open("r+b") as writer, pytest.raises(BlockingIOError):
                 fcntl.flock(writer, fcntl.LOCK_EX | fcntl.LOCK_NB)
         fcntl.flock(second, fcntl.LOCK_EX)

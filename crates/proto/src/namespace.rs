@@ -16,6 +16,8 @@ define_methods! {
     207, Reader: LookupChild => Inode;
     208, Reader: ListDirectoryIf => DirectoryPage;
     209, Writer: ChangeNamespaceIf => Entry;
+    212, Reader: LookupDetails => (Inode, InodeDetails);
+    213, Reader: ListChildren => ChildrenPage;
 }
 
 /// The most files in one [`HoldFiles`] request.
@@ -102,6 +104,46 @@ impl Inode {
     }
 }
 
+/// Numeric IDs, which the store keeps but does not enforce.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Owner {
+    pub user_id: u32,
+    pub group_id: u32,
+}
+
+/// The attributes that format version 3 adds to an [`Inode`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InodeDetails {
+    pub owner: Option<Owner>,
+    /// When the entry was last renamed or had attributes set. It is `None` for a directory whose
+    /// names have changed since.
+    pub changed_unix_ms: Option<u64>,
+}
+
+/// Like the request that it contains, with the details. Needs format version 3.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum LookupDetails {
+    Path(LookupInode),
+    Child(LookupChild),
+}
+
+/// Lists a directory, whatever its current path is. Needs format version 3.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListChildren {
+    pub directory_id: u64,
+    /// The last name of the previous page, or empty.
+    pub start_after: String,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ChildrenPage {
+    /// The ID of the directory's parent. The root is its own.
+    pub parent_id: u64,
+    /// Ordered by name.
+    pub children: Vec<(String, Inode)>,
+    pub has_more: bool,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListDirectory {
     pub path: StorePath,
@@ -170,6 +212,17 @@ pub enum NamespaceChange {
         path: StorePath,
         mode: Option<u16>,
         modified: Option<ModificationTime>,
+    },
+    /// Creates a file or directory that must not exist. Needs format version 3.
+    CreateOwned {
+        path: StorePath,
+        is_directory: bool,
+        owner: Owner,
+    },
+    /// Needs format version 3.
+    SetOwner {
+        path: StorePath,
+        owner: Owner,
     },
 }
 

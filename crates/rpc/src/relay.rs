@@ -23,7 +23,7 @@ use piecelog_proto::log::inline::CommitInline;
 use piecelog_proto::log::{
     AcquirePin, CloseLease, Commit, GetFileStatus, OpenLease, OpenProtectedLease, RenewLease,
 };
-use piecelog_proto::namespace::{LookupChild, LookupInode, LookupPath};
+use piecelog_proto::namespace::{LookupChild, LookupDetails, LookupInode, LookupPath};
 use piecelog_proto::publication::MAX_POLL_TIMEOUT;
 use piecelog_proto::storage::GetStorageStatus;
 use piecelog_proto::{NodeId, Request, RpcError};
@@ -67,6 +67,7 @@ define_relayed_requests!(
     LookupPath,
     LookupInode,
     LookupChild,
+    LookupDetails,
     GetFileStatus,
     OpenLease,
     OpenProtectedLease,

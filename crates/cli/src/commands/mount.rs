@@ -6,7 +6,10 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 use clap::Args;
 use piecelog_client::{Client, ClientOptions, Environment, load_config};
-use piecelog_fuse::{MountOptions, adopt_stored_groups, run_guard_holder, serve_mount};
+use piecelog_fuse::{
+    MountOptions, adopt_stored_groups, drop_capabilities, run_guard_holder, serve_mount,
+};
+use tokio::signal::unix::{SignalKind, signal};
 
 use crate::arguments::GlobalOptions;
 use crate::process::{listen_for_termination, run_service};
@@ -70,6 +73,7 @@ impl MountCommand {
             allow_other,
             read_only,
         };
+        drop_capabilities().context("cannot drop capabilities")?;
         // SAFETY: Nothing else uses inherited descriptors. Their callers must not wait for a cluster.
         unsafe { adopt_stored_groups() }.context("cannot adopt the descriptors in LISTEN_FDS")?;
         let access = load_config(options.config.as_deref())?;
@@ -80,6 +84,7 @@ impl MountCommand {
                 ..options.get_client_options()
             };
             let client = Client::connect(environment, access, client_options).await?;
+            let _hangups = signal(SignalKind::hangup())?;
             let termination = listen_for_termination()?;
             let result = serve_mount(client.clone(), &directory, mount_options, termination).await;
             client.close().await;

@@ -117,9 +117,11 @@ impl ObservedPaths {
                 self.record_state(path.as_str(), PathState::Absent, start_time);
             }
             NamespaceChange::CreateFile { path, .. }
+            | NamespaceChange::CreateOwned { path, .. }
             | NamespaceChange::CreateDirectory { path, .. }
             | NamespaceChange::CloneFile { target: path, .. }
-            | NamespaceChange::SetAttributes { path, .. } => {
+            | NamespaceChange::SetAttributes { path, .. }
+            | NamespaceChange::SetOwner { path, .. } => {
                 self.record_state(path.as_str(), state, start_time);
             }
         }

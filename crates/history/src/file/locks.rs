@@ -5,7 +5,7 @@
 
 mod grants;
 
-use piecelog_proto::log::locks::{Lock, LockMode, MAX_LOCKS_PER_FILE, SetLock};
+use piecelog_proto::log::locks::{Lock, LockKind, LockMode, MAX_LOCKS_PER_FILE, SetLock};
 use piecelog_proto::{ByteRange, Error, LeaseId, Result, format_error};
 use serde::{Deserialize, Serialize};
 use triomphe::Arc;
@@ -14,6 +14,7 @@ use crate::Output;
 use crate::leases::{LeaseTable, Resource, StoredResult};
 use crate::pieces::SequenceKey;
 
+const MAX_CYCLE_LENGTH: usize = 16;
 const GRANTED: StoredResult = StoredResult::Succeeded(Output::Done);
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -31,6 +32,24 @@ impl LockTable {
 
     pub fn find_conflict(&self, lease: LeaseId, lock: &Lock) -> Option<Lock> {
         self.held.iter().find(|held| is_conflict(held, lease, lock)).map(|&(_, held)| held)
+    }
+
+    /// Returns whether the waiting `fcntl` request `key` is the last of a cycle of waits. Like Linux,
+    /// it follows only the first conflict of each request.
+    pub fn is_deadlocked(&self, key: SequenceKey) -> bool {
+        let Some(index) = self.waiting.iter().position(|wait| wait.0 == key) else { return false };
+        let lock = &self.waiting[index].1;
+        let find_holder = |((lease, _), lock): &(SequenceKey, Lock)| {
+            self.held.iter().find(|held| is_conflict(held, *lease, lock))
+        };
+        let holders = std::iter::successors(find_holder(&self.waiting[index]), |held| {
+            let mut earlier_waits = self.waiting[..index].iter();
+            find_holder(
+                earlier_waits.find(|((lease, _), lock)| has_same_owner(held, *lease, lock))?,
+            )
+        });
+        lock.kind == LockKind::Fcntl
+            && holders.take(MAX_CYCLE_LENGTH).any(|held| has_same_owner(held, key.0, lock))
     }
 
     pub fn set_lock(&mut self, request: &SetLock, leases: &mut LeaseTable) -> Result<StoredResult> {

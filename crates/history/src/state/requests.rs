@@ -256,6 +256,12 @@ impl LogState {
         })
     }
 
+    /// Returns whether `request` waits, and has completed a deadlock on its file.
+    pub fn is_deadlocked(&self, request: &SetLock) -> bool {
+        let key = (request.header.lease.id, request.header.sequence);
+        self.get_file(request.file.id).is_ok_and(|file| file.locks.is_deadlocked(key))
+    }
+
     pub(super) fn set_retention(&mut self, request: &SetRetention) -> Response {
         self.update_file_once(&request.header, request.file, |file, _| {
             let policy = &mut file.versions.policy;

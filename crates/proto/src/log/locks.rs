@@ -20,11 +20,11 @@ impl Request for SetLock {
     const ROLE: Role = Role::Reader;
     type Response = bool;
 
-    /// As in POSIX, whoever may read a file may take a shared `fcntl` lock on it.
+    /// As in POSIX, whoever may read a file may take a shared lock on it.
     fn get_required_role(&self) -> Role {
-        match (self.lock.kind, self.lock.mode) {
-            (LockKind::Fcntl, LockMode::Shared | LockMode::Unlocked) => Role::Reader,
-            _ => Role::Writer,
+        match self.lock.mode {
+            LockMode::Shared | LockMode::Unlocked => Role::Reader,
+            LockMode::Exclusive => Role::Writer,
         }
     }
 }
@@ -64,7 +64,7 @@ pub struct Lock {
 /// given. It then waits, and returns false after `poll_timeout`. The client sends the same request
 /// again to keep waiting, or without a `poll_timeout` to end the wait and learn its outcome.
 /// Waiting requests are granted in order of arrival, as far as they conflict with no held lock.
-/// Deadlocks are not detected.
+/// An `Fcntl` request that completes a deadlock on its file fails with `Conflict`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SetLock {
     pub header: RequestHeader,

@@ -193,10 +193,27 @@ async fn join_collective_tag(
     group.execute_and_poll(Command::JoinCollectiveTag(request), key, topic, timeout).await
 }
 
+/// Most waits for a lock end sooner, and so need no search for a deadlock.
+const DEADLOCK_CHECK_DELAY: Duration = Duration::from_millis(200);
+
 async fn set_lock(group: Arc<LogGroup>, request: SetLock) -> Result<bool, RpcError> {
     let key = (request.header.lease, request.header.sequence);
     let (topic, timeout) =
         (Topic::Request(key.0.id, key.1), request.poll_timeout.unwrap_or_default());
-    let grant = group.execute_and_poll::<()>(Command::SetLock(request), key, topic, timeout);
-    Ok(grant.await?.is_some())
+    let cancel_deadlock = async {
+        tokio::time::sleep(DEADLOCK_CHECK_DELAY).await;
+        if group.replica.read_state().is_deadlocked(&request) {
+            let cancellation = SetLock { poll_timeout: None, ..request.clone() };
+            // The poll reports the outcome. After a failure, the next one checks again.
+            let _ = group.execute_command(Command::SetLock(cancellation)).await;
+        }
+        std::future::pending().await
+    };
+    let grant =
+        group.execute_and_poll::<()>(Command::SetLock(request.clone()), key, topic, timeout);
+    tokio::select! {
+        biased;
+        result = grant => Ok(result?.is_some()),
+        result = cancel_deadlock => result,
+    }
 }

@@ -66,7 +66,9 @@ async fn execute_intent(
     intent: Intent,
 ) -> Result<(), RpcError> {
     let command = match intent {
-        Intent::Create(creation) | Intent::CreateIf(creation, _) => {
+        Intent::Create(creation)
+        | Intent::CreateIf(creation, _)
+        | Intent::CreateOwned(creation, ..) => {
             let result = match create_history(context, file, creation).await {
                 Err(RpcError::Failed(error)) => Err(error),
                 result => Ok(result?),

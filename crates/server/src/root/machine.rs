@@ -6,7 +6,7 @@ use piecelog_proto::cluster::ClusterMap;
 use piecelog_proto::codec::{self, DecodeError};
 use piecelog_proto::gateway::{RecordServedVersion, VersionKey};
 use piecelog_proto::membership::TokenInfo;
-use piecelog_proto::namespace::Inode;
+use piecelog_proto::namespace::{Inode, InodeDetails};
 use piecelog_proto::repair::StorageCommand;
 use piecelog_proto::{Epoch, FileKey, GroupId, RpcError};
 use piecelog_raft::{SnapshotChunks, StateMachine};
@@ -75,6 +75,7 @@ enum SnapshotChunk {
     FeatureLevel(u32),
     UndecidedFiles(Vec<(FileKey, UndecidedFile)>),
     Backups(Vec<(FileKey, EntryKey)>),
+    InodeDetails(Vec<(u64, InodeDetails)>),
 }
 
 fn split_map<M: Clone + IntoIterator>(
@@ -186,6 +187,7 @@ impl StateMachine for RootMachine {
                 (self.feature_level > 0).then_some(SnapshotChunk::FeatureLevel(self.feature_level)),
             )
             .chain(split_map(&self.namespace.tree.inodes, SnapshotChunk::Inodes))
+            .chain(split_map(&self.namespace.tree.details, SnapshotChunk::InodeDetails))
             .chain(split_map(
                 &self.namespace.replaced_files.undecided,
                 SnapshotChunk::UndecidedFiles,
@@ -200,6 +202,7 @@ impl StateMachine for RootMachine {
         match codec::decode(chunk)? {
             SnapshotChunk::State(state) => *self = *state,
             SnapshotChunk::Inodes(inodes) => self.namespace.tree.store_inodes(inodes),
+            SnapshotChunk::InodeDetails(details) => self.namespace.tree.details.extend(details),
             SnapshotChunk::UndecidedFiles(files) => {
                 self.namespace.replaced_files.undecided.extend(files)
             }
@@ -225,12 +228,43 @@ impl StateMachine for RootMachine {
 
 #[cfg(test)]
 mod tests {
-    use piecelog_proto::namespace::{ChangeNamespace, ChangeOptions, NamespaceChange};
+    use piecelog_proto::namespace::{ChangeNamespace, ChangeOptions, NamespaceChange, Owner};
     use piecelog_proto::path::StorePath;
 
     use super::*;
     use crate::root::placement::tests::create_map;
     use crate::root::served_urls::tests::create_request;
+
+    #[test]
+    fn inode_details_need_level_3_survive_a_snapshot_and_end_with_their_entry() {
+        let founding = FoundingRecord { map: create_map(3, 3).into(), unix_ms: 1 };
+        let mut restored = RootMachine::new(&founding, &RootOptions::default());
+        let (mut machine, mut request_id) = (restored.clone(), 0);
+        let mut count_details = |machine: &mut RootMachine, change| {
+            request_id += 1;
+            let request = ChangeNamespace { request_id, known_revision: 0, change };
+            let command = NamespaceCommand::Change { request, unix_ms: 2 };
+            machine.apply(RootCommand::Namespace(command)).unwrap();
+            machine.namespace.tree.details.len()
+        };
+        let [old, new] = ["/old", "/new"].map(|path| move || StorePath::parse(path).unwrap());
+        count_details(
+            &mut machine,
+            NamespaceChange::CreateDirectory { path: new(), exist_ok: false },
+        );
+        let rename = NamespaceChange::Rename { source: new(), target: old(), replace: true };
+        assert_eq!(count_details(&mut machine, rename.clone()), 0);
+        machine.apply(RootCommand::RaiseFeatureLevel(3)).unwrap();
+        for user_id in [1, 2] {
+            let owner = Owner { user_id, group_id: 3 };
+            let creation = NamespaceChange::CreateOwned { path: new(), is_directory: true, owner };
+            count_details(&mut machine, creation);
+            assert_eq!(count_details(&mut machine, rename.clone()), 1);
+        }
+        machine.create_snapshot().for_each(|chunk| restored.restore_chunk(&chunk).unwrap());
+        assert!(restored == machine);
+        assert_eq!(count_details(&mut restored, NamespaceChange::Remove { path: old() }), 0);
+    }
 
     #[test]
     fn a_snapshot_restores_the_same_state() {

@@ -20,7 +20,7 @@ use std::ops::RangeInclusive;
 use imbl::OrdMap;
 use piecelog_proto::cluster::{ClusterMap, QUORUM_COUNT};
 use piecelog_proto::namespace::{
-    ChangeNamespace, ChangeOptions, Entry, EntryKind, HoldFiles, NamespaceChange,
+    ChangeNamespace, ChangeOptions, Entry, EntryKind, HoldFiles, NamespaceChange, Owner,
 };
 use piecelog_proto::path::StorePath;
 use piecelog_proto::publication::UntaggedFile;
@@ -106,6 +106,8 @@ pub(crate) enum Intent {
     CloseTags {
         tag_revision: u64,
     },
+    /// Needs feature level 3.
+    CreateOwned(Creation, ChangeOptions, Owner),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -195,7 +197,7 @@ impl Namespace {
                 files.into_iter().for_each(|file| self.begin_closing(file));
             }
             NamespaceCommand::FinishClosing { attempt, is_closed, unix_ms } => {
-                self.finish_closing(attempt, is_closed, unix_ms);
+                self.finish_closing(attempt, is_closed, unix_ms, feature_level);
             }
             NamespaceCommand::HoldFiles(request) => {
                 self.holds.check_capacity(&request)?;
@@ -246,6 +248,7 @@ impl Namespace {
         // This comes first, because the pending creation may be an earlier attempt of this request,
         // which must not fail while that attempt can still succeed.
         if let NamespaceChange::CreateFile { path, .. }
+        | NamespaceChange::CreateOwned { path, is_directory: false, .. }
         | NamespaceChange::CloneFile { target: path, .. } = &change
             && let Some(&file) = self.pending_paths.get(path)
         {
@@ -259,12 +262,12 @@ impl Namespace {
         let (entry, unlinked_file) = match change {
             NamespaceChange::CreateFile { path, exist_ok } => {
                 let creation = Creation { request_id, path, exist_ok, clone_source: None };
-                return self.begin_creation(creation, options, map);
+                return self.begin_creation(creation, options, None, map);
             }
             NamespaceChange::CloneFile { source, version, target: path } => {
                 let clone_source = Some((source, version));
                 let creation = Creation { request_id, path, exist_ok: false, clone_source };
-                return self.begin_creation(creation, options, map);
+                return self.begin_creation(creation, options, None, map);
             }
             NamespaceChange::CreateDirectory { path, exist_ok } => {
                 (self.create_directory(&path, exist_ok, options.creation_mode, unix_ms)?, None)
@@ -277,6 +280,11 @@ impl Namespace {
                     self.tree.rename_entry(&source, &target, replace, unix_ms)?;
                 if source != target {
                     self.forget_backup(entry);
+                    self.tree.record_change(
+                        self.tree.get_inode(&target)?.id,
+                        unix_ms,
+                        feature_level,
+                    );
                 }
                 let unlinked_file =
                     replaced.and_then(|Location { key, inode }| match feature_level {
@@ -291,7 +299,21 @@ impl Namespace {
                 (entry, self.release_entry(entry))
             }
             NamespaceChange::SetAttributes { path, mode, modified } => {
-                (self.tree.set_attributes(&path, mode, modified)?, None)
+                let entry = self.tree.set_attributes(&path, mode, modified)?;
+                self.tree.record_change(self.tree.get_inode(&path)?.id, unix_ms, feature_level);
+                (entry, None)
+            }
+            NamespaceChange::CreateOwned { path, is_directory: false, owner } => {
+                let creation = Creation { request_id, path, exist_ok: false, clone_source: None };
+                return self.begin_creation(creation, options, Some(owner), map);
+            }
+            NamespaceChange::CreateOwned { path, is_directory: true, owner } => {
+                self.create_directory(&path, false, options.creation_mode, unix_ms)?;
+                (self.tree.set_owner(&path, owner)?, None)
+            }
+            NamespaceChange::SetOwner { path, owner } => {
+                self.tree.record_change(self.tree.get_inode(&path)?.id, unix_ms, feature_level);
+                (self.tree.set_owner(&path, owner)?, None)
             }
         };
         Ok(ChangeProgress::Applied { entry, unlinked_file })
@@ -327,6 +349,7 @@ impl Namespace {
         &mut self,
         creation: Creation,
         options: ChangeOptions,
+        owner: Option<Owner>,
         map: &ClusterMap,
     ) -> Result<ChangeProgress> {
         if let Some(entry) = self.find_existing_file(&creation)? {
@@ -339,7 +362,9 @@ impl Namespace {
         require!(map.list_log_groups().any(|id| id == group), "log group {group} does not exist");
         let file = self.allocate_files(group, 1);
         self.pending_paths.insert(creation.path.clone(), file);
-        let intent = if options == ChangeOptions::default() {
+        let intent = if let Some(owner) = owner {
+            Intent::CreateOwned(creation, options, owner)
+        } else if options == ChangeOptions::default() {
             Intent::Create(creation)
         } else {
             Intent::CreateIf(creation, options)
@@ -368,9 +393,10 @@ impl Namespace {
     }
 
     fn finish_creation(&mut self, file: FileKey, result: Result<()>, unix_ms: u64) {
-        let (creation, options) = match self.intents.get(&file).cloned() {
-            Some(Intent::Create(creation)) => (creation, ChangeOptions::default()),
-            Some(Intent::CreateIf(creation, options)) => (creation, options),
+        let (creation, options, owner) = match self.intents.get(&file).cloned() {
+            Some(Intent::Create(creation)) => (creation, ChangeOptions::default(), None),
+            Some(Intent::CreateIf(creation, options)) => (creation, options, None),
+            Some(Intent::CreateOwned(creation, options, owner)) => (creation, options, Some(owner)),
             Some(Intent::Delete { .. } | Intent::CloseTags { .. }) | None => return,
         };
         self.pending_paths.remove(&creation.path);
@@ -384,7 +410,8 @@ impl Namespace {
             None => {
                 self.intents.remove(&file);
                 let (kind, mode) = (EntryKind::File(file), options.creation_mode);
-                Ok(self.tree.create_entry(&creation.path, kind, mode, unix_ms))
+                let entry = self.tree.create_entry(&creation.path, kind, mode, unix_ms);
+                owner.map_or(Ok(entry), |owner| self.tree.set_owner(&creation.path, owner))
             }
         };
         self.results.record_result(creation.request_id, result);

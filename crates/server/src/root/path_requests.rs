@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use piecelog_proto::limits::MAX_NAME_BYTES;
 use piecelog_proto::namespace::{
-    ChangeNamespace, ChangeNamespaceIf, ChangeOptions, DirectoryPage, Entry, FindPaths,
-    GetNamespaceRevision, HoldFiles, Inode, ListDirectory, ListDirectoryIf, LookupChild,
-    LookupInode, LookupPath, MAX_FIND_FILES, MAX_HELD_FILES, MAX_PRECONDITIONS, NamespaceChange,
-    Precondition,
+    ChangeNamespace, ChangeNamespaceIf, ChangeOptions, ChildrenPage, DirectoryPage, Entry,
+    FindPaths, GetNamespaceRevision, HoldFiles, Inode, InodeDetails, ListChildren, ListDirectory,
+    ListDirectoryIf, LookupChild, LookupDetails, LookupInode, LookupPath, MAX_FIND_FILES,
+    MAX_HELD_FILES, MAX_PRECONDITIONS, NamespaceChange, Precondition,
 };
 use piecelog_proto::path::StorePath;
 use piecelog_proto::{FileKey, Result, RpcError};
@@ -32,6 +32,8 @@ impl RootService {
         router.add_async_handler(self, |service, ListDirectoryIf { request, precondition }| {
             service.list_directory(request, Some(precondition))
         });
+        router.add_async_handler(self, Self::look_up_details);
+        router.add_async_handler(self, Self::list_children);
         router.add_async_handler(self, Self::find_paths);
         router.add_async_handler(self, Self::get_revision);
         router.add_async_handler(self, Self::change_namespace);
@@ -52,19 +54,33 @@ impl RootService {
     }
 
     async fn look_up_inode(self: Arc<Self>, request: LookupInode) -> Result<Inode, RpcError> {
-        Ok(self.query_latest(|state| state.namespace.tree.get_inode(&request.path)).await??)
+        Ok(self.look_up_details(LookupDetails::Path(request)).await?.0)
     }
 
-    async fn look_up_child(
+    async fn look_up_child(self: Arc<Self>, request: LookupChild) -> Result<Inode, RpcError> {
+        Ok(self.look_up_details(LookupDetails::Child(request)).await?.0)
+    }
+
+    async fn look_up_details(
         self: Arc<Self>,
-        LookupChild { directory_id, name }: LookupChild,
-    ) -> Result<Inode, RpcError> {
-        let length = name.len();
-        require!(
-            length <= MAX_NAME_BYTES,
-            "name length {length} exceeds the limit of {MAX_NAME_BYTES} bytes"
-        );
-        Ok(self.query_latest(|state| state.namespace.tree.get_child(directory_id, &name)).await??)
+        request: LookupDetails,
+    ) -> Result<(Inode, InodeDetails), RpcError> {
+        if let LookupDetails::Child(child) = &request {
+            let length = child.name.len();
+            require!(
+                length <= MAX_NAME_BYTES,
+                "name length {length} exceeds the limit of {MAX_NAME_BYTES} bytes"
+            );
+        }
+        Ok(self.query_latest(|state| state.namespace.tree.look_up_details(&request)).await??)
+    }
+
+    async fn list_children(
+        self: Arc<Self>,
+        request: ListChildren,
+    ) -> Result<ChildrenPage, RpcError> {
+        let tree = self.query_latest(|state| state.namespace.tree.clone()).await?;
+        Ok(tree.build_children_page(request, self.options.max_page_length)?)
     }
 
     async fn list_directory(
@@ -141,6 +157,11 @@ impl RootService {
             && self.context.cluster_router.get_map().has_format_version(2)
         {
             require_feature_level(&self.get_leading_replica()?, 2)?;
+        }
+        if let NamespaceChange::CreateOwned { .. } | NamespaceChange::SetOwner { .. } =
+            request.change
+        {
+            require_feature_level(&self.get_leading_replica()?, 3)?;
         }
         let unix_ms = self.context.environment.get_unix_ms();
         let command = if options == ChangeOptions::default() {

@@ -60,7 +60,13 @@ impl Namespace {
         }
     }
 
-    pub(super) fn finish_closing(&mut self, attempt: UntaggedFile, is_closed: bool, unix_ms: u64) {
+    pub(super) fn finish_closing(
+        &mut self,
+        attempt: UntaggedFile,
+        is_closed: bool,
+        unix_ms: u64,
+        feature_level: u32,
+    ) {
         let file = attempt.file;
         if self.get_closing_revision(file) != Some(attempt.tag_revision) {
             return;
@@ -69,11 +75,16 @@ impl Namespace {
         let undecided = self.replaced_files.undecided.remove(&file);
         if is_closed {
             if let Some(key) = self.replaced_files.backups.remove(&file) {
+                self.tree.details.remove(&self.tree.inodes[&key].id);
                 self.tree.unlink_inode(&key, unix_ms);
+            }
+            if let Some(undecided) = undecided {
+                self.tree.details.remove(&undecided.inode.id);
             }
             self.release_file(file);
         } else if let Some(UndecidedFile { key, inode, .. }) = undecided {
             self.replaced_files.backups.insert(file, self.tree.link_backup(key, inode, unix_ms));
+            self.tree.record_change(inode.id, unix_ms, feature_level);
         }
     }
 

@@ -5,13 +5,16 @@
 //! An operation that fails changes nothing.
 
 mod backup_names;
+mod details;
 
 use std::iter::successors;
 use std::ops::Bound;
 
 use imbl::OrdMap;
 use piecelog_proto::limits::MAX_PATH_BYTES;
-use piecelog_proto::namespace::{DirectoryPage, Entry, EntryKind, Inode, ModificationTime};
+use piecelog_proto::namespace::{
+    DirectoryPage, Entry, EntryKind, Inode, InodeDetails, ModificationTime,
+};
 use piecelog_proto::path::StorePath;
 use piecelog_proto::{Error, FileId, FileKey, Result, format_error};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -36,6 +39,9 @@ pub(crate) struct DirectoryTree {
     /// A snapshot stores these separately, in chunks.
     #[serde(skip)]
     pub(crate) inodes: OrdMap<EntryKey, Inode>,
+    /// By inode ID, unless they are the default. A snapshot stores these separately too.
+    #[serde(skip)]
+    pub(crate) details: OrdMap<u64, InodeDetails>,
     /// The key of each directory in `inodes`, by inode ID.
     #[serde(skip)]
     directory_keys: OrdMap<u64, EntryKey>,
@@ -47,6 +53,7 @@ impl DirectoryTree {
         let root = Inode::new_root(unix_ms);
         Self {
             inodes: OrdMap::unit(EntryKey::default(), root),
+            details: OrdMap::new(),
             directory_keys: OrdMap::unit(root.id, EntryKey::default()),
             last_inode_id: root.id,
         }
@@ -159,6 +166,11 @@ impl DirectoryTree {
         }
         self.unlink_inode(&moved.key, unix_ms);
         self.link_inode(target, moved.inode, unix_ms);
+        // A replaced file may become a backup.
+        if let Some(directory) = replaced.as_ref().filter(|replaced| replaced.inode.is_directory())
+        {
+            self.details.remove(&directory.inode.id);
+        }
         Ok((moved.inode.entry, replaced))
     }
 
@@ -181,6 +193,7 @@ impl DirectoryTree {
         require!(location.key != EntryKey::default(), "cannot remove the root directory");
         self.check_empty(location.inode, path)?;
         self.unlink_inode(&location.key, unix_ms);
+        self.details.remove(&location.inode.id);
         Ok(location.inode.entry)
     }
 
@@ -313,6 +326,9 @@ impl DirectoryTree {
     fn record_modification(&mut self, directory_id: u64, unix_ms: u64) {
         let key = &self.directory_keys[&directory_id];
         self.inodes[key].entry.modified = ModificationTime::from_unix_ms(unix_ms);
+        if let Some(details) = self.details.get_mut(&directory_id) {
+            details.changed_unix_ms = None;
+        }
     }
 }
 

@@ -17,7 +17,12 @@ impl Fixture {
     }
 
     pub(super) fn finish_closing(&mut self, file: FileKey, tag_revision: u64, is_closed: bool) {
-        self.namespace.finish_closing(UntaggedFile { file, tag_revision }, is_closed, 1);
+        self.namespace.finish_closing(
+            UntaggedFile { file, tag_revision },
+            is_closed,
+            1,
+            self.feature_level,
+        );
     }
 }
 

@@ -1,0 +1,130 @@
+//! The owner, the change time and the link count of a node, which come from the root group.
+
+use std::time::Duration;
+
+use fuser::{Errno, INodeNo};
+use piecelog_client::{ErrorKind, GroupId};
+use piecelog_proto::Request;
+use piecelog_proto::namespace::{Inode, InodeDetails, LookupDetails, LookupInode, Owner};
+use piecelog_proto::path::StorePath;
+use rustix::process::{getgid, getuid};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::error::{Result, convert_error};
+use crate::handles::OpenFile;
+use crate::mount::Mount;
+use crate::nodes::Node;
+
+const FORMAT_POLL_INTERVAL: Duration = Duration::from_secs(10);
+/// After this time without the root group, `fstat` of a file without locks shows its last known entry.
+const OPEN_ENTRY_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Returns the owner of the entries that have none.
+pub(crate) fn get_default_owner() -> Owner {
+    Owner { user_id: getuid().as_raw(), group_id: getgid().as_raw() }
+}
+
+impl Node {
+    pub(crate) fn get_owner(&self) -> Owner {
+        self.details.owner.unwrap_or_else(get_default_owner)
+    }
+}
+
+impl Mount {
+    pub(crate) fn has_inode_details(&self) -> bool {
+        self.client.router().get_map().has_format_version(3)
+    }
+
+    /// Returns once the cluster has been upgraded. A mount without failures fetches no map otherwise.
+    pub(crate) async fn wait_for_inode_details(&self) {
+        while !self.has_inode_details() {
+            sleep(FORMAT_POLL_INTERVAL).await;
+            self.client.router().request_map_refresh(None);
+        }
+    }
+
+    pub(crate) async fn query_root<R: Request>(
+        &self,
+        request: &R,
+    ) -> piecelog_client::Result<R::Response> {
+        let deadline = Instant::now() + self.client.options().timeout;
+        Ok(self.client.router().call_group(GroupId::ROOT, request, deadline).await?)
+    }
+
+    pub(crate) async fn look_up_details(
+        &self,
+        request: LookupDetails,
+    ) -> Result<(Inode, InodeDetails)> {
+        if self.has_inode_details() {
+            return self.query_root(&request).await.map_err(convert_error);
+        }
+        let inode = match &request {
+            LookupDetails::Path(request) => self.query_root(request).await,
+            LookupDetails::Child(request) => self.query_root(request).await,
+        };
+        Ok((inode.map_err(convert_error)?, InodeDetails::default()))
+    }
+
+    /// Fetches the entry at the path of the node `number`. If another machine has moved or replaced
+    /// that entry, `ESTALE` makes the kernel resolve the path of its system call again.
+    pub(crate) async fn confirm_path(&self, number: INodeNo) -> Result<Node> {
+        let node = self.get_node(number)?;
+        let path = StorePath::parse(&node.path).map_err(convert_error)?;
+        match self.look_up_details(LookupDetails::Path(LookupInode { path })).await {
+            Ok((Inode { id, entry }, details))
+                if entry.kind == node.entry.kind && node.directory_id.unwrap_or(id) == id =>
+            {
+                Ok(Node { entry, details, ..node })
+            }
+            Ok(_) | Err(Errno::ENOENT | Errno::ENOTDIR) => Err(Errno::ESTALE),
+            Err(number) => Err(number),
+        }
+    }
+
+    /// Updates the link count of the node `number`, and unless `open_file` is pinned, its entry.
+    pub(crate) async fn refresh_open_entry(
+        &self,
+        number: INodeNo,
+        open_file: &OpenFile,
+    ) -> Result<()> {
+        let refresh_entry = async {
+            match self.confirm_path(number).await {
+                Ok(_) if open_file.is_snapshot() => {}
+                Ok(current) => self.nodes.lock().get_node(number)?.record_entry(&current),
+                Err(Errno::ESTALE) => {
+                    let is_unlinked = self.is_unlinked(&self.get_node(number)?).await?;
+                    self.nodes.lock().get_node(number)?.is_unlinked = is_unlinked;
+                }
+                Err(error) => return Err(error),
+            }
+            Ok(())
+        };
+        if self.locks.has_holders(open_file.file.key()) {
+            return refresh_entry.await;
+        }
+        timeout(OPEN_ENTRY_TIMEOUT, refresh_entry).await.unwrap_or(Ok(()))
+    }
+
+    /// Tells a file without a path from one that was moved. A precondition fails differently for them.
+    async fn is_unlinked(&self, node: &Node) -> Result<bool> {
+        match self.client.list_if(&node.path, node.build_precondition()?).await {
+            Err(error) if error.kind == ErrorKind::NotFound => Ok(true),
+            Err(error) if !matches!(error.kind, ErrorKind::Conflict | ErrorKind::NotADirectory) => {
+                Err(convert_error(error))
+            }
+            _ => Ok(false),
+        }
+    }
+
+    /// Makes the next `fstat` of each pinned version whose node satisfies `is_selected` send a request.
+    pub(crate) fn invalidate_attributes(&self, is_selected: impl Fn(&Node) -> bool) {
+        for open_file in self.files.list_items(OpenFile::is_snapshot) {
+            if let Some(&number) = open_file.number.get()
+                && self.nodes.lock().get_node(number).is_ok_and(|node| is_selected(node))
+            {
+                // This fails only if the kernel has forgotten the node.
+                let _ = self.notifier.wait().inval_inode(number, -1, 0);
+            }
+        }
+    }
+}

@@ -1,0 +1,71 @@
+"""Shared `flock` of read-only descriptors, and deadlocks of `fcntl` locks."""
+
+import errno
+import fcntl
+import subprocess
+import sys
+from contextlib import ExitStack
+
+import h5py
+import pytest
+
+LOCK_BOTH_RANGES = """import fcntl, signal, sys
+first_path, first_offset, second_path, second_offset = sys.argv[1:]
+first, second = open(first_path, "w"), open(second_path, "w")
+fcntl.lockf(first, fcntl.LOCK_EX, 1, int(first_offset))
+signal.alarm(int(input("locked\\n")))
+try:
+    fcntl.lockf(second, fcntl.LOCK_EX, 1, int(second_offset))
+except OSError as error:
+    sys.exit(error.errno)"""
+
+
+@pytest.mark.parametrize("flags", [0, fcntl.LOCK_NB])
+def test_shared_flock_of_the_role_reader_excludes_a_writer(path, reader_mount, file, flags):
+    file.write(0, b"data" * 1000)
+    with path.open("r+b") as writer, open(f"{reader_mount.path}{file.path}", "rb") as reader:
+        fcntl.flock(reader, fcntl.LOCK_SH | flags)
+        with pytest.raises(BlockingIOError):
+            fcntl.flock(writer, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        fcntl.flock(reader, fcntl.LOCK_UN)
+        fcntl.flock(writer, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        with pytest.raises(BlockingIOError):
+            fcntl.flock(reader, fcntl.LOCK_SH | fcntl.LOCK_NB)
+
+
+@pytest.mark.parametrize("userblock_size", [0, 2048])
+def test_hdf5_reader_and_writer_never_conflict(paths, userblock_size):
+    with h5py.File(paths[0], "w", userblock_size=userblock_size) as writer:
+        writer["step"] = 1
+        writer.flush()
+        with h5py.File(paths[1]) as reader:
+            assert reader["step"][()] == 1
+
+
+def assert_deadlock_is_detected(paths, names, timeout=60):
+    """Two processes lock byte 0 of the first of `names` and byte 1 of the second, in opposite order."""
+    with ExitStack() as stack:
+        processes = []
+        for path, order in zip(paths, ([0, 1], [1, 0]), strict=True):
+            command = [sys.executable, "-c", LOCK_BOTH_RANGES]
+            for index in order:
+                command += [path.with_name(names[index]), str(index)]
+            process = subprocess.Popen(command, 0, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+            processes.append(stack.enter_context(process))
+            process.stdout.readline()
+        for process in processes:
+            process.stdin.write(b"%d\n" % timeout)
+        assert sorted(process.wait() for process in processes) == [0, errno.EDEADLK]
+
+
+def test_deadlock_on_one_mount_is_detected(path):
+    assert_deadlock_is_detected([path, path], ["first", "second"])
+
+
+def test_deadlock_on_one_file_is_detected(paths):
+    assert_deadlock_is_detected(paths, ["grid", "grid"])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no node knows the whole cycle")
+def test_deadlock_across_mounts_and_files_is_detected(paths):
+    assert_deadlock_is_detected(paths, ["first", "second"], timeout=1)
