@@ -4,7 +4,7 @@ use std::ffi::{c_char, c_void};
 use std::mem::MaybeUninit;
 use std::path::Path;
 
-use piecelog_client::{ClientOptions, EntryKind, Result, blocking, load_config};
+use piecelog_client::{ClientOptions, EntryKind, Result, blocking, find_config_path, load_config};
 
 use crate::arguments::{Text, convert_seconds, convert_to_c_string, require_pointer};
 use crate::status::{Status, run_call, run_call_into};
@@ -35,11 +35,12 @@ pub extern "C" fn piecelog_connect(
     client: Option<&mut MaybeUninit<Box<Client>>>,
 ) -> Status {
     run_call_into(client, || {
-        let access = load_config(config.decode_optional("config")?.map(Path::new))?;
+        let config_path = find_config_path(config.decode_optional("config")?.map(Path::new))?;
+        let access = load_config(Some(&config_path))?;
         let defaults = ClientOptions::default();
         let timeout =
             convert_seconds("timeout_seconds", timeout_seconds)?.unwrap_or(defaults.timeout);
-        let options = ClientOptions { timeout, ..defaults };
+        let options = ClientOptions { timeout, config_path: Some(config_path), ..defaults };
         Ok(Box::new(Client(blocking::Client::connect(access, options)?)))
     })
 }

@@ -1,6 +1,6 @@
 //! `piecelog.connect` and `piecelog.Client`.
 
-use std::path::{self, PathBuf};
+use std::path::PathBuf;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use piecelog_client::{
@@ -25,8 +25,9 @@ const MAX_CONCURRENT_STAT_COUNT: usize = 16;
 #[pyfunction]
 #[pyo3(signature = (config=None, timeout=60.0))]
 pub(crate) fn connect(py: Python<'_>, config: Option<PathBuf>, timeout: f64) -> PyResult<Client> {
-    let config_path = path::absolute(run_detached(py, || find_config_path(config.as_deref()))?)?;
+    let config_path = run_detached(py, || find_config_path(config.as_deref()))?;
     let options = ClientOptions {
+        config_path: Some(config_path.clone()),
         timeout: convert_seconds("timeout", Some(timeout))?.unwrap_or_default(),
         ..ClientOptions::default()
     };

@@ -3,9 +3,11 @@
 import json
 import os
 import signal
+import socket
 import subprocess
 import threading
 import time
+import tomllib
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -41,6 +43,32 @@ class Cluster:
 
     def get_environment(self):
         return {**os.environ, **OPEN_MPI_VARIABLES, "PIECELOG_CONFIG": str(self.config)}
+
+    def run_command(self, *arguments):
+        command = ["piecelog", *arguments]
+        return subprocess.check_output(command, env=self.get_environment(), text=True).strip()
+
+    def replace_token(self):
+        """Writes a new token to the client configuration, revokes the old one and returns the new."""
+        token = self.run_command("token", "create", "replacement", "--role", "admin")
+        text = self.config.read_text()
+        self.config.write_text(text.replace(tomllib.loads(text)["token"], token))
+        self.run_command("token", "revoke", "admin")
+        return token
+
+    def restart_with_new_ca_and_addresses(self):
+        paths = [self.directory / "cluster.json", self.config, *self.directory.glob("nodes/*.toml")]
+        nodes = json.loads(paths[0].read_text())["nodes"]
+        listeners = {node["address"]: socket.create_server(("127.0.0.1", 0)) for node in nodes}
+        self.stop()
+        for step in ["trust", "issue", "finish"]:
+            self.run_command("rotate-ca", "--dir", self.directory, step)
+        for old_address, listener in listeners.items():
+            with listener:
+                new_address = f"127.0.0.1:{listener.getsockname()[1]}"
+            for path in paths:
+                path.write_text(path.read_text().replace(f'"{old_address}"', f'"{new_address}"'))
+        self.start()
 
 
 def wait_until(condition, timeout=60):

@@ -7,7 +7,9 @@ use std::time::Duration;
 use anyhow::Result;
 use bytesize::ByteSize;
 use clap::{Args, Parser};
-use piecelog_client::{Client, ClientOptions, Environment, describe_current_process, load_config};
+use piecelog_client::{
+    Client, ClientOptions, Environment, describe_current_process, find_config_path, load_config,
+};
 use serde::Serialize;
 
 use crate::commands::Command;
@@ -54,6 +56,7 @@ impl GlobalOptions {
         let defaults = ClientOptions::default();
         ClientOptions {
             name: describe_current_process(),
+            config_path: find_config_path(self.config.as_deref()).ok(),
             timeout: self.timeout.unwrap_or(defaults.timeout),
             ..defaults
         }

@@ -1,5 +1,6 @@
 //! Process-wide setup: panics, resource limits, the Tokio runtime and signals.
 
+use std::convert::Infallible;
 use std::num::NonZero;
 
 use anyhow::Result;
@@ -60,10 +61,13 @@ pub fn listen_for_termination() -> Result<impl Future<Output = ()> + use<>> {
 }
 
 /// Handles SIGHUP from now on, and returns an endless future that calls `reload` at each one.
-pub fn reload_on_hangup(reload: impl Fn() -> Result<()>) -> Result<impl Future<Output = ()>> {
+pub fn reload_on_hangup(
+    reload: impl Fn() -> Result<()>,
+) -> Result<impl Future<Output = Infallible>> {
     let mut hangup = signal(SignalKind::hangup())?;
     Ok(async move {
-        while hangup.recv().await.is_some() {
+        loop {
+            hangup.recv().await;
             log_reload(reload());
         }
     })
@@ -71,7 +75,7 @@ pub fn reload_on_hangup(reload: impl Fn() -> Result<()>) -> Result<impl Future<O
 
 pub fn log_reload(result: Result<()>) {
     match result {
-        Ok(()) => tracing::info!("reloaded the certificates"),
-        Err(error) => tracing::error!("keeping the current certificates: {error:#}"),
+        Ok(()) => tracing::info!("reloaded the configuration"),
+        Err(error) => tracing::error!("keeping the current configuration: {error:#}"),
     }
 }

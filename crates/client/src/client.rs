@@ -16,6 +16,7 @@ use piecelog_rpc::{ClusterAccess, ClusterRouter, ConnectionPool, PoolOptions};
 use piecelog_runtime::Environment;
 use tokio::time::{Instant, timeout};
 
+use crate::config::load_config_again;
 use crate::lease::classify_failed_change;
 use crate::observations::ObservedPaths;
 use crate::session::Session;
@@ -50,7 +51,7 @@ impl Client {
             ..Default::default()
         };
         let pool = ConnectionPool::new(environment, &access, pool_options)?;
-        let client = Self::from_router(ClusterRouter::new(pool, &access.seeds), options)?;
+        let client = Self::from_router(ClusterRouter::new(pool), options)?;
         client.router().fetch_first_map(client.session.compute_deadline()).await?;
         Ok(client)
     }
@@ -67,6 +68,12 @@ impl Client {
 
     pub fn options(&self) -> &ClientOptions {
         &self.session.options
+    }
+
+    /// Reads [`ClientOptions::config_path`] at once. It blocks, and changes nothing if it fails.
+    pub fn reload_config(&self) -> Result<()> {
+        let Some(path) = &self.options().config_path else { return Ok(()) };
+        self.router().pool().set_access(load_config_again(path)?)
     }
 
     /// Returns everything that this client has seen, for a client that continues its work.

@@ -1,15 +1,17 @@
-//! Locates and parses the client configuration file.
+//! Locates, parses and reloads the client configuration file.
 
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 use std::{env, fs};
 
 use piecelog_proto::{Result, format_error};
-use piecelog_rpc::{ClusterAccess, parse_private_toml};
+use piecelog_rpc::{ClusterAccess, ConnectionPool, parse_private_toml};
 
 /// The name of the client configuration in the directory of a cluster.
 pub const CONFIG_FILE_NAME: &str = "client.toml";
 
 const CONFIG_VARIABLE: &str = "PIECELOG_CONFIG";
+const RELOAD_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Returns the directory of the local cluster that is used when no other is named.
 pub fn get_default_cluster_directory() -> Result<PathBuf> {
@@ -20,11 +22,15 @@ pub fn get_default_cluster_directory() -> Result<PathBuf> {
 }
 
 /// Returns `path`, else `PIECELOG_CONFIG`, else the configuration of the default local cluster.
+/// The result is absolute, so that it stays valid when the working directory changes.
 pub fn find_config_path(path: Option<&Path>) -> Result<PathBuf> {
-    match path.map(Path::to_owned).or_else(|| get_path_variable(CONFIG_VARIABLE)) {
-        Some(path) => Ok(path),
-        None => Ok(get_default_cluster_directory()?.join(CONFIG_FILE_NAME)),
-    }
+    let path = match path.map(Path::to_owned).or_else(|| get_path_variable(CONFIG_VARIABLE)) {
+        Some(path) => path,
+        None => get_default_cluster_directory()?.join(CONFIG_FILE_NAME),
+    };
+    std::path::absolute(&path).map_err(|error| {
+        format_error!(InvalidArgument, "invalid client configuration path {path:?}: {error}")
+    })
 }
 
 /// Reads the configuration file that [`find_config_path`] selects.
@@ -40,6 +46,30 @@ pub fn load_config(path: Option<&Path>) -> Result<ClusterAccess> {
     parse_private_toml(&text).map_err(|reason| {
         format_error!(InvalidArgument, "invalid client configuration {path:?}: {reason}")
     })
+}
+
+/// Like [`load_config`], but refuses a pipe, which a second read would find empty or wait for.
+pub(crate) fn load_config_again(path: &Path) -> Result<ClusterAccess> {
+    if !path.is_file() {
+        return Err(format_error!(InvalidArgument, "{path:?} is missing or not a regular file"));
+    }
+    load_config(Some(path))
+}
+
+/// Applies every change of the file at `path` to `pool`, and logs each new error once.
+pub(crate) async fn watch_config(pool: ConnectionPool, path: PathBuf) {
+    let mut last_message = None;
+    loop {
+        tokio::time::sleep(RELOAD_INTERVAL).await;
+        let path = path.clone();
+        let access = pool.environment().run_blocking(move || load_config_again(&path)).await;
+        let result = access.and_then(|access| pool.set_access(access));
+        let message = result.err().map(|error| error.message);
+        if let Some(text) = message.as_ref().filter(|_| message != last_message) {
+            tracing::warn!("keeping the current configuration: {text}");
+        }
+        last_message = message;
+    }
 }
 
 fn get_path_variable(name: &str) -> Option<PathBuf> {

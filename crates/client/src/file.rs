@@ -103,7 +103,14 @@ impl File {
         &self,
         build_request: impl Fn(RequestHeader) -> R,
     ) -> Result<(R::Response, SequenceGuard)> {
-        let deadline = self.session.compute_deadline();
+        self.send_request_until(self.session.compute_deadline(), build_request).await
+    }
+
+    pub(crate) async fn send_request_until<R: Request>(
+        &self,
+        deadline: Instant,
+        build_request: impl Fn(RequestHeader) -> R,
+    ) -> Result<(R::Response, SequenceGuard)> {
         loop {
             match self.acquire_lease(deadline).await?.send_request(deadline, &build_request).await {
                 Err(LeaseError::Ended) if Instant::now() < deadline => {}

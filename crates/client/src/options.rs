@@ -1,5 +1,6 @@
 //! The timeouts, sizes and concurrency limits of a client.
 
+use std::path::PathBuf;
 use std::time::Duration;
 use std::{env, process};
 
@@ -15,6 +16,9 @@ pub const MAX_TIMEOUT: Duration = Duration::from_secs(365 * 24 * 3600);
 pub struct ClientOptions {
     /// Names the client as the holder of its pins in `piecelog status`.
     pub name: String,
+    /// The configuration file, from [`crate::find_config_path`]. The client reads it again every 5 s,
+    /// and adopts new seeds, CA certificates and tokens.
+    pub config_path: Option<PathBuf>,
     /// How long an operation is retried. In a large transfer it applies to each piece or window.
     pub timeout: Duration,
     /// Larger writes are divided into pieces of this size.
@@ -46,6 +50,7 @@ impl Default for ClientOptions {
     fn default() -> Self {
         Self {
             name: String::new(),
+            config_path: None,
             timeout: Duration::from_secs(60),
             piece_bytes: 1 << 20,
             max_inline_bytes: MAX_INLINE_BYTES,

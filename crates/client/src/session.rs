@@ -7,10 +7,11 @@ use piecelog_proto::log::{Consistency, FileStatus, GetFileStatus};
 use piecelog_proto::publication::MAX_POLL_TIMEOUT;
 use piecelog_proto::{FileKey, GroupId, NodeId, Request, Result, Version};
 use piecelog_rpc::{ClusterRouter, compute_backoff};
-use piecelog_runtime::Environment;
+use piecelog_runtime::{Environment, Task};
 use tokio::time::Instant;
 
 use crate::ClientOptions;
+use crate::config::watch_config;
 use crate::hedge::HedgePolicy;
 use crate::lease::LeaseTable;
 use crate::observations::Observations;
@@ -29,12 +30,15 @@ pub(crate) struct Session {
     pub(crate) hedge_policy: Mutex<HedgePolicy>,
     pub(crate) upload_window: UploadWindow,
     pub(crate) observations: Mutex<Observations>,
+    _config_watcher: Option<Task>,
 }
 
 impl Session {
     pub(crate) fn new(router: ClusterRouter, options: ClientOptions) -> Self {
         let environment = router.pool().environment().clone();
+        let watch_path = |path| environment.spawn(watch_config(router.pool().clone(), path));
         Self {
+            _config_watcher: options.config_path.clone().map(watch_path),
             leases: LeaseTable::new(router.clone(), options.clone()),
             hedge_policy: Mutex::new(HedgePolicy::new(options.min_hedge_delay)),
             placement: Mutex::new(Placement::new(environment.create_rng())),

@@ -188,8 +188,11 @@ pub(crate) async fn sign_urls(
     let (key, _) = state.pins.pin_version(&state.client, &request, ttl).await?;
     let expiry_unix_seconds = (state.get_unix_ms() + ttl.as_millis() as u64).div_ceil(1000);
     let sign = |prefix: &str, query| {
-        let url =
-            state.signer.sign_url(&(prefix.to_owned() + &request.path), query, expiry_unix_seconds);
+        let url = state.create_signer().sign_url(
+            &(prefix.to_owned() + &request.path),
+            query,
+            expiry_unix_seconds,
+        );
         format!("{}://{host}{url}", connection.scheme)
     };
     let events_query = match &request.selector {

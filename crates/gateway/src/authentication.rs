@@ -42,7 +42,7 @@ async fn verify_credentials(
     headers: &HeaderMap,
 ) -> HttpResult<()> {
     match SignedUrl::parse(uri) {
-        Some(url) => Ok(state.signer.verify_url(&url, state.get_unix_ms() / 1000)?),
+        Some(url) => Ok(state.create_signer().verify_url(&url, state.get_unix_ms() / 1000)?),
         None => verify_bearer_token(state, headers).await,
     }
 }

@@ -10,7 +10,7 @@ use axum::Router;
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
-use piecelog_client::{Client, ClusterAccess};
+use piecelog_client::Client;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::AbortHandle;
 use tokio_rustls::TlsAcceptor;
@@ -52,12 +52,8 @@ pub struct Gateway {
 }
 
 impl Gateway {
-    /// Binds the listen address. `access` is the configuration with which `client` connected.
-    pub async fn bind(
-        client: Client,
-        access: ClusterAccess,
-        options: GatewayOptions,
-    ) -> Result<Self> {
+    /// Binds the listen address.
+    pub async fn bind(client: Client, options: GatewayOptions) -> Result<Self> {
         let pin_duration = options.pin_duration;
         ensure!(
             pin_duration <= MAX_URL_TTL,
@@ -68,7 +64,7 @@ impl Gateway {
             .await
             .with_context(|| format!("cannot listen on {address}"))?;
         let tls = TlsIdentity::select(listener.local_addr()?.ip(), options.certificate_files)?;
-        let state = Arc::new(GatewayState::new(client, access, pin_duration));
+        let state = Arc::new(GatewayState::new(client, pin_duration));
         Ok(Self { listener, tls, state })
     }
 
@@ -80,13 +76,10 @@ impl Gateway {
         if self.tls.is_some() { "https" } else { "http" }
     }
 
-    /// For later connections, trusts the CAs of `access` and reads the certificate files again.
-    pub fn reload_certificates(&self, access: &ClusterAccess) -> Result<()> {
-        if let Some(ca_certificate) = &access.ca_certificate {
-            self.state.client.router().pool().set_ca_certificate(ca_certificate)?;
-            self.state.tokens.set_ca_certificate(ca_certificate);
-        }
-        self.tls.iter().try_for_each(TlsIdentity::reload)
+    /// Reads the certificate files and the client configuration again.
+    pub fn reload_config(&self) -> Result<()> {
+        self.tls.iter().try_for_each(TlsIdentity::reload)?;
+        Ok(self.state.client.reload_config()?)
     }
 
     /// Serves requests until the future is dropped.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use piecelog_admin::DataUsage;
-use piecelog_client::{Client, ClusterAccess};
+use piecelog_client::Client;
 
 use crate::cached::Cached;
 use crate::metrics::RequestMetrics;
@@ -21,7 +21,6 @@ pub(crate) type SharedState = Arc<GatewayState>;
 pub(crate) struct GatewayState {
     pub(crate) client: Client,
     pub(crate) pins: PinTable,
-    pub(crate) signer: UrlSigner,
     pub(crate) tokens: TokenCache,
     pub(crate) sampler: Sampler,
     pub(crate) hot_files: Cached<Vec<HotFile>>,
@@ -30,10 +29,9 @@ pub(crate) struct GatewayState {
 }
 
 impl GatewayState {
-    pub(crate) fn new(client: Client, access: ClusterAccess, pin_duration: Duration) -> Self {
+    pub(crate) fn new(client: Client, pin_duration: Duration) -> Self {
         Self {
-            signer: UrlSigner::new(&access.token),
-            tokens: TokenCache::new(client.router().clone(), access),
+            tokens: TokenCache::new(client.router().clone()),
             client,
             pins: PinTable::new(pin_duration),
             sampler: Sampler::default(),
@@ -41,6 +39,11 @@ impl GatewayState {
             data_usage: Cached::new(DATA_USAGE_MAX_AGE),
             metrics: RequestMetrics::default(),
         }
+    }
+
+    /// The key follows the configured token, so replacing that token invalidates all signed URLs.
+    pub(crate) fn create_signer(&self) -> UrlSigner {
+        UrlSigner::new(&self.client.router().pool().get_access().token)
     }
 
     pub(crate) fn get_unix_ms(&self) -> u64 {

@@ -29,19 +29,14 @@ fn compute_hash(token: &Secret) -> TokenHash {
 
 pub(crate) struct TokenCache {
     router: ClusterRouter,
-    access: Mutex<ClusterAccess>,
     expiry_times: Mutex<BTreeMap<TokenHash, Instant>>,
     verifications: Semaphore,
 }
 
 impl TokenCache {
-    pub(crate) fn new(router: ClusterRouter, access: ClusterAccess) -> Self {
+    pub(crate) fn new(router: ClusterRouter) -> Self {
         let verifications = Semaphore::new(MAX_CONCURRENT_VERIFICATIONS);
-        Self { router, access: access.into(), expiry_times: Mutex::default(), verifications }
-    }
-
-    pub(crate) fn set_ca_certificate(&self, ca_certificate: &str) {
-        self.access.lock().ca_certificate = Some(ca_certificate.to_owned());
+        Self { router, expiry_times: Mutex::default(), verifications }
     }
 
     /// Accepts a token of any role, because every role may read.
@@ -81,7 +76,7 @@ impl TokenCache {
 
     /// While no node answers, the gateway's own token stays valid, so that it can show the outage.
     async fn connect_with_token(&self, token: Secret) -> Result<()> {
-        let mut access = self.access.lock().clone();
+        let mut access = ClusterAccess::clone(&self.router.pool().get_access());
         let is_own_token = compute_hash(&token) == compute_hash(&access.token);
         access.token = token;
         access.seeds = self.list_current_seeds();

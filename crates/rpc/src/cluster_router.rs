@@ -36,7 +36,6 @@ pub struct ClusterRouter(Arc<Shared>);
 
 struct Shared {
     pool: ConnectionPool,
-    seeds: Vec<Arc<str>>,
     map: watch::Sender<Arc<ClusterMap>>,
     moved_nodes: MovedNodes,
     leaders: RwLock<FxHashMap<GroupId, NodeId>>,
@@ -52,10 +51,9 @@ struct Shared {
 
 impl ClusterRouter {
     /// Starts with the empty map. A client then calls [`Self::fetch_first_map`].
-    pub fn new(pool: ConnectionPool, seeds: &[String]) -> Self {
+    pub fn new(pool: ConnectionPool) -> Self {
         Self(Arc::new(Shared {
             pool,
-            seeds: seeds.iter().map(|seed| seed.as_str().into()).collect(),
             map: watch::Sender::default(),
             moved_nodes: MovedNodes::default(),
             leaders: RwLock::default(),
@@ -168,16 +166,17 @@ impl ClusterRouter {
     /// Obtains a map from the seeds. Fails before `deadline` only if every seed rejects the
     /// credentials or belongs to another cluster, or if the cluster rejects the token.
     pub async fn fetch_first_map(&self, deadline: Instant) -> Result<()> {
-        let mut seeds = self.0.seeds.clone();
+        let mut seeds = self.0.pool.get_access().seeds.clone();
         if seeds.is_empty() {
             return Err(format_error!(InvalidArgument, "seeds must contain at least one address"));
         }
-        seeds.rotate_left(self.choose_index(self.0.seeds.len()));
+        let first_index = self.choose_index(seeds.len());
+        seeds.rotate_left(first_index);
         // The delays grow, so that clients that start together do not all connect to every seed.
         let mut attempts: FuturesUnordered<_> = (0..)
             .map(|index: u32| SEED_DELAY * index * index.min(4))
             .zip(seeds)
-            .map(|(delay, seed)| self.poll_seed(seed, delay, deadline))
+            .map(|(delay, seed)| self.poll_seed(seed.into(), delay, deadline))
             .collect();
         let mut errors = Vec::new();
         while let Some(result) = attempts.next().await {
@@ -300,7 +299,9 @@ impl ClusterRouter {
         let node = map.nodes.values().nth(self.choose_index(map.nodes.len()));
         let mut addresses = self.0.pool.list_connected_addresses();
         addresses.extend(node.map(|node| node.address.clone()));
-        addresses.extend(self.0.seeds.get(self.choose_index(self.0.seeds.len())).cloned());
+        let seeds = &self.0.pool.get_access().seeds;
+        addresses
+            .extend(seeds.get(self.choose_index(seeds.len())).map(|seed| seed.as_str().into()));
         addresses.get(self.choose_index(addresses.len())).cloned()
     }
 

@@ -8,6 +8,7 @@ mod authentication;
 mod backoff;
 mod cluster_router;
 mod connection;
+mod connector;
 mod credentials;
 mod first_ready;
 mod frame;

@@ -7,14 +7,13 @@ use std::time::Duration;
 use futures::TryFutureExt;
 use parking_lot::Mutex;
 use piecelog_proto::cluster::Endpoint;
-use piecelog_proto::{FIRST_FORMAT_VERSION, Request, Result, RpcError};
-use piecelog_runtime::{Environment, Stream, Task};
+use piecelog_proto::{Request, Result, RpcError};
+use piecelog_runtime::{Environment, Task};
 use tokio::time::Instant;
 
 use crate::connection::{Connection, ConnectionState, Failure};
+use crate::connector::Connector;
 use crate::frame::FrameHeader;
-use crate::handshake::{HandshakeError, Hello, send_hello};
-use crate::tls::ClientTransport;
 use crate::{Call, ClusterAccess, Payload};
 
 /// After a connection fails, calls to its address are refused at once for this long.
@@ -22,8 +21,6 @@ const RECONNECT_DELAY: Duration = Duration::from_millis(100);
 /// A client's delay grows to about this while an address keeps failing, which spreads the
 /// handshakes of all clients when the node returns.
 const MAX_RECONNECT_DELAY: Duration = Duration::from_millis(600);
-/// The limit for TLS and authentication, during which a node may be serving thousands of others.
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// A pool exceeds this count only with connections in recent use, such as those of a scan.
 const RETAINED_CONNECTION_COUNT: usize = 32;
 /// A connection beyond the retained ones is closed after a whole interval without a call.
@@ -86,14 +83,8 @@ impl ConnectionPool {
         access: &ClusterAccess,
         options: PoolOptions,
     ) -> Result<Self> {
-        let hello = Hello {
-            format_version: FIRST_FORMAT_VERSION,
-            cluster_id: access.cluster_id,
-            token: access.token.clone(),
-            sender: options.sender.clone(),
-        };
-        let transport = Mutex::new(ClientTransport::new(access.ca_certificate.as_deref())?);
-        let connector = Arc::new(Connector { environment, transport, hello });
+        let connector =
+            Arc::new(Connector::new(environment, access.clone(), options.sender.clone())?);
         Ok(Self(Arc::new(Shared { connector, options, state: Mutex::default() })))
     }
 
@@ -101,10 +92,13 @@ impl ConnectionPool {
         &self.0.connector.environment
     }
 
-    /// Replaces the trusted CA certificates for later connections.
-    pub fn set_ca_certificate(&self, ca_certificate: &str) -> Result<()> {
-        *self.0.connector.transport.lock() = ClientTransport::new(Some(ca_certificate))?;
-        Ok(())
+    pub fn get_access(&self) -> Arc<ClusterAccess> {
+        self.0.connector.get_access()
+    }
+
+    /// Replaces the seeds and the credentials. Open connections stay unless the token changes.
+    pub fn set_access(&self, access: ClusterAccess) -> Result<()> {
+        self.0.connector.set_access(access)
     }
 
     /// Like [`Self::call_with_payload`], for a request and response without bulk data.
@@ -282,39 +276,6 @@ impl State {
             };
             self.entries.remove(&address.clone());
         }
-    }
-}
-
-struct Connector {
-    environment: Environment,
-    transport: Mutex<ClientTransport>,
-    hello: Hello,
-}
-
-impl Connector {
-    async fn run_connection(self: Arc<Self>, address: Arc<str>, connection: Arc<Connection>) {
-        // Boxing frees the large state of the TLS handshake when it ends.
-        let result = Box::pin(self.open_stream(&address)).await;
-        connection.finish_connecting();
-        let cause = match result {
-            Ok(stream) => {
-                RpcError::Refused(connection.transfer_frames(stream).await.to_string()).into()
-            }
-            Err(error) => error,
-        };
-        tracing::debug!(%address, %cause, "connection failed");
-        connection.fail_calls(cause);
-    }
-
-    async fn open_stream(&self, address: &str) -> Result<Box<dyn Stream>, HandshakeError> {
-        let stream = self.environment.network().connect(address).await?;
-        let transport = self.transport.lock().clone();
-        let handshake = async {
-            let mut stream = transport.wrap_stream(stream).await?;
-            send_hello(&mut stream, &self.hello).await?;
-            Ok(stream)
-        };
-        tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(std::io::Error::from)?
     }
 }
 

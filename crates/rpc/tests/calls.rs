@@ -171,7 +171,7 @@ async fn wrong_credentials_fail_with_their_cause() {
             "ca_certificate",
         ),
     ] {
-        let router = ClusterRouter::new(create_pool(&access), &access.seeds);
+        let router = ClusterRouter::new(create_pool(&access));
         let error = router.fetch_first_map(get_deadline()).await.unwrap_err();
         assert!(error.kind == kind && error.message.contains(cause), "{error:?}");
     }

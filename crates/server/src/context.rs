@@ -77,5 +77,5 @@ pub(crate) fn create_cluster_router(
         ..PoolOptions::default()
     };
     let pool = ConnectionPool::new(environment.clone(), &config.cluster, options)?;
-    Ok(ClusterRouter::new(pool, &config.cluster.seeds))
+    Ok(ClusterRouter::new(pool))
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use piecelog_compactor::{SchedulerOptions, WorkerOptions};
 use piecelog_history::HistoryOptions;
 use piecelog_raft::RaftOptions;
-use piecelog_rpc::{Server, ServerIdentity, ServerOptions};
+use piecelog_rpc::{ClusterAccess, Server, ServerIdentity, ServerOptions};
 use piecelog_runtime::{Environment, Listener, Task};
 use piecelog_witness::WitnessOptions;
 use tokio::time::timeout;
@@ -107,16 +107,19 @@ impl Node {
         error
     }
 
-    /// Uses the certificate and the trusted CAs of `config` for all later connections.
-    pub fn reload_certificates(&self, config: &NodeConfig) -> Result<(), NodeError> {
+    /// Uses the seeds, the certificate and the trusted CAs of `config` for all later connections.
+    pub fn reload_config(&self, config: &NodeConfig) -> Result<(), NodeError> {
+        let pool = self.context().cluster_router.pool();
+        let mut access = ClusterAccess::clone(&pool.get_access());
+        access.seeds.clone_from(&config.cluster.seeds);
         if let (Some(certificate), Some(trusted)) = (&config.tls, &config.cluster.ca_certificate) {
             self.server.set_certificate(certificate)?;
-            self.context().cluster_router.pool().set_ca_certificate(trusted)?;
-            if let Some(replicas) = &self.services.replicas {
-                replicas.raft_router.pool().set_ca_certificate(trusted)?;
-            }
+            access.ca_certificate = Some(trusted.clone());
         }
-        Ok(())
+        if let Some(replicas) = &self.services.replicas {
+            replicas.raft_router.pool().set_access(access.clone())?;
+        }
+        Ok(pool.set_access(access)?)
     }
 
     /// Passes the leadership of all groups to other nodes, reports the node as down, and stops.

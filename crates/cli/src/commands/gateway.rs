@@ -34,20 +34,18 @@ pub struct GatewayCommand {
 
 impl GatewayCommand {
     pub fn run(self, options: &GlobalOptions) -> Result<()> {
-        let load_access = || load_config(options.config.as_deref());
-        let access = load_access()?;
+        let access = load_config(options.config.as_deref())?;
         run_service(async {
             let environment = Environment::from_current_runtime();
-            let client =
-                Client::connect(environment, access.clone(), options.get_client_options()).await?;
-            let gateway = Gateway::bind(client.clone(), access, self.into_options()).await?;
+            let client = Client::connect(environment, access, options.get_client_options()).await?;
+            let gateway = Gateway::bind(client.clone(), self.into_options()).await?;
             let termination = listen_for_termination()?;
-            let reloads = reload_on_hangup(|| gateway.reload_certificates(&load_access()?))?;
+            let reloads = reload_on_hangup(|| gateway.reload_config())?;
             let url = gateway.get_base_url()?;
             options.print_report(&json!({ "url": url }), &url)?;
             tokio::select! {
                 () = termination => {}
-                () = reloads => {}
+                never = reloads => match never {},
                 () = gateway.run() => {}
             }
             client.close().await;

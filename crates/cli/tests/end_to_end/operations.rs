@@ -97,7 +97,7 @@ fn certificates_rotate_under_load() {
                 cluster.signal_node(index, Signal::HUP).unwrap();
                 wait_until("the node reloads", || {
                     let log = fs::read_to_string(&node.log_file).unwrap();
-                    log.matches("reloaded the certificates").count() == reload_count
+                    log.matches("reloaded the configuration").count() == reload_count
                 });
                 wait_until_healthy(cluster);
             }

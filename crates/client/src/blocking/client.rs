@@ -7,6 +7,7 @@ use piecelog_proto::{ClusterId, format_error};
 use super::executor::{Executor, InterruptCheck};
 use super::process_local::ProcessLocal;
 use super::{File, Snapshot};
+use crate::config::load_config_again;
 use crate::{
     ClientOptions, ClusterAccess, DirectoryEntry, EntryKind, FileKey, FileStatus, Observations,
     Result, VersionSelector, describe_current_process,
@@ -150,7 +151,12 @@ impl Client {
             // A lock that another thread held during the fork is never released.
             let observations = (inherited.client.session.observations.try_lock())
                 .map_or_else(Observations::new_unknown, |observations| observations.clone());
-            let connection = Connection::open(access, options, *is_interrupted)?;
+            // The parent may have adopted other seeds and credentials, but never another cluster.
+            let current = (options.config_path.as_deref())
+                .and_then(|path| load_config_again(path).ok())
+                .filter(|current| current.cluster_id == access.cluster_id);
+            let connection =
+                Connection::open(current.as_ref().unwrap_or(access), options, *is_interrupted)?;
             connection.client.set_observations(observations);
             Ok(connection)
         })

@@ -5,6 +5,7 @@ use std::time::Duration;
 use piecelog_proto::gateway::AddTimedPin;
 use piecelog_proto::log::{AcquirePin, PinnedVersion, VersionSelector};
 use piecelog_proto::{Error, ErrorKind, Result, Version};
+use tokio::time::Instant;
 
 use crate::lease::SequenceGuard;
 use crate::{File, Snapshot};
@@ -120,13 +121,20 @@ impl File {
     ) -> Result<(PinnedVersion, SequenceGuard)> {
         let build_request =
             |header| AcquirePin { header, file: self.key, selector: selector.clone() };
-        // Settling the sequence releases a pin whose result was lost, so nothing is unknown.
-        self.send_request(build_request).await.map_err(|error| match error.kind {
-            ErrorKind::OutcomeUnknown => {
-                Error::new(ErrorKind::Unavailable, "no pin was granted within the timeout")
+        let deadline = self.session.compute_deadline();
+        loop {
+            match self.send_request_until(deadline, build_request).await {
+                // A pin whose result was lost ends with its sequence or lease, so a retry is safe.
+                Err(error) if error.kind == ErrorKind::OutcomeUnknown => {}
+                result => return result,
             }
-            _ => error,
-        })
+            if Instant::now() >= deadline {
+                return Err(Error::new(
+                    ErrorKind::Unavailable,
+                    "no pin was granted within the timeout",
+                ));
+            }
+        }
     }
 }
 

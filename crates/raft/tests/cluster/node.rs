@@ -67,7 +67,7 @@ pub async fn start_node<S: StateMachine + Default>(
         ca_certificate: None,
     };
     let pool = ConnectionPool::new(environment.clone(), &access, PoolOptions::default());
-    let peers = ClusterRouter::new(pool.map_err(io::Error::other)?, &[]);
+    let peers = ClusterRouter::new(pool.map_err(io::Error::other)?);
     let name = map.nodes[&id].name.clone();
     peers.install_map(Arc::new(map));
 

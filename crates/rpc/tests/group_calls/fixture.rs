@@ -31,7 +31,7 @@ pub fn create_cluster_router(
     let (cluster_id, token) = (ClusterId(1), token.into());
     let access = ClusterAccess { cluster_id, seeds: Vec::new(), token, ca_certificate: None };
     let options = PoolOptions { sender, ..PoolOptions::default() };
-    ClusterRouter::new(ConnectionPool::new(environment.clone(), &access, options).unwrap(), &[])
+    ClusterRouter::new(ConnectionPool::new(environment.clone(), &access, options).unwrap())
 }
 
 pub async fn start_server(

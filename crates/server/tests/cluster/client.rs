@@ -4,10 +4,13 @@ use std::pin::pin;
 use std::time::Duration;
 
 use futures::{FutureExt, TryStreamExt};
-use piecelog_client::{Bytes, Client, ErrorKind, File, TransactionMode, Version, VersionSelector};
+use piecelog_client::{
+    Bytes, Client, ClientOptions, ErrorKind, File, TransactionMode, Version, VersionSelector,
+};
 use piecelog_proto::GroupId;
 use piecelog_proto::cluster::{NodeRoles, REPLICA_COUNT};
 use piecelog_proto::storage::GetStorageStatus;
+use piecelog_server::NodeOptions;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::fixture::{
@@ -300,5 +303,39 @@ fn a_paused_scan_pins_its_version_implicitly() {
 
         let chunks: Vec<Bytes> = scan.try_collect().await.unwrap();
         assert!(chunks.last().unwrap().ends_with(b"old"));
+    });
+}
+
+#[test]
+fn a_pin_whose_lease_is_forgotten_is_requested_again_until_the_timeout() {
+    run_split_cluster(3, async |cluster, _, _| {
+        let outage = NodeOptions::default().history.result_retention + Duration::from_mins(1);
+        let options = ClientOptions { timeout: 2 * outage, ..Default::default() };
+        let (environment, access) = (cluster.environment.clone(), cluster.configs.client.clone());
+        let client = Client::connect(environment, access, options).await.unwrap();
+        let file = client.open("/grid").await.unwrap();
+        let expected = file.append("x".into()).await.unwrap().version;
+        let set_requests_blocked = |is_blocked| {
+            for machine in &cluster.machines {
+                cluster.simulation.network.set_link_blocked("client", machine.host(), is_blocked);
+            }
+        };
+        set_requests_blocked(true);
+        let end_outage = sleep(outage).map(|()| set_requests_blocked(false));
+        let (result, ()) = tokio::join!(file.pin(VersionSelector::Latest), end_outage);
+        assert_eq!(result.unwrap().version(), expected);
+    });
+}
+
+#[test]
+fn a_stale_open_learns_of_a_fencing_restore_from_the_majority() {
+    run_split_cluster(3, async |cluster, client, _| {
+        // A new client asks a follower of some group first, which applies the restore late.
+        for path in (0..8).map(|index| format!("/{index}")) {
+            let new_client = cluster.connect_client().await;
+            let file = client.create(&path, false).await.unwrap();
+            file.restore(VersionSelector::Latest, true).await.unwrap();
+            new_client.open_stale(&path).await.unwrap().append("x".into()).await.unwrap();
+        }
     });
 }

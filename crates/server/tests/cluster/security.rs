@@ -138,7 +138,7 @@ async fn reload_nodes(cluster: &mut TestCluster, change: impl Fn(&mut NodeConfig
     for index in 0..3 {
         change(&mut cluster.configs.nodes[index]);
         let config = &cluster.configs.nodes[index];
-        cluster.get_node(index).reload_certificates(config).unwrap();
+        cluster.get_node(index).reload_config(config).unwrap();
         cluster.simulation.network.reset_connections(&config.name);
         sleep(Duration::from_secs(5)).await;
         cluster.wait_until_ready().await;

@@ -136,7 +136,7 @@ impl Fixture {
             environment: environment.clone(),
             node_id: NodeId(number),
             data_directories: [self.get_directory(number)].into(),
-            cluster_router: ClusterRouter::new(create_pool(&environment, cluster_id), &[]),
+            cluster_router: ClusterRouter::new(create_pool(&environment, cluster_id)),
         };
         self.mock.lock().subscribers.insert(number, context.cluster_router.clone());
         let service = StorageService::start(&context, create_options()).await.unwrap();

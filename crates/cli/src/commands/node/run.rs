@@ -83,15 +83,15 @@ impl RunCommand {
             tokio::select! {
                 failure = node.wait_for_failure() => return Ok(Some(failure)),
                 () = &mut termination => break,
-                _ = hangup.recv() => log_reload(self.reload_certificates(&node, path)),
+                _ = hangup.recv() => log_reload(self.reload_config(&node, path)),
             }
         }
         node.shut_down().await;
         Ok(None)
     }
 
-    fn reload_certificates(&self, node: &Node, path: &Path) -> Result<()> {
-        Ok(node.reload_certificates(&self.load_config(path)?)?)
+    fn reload_config(&self, node: &Node, path: &Path) -> Result<()> {
+        Ok(node.reload_config(&self.load_config(path)?)?)
     }
 
     fn load_config(&self, path: &Path) -> Result<NodeConfig> {

@@ -1,0 +1,54 @@
+"""A running client follows the changes of its configuration file."""
+
+import multiprocessing
+import re
+import time
+
+from cluster_fixtures import wait_until
+
+import piecelog
+
+RELOAD_INTERVAL_SECONDS = 5
+
+
+def is_permitted(client):
+    try:
+        client.list("/")
+    except PermissionError:
+        return False
+    return True
+
+
+def test_client_and_forked_child_adopt_new_seeds_and_ca(private_cluster, monkeypatch):
+    monkeypatch.chdir(private_cluster.directory)
+    with piecelog.connect("client.toml") as client:
+        monkeypatch.chdir("/")
+        file = client.create("/grid")
+        file.append(b"parent")
+        private_cluster.restart_with_new_ca_and_addresses()
+        child = multiprocessing.get_context("fork").Process(target=file.append, args=[b" child"])
+        child.start()
+        child.join()
+        assert file.pin().read(0, 100) == b"parent child"
+
+
+def test_open_connections_adopt_a_new_token(private_cluster):
+    old_config = private_cluster.directory / "old.toml"
+    old_config.write_text(private_cluster.config.read_text())
+    with piecelog.connect(private_cluster.config) as client, piecelog.connect(old_config) as old:
+        assert is_permitted(client) and is_permitted(old)
+        private_cluster.replace_token()
+        wait_until(lambda: not is_permitted(old))
+        wait_until(lambda: is_permitted(client))
+
+
+def test_invalid_change_is_ignored_as_a_whole(cluster, tmp_path):
+    changes = [("(?s)BEGIN.*", ""), ("CERTIFICATE", "X"), ("cluster_id = .*", "cluster_id = 1")]
+    clients, text = [], cluster.config.read_text()
+    for index, (pattern, replacement) in enumerate(changes):
+        config = tmp_path / f"{index}.toml"
+        config.write_text(text)
+        clients.append(piecelog.connect(config))
+        config.write_text(re.sub(pattern, replacement, text).replace('token = "', 'token = "x'))
+    time.sleep(RELOAD_INTERVAL_SECONDS + 1)
+    assert all(map(is_permitted, clients))
