@@ -34,7 +34,7 @@ use crate::context::{Budget, Clock, Context};
 use crate::file::File;
 use crate::{Command, HistoryOptions, Output};
 
-/// More leases, packs, deaths or fences than the entries that a replica lacks can have caused.
+/// More leases, packs, deaths, fences or versions than the entries that a replica lacks can cause.
 const MAX_LOST_COUNT: u64 = 1 << 32;
 
 pub struct LogState {
@@ -165,7 +165,12 @@ impl LogState {
         }
         self.context.deaths.skip_deaths(MAX_LOST_COUNT);
         for id in self.files.keys().copied().collect::<Vec<_>>() {
-            self.update_stored_file(id, |file, context| file.raise_fence(MAX_LOST_COUNT, context));
+            self.update_stored_file(id, |file, context| {
+                file.raise_fence(MAX_LOST_COUNT, context);
+                if context.has_feature_level(3) {
+                    file.versions.skip_versions(MAX_LOST_COUNT);
+                }
+            });
         }
     }
 

@@ -3,6 +3,8 @@
 //! Every version from the *floor* to the latest is retained. A *hold*, which is a pin or a tag,
 //! retains one version, also below the floor. A version that is not retained never becomes so.
 
+mod numbering;
+
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
@@ -13,6 +15,7 @@ use piecelog_proto::publication::ChangeKind;
 use piecelog_proto::{Result, Version, format_error};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::numbering::Numbering;
 use crate::chunked_queue::ChunkedQueue;
 use crate::context::{Context, compute_deadline};
 
@@ -49,7 +52,10 @@ pub(crate) struct VersionLog {
     pub policy: RetentionPolicy,
     pub last_commit_ms: u64,
     pub ingested_bytes: u64,
-    /// Indexed by version, from the floor to the latest.
+    /// A snapshot encodes it separately.
+    #[serde(skip)]
+    pub numbering: Numbering,
+    /// From the floor to the latest version, at the indexes that `numbering` gives.
     pub infos: ChunkedQueue<VersionInfo>,
     /// Ascending, with versions above the floor.
     timestamps: ChunkedQueue<Timestamp>,
@@ -67,6 +73,7 @@ impl VersionLog {
             last_commit_ms: 0,
             ingested_bytes: 0,
             pending_timestamp: None,
+            numbering: Numbering::default(),
             infos,
             timestamps,
             holds,
@@ -76,11 +83,20 @@ impl VersionLog {
     }
 
     pub fn get_floor(&self) -> Version {
-        Version(self.infos.get_indexes().start)
+        self.numbering.get_version(self.infos.get_indexes().start)
     }
 
     pub fn get_latest(&self) -> Version {
-        Version(self.infos.get_indexes().end - 1)
+        self.numbering.get_version(self.infos.get_indexes().end - 1)
+    }
+
+    /// Returns the version that the next commit creates.
+    pub fn get_next(&self) -> Version {
+        self.numbering.get_version(self.infos.get_indexes().end)
+    }
+
+    pub fn skip_versions(&mut self, count: u64) {
+        self.numbering.skip_versions(self.get_next(), count);
     }
 
     pub fn get_latest_info(&self) -> VersionInfo {
@@ -89,7 +105,14 @@ impl VersionLog {
 
     /// Fails unless `version` is retained.
     pub fn get_info(&self, version: Version) -> Result<VersionInfo> {
-        let info = self.infos.get(version.0).or_else(|| Some(self.holds.get(&version)?.info));
+        if self.numbering.is_skipped(version) {
+            return Err(format_error!(
+                VersionExpired,
+                "version {version} was lost or skipped in the recovery of its log group"
+            ));
+        }
+        let info = self.infos.get(self.numbering.get_index(version));
+        let info = info.or_else(|| Some(self.holds.get(&version)?.info));
         info.ok_or_else(|| match (self.get_floor(), self.get_latest()) {
             (_, latest) if version > latest => format_error!(
                 VersionNotFound,
@@ -106,10 +129,10 @@ impl VersionLog {
     /// Iterates over the retained versions below `end`, newest first.
     pub fn iter_retained(&self, end: Version) -> impl Iterator<Item = (Version, VersionInfo)> {
         let indexes = self.infos.get_indexes();
-        let contiguous = (indexes.start..indexes.end.min(end.0)).rev();
+        let contiguous = (indexes.start..indexes.end.min(self.numbering.get_index(end))).rev();
         let held = self.holds.range(..end.min(self.get_floor())).rev();
         contiguous
-            .filter_map(|index| Some((Version(index), self.infos.get(index)?)))
+            .filter_map(|index| Some((self.numbering.get_version(index), self.infos.get(index)?)))
             .chain(held.map(|(&version, hold)| (version, hold.info)))
     }
 
@@ -146,7 +169,7 @@ impl VersionLog {
         !indexes.is_empty()
             && self.infos.has_valid_chunks()
             && self.timestamps.has_valid_chunks()
-            && versions.all(|version| version.0 < indexes.end)
+            && versions.all(|version| version < self.get_next())
             && self.holds.iter().map(|(&version, hold)| (version, hold.count)).eq(hold_counts)
     }
 
@@ -188,7 +211,8 @@ impl VersionLog {
 
     /// Returns the number of versions that have no timestamp yet.
     pub fn count_new_versions(&self) -> u64 {
-        self.get_latest().0 - self.timestamps.last().map_or(self.get_floor(), |last| last.version).0
+        let stamped = self.timestamps.last().map_or(self.get_floor(), |last| last.version);
+        self.infos.get_indexes().end - 1 - self.numbering.get_index(stamped)
     }
 
     /// Timestamps the versions that are known to have taken effect.
@@ -219,8 +243,9 @@ impl VersionLog {
     }
 
     pub fn raise_floor(&mut self, floor: Version, context: &mut Context) {
-        context.totals.version_count -= floor.0 - self.get_floor().0;
-        self.infos.remove_before(floor.0);
+        let floor_index = self.numbering.get_index(floor);
+        context.totals.version_count -= floor_index - self.infos.get_indexes().start;
+        self.infos.remove_before(floor_index);
         let index = self.timestamps.partition_point(|timestamp| timestamp.version <= floor);
         self.timestamps.remove_before(index);
     }
@@ -248,7 +273,7 @@ impl VersionLog {
     /// Returns the lowest version that the history size retains, or the latest.
     pub fn find_floor_by_size(&self) -> Version {
         let index = self.infos.partition_point(|info| self.exceeds_history_size(info));
-        Version(index).min(self.get_latest())
+        self.numbering.get_version(index).min(self.get_latest())
     }
 
     fn exceeds_history_size(&self, info: VersionInfo) -> bool {

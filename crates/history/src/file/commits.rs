@@ -24,7 +24,7 @@ impl File {
         context: &mut Context,
     ) -> Result<Option<CommitResult>> {
         self.check_fence(commit.fence_count)?;
-        let (lease, version) = (commit.header.lease.id, self.versions.get_latest().next());
+        let (lease, version) = (commit.header.lease.id, self.versions.get_next());
         let previous_size = self.versions.get_latest_info().size;
         let (kind, min_size, record) = match &commit.change {
             Change::Write { record, if_unchanged_since } => {

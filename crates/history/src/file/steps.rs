@@ -142,7 +142,8 @@ impl File {
         if new.expected_latest.is_some_and(|expected| expected != latest) {
             return Ok(Output::Pending);
         }
-        let (mut copy, version) = (self.index.take_staged_copy(request, u64::MAX)?, latest.next());
+        let (mut copy, version) =
+            (self.index.take_staged_copy(request, u64::MAX)?, self.versions.get_next());
         (copy.source, copy.version) = (get_record_source(new.kind), version);
         self.index.begin_record(copy, context);
         let min_size = if new.kind == ChangeKind::Replace { 0 } else { previous_size };

@@ -22,7 +22,7 @@ use crate::index::PendingCopy;
 use crate::leases::Lease;
 use crate::packs::Pack;
 use crate::pieces::{LivePiece, SequenceKey};
-use crate::versions::VersionInfo;
+use crate::versions::{Numbering, VersionInfo};
 
 /// A chunk ends with the item that reaches this size.
 const CHUNK_BYTES: usize = 1 << 20;
@@ -50,6 +50,7 @@ enum Item {
     Pack((u64, Arc<Pack>)),
     LeaseTimeout(Duration),
     LeaseRenewal(LeaseId, u64),
+    SkippedVersions(FileId, Numbering),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -143,6 +144,12 @@ impl LogState {
             Item::Versions(id, chunk) => {
                 self.get_restored_file(id)?.versions.infos.restore_chunk(chunk)
             }
+            Item::SkippedVersions(_, numbering) if !numbering.is_valid() => {
+                return Err(DecodeError::DeserializeBadEncoding);
+            }
+            Item::SkippedVersions(id, numbering) => {
+                self.get_restored_file(id)?.versions.numbering = numbering;
+            }
             Item::FeatureLevel(level) => context.feature_level = level,
             Item::PendingCopy(id, copy) => {
                 self.get_restored_file(id)?.index.pending_copies.push_back(copy)
@@ -194,6 +201,7 @@ fn split_lease((id, lease): (u64, Lease)) -> impl Iterator<Item = Item> {
 fn split_file(id: FileId, file: Arc<File>, is_packed: bool) -> impl Iterator<Item = Item> {
     let mut file = Arc::unwrap_or_clone(file);
     let versions = file.versions.infos.take_chunks().into_iter();
+    let numbering = std::mem::take(&mut file.versions.numbering);
     let copies = std::mem::take(&mut file.index.pending_copies).into_iter();
     let staged_copies = std::mem::take(&mut file.index.staged_copies).into_iter();
     let blocks = file.index.blocks.iter_cloned().map(move |(index, mut block)| {
@@ -203,6 +211,7 @@ fn split_file(id: FileId, file: Arc<File>, is_packed: bool) -> impl Iterator<Ite
         Item::Block(id, index, block)
     });
     once(Item::File(id, Arc::new(file)))
+        .chain((!numbering.is_dense()).then_some(Item::SkippedVersions(id, numbering)))
         .chain(versions.map(move |chunk| Item::Versions(id, chunk)))
         .chain(copies.flat_map(move |copy| split_copy(id, copy)))
         .chain(staged_copies.flat_map(move |(request, copy)| {

@@ -150,7 +150,7 @@ impl LogState {
         let (mut counts, packs) = (Counts::default(), &self.context.packs);
         for &(id, index, block) in blocks {
             let is_valid = index <= MAX_FILE_BYTES / u64::from(block_bytes)
-                && block.last_version.0 < self.files[&id].versions.infos.get_indexes().end
+                && block.last_version < self.files[&id].versions.get_next()
                 && block.last_write_ms <= now_ms
                 && block.has_valid_entries(block_bytes, |entry| counts.add_entry(entry, packs))
                 && block.has_valid_visible_bytes();
@@ -173,7 +173,8 @@ impl LogState {
         ensure!(file.get_last_activity_ms() <= now_ms, "a change is ahead of the clock");
         let (latest, max_index) =
             (file.versions.get_latest(), MAX_FILE_BYTES / u64::from(block_bytes));
-        counts.version_count += latest.0 - file.versions.get_floor().0 + 1;
+        let indexes = file.versions.infos.get_indexes();
+        counts.version_count += indexes.end - indexes.start;
         let pending = file.index.pending_copies.iter().map(|copy| (copy, false));
         let staged = file.index.staged_copies.iter().map(|(_, copy)| (copy, true));
         for (copy, is_staged) in pending.chain(staged) {

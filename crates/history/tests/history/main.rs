@@ -14,6 +14,7 @@ mod locks;
 mod model;
 mod properties;
 mod publication;
+mod recovery;
 mod restore_chains;
 mod retention;
 mod scale;

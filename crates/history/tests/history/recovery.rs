@@ -1,0 +1,53 @@
+//! A replica that continues alone reuses no version number of the commits that it lacks.
+
+use piecelog_history::{Command, LogState};
+use piecelog_proto::log::{Change, VersionSelector};
+use piecelog_proto::publication::{DiffVersions, ListVersions};
+use piecelog_proto::{ByteRange, ErrorKind, Version};
+
+use crate::harness::*;
+
+const RANGE: ByteRange = ByteRange { start: 0, end: 100 };
+
+fn recover_replica(harness: &mut Harness) {
+    harness.apply(Command::RecoverFromMinority).unwrap();
+    let mut restored = LogState::new(GROUP, harness.state.options().clone());
+    harness.state.create_snapshot().for_each(|chunk| restored.restore_chunk(&chunk).unwrap());
+    restored.validate_snapshot().unwrap();
+    harness.fence_count = restored.get_file_status(FILE.id).unwrap().fence_count;
+    harness.state = restored;
+    harness.open_lease();
+}
+
+fn list_versions(harness: &Harness, before: Option<Version>) -> Vec<u64> {
+    let summaries = harness.state.list_versions(&ListVersions { file: FILE, before, max_count: 9 });
+    summaries.unwrap().iter().map(|summary| summary.version.0).collect()
+}
+
+#[test]
+fn recovery_skips_the_lost_versions_and_retains_the_others() {
+    let mut harness = Harness::default();
+    harness.write_range(0, 10);
+    harness.write_range(5, 10);
+    let expected_pieces = harness.resolve_range(FILE, Version(1), RANGE).unwrap().pieces;
+    recover_replica(&mut harness);
+    assert_eq!(list_versions(&harness, None), [2, 1, 0]);
+    harness.write_range(8, 2);
+    let lost_read = harness.resolve_range(FILE, Version(3), RANGE);
+    assert_eq!(get_error_kind(lost_read), ErrorKind::VersionExpired);
+    let new = Version((1 << 32) + 3);
+    let diff =
+        harness.state.diff_versions(&DiffVersions { file: FILE, old: Version(2), new, start: 0 });
+    assert_eq!(diff.unwrap().ranges, [ByteRange::new(8, 10)]);
+
+    (0..2).for_each(|_| recover_replica(&mut harness));
+    let restore = Change::Restore { selector: VersionSelector::Number(Version(1)), fence: false };
+    let latest = harness.commit_change(FILE, restore).unwrap().version;
+    assert_eq!(list_versions(&harness, None), [(3 << 32) + 4, new.0, 2, 1, 0]);
+    assert_eq!(list_versions(&harness, Some(Version(7))), [2, 1, 0]);
+    harness.expire_history();
+    recover_replica(&mut harness);
+    assert_eq!(list_versions(&harness, None), [latest.0]);
+    assert_eq!(harness.resolve_range(FILE, latest, RANGE).unwrap().pieces, expected_pieces);
+    assert_eq!(harness.state.get_status().live_piece_count, 1);
+}
