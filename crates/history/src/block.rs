@@ -18,15 +18,17 @@ mod visibility_check;
 use std::cell::Cell;
 use std::ops::Range;
 
-use piecelog_proto::Version;
+use piecelog_proto::{StridedRange, Version};
 use serde::{Deserialize, Serialize};
 
 use self::archive::{Archive, Verdict};
+use self::entry::FIRST_RESTATING_RANK;
 pub(crate) use self::entry::{Entry, MAX_EXACT_ROWS, get_block_range, merge_rows, split_run};
 use self::entry_list::EntryList;
 use self::image::RecentImage;
 pub(crate) use self::overwrites::{DeadRange, Overwrites};
 use self::pruned_writes::PrunedWrites;
+pub(crate) use self::pruned_writes::WritesByHold;
 use crate::context::Context;
 use crate::versions::VersionLog;
 
@@ -79,7 +81,7 @@ pub(crate) struct Block {
     is_analysis_forced: bool,
     archive: Archive,
     recent_images: Vec<RecentImage>,
-    /// The highest version of any image that the block has had.
+    /// The highest version of any image or other restating entry that the block has had.
     last_image_version: Version,
     pub pruned_writes: PrunedWrites,
     pub usage: Usage,
@@ -175,13 +177,35 @@ impl Block {
     }
 
     /// Adds an entry of the latest version. The caller has counted its piece reference.
-    pub fn append_entry(&mut self, mut entry: Entry, version: Version, context: &Context) {
+    pub fn append_entry(&mut self, entry: Entry, version: Version, context: &Context) {
         let previous = (self.last_version == version).then(|| self.entries.last()).flatten();
-        (entry.version, entry.rank) = (version, previous.map_or(0, |previous| previous.rank + 1));
+        let rank = previous.map_or(0, |previous| previous.rank + 1);
+        self.push_entry(entry.with_order(version, rank), context);
+    }
+
+    /// Gives `version` the `content`, which must cover `writes`. Only the bytes of `writes` count
+    /// as written, which entries of zeros beneath it record.
+    pub fn replace_content(
+        &mut self,
+        writes: &[StridedRange],
+        content: impl IntoIterator<Item = Entry>,
+        version: Version,
+        context: &Context,
+    ) {
+        writes
+            .iter()
+            .for_each(|&rows| self.append_entry(Entry::from_zeros(rows), version, context));
+        for (entry, rank) in content.into_iter().zip(FIRST_RESTATING_RANK..) {
+            self.push_entry(entry.with_order(version, rank), context);
+        }
+        self.last_image_version = version;
+    }
+
+    fn push_entry(&mut self, mut entry: Entry, context: &Context) {
         self.usage.add_entry(&mut entry);
         self.is_analysis_forced |= entry.count_bytes() == context.options.block_bytes;
-        (self.last_version, self.last_write_ms) = (version, context.clock.now_ms);
-        self.first_new_version.get_or_insert(version);
+        (self.last_version, self.last_write_ms) = (entry.version, context.clock.now_ms);
+        self.first_new_version.get_or_insert(entry.version);
         self.entries.push(entry);
     }
 
@@ -278,7 +302,7 @@ impl Block {
             }
         }
         let oldest_hold = versions.find_hold(Version(0)..floor).unwrap_or(floor);
-        let is_write_after_hold = |entry: &Entry| entry.version > oldest_hold && !entry.is_image();
+        let is_write_after_hold = |entry: &Entry| entry.version > oldest_hold && entry.is_write();
         let mut uncovered_writes = Vec::new();
         let has_budget = Cell::new(true);
         self.archive.filter_entries(
@@ -312,7 +336,7 @@ impl Block {
             uncovered_writes.extend(zeros.filter(is_write_after_hold));
             self.analyzed_count -= zero_count;
         }
-        self.pruned_writes.record_writes(uncovered_writes, versions, &mut on_held);
+        self.pruned_writes.record_writes(uncovered_writes, versions, context, &mut on_held);
         if let Some(hold) = released_hold {
             self.pruned_writes.release_hold(hold, versions, &mut on_held);
         }

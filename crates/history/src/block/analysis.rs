@@ -130,7 +130,7 @@ fn select_step(
     (step, regions)
 }
 
-fn assign_rows(
+pub(super) fn assign_rows(
     owner_map: &mut OwnerMap,
     entry: &Entry,
     owner: usize,

@@ -8,6 +8,8 @@ use serde::{Deserialize, Serialize};
 use crate::packs::PACK_LEASE;
 use crate::pieces::PieceAddress;
 
+/// The lowest rank of an entry that does not count as a write, because it only restates content.
+pub(super) const FIRST_RESTATING_RANK: u32 = 1 << 30;
 /// The lowest rank of an image entry, which applies after every write of its version.
 pub(super) const FIRST_IMAGE_RANK: u32 = 1 << 31;
 
@@ -50,8 +52,8 @@ impl Entry {
         }
     }
 
-    pub fn from_zeros(range: ByteRange) -> Self {
-        Self::new(range.into(), PieceAddress::default(), 0)
+    pub fn from_zeros(rows: impl Into<StridedRange>) -> Self {
+        Self::new(rows.into(), PieceAddress::default(), 0)
     }
 
     /// Returns `None` for zeros.
@@ -81,6 +83,11 @@ impl Entry {
 
     pub fn is_image(&self) -> bool {
         self.rank >= FIRST_IMAGE_RANK
+    }
+
+    /// Returns whether diffs and conditions count its bytes as written.
+    pub fn is_write(&self) -> bool {
+        self.rank < FIRST_RESTATING_RANK
     }
 
     pub fn count_bytes(&self) -> u32 {

@@ -4,11 +4,16 @@
 //! write that an image hides, or zeros with nothing beneath them, would vanish when pruned, and a
 //! conditional write on a pinned or tagged version could then not be decided.
 
+use std::collections::BTreeMap;
+use std::ops::Range;
+
 use piecelog_proto::{ByteRange, Version};
-use rangemap::RangeMap;
+use rangemap::{RangeMap, RangeSet};
 use serde::{Deserialize, Serialize};
+use triomphe::Arc;
 
 use super::{Entry, merge_rows};
+use crate::context::Context;
 use crate::versions::VersionLog;
 
 /// Bounds the memory of a block. Beyond it, all ranges merge into one.
@@ -19,22 +24,59 @@ pub(crate) struct PrunedWrites {
     /// The highest held version below the last recorded write of each byte. Adjacent ranges merge,
     /// so a block that was entirely rewritten between two holds has one.
     holds: RangeMap<u32, Version>,
+    /// Takes the new records from feature level 3. A snapshot encodes it separately.
+    #[serde(skip)]
+    pub by_hold: Option<Arc<WritesByHold>>,
+}
+
+/// For each hold, the bytes that were written after it and up to the next.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct WritesByHold {
+    ranges: BTreeMap<Version, RangeSet<u32>>,
+    range_count: usize,
+}
+
+impl WritesByHold {
+    pub fn has_valid_count(&self) -> bool {
+        self.range_count == self.ranges.values().map(RangeSet::len).sum::<usize>()
+    }
+
+    fn add_ranges(&mut self, hold: Version, added: impl IntoIterator<Item = Range<u32>>) {
+        let mut ranges = self.remove_hold(hold);
+        ranges.extend(added);
+        if ranges.len() > MAX_RANGE_COUNT {
+            ranges =
+                ranges.into_iter().reduce(|all, next| all.start..next.end).into_iter().collect();
+        }
+        self.range_count += ranges.len();
+        self.ranges.insert(hold, ranges);
+    }
+
+    fn remove_hold(&mut self, hold: Version) -> RangeSet<u32> {
+        let ranges = self.ranges.remove(&hold).unwrap_or_default();
+        self.range_count -= ranges.len();
+        ranges
+    }
 }
 
 impl PrunedWrites {
     pub fn len(&self) -> usize {
-        self.holds.len()
+        self.holds.len() + self.by_hold.as_ref().map_or(0, |writes| writes.range_count)
     }
 
-    /// Iterates over the file ranges written after the held `version`.
-    pub fn iter_after(
+    /// Iterates over file ranges that cover the writes between two retained versions.
+    pub fn iter_between(
         &self,
-        version: Version,
+        old: Version,
+        new: Version,
         block_start: u64,
     ) -> impl Iterator<Item = ByteRange> {
         let to_file_offset = move |offset| block_start + u64::from(offset);
-        let ranges = self.holds.iter().filter(move |&(_, &hold)| hold >= version);
-        ranges.map(move |(range, _)| {
+        // A later write of a byte has replaced any earlier record in `holds`.
+        let ranges = self.holds.iter().filter(move |&(_, &hold)| hold >= old && old < new);
+        let sets = self.by_hold.iter().flat_map(move |writes| writes.ranges.range(old..new));
+        let ranges = ranges.map(|(range, _)| range).chain(sets.flat_map(|(_, set)| set.iter()));
+        ranges.map(move |range| {
             ByteRange::new(to_file_offset(range.start), to_file_offset(range.end))
         })
     }
@@ -44,6 +86,7 @@ impl PrunedWrites {
         &mut self,
         mut entries: Vec<Entry>,
         versions: &VersionLog,
+        context: &Context,
         on_held: &mut impl FnMut(Version),
     ) {
         entries.sort_unstable_by_key(Entry::get_order);
@@ -51,8 +94,12 @@ impl PrunedWrites {
             entries.last().and_then(|last| versions.find_hold_before(last.version))
         {
             let newer = entries.drain(entries.partition_point(|entry| entry.version <= hold)..);
-            for range in merge_rows(newer.map(|entry| entry.get_rows(0))) {
-                self.raise_range(range.start as u32, range.end as u32, hold);
+            let rows = merge_rows(newer.map(|entry| entry.get_rows(0)));
+            let ranges = rows.into_iter().map(|row| row.start as u32..row.end as u32);
+            if context.has_feature_level(3) {
+                Arc::make_mut(self.by_hold.get_or_insert_default()).add_ranges(hold, ranges);
+            } else {
+                ranges.for_each(|range| self.raise_range(range.start, range.end, hold));
             }
             on_held(hold);
         }
@@ -83,6 +130,16 @@ impl PrunedWrites {
             match previous.inspect(|&hold| on_held(hold)) {
                 Some(hold) => self.holds.insert(range, hold),
                 None => self.holds.remove(range),
+            }
+        }
+        if let Some(writes) =
+            self.by_hold.as_mut().filter(|writes| writes.ranges.contains_key(&released))
+        {
+            let writes = Arc::make_mut(writes);
+            let ranges = writes.remove_hold(released);
+            if let Some(hold) = previous {
+                writes.add_ranges(hold, ranges);
+                on_held(hold);
             }
         }
     }

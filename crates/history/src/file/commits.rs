@@ -48,6 +48,9 @@ impl File {
             ),
             Change::Truncate { size } => {
                 ByteRange::from_offset(0, *size)?;
+                if context.has_feature_level(3) {
+                    self.index.truncate_last_block(*size, previous_size, version, context);
+                }
                 self.index.begin_truncation(*size, version, context);
                 self.advance_copies(context);
                 (ChangeKind::Truncate, *size, None)
@@ -63,7 +66,7 @@ impl File {
             }
             Change::Restore { selector, fence } => {
                 let source = self.select_version(selector)?;
-                let reserved_bytes = self.index.estimate_restore_bytes(source.version);
+                let reserved_bytes = self.index.estimate_restore_bytes(source.version, context);
                 context.check_index_space(reserved_bytes)?;
                 self.versions.acquire_hold(source.version)?;
                 let mut copy = PendingCopy::new(CopySource::Restore(source.version), version);

@@ -1,16 +1,16 @@
 //! Finds the bytes written between two versions, for diffs and conditional writes.
 //!
-//! The entries visible at the newer version show what was written, unless one is an image. The
-//! writes beneath an image are then found in the archive and in the record of pruned writes.
+//! The entries visible at the newer version show what was written, unless one only restates
+//! content, like an image. The writes beneath it are then found in the archive and in the record of
+//! pruned writes.
 
 use piecelog_proto::publication::DiffPage;
 use piecelog_proto::{ByteRange, StridedRange, Version};
 use rangemap::RangeSet;
 
 use super::{BlockIndex, IndexView};
-use crate::HistoryOptions;
 use crate::block::{Block, get_block_range, merge_rows};
-use crate::versions::VersionLog;
+use crate::context::Context;
 
 /// Beyond this many archived entries, an image counts as a write of all of its bytes.
 const MAX_SCANNED_ENTRIES: usize = 1 << 17;
@@ -21,10 +21,9 @@ impl IndexView<'_> {
         self,
         [old, new]: [Version; 2],
         range: ByteRange,
-        versions: &VersionLog,
-        options: &HistoryOptions,
+        context: &Context,
     ) -> DiffPage {
-        let interval = Interval { old, new, versions, options };
+        let (interval, options) = (Interval { old, new, context }, &context.options);
         let (mut changed, mut next_start, mut cost) = (RangeSet::new(), None, 0);
         for index in self.iter_blocks(range.start / u64::from(options.block_bytes)) {
             let block_start = get_block_range(index, options.block_bytes).start;
@@ -49,39 +48,51 @@ impl IndexView<'_> {
 pub(super) struct Interval<'a> {
     pub old: Version,
     pub new: Version,
-    pub versions: &'a VersionLog,
-    pub options: &'a HistoryOptions,
+    pub context: &'a Context,
 }
 
 impl Interval<'_> {
     pub fn list_changes(&self, index: &BlockIndex, block_index: u64) -> Vec<StridedRange> {
-        let block_bytes = self.options.block_bytes;
+        let block_bytes = self.context.options.block_bytes;
         let block_start = get_block_range(block_index, block_bytes).start;
-        let block = index.blocks.get(block_index).filter(|block| block.last_version > self.old);
-        let stored_rows =
-            block.into_iter().flat_map(|block| self.iter_written_rows(block, block_start));
-        let pending =
-            index.list_pending_writes(block_index, self.old.next()..self.new.next(), block_bytes);
+        let (pending, old) = index.list_pending_writes(block_index, self);
+        let block = index.blocks.get(block_index).filter(|block| block.last_version > old);
+        let stored_rows = block
+            .into_iter()
+            .flat_map(|block| iter_written_rows(block, [old, self.new], block_start));
         stored_rows.chain(pending.iter().map(|entry| entry.get_rows(block_start))).collect()
     }
+}
 
-    fn iter_written_rows(
+impl BlockIndex {
+    /// Returns the rows of a block that a restore of `source` reverts, or `None` if one fills it.
+    pub(super) fn find_reverted_rows(
         &self,
-        block: &Block,
-        block_start: u64,
-    ) -> impl Iterator<Item = StridedRange> {
-        let (old, new, floor) = (self.old, self.new, self.versions.get_floor());
-        let mut entries: Vec<_> =
-            block.iter_visible(new).filter(|entry| entry.version > old).collect();
-        let has_image = entries.iter().any(|entry| entry.is_image());
-        if has_image && block.count_hidden_after(old) <= MAX_SCANNED_ENTRIES {
-            // A pruned write may be known only from the writes up to the floor that covered it.
-            let writes = block.iter_newer(old).filter(|entry| !entry.is_image());
-            entries = writes.filter(|entry| entry.version <= new.max(floor)).collect();
-        }
-        let pruned =
-            (has_image || new >= floor).then(|| block.pruned_writes.iter_after(old, block_start));
-        let pruned_rows = pruned.into_iter().flatten().map(StridedRange::from);
-        entries.into_iter().map(move |entry| entry.get_rows(block_start)).chain(pruned_rows)
+        block_index: u64,
+        source: Version,
+        block_bytes: u32,
+    ) -> Option<Vec<StridedRange>> {
+        let block = self.blocks.get(block_index)?;
+        let mut writes = Vec::from_iter(iter_written_rows(block, [source, block.last_version], 0));
+        // Each earlier restore has repeated the writes that it reverted.
+        writes.sort_unstable_by_key(|rows| (rows.offset, rows.length, rows.stride, rows.count));
+        writes.dedup();
+        writes.iter().all(|rows| rows.count_bytes() < block_bytes.into()).then_some(writes)
     }
+}
+
+fn iter_written_rows(
+    block: &Block,
+    [old, new]: [Version; 2],
+    block_start: u64,
+) -> impl Iterator<Item = StridedRange> {
+    let mut entries: Vec<_> = block.iter_visible(new).filter(|entry| entry.version > old).collect();
+    let has_only_writes = entries.iter().all(|entry| entry.is_write());
+    if !has_only_writes && block.count_hidden_after(old) <= MAX_SCANNED_ENTRIES {
+        let writes = block.iter_newer(old).filter(|entry| entry.is_write());
+        entries = writes.filter(|entry| entry.version <= new).collect();
+    }
+    let pruned_rows =
+        block.pruned_writes.iter_between(old, new, block_start).map(StridedRange::from);
+    entries.into_iter().map(move |entry| entry.get_rows(block_start)).chain(pruned_rows)
 }

@@ -34,7 +34,7 @@ impl BlockIndex {
         context: &Context,
     ) -> Verdict {
         let options = &context.options;
-        let interval = Interval { old: since, new: versions.get_latest(), versions, options };
+        let interval = Interval { old: since, new: versions.get_latest(), context };
         let blocks = self.group_rows(record, since, options).into_iter();
         for (checked_count, (block_index, written)) in blocks.enumerate() {
             if budget.is_exhausted() && checked_count >= MIN_CHECKED_BLOCK_COUNT {

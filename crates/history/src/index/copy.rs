@@ -5,12 +5,11 @@
 //! the budget, a change of a block first applies it to that block, and a read of any other block
 //! follows it to its source. The source is held until the copy is complete (I5).
 
-use std::ops::Range;
-
 use piecelog_proto::limits::MAX_FILE_BYTES;
-use piecelog_proto::{FileId, Version};
+use piecelog_proto::{ByteRange, FileId, StridedRange, Version};
 use triomphe::Arc;
 
+use super::changes::Interval;
 use super::hidden_copies::{is_excessive_copy, remove_hidden_entries};
 use super::{
     BlockIndex, CopySource, ENTRY_UNITS, IndexView, PendingCopy, PlacedRecord, VISIT_UNITS,
@@ -57,6 +56,28 @@ impl BlockIndex {
             self.begin_copy(PendingCopy { blocks, ..copy }, 0, context);
         }
         self.data_end = offset;
+    }
+
+    /// Truncates the block that contains `previous_size`, without a write beyond that offset.
+    pub fn truncate_last_block(
+        &mut self,
+        size: u64,
+        previous_size: u64,
+        version: Version,
+        context: &mut Context,
+    ) {
+        let block_bytes = u64::from(context.options.block_bytes);
+        let (block_index, end) = (previous_size / block_bytes, previous_size % block_bytes);
+        let start = size.saturating_sub(previous_size - end);
+        if size >= self.data_end || end == 0 || start >= block_bytes {
+            return;
+        }
+        self.apply_copies(block_index, context);
+        let writes = (start < end).then(|| ByteRange::new(start, end).into());
+        let zeros = Entry::from_zeros(ByteRange::new(start, block_bytes));
+        self.update_block(block_index, context, |block, context| {
+            block.replace_content(writes.as_slice(), [zeros], version, context);
+        });
     }
 
     /// Adds `record` to `copy`, whose entries must not be in later blocks.
@@ -201,24 +222,36 @@ impl BlockIndex {
         })
     }
 
-    /// Returns entries that cover what the pending copies of `versions` change in a block.
+    /// Returns entries that cover what the pending copies write in a block during `interval`, and
+    /// the version after which the stored writes count. A restore repeats those since its source.
     pub(super) fn list_pending_writes(
         &self,
         block_index: u64,
-        versions: Range<Version>,
-        block_bytes: u32,
-    ) -> Vec<Entry> {
-        let (mut writes, mut last_version) = (Vec::new(), self.get_last_version(block_index));
+        &Interval { mut old, new, context }: &Interval,
+    ) -> (Vec<Entry>, Version) {
+        let (mut writes, mut restores) = (Vec::new(), Vec::new());
+        let mut last_version = self.get_last_version(block_index);
         let first_index = self.pending_copies.partition_point(|copy| copy.version <= last_version);
-        for copy in self.pending_copies.range(first_index..) {
-            let zeros = (copy.replaces_block(block_index, last_version))
-                .then(|| Entry::from_zeros(get_block_range(0, block_bytes)));
+        let copies = self.pending_copies.range(first_index..);
+        for copy in copies.take_while(|copy| copy.version <= new) {
+            let mut zeros = (copy.replaces_block(block_index, last_version))
+                .then(|| Entry::from_zeros(get_block_range(0, context.options.block_bytes)));
+            if let (CopySource::Restore(source), Some(_)) = (copy.source, zeros)
+                && context.has_feature_level(3)
+            {
+                restores.push((copy.version, source));
+                (zeros, last_version) = (None, copy.version);
+            }
             for entry in zeros.into_iter().chain(copy.iter_record_entries(block_index)) {
                 last_version = copy.version;
-                writes.extend(versions.contains(&copy.version).then_some(entry));
+                writes.push((copy.version, entry));
             }
         }
-        writes
+        while let Some((_, source)) = restores.pop_if(|(version, _)| *version > old) {
+            old = old.min(source);
+        }
+        let writes = writes.into_iter().filter(|&(version, _)| version > old);
+        (writes.map(|(_, entry)| entry).collect(), old)
     }
 
     pub fn get_last_version(&self, block_index: u64) -> Version {
@@ -240,6 +273,7 @@ impl BlockIndex {
         }
         let (record, mut copies) =
             (Vec::from_iter(copy.iter_record_entries(block_index)), Vec::new());
+        let mut write_count = 0;
         if copy.replaces_block(block_index, last_version) {
             if source != CopySource::Zeros {
                 let view = IndexView { index: self, sources: &context.clone_sources };
@@ -251,9 +285,20 @@ impl BlockIndex {
                     remove_hidden_entries(&mut copies, context.options.block_bytes);
                 }
             }
-            self.clear_block(block_index, 0, version, context);
-            if source != CopySource::Zeros {
-                self.append_copies(block_index, &copies, version, context);
+            let writes = match source {
+                CopySource::Restore(source) if context.has_feature_level(3) => {
+                    self.find_reverted_rows(block_index, source, context.options.block_bytes)
+                }
+                _ => None,
+            };
+            if let Some(writes) = writes {
+                self.revert_block(block_index, &writes, &copies, version, context);
+                write_count = writes.len();
+            } else {
+                self.clear_block(block_index, 0, version, context);
+                if source != CopySource::Zeros {
+                    self.append_copies(block_index, &copies, version, context);
+                }
             }
         }
         if !record.is_empty() {
@@ -261,12 +306,31 @@ impl BlockIndex {
                 record.iter().for_each(|&entry| block.append_entry(entry, version, context));
             });
         }
-        let entry_count = copies.len() + record.len();
+        let entry_count = write_count + copies.len() + record.len();
         let is_new_block = entry_count > 0 && last_version == Version(0);
         let added_bytes =
             entry_count as u64 * ENTRY_BYTES + u64::from(is_new_block) * EMPTY_BLOCK_BYTES;
         self.pending_copies[copy_index].release_bytes(added_bytes, context);
         entry_count
+    }
+
+    /// Gives `version` the `entries` of an older one, and counts only `writes` as written.
+    fn revert_block(
+        &mut self,
+        block_index: u64,
+        writes: &[StridedRange],
+        entries: &[Entry],
+        version: Version,
+        context: &mut Context,
+    ) {
+        let block_bytes = context.options.block_bytes;
+        self.data_end = self.data_end.max(get_block_range(block_index, block_bytes).end);
+        self.update_block(block_index, context, |block, context| {
+            context.share_entries(entries);
+            let zeros = Entry::from_zeros(get_block_range(0, block_bytes));
+            let data = entries.iter().copied().skip_while(|entry| entry.get_piece().is_none());
+            block.replace_content(writes, std::iter::once(zeros).chain(data), version, context);
+        });
     }
 
     fn append_copies(

@@ -5,7 +5,7 @@ use piecelog_proto::Version;
 
 use super::{BlockIndex, CopySource};
 use crate::block::{Block, Entry};
-use crate::context::{EMPTY_BLOCK_BYTES, ENTRY_BYTES};
+use crate::context::{Context, EMPTY_BLOCK_BYTES, ENTRY_BYTES};
 
 /// An estimate extrapolates from at most this many pages of 64 blocks.
 const MAX_SAMPLED_PAGE_COUNT: usize = 64;
@@ -19,11 +19,17 @@ impl BlockIndex {
     }
 
     /// A restore copies only the blocks that were written after `source`.
-    pub fn estimate_restore_bytes(&self, source: Version) -> u64 {
+    pub fn estimate_restore_bytes(&self, source: Version, context: &Context) -> u64 {
+        // From level 3, it records the newer writes, so they leave no room for its zeros.
+        let zero_count = usize::from(context.has_feature_level(3));
         let mut newer_copies = self.pending_copies.iter().filter(|copy| copy.version > source);
         let is_replaced = newer_copies.any(|copy| copy.source != CopySource::Previous);
         let entry_count = self.extrapolate_sum(|_, block| {
-            if is_replaced || block.last_version > source { block.count_entries() } else { 0 }
+            if is_replaced || block.last_version > source {
+                block.count_entries() + zero_count
+            } else {
+                0
+            }
         });
         entry_count * ENTRY_BYTES + self.count_unapplied_bytes()
     }

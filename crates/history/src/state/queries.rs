@@ -123,7 +123,7 @@ impl LogState {
         let new_size = file.versions.get_info(request.new)?.size;
         let common = ByteRange::new(request.start, old_size.min(new_size));
         let view = IndexView { index: &file.index, sources: &self.list_clone_sources(file) };
-        let mut page = view.diff_versions(versions, common, &file.versions, &self.context.options);
+        let mut page = view.diff_versions(versions, common, &self.context);
         let tail = ByteRange::new(common.end.max(request.start), old_size.max(new_size));
         if page.next_start.is_none() && !tail.is_empty() {
             let adjacent = page.ranges.pop_if(|last| last.end == tail.start);

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use triomphe::Arc;
 
 use super::{BusyFiles, LogState, Timer};
-use crate::block::Block;
+use crate::block::{Block, WritesByHold};
 use crate::context::{Clock, Totals};
 use crate::deaths::DeathQueue;
 use crate::file::File;
@@ -51,6 +51,7 @@ enum Item {
     LeaseTimeout(Duration),
     LeaseRenewal(LeaseId, u64),
     SkippedVersions(FileId, Numbering),
+    BlockWithWrites(FileId, u64, Arc<Block>, Arc<WritesByHold>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -178,6 +179,13 @@ impl LogState {
                     .staged_copies
                     .push((request, copy.ok_or(DecodeError::DeserializeBadEncoding)?));
             }
+            Item::BlockWithWrites(.., writes) if !writes.has_valid_count() => {
+                return Err(DecodeError::DeserializeBadEncoding);
+            }
+            Item::BlockWithWrites(id, index, mut block, writes) => {
+                Arc::make_mut(&mut block).pruned_writes.by_hold = Some(writes);
+                self.restore_item(Item::Block(id, index, block))?
+            }
             Item::Block(id, index, block) => {
                 context.image_run_count += u64::from(block.usage.image_run_count);
                 context.packing_saved_bytes += block.count_packing_saved_bytes();
@@ -208,7 +216,10 @@ fn split_file(id: FileId, file: Arc<File>, is_packed: bool) -> impl Iterator<Ite
         if is_packed {
             Arc::make_mut(&mut block).pack_all_entries();
         }
-        Item::Block(id, index, block)
+        match block.pruned_writes.by_hold.clone() {
+            Some(writes) => Item::BlockWithWrites(id, index, block, writes),
+            None => Item::Block(id, index, block),
+        }
     });
     once(Item::File(id, Arc::new(file)))
         .chain((!numbering.is_dense()).then_some(Item::SkippedVersions(id, numbering)))

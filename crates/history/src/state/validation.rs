@@ -153,7 +153,7 @@ impl LogState {
                 && block.last_version < self.files[&id].versions.get_next()
                 && block.last_write_ms <= now_ms
                 && block.has_valid_entries(block_bytes, |entry| counts.add_entry(entry, packs))
-                && block.has_valid_visible_bytes();
+                && block.has_valid_visible_bytes(block_bytes);
             ensure!(is_valid, "file {id}: block {index} is malformed");
             counts.block_count += 1;
             counts.entry_count += block.count_entries() as u64;

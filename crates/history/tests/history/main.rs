@@ -3,6 +3,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod bounded_work;
+mod changed_bytes;
 mod copies;
 mod extreme_values;
 mod feature_levels;

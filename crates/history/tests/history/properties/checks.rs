@@ -110,11 +110,13 @@ impl Scenario {
         let offsets = 0..old_bytes.len().max(new_bytes.len());
         let mut changed: BTreeSet<_> =
             offsets.filter(|&i| old_bytes.get(i) != new_bytes.get(i)).collect();
+        // A byte may have been written, and be equal again.
+        let later = &model.versions[old.0 as usize + 1..=new.0 as usize];
+        changed.extend(
+            later.iter().flat_map(|version| version.written_offsets.range(..old_bytes.len())),
+        );
         assert!(changed.iter().all(|offset| reported.binary_search(offset).is_ok()));
         if self.is_change_set_exact(file, old, new) {
-            // A staged piece may write the same bytes again.
-            let later = &model.versions[old.0 as usize + 1..=new.0 as usize];
-            changed.extend(later.iter().flat_map(|version| &version.written_offsets));
             assert_eq!(reported, Vec::from_iter(changed), "versions {old} and {new}");
         }
     }
