@@ -9,6 +9,7 @@ use piecelog_rpc::CallError;
 
 use crate::File;
 use crate::lease::LeaseError;
+use crate::publication::should_repeat_poll;
 
 impl File {
     /// Returns a handle that uses only the current lease, and fails with `Fenced` after its end.
@@ -52,13 +53,15 @@ impl File {
     pub async fn set_lock(&self, lock: Lock, cancellation: impl Future) -> Result<bool> {
         let session = &self.session;
         let guard = self.acquire_lease(session.compute_deadline()).await?.allocate_sequence();
-        let send_request = async |poll_timeout| {
+        let send_request = async |poll_timeout: Option<_>| {
             let request =
                 SetLock { header: guard.build_header(), file: self.key, lock, poll_timeout };
             let deadline = session.compute_deadline() + poll_timeout.unwrap_or_default();
-            guard
-                .lease
-                .check_result(session.router.call_group(self.key.group, &request, deadline).await)
+            let result = session.router.call_group(self.key.group, &request, deadline).await;
+            if poll_timeout.is_some() && should_repeat_poll(&result, deadline, None) {
+                return Ok(false);
+            }
+            guard.lease.check_result(result)
         };
         let wait_for_grant = async {
             while !send_request(Some(session.get_poll_timeout())).await? {}

@@ -6,3 +6,4 @@ mod tags;
 mod wait;
 
 pub use wait::Watch;
+pub(crate) use wait::should_repeat_poll;

@@ -12,7 +12,7 @@ use piecelog_proto::log::{
     RequestHeader, SettledSequences,
 };
 use piecelog_proto::publication::{
-    AddTag, JoinCollectiveTag, RemoveTag, SetRetention, UntaggedFile,
+    AddTag, Fenced, JoinCollectiveTag, RemoveTag, SetRetention, UntaggedFile,
 };
 use piecelog_proto::{FileId, LeaseId, Version};
 use serde::{Deserialize, Serialize};
@@ -121,6 +121,10 @@ pub enum Command {
     StorePack(StorePack),
     /// Records the lease timeout that every leader must enforce. Needs feature level 3.
     SetLeaseTimeout(Duration),
+    /// Gives [`Output::Tagged`]. Needs feature level 3.
+    FencedRemoveTag(Fenced<RemoveTag>),
+    /// Needs feature level 3.
+    FencedSetRetention(Fenced<SetRetention>),
 }
 
 impl Command {

@@ -13,7 +13,7 @@ use std::time::Duration;
 use imbl::{OrdMap, OrdSet};
 use piecelog_proto::cluster::RetentionPolicy;
 use piecelog_proto::limits::MAX_RUNS_PER_VERSION;
-use piecelog_proto::log::{CommitImage, FileStatus, PinnedVersion, VersionSelector};
+use piecelog_proto::log::{CommitImage, FileStatus, PinnedVersion, VersionSelector, check_fence};
 use piecelog_proto::publication::ChangeKind;
 use piecelog_proto::{ByteRange, FileId, Result, Version, format_error};
 use serde::{Deserialize, Serialize};
@@ -153,16 +153,8 @@ impl File {
         true
     }
 
-    fn check_fence(&self, fence_count: u64) -> Result<()> {
-        if fence_count >= self.fence_count {
-            return Ok(());
-        }
-        Err(format_error!(
-            Fenced,
-            "the handle was opened before a fencing restore: its fence_count {fence_count} is \
-             below the file's {}",
-            self.fence_count
-        ))
+    pub fn check_fence(&self, fence_count: u64) -> Result<()> {
+        check_fence(fence_count, self.fence_count)
     }
 
     pub fn raise_fence(&mut self, increment: u64, context: &mut Context) {

@@ -115,9 +115,15 @@ impl LogState {
             Command::CommitImage(request) => return self.apply_image(request),
             Command::AddTag(request) => return self.add_tag(&request),
             Command::JoinCollectiveTag(request) => return self.join_collective_tag(&request),
-            Command::RemoveTag(request) => return self.remove_tag(&request),
+            Command::RemoveTag(request) => return self.remove_tag(&request, u64::MAX),
+            Command::FencedRemoveTag(fenced) => {
+                return self.remove_tag(&fenced.request, fenced.fence_count);
+            }
             Command::SetLock(request) => return self.set_lock(&request),
-            Command::SetRetention(request) => return self.set_retention(&request),
+            Command::SetRetention(request) => return self.set_retention(&request, u64::MAX),
+            Command::FencedSetRetention(fenced) => {
+                return self.set_retention(&fenced.request, fenced.fence_count);
+            }
             Command::AddTimedPin(request) => return self.add_timed_pin(&request),
         }
         Ok(Output::Done)

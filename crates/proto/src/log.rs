@@ -19,7 +19,10 @@ pub use self::lease_handle::{LeaseHandle, LeaseSecret};
 use crate::compaction::CompactionBacklog;
 use crate::plan::ReadPlan;
 use crate::record::Record;
-use crate::{ByteRange, FileId, FileKey, GroupId, LeaseId, Sequence, Version, define_methods};
+use crate::{
+    ByteRange, FileId, FileKey, GroupId, LeaseId, Result, Sequence, Version, define_methods,
+    format_error,
+};
 
 define_methods! {
     300, Reader: OpenLease => LeaseId;
@@ -200,6 +203,18 @@ pub struct FileStatus {
     pub fence_count: u64,
     /// The approximate time of the latest commit, in milliseconds since the Unix epoch.
     pub modified_unix_ms: u64,
+}
+
+/// Fails if a handle's `fence_count` is below the file's.
+pub fn check_fence(fence_count: u64, file_fence_count: u64) -> Result<()> {
+    if fence_count >= file_fence_count {
+        return Ok(());
+    }
+    Err(format_error!(
+        Fenced,
+        "the handle was opened before a fencing restore: its fence_count {fence_count} is below \
+         the file's {file_fence_count}"
+    ))
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -23,6 +23,8 @@ define_methods! {
     908, Reader: GetRetention => RetentionPolicy;
     909, Node: FindUntaggedFiles => Vec<UntaggedFile>;
     910, Node: CloseTags => ();
+    911, Writer: FencedRemoveTag => Version;
+    912, Writer: FencedSetRetention => ();
 }
 
 /// The longest time for which a server holds a long poll.
@@ -154,7 +156,7 @@ pub struct UntaggedFile {
 pub struct CloseTags(pub UntaggedFile);
 
 /// A long poll that returns once `selector` selects a version of at least `min_version`, or `None`
-/// after `poll_timeout`. A version number is reached even if that version has expired.
+/// after `poll_timeout`. The number of an expired version gives `VersionExpired`.
 ///
 /// To watch a file, select `Latest` or a tag pattern, with the version after the last one seen.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -238,3 +240,14 @@ pub struct SetRetention {
 pub struct GetRetention {
     pub file: FileKey,
 }
+
+/// Like `request`, but fails with `Fenced` after a fencing restore. It needs format version 3.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fenced<R> {
+    pub request: R,
+    /// The file's [`FileStatus::fence_count`] when the handle was opened.
+    pub fence_count: u64,
+}
+
+pub type FencedRemoveTag = Fenced<RemoveTag>;
+pub type FencedSetRetention = Fenced<SetRetention>;

@@ -68,6 +68,9 @@ impl PathWatch {
         loop {
             let error = match self.wait_on_current_file(end_time, timeout).await {
                 Err(error) if error.kind == ErrorKind::NotFound => error,
+                Err(error) if error.kind == ErrorKind::Unavailable && Instant::now() < end_time => {
+                    error
+                }
                 result => return result,
             };
             if Instant::now() >= end_time {

@@ -8,7 +8,9 @@ use piecelog_proto::publication::{
 };
 use piecelog_proto::{Result, Version};
 use piecelog_rpc::CallError;
+use tokio::time::Instant;
 
+use super::should_repeat_poll;
 use crate::File;
 use crate::lease::LeaseError;
 use crate::observations::{LogicalTime, TagState};
@@ -55,16 +57,18 @@ impl File {
             timeout: timeout.unwrap_or(session.options.timeout).min(crate::MAX_TIMEOUT),
             poll_timeout: session.get_poll_timeout(),
         };
-        let mut has_joined = false;
+        let (mut has_joined, end_time) = (false, Instant::now() + request.timeout);
         loop {
             let deadline = session.compute_deadline() + request.poll_timeout;
             let result = session.router.poll_group(self.key.group, &request, deadline).await;
+            let should_repeat = should_repeat_poll(&result, deadline, Some(end_time));
             match guard.lease.check_result(result) {
                 Ok(Some(version)) => {
                     self.observe_new_tag(&request.tag, version, start_time);
                     return Ok(version);
                 }
                 Ok(None) => has_joined = true,
+                Err(failure) if should_repeat => has_joined |= failure.may_have_applied,
                 Err(failure) => {
                     let may_have_applied = failure.may_have_applied || has_joined;
                     return Err(LeaseError::from(CallError { may_have_applied, ..failure }).into());
@@ -78,7 +82,7 @@ impl File {
         validate_tag_name(name)?;
         let build_request = |header| RemoveTag { header, file: self.key, name: name.to_owned() };
         let start_time = self.begin_tag_call();
-        let (version, _) = self.send_request(build_request).await?;
+        let version = self.send_fenced_request(build_request).await?;
         self.session.observe_version(self.key, version);
         self.observe_tag(name, TagState::Absent { former_version: Some(version) }, start_time);
         Ok(version)

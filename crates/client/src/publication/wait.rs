@@ -6,7 +6,8 @@ use futures::StreamExt;
 use futures::stream::{self, BoxStream};
 use piecelog_proto::log::VersionSelector;
 use piecelog_proto::publication::{ReachedVersion, WaitForVersion};
-use piecelog_proto::{Result, Version, format_error};
+use piecelog_proto::{Result, RpcError, Version, format_error};
+use piecelog_rpc::CallError;
 use tokio::time::Instant;
 
 use crate::{File, MAX_TIMEOUT};
@@ -19,6 +20,7 @@ pub type Watch = BoxStream<'static, Result<ReachedVersion>>;
 
 impl File {
     /// Waits until `selector` selects a version, or fails with `WaitTimeout` after `timeout`.
+    /// An outage gives `Unavailable` only then. An expired version gives `VersionExpired`.
     pub async fn wait_for_version(
         &self,
         selector: VersionSelector,
@@ -62,11 +64,13 @@ impl File {
         loop {
             let start_time = self.begin_tag_call();
             request.poll_timeout = poll_timeout.min(end_time - Instant::now());
-            let deadline =
-                (session.compute_deadline() + poll_timeout).min(end_time + RESPONSE_ALLOWANCE);
-            if let Some(reached) =
-                session.router.poll_group(self.key.group, &request, deadline).await?
-            {
+            let deadline = (session.compute_deadline() + poll_timeout)
+                .min(end_time.max(Instant::now()) + RESPONSE_ALLOWANCE);
+            let result = session.router.poll_group(self.key.group, &request, deadline).await;
+            if should_repeat_poll(&result, deadline, Some(end_time)) {
+                continue;
+            }
+            if let Some(reached) = result? {
                 session.observe_version(self.key, reached.status.version);
                 self.observe_selection(&request.selector, Ok(reached.version), start_time);
                 return Ok(reached);
@@ -80,6 +84,19 @@ impl File {
             }
         }
     }
+}
+
+/// Returns whether a long poll has had no answer by `deadline`, and its wait must continue: because
+/// `end_time` has not come, or because this process was suspended beyond `deadline`.
+pub(crate) fn should_repeat_poll<T>(
+    result: &Result<T, CallError>,
+    deadline: Instant,
+    end_time: Option<Instant>,
+) -> bool {
+    use RpcError::{Failed, LeaseEnded, ResultExpired};
+    let now = Instant::now();
+    !matches!(result, Ok(_) | Err(CallError { error: Failed(_) | LeaseEnded | ResultExpired, .. }))
+        && (end_time.is_none_or(|end_time| now < end_time) || now > deadline + RESPONSE_ALLOWANCE)
 }
 
 fn describe_selector(selector: &VersionSelector) -> String {

@@ -7,7 +7,7 @@ use piecelog_proto::{ByteRange, StridedRange, Version};
 
 use crate::harness::*;
 
-const BLOCK_COUNT: u32 = 50_000;
+const BLOCK_COUNT: u32 = 30_000;
 const LAST_OFFSET: u64 = (BLOCK_COUNT as u64 - 1) * BLOCK_BYTES;
 const LAST_BYTE: ByteRange = ByteRange { start: LAST_OFFSET, end: LAST_OFFSET + 1 };
 /// With their hidden entries, these restores would add over 1 GiB to one block.

@@ -14,7 +14,9 @@ use piecelog_proto::log::{
     DeleteHistories, LeaseHandle, LeaseSecret, OpenLease, OpenProtectedLease, PinnedVersion,
     RenewLease,
 };
-use piecelog_proto::publication::{AddTag, CloseTags, RemoveTag, SetRetention};
+use piecelog_proto::publication::{
+    AddTag, CloseTags, FencedRemoveTag, FencedSetRetention, RemoveTag, SetRetention,
+};
 use piecelog_proto::{LeaseId, Request, RpcError, Version, format_error};
 use piecelog_rpc::Responder;
 
@@ -71,12 +73,27 @@ macro_rules! add_lease_requests {
     )*};
 }
 
+/// Like [`add_lease_requests`], for `Fenced` requests.
+macro_rules! add_fenced_requests {
+    ($routes:expr, $($name:ident),*) => {$(
+        let handler = |group: Arc<LogGroup>, fenced: $name, responder: Responder<$name>| {
+            let renewal = group.renew_lease(fenced.request.header.lease);
+            match require_feature_level(&group.replica, 3).and(renewal) {
+                Ok(_) => group.propose_command(Command::$name(fenced), responder),
+                Err(error) => responder.respond(Err(error)),
+            }
+        };
+        $routes.add_handler(handler, |fenced| fenced.request.file.group);
+    )*};
+}
+
 impl GroupRoutes<'_> {
     pub(super) fn add_commands(&mut self) {
         self.add_handler(handle_commit, |request| request.file.group);
         self.add_handler(handle_inline_commit, |request| request.commit.file.group);
         self.add_handler(store_pack, |request| request.group);
         add_lease_requests!(self, AcquirePin, CommitImage, AddTag, RemoveTag, SetRetention);
+        add_fenced_requests!(self, FencedRemoveTag, FencedSetRetention);
         self.add_handler(
             |group, request: OpenLease, responder| open_lease(group, request, None, responder),
             |request| request.group,

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use piecelog_proto::cluster::{ClusterMap, Endpoint, NodeState};
-use piecelog_proto::{NodeId, RpcError};
+use piecelog_proto::{FileId, FileKey, GroupId, NodeId, RpcError};
 use piecelog_raft::Replica;
 use tokio::time::Instant;
 
@@ -131,7 +131,15 @@ impl<'a> Controller<'a> {
     async fn expire_holders(&self, timeout: Duration) -> Result<(), RpcError> {
         let holders = self.replica.read_state().namespace.holds.list_holders();
         let holders = holders.into_iter().map(|holder| (holder, Duration::ZERO));
-        for (holder, idle_time) in self.service.holder_timers.advance(holders, TICK) {
+        let idle_times = self.service.holder_timers.advance(holders, TICK);
+        if idle_times.values().any(|time| (timeout / 2..timeout / 2 + TICK).contains(time)) {
+            // A silent holder may be waiting for a stalled log. This command, which has no effect,
+            // then stops the timers.
+            let file = FileKey { group: GroupId::ROOT, id: FileId(0) };
+            let command = NamespaceCommand::FinishDeletion { file };
+            self.execute_command(RootCommand::Namespace(command)).await?;
+        }
+        for (holder, idle_time) in idle_times {
             if idle_time > timeout {
                 let command = NamespaceCommand::ExpireHolder { holder };
                 self.execute_command(RootCommand::Namespace(command)).await?;

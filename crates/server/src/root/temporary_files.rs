@@ -15,6 +15,8 @@ use piecelog_proto::{FileKey, LeaseId, RpcError};
 use super::RootService;
 
 const MAX_CONCURRENT_CHECKS: usize = 64;
+/// A pause of this process counts as one tick.
+const TICKS_PER_SCAN: u32 = 8;
 /// No writer has this owner, so the query conflicts with the locks of every lease.
 const QUERY_LOCK: Lock = Lock {
     kind: LockKind::Fcntl,
@@ -28,7 +30,10 @@ impl RootService {
     pub(super) async fn remove_abandoned_files(&self) {
         let mut unlocked_files = BTreeSet::new();
         loop {
-            tokio::time::sleep(self.context.cluster_router.get_enforced_lease_timeout()).await;
+            let timeout = self.context.cluster_router.get_enforced_lease_timeout();
+            for _ in 0..TICKS_PER_SCAN {
+                tokio::time::sleep(timeout / TICKS_PER_SCAN).await;
+            }
             let Ok(tree) = self.read_namespace(|namespace| namespace.tree.clone()) else { return };
             let find_files = move || tree.find_files(is_temporary_name);
             let files = self.context.environment.run_blocking(find_files).await;

@@ -9,8 +9,9 @@ use piecelog_proto::gateway::AddTimedPin;
 use piecelog_proto::log::locks::{Lock, LockKind, LockMode, SetLock};
 use piecelog_proto::log::{RequestHeader, VersionSelector};
 use piecelog_proto::membership::SetClusterSettings;
+use piecelog_proto::namespace::HoldFiles;
 use piecelog_proto::publication::NewTag;
-use piecelog_proto::{ByteRange, ErrorKind, Sequence, Version};
+use piecelog_proto::{ByteRange, ErrorKind, GroupId, Sequence, Version};
 use piecelog_sim_platform::{DiskFaults, Machine};
 use tokio::time::{Instant, sleep};
 
@@ -112,6 +113,37 @@ fn stall_of_the_log_disks_ends_no_lease() {
     });
 }
 
+/// Returns a file that has no path, and the request that holds it.
+async fn create_unlinked_file(client: &Client) -> (File, HoldFiles) {
+    let file = client.create("/unlinked", false).await.unwrap();
+    let hold = HoldFiles { holder: 1, revision: 1, files: vec![file.key()] };
+    call_root(client, hold.clone()).await.unwrap();
+    client.remove("/unlinked").await.unwrap();
+    (file, hold)
+}
+
+#[test]
+fn stall_of_the_log_disks_ends_no_hold() {
+    run_cluster(3, async |cluster, client| {
+        let (file, mut hold) = create_unlinked_file(client).await;
+        // Like a mount that opens and closes other files, it waits for each answer.
+        let renew_hold = async {
+            loop {
+                sleep(Duration::from_secs(1)).await;
+                hold.revision += 1;
+                let deadline = Instant::now() + 3 * OUTAGE;
+                let _ = client.router().call_group(GroupId::ROOT, &hold, deadline).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = stall_disks(cluster) => {}
+            _ = renew_hold => {}
+        }
+        assert_eq!(file.truncate(0).await, Ok(Version(1)));
+    });
+}
+
 #[test]
 fn repeated_failovers_end_only_the_lease_of_a_dead_client() {
     run_cluster(3, async |cluster, client| {
@@ -133,7 +165,7 @@ fn repeated_failovers_end_only_the_lease_of_a_dead_client() {
 fn restart_does_not_shorten_the_delay_of_a_lower_lease_timeout() {
     run_cluster(3, async |cluster, client| {
         set_lease_timeout(cluster, 60).await;
-        let file = client.create("/file", false).await.unwrap();
+        let (file, _) = create_unlinked_file(client).await;
         let lease = open_lease(client, &file).await;
         set_lease_timeout(cluster, 2).await;
         restart_nodes(cluster, Duration::ZERO).await;

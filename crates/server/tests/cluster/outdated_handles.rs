@@ -1,0 +1,37 @@
+//! Handles, paths and version numbers that have become outdated give no result.
+
+use std::time::Duration;
+
+use piecelog_proto::log::VersionSelector;
+use piecelog_proto::{ErrorKind, Version};
+use tokio::time::sleep;
+
+use crate::fixture::run_cluster;
+use crate::log_service::create_tag;
+
+#[test]
+fn fenced_handle_removes_no_tag_and_changes_no_retention() {
+    run_cluster(3, async |_, client| {
+        let old_handle = client.create("/file", false).await.unwrap();
+        old_handle.add_tag(create_tag("step"), VersionSelector::Latest).await.unwrap();
+        let file = client.open("/file").await.unwrap();
+        file.restore(VersionSelector::Latest, true).await.unwrap();
+        let removal = old_handle.remove_tag("step").await.map(drop);
+        for result in [removal, old_handle.set_retention(Some(Duration::ZERO), None).await] {
+            assert_eq!(result.map_err(|error| error.kind), Err(ErrorKind::Fenced));
+        }
+        assert_ne!(file.get_retention().await.unwrap().window, Duration::ZERO);
+        assert_eq!(file.remove_tag("step").await, Ok(Version(0)));
+    });
+}
+
+#[test]
+fn wait_for_an_expired_version_fails() {
+    run_cluster(3, async |_, client| {
+        let file = client.open("/sentinel").await.unwrap();
+        file.set_retention(Some(Duration::ZERO), Some(0)).await.unwrap();
+        sleep(Duration::from_secs(1)).await;
+        let result = file.wait_for_version(VersionSelector::Number(Version(0)), None).await;
+        assert_eq!(result.map_err(|error| error.kind), Err(ErrorKind::VersionExpired));
+    });
+}
