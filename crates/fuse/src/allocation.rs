@@ -18,7 +18,8 @@ impl Mount {
             return Err(Errno::EFBIG);
         }
         let _guard = self.shutdown.admit_request()?;
-        let file = self.prepare_size_change(&open_file.file).await?;
+        open_file.commit_batch().await?;
+        let file = self.prepare_size_change(&open_file.file).await;
         let deadline = Instant::now() + self.client.options().timeout;
         loop {
             match write_last_byte(&file, size).await {

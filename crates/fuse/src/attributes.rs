@@ -161,7 +161,10 @@ impl Mount {
             return Err(Errno::EPERM);
         }
         if let EntryKind::File(key) = node.entry.kind {
-            self.commit_batches(Some(key)).await?;
+            self.settle_batches(key).await;
+        }
+        if let Some(open_file) = node.open_file.upgrade() {
+            open_file.commit_batch().await?;
         }
         if let Some(size) = changes.size {
             self.truncate_file(self.identify_caller(thread_id, number), &node, handle, size)
@@ -302,7 +305,7 @@ impl Mount {
             }
             None => self.client.open_key(node.get_file_key()?).await.map_err(convert_error)?,
         };
-        self.prepare_size_change(&file).await?.truncate(size).await.map(drop).map_err(convert_error)
+        self.prepare_size_change(&file).await.truncate(size).await.map(drop).map_err(convert_error)
     }
 }
 

@@ -2,9 +2,10 @@
 
 use bytes::Bytes;
 use fuser::Errno;
-use piecelog_client::{File, Transaction, TransactionMode};
+use piecelog_client::{ByteRange, File, Transaction, TransactionMode};
 use piecelog_proto::limits::MAX_RUNS_PER_VERSION;
 use piecelog_proto::log::CommitResult;
+use rangemap::RangeSet;
 
 use crate::error::{Result, convert_error};
 
@@ -41,6 +42,7 @@ impl PendingVersion {
 #[derive(Default)]
 pub(crate) struct Batch {
     version: Option<PendingVersion>,
+    ranges: RangeSet<u64>,
     /// Once writes that returned have been lost, every later write, fsync and close fails.
     failure: Option<Errno>,
 }
@@ -61,6 +63,7 @@ impl Batch {
         }
         let version = self.version.get_or_insert_with(|| PendingVersion::new(file, mode));
         for (offset, data) in parts {
+            self.ranges.insert(offset..offset + data.len() as u64);
             version.add_part(offset, data).await?;
         }
         Ok(())
@@ -68,9 +71,20 @@ impl Batch {
 
     pub(crate) async fn commit(&mut self) -> Result<()> {
         if let Some(version) = self.version.take() {
+            self.ranges.clear();
             self.failure = version.commit().await.err();
         }
         self.failure.map_or(Ok(()), Err)
+    }
+
+    /// Commits the batch if it could change the result of another descriptor's write to `range`.
+    pub(crate) async fn commit_before(&mut self, mode: TransactionMode, range: ByteRange) {
+        let is_overwritten =
+            mode == TransactionMode::Write && self.ranges.overlaps(&(range.start..range.end));
+        if is_overwritten || self.version.as_ref().is_some_and(|version| version.mode != mode) {
+            // Its own descriptor reports a failure.
+            let _ = self.commit().await;
+        }
     }
 
     /// Returns the size that a file of `size` bytes has after the commit.

@@ -61,6 +61,43 @@ impl CallerStop {
         Ok(Self { thread_id, debugger })
     }
 
+    /// Like [`Self::request`], but fails under a debugger, which alone could change the result.
+    pub(crate) fn attach(thread_id: u32) -> io::Result<Self> {
+        if interrupt_thread(thread_id)?.is_some() {
+            return Err(io::Error::other("the caller has a debugger"));
+        }
+        Ok(Self { thread_id, debugger: None })
+    }
+
+    /// Replaces a result below `expected_count` with `EIO`, after `undo_call` with the number and the
+    /// result of the call.
+    #[cfg(target_arch = "x86_64")]
+    pub(crate) fn fail_short_call(
+        self,
+        expected_count: u64,
+        undo_call: impl FnOnce(libc::c_long, u64) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let thread = Pid::from_raw(self.thread_id as i32);
+        self.run_after_call(|| {
+            let mut registers = ptrace::getregs(thread)?;
+            if registers.rax < expected_count {
+                undo_call(registers.orig_rax as libc::c_long, registers.rax)?;
+                registers.rax = -libc::EIO as u64;
+                ptrace::setregs(thread, registers)?;
+            }
+            Ok(())
+        })
+    }
+
+    #[cfg(not(target_arch = "x86_64"))]
+    pub(crate) fn fail_short_call(
+        self,
+        _: u64,
+        _: impl FnOnce(libc::c_long, u64) -> io::Result<()>,
+    ) -> io::Result<()> {
+        Err(io::Error::other("the mount can change a result only on x86-64"))
+    }
+
     /// Runs `action` once the caller has stopped or exited.
     pub(crate) fn run_after_call(self, action: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
         if self.debugger.is_some() {
@@ -89,11 +126,9 @@ impl CallerStop {
 pub(crate) fn restart_call(thread_id: u32, fail_call: impl FnOnce()) -> io::Result<()> {
     /// The result with which the kernel restarts a call, whichever signals are pending.
     const ERESTARTNOINTR: i64 = -513;
-    if interrupt_thread(thread_id)?.is_some() {
-        return Err(io::Error::other("the caller has a debugger"));
-    }
+    let stop = CallerStop::attach(thread_id)?;
     fail_call();
-    CallerStop { thread_id, debugger: None }.run_after_call(|| {
+    stop.run_after_call(|| {
         let thread = Pid::from_raw(thread_id as i32);
         let mut registers = ptrace::getregs(thread)?;
         registers.rax = ERESTARTNOINTR as u64;

@@ -9,9 +9,9 @@ use crate::mount::Mount;
 
 impl Mount {
     /// Commits the earlier writes to `file`, and returns the handle through which to change its size.
-    pub(crate) async fn prepare_size_change(&self, file: &File) -> Result<File> {
-        self.commit_batches(Some(file.key())).await?;
-        Ok(self.locks.select_write_handle(file, None))
+    pub(crate) async fn prepare_size_change(&self, file: &File) -> File {
+        self.settle_batches(file.key()).await;
+        self.locks.select_write_handle(file, None)
     }
 
     /// Fails with `ESTALE` if an expired lock forbids writes to the file `key`. The root group does

@@ -66,7 +66,7 @@ impl AsyncFilesystem for Dispatcher {
             return self.0.build_update_entry(update);
         }
         self.0.wait_for_read_guard().await;
-        self.0.look_up_name(parent, name).await
+        self.0.look_up_name(context.pid(), parent, name).await
     }
 
     async fn forget(&self, forgets: &[Forget]) {
@@ -120,7 +120,7 @@ impl AsyncFilesystem for Dispatcher {
         name: &OsStr,
         mode: Mode,
         _umask: Mode,
-        flags: OpenFlags,
+        mut flags: OpenFlags,
         _kill_suid_gid: bool,
         creator: Owner,
         _: &[SecurityContext<'_>],
@@ -129,8 +129,12 @@ impl AsyncFilesystem for Dispatcher {
         if flags.acc_mode() == OpenAccMode::O_RDWR {
             self.0.require_read_guard()?;
         }
-        let mut node =
+        let (mut node, is_new) =
             self.0.create_file(&self.0.get_node(parent)?, path, mode, creator, exist_ok).await?;
+        if is_new {
+            // Others may have written to the file since its creation.
+            flags.0 &= !libc::O_TRUNC;
+        }
         let (handle, response) = self.0.open_node(context.pid(), &mut node, flags).await?;
         let status = match node.open_file.upgrade().filter(|file| file.is_snapshot()) {
             Some(file) => file.fetch_status().await?,
@@ -145,8 +149,11 @@ impl AsyncFilesystem for Dispatcher {
         self.0.remove_path(self.0.build_path(parent, name)?, ExpectedEntry::AnyFile).await
     }
 
-    async fn rmdir(&self, _: &RequestContext, parent: INodeNo, name: &OsStr) -> Result<()> {
-        self.0.remove_path(self.0.build_path(parent, name)?, ExpectedEntry::AnyDirectory).await
+    async fn rmdir(&self, context: &RequestContext, parent: INodeNo, name: &OsStr) -> Result<()> {
+        let child = self.0.build_path(parent, name)?;
+        let expected =
+            self.0.directory_lookups.find_expected_entry(context.pid(), child.path.as_str());
+        self.0.remove_path(child, expected).await
     }
 
     async fn rename(
@@ -230,7 +237,13 @@ impl AsyncFilesystem for Dispatcher {
         let file = self.0.locks.select_read_handle(&open_file, handle, owner);
         let data = open_file
             .read_range(&file, caller, is_direct, offset, size.into(), &self.0.shutdown)
-            .await?;
+            .await;
+        if data.is_err() && open_file.is_snapshot() {
+            self.0
+                .fail_whole_read(context.pid(), number, open_file.fetch_status().await?.size)
+                .await;
+        }
+        let data = data?;
         // In any other read, an update would wait for the pages that the read has locked.
         if is_direct && !open_file.is_snapshot() {
             let end = if data.is_empty() { 0 } else { offset + data.len() as u64 };
@@ -259,6 +272,7 @@ impl AsyncFilesystem for Dispatcher {
             offset,
             data: Bytes::from_owner(data),
             is_append,
+            other_opens: self.0.list_other_batches(&open_file),
         };
         open_file
             .get_writer()

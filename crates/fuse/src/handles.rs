@@ -192,6 +192,7 @@ impl Mount {
         let _guard = self.shutdown.admit_request()?;
         source.commit_batch().await?;
         target.commit_batch().await?;
+        self.settle_batches(target.file.key()).await;
         let snapshot = source.file.pin(source.use_selector()).await.map_err(convert_error)?;
         self.kernel_cache.refresh_process(source, snapshot.size()).await;
         // The kernel ends `range` at its last known size, which may be that of an earlier version.
@@ -214,6 +215,20 @@ impl Mount {
             version.commit().await?;
         }
         Ok(byte_count)
+    }
+
+    /// Returns the other opens of the same file that may have a batch.
+    pub(crate) fn list_other_batches(&self, open_file: &OpenFile) -> Vec<Arc<OpenFile>> {
+        if !self.options.batch_writes {
+            return Vec::new();
+        }
+        let key = open_file.file.key();
+        self.files.list_items(|other| other.file.key() == key && !std::ptr::eq(other, open_file))
+    }
+
+    /// Orders the batched writes to the file `key` before a call. Their descriptors report any failure.
+    pub(crate) async fn settle_batches(&self, key: FileKey) {
+        let _ = self.commit_batches(Some(key)).await;
     }
 
     /// Commits the batched writes to the file `key`, or to all files.

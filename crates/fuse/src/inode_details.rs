@@ -81,7 +81,7 @@ impl Mount {
         }
     }
 
-    /// Updates the link count of the node `number`, and unless `open_file` is pinned, its entry.
+    /// Updates the entry and the link count of the node `number`. A pinned version keeps its times.
     pub(crate) async fn refresh_open_entry(
         &self,
         number: INodeNo,
@@ -89,7 +89,12 @@ impl Mount {
     ) -> Result<()> {
         let refresh_entry = async {
             match self.confirm_path(number).await {
-                Ok(_) if open_file.is_snapshot() => {}
+                Ok(current) if open_file.is_snapshot() => {
+                    let mut nodes = self.nodes.lock();
+                    let node = nodes.get_node(number)?;
+                    (node.entry.mode, node.details.owner) =
+                        (current.entry.mode, current.details.owner);
+                }
                 Ok(current) => self.nodes.lock().get_node(number)?.record_entry(&current),
                 Err(Errno::ESTALE) => {
                     let is_unlinked = self.is_unlinked(&self.get_node(number)?).await?;

@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use fuser::{Errno, FileHandle, LockOwner, LockType};
 use parking_lot::Mutex;
 use piecelog_client::{ByteRange, ErrorKind, File, FileKey};
-use piecelog_proto::log::locks::LockKind;
+use piecelog_proto::log::locks::{Lock, LockKind};
 use rangemap::RangeMap;
 use rustc_hash::FxHashMap;
 
@@ -110,6 +110,37 @@ impl LockTable {
                 holder.running_request_count == 0 && is_released(&holder.last_request)
             };
             holders.extract_if(.., is_done).collect()
+        })
+    }
+
+    /// Returns the unlock requests for the holders that [`Self::remove_holders`] leaves, because one of
+    /// their threads waits for another range.
+    pub(crate) fn take_waiting_ranges(
+        &self,
+        key: FileKey,
+        is_released: impl Fn(&LockRequest) -> bool,
+    ) -> Vec<(File, Lock)> {
+        self.update_holders(key, |holders| {
+            let mut unlocks = Vec::new();
+            for holder in holders {
+                if holder.running_request_count > 0 && is_released(&holder.last_request) {
+                    // An unlock of the requested range could follow its grant.
+                    let (mut ranges, requested) =
+                        (holder.ranges.clone(), holder.last_request.range);
+                    ranges.remove(requested.start..requested.end);
+                    for (range, _) in ranges {
+                        holder.ranges.remove(range.clone());
+                        let range = ByteRange::new(range.start, range.end);
+                        let unlock = LockRequest {
+                            range,
+                            lock_type: LockType::Unlock,
+                            ..holder.last_request
+                        };
+                        unlocks.push((holder.file.clone(), unlock.build_lock(holder.id)));
+                    }
+                }
+            }
+            unlocks
         })
     }
 

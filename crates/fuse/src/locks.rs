@@ -11,7 +11,7 @@ use crate::error::{Result, convert_error};
 use crate::handles::{OpenFile, RELEASE_DELAY};
 use crate::lock_table::try_release_holder;
 use crate::mount::Mount;
-use crate::system_call::find_lock_distance_from_end;
+use crate::system_call::{find_lock_distance_from_end, is_setting_ofd_lock};
 
 pub(crate) const WHOLE_FILE: ByteRange = ByteRange { start: 0, end: 1 << 63 };
 /// Mounts of earlier releases take the shared `flock` of a snapshot beyond `WHOLE_FILE`.
@@ -112,7 +112,8 @@ impl Mount {
         request: LockRequest,
         is_blocking: bool,
     ) -> Result<()> {
-        self.commit_batches(Some(open_file.file.key())).await?;
+        self.settle_batches(open_file.file.key()).await;
+        open_file.commit_batch().await?;
         if request.is_redundant(open_file) {
             return Ok(());
         }
@@ -132,7 +133,7 @@ impl Mount {
             if is_blocking {
                 let _ = context.interruptible(future::pending::<()>()).await;
                 is_interrupted = true;
-            } else if request.kind == LockKind::Flock {
+            } else if request.kind == LockKind::Flock || is_setting_ofd_lock(context.pid()).await {
                 tokio::time::sleep(RELEASE_DELAY).await;
             }
         };
@@ -151,9 +152,14 @@ impl Mount {
         key: FileKey,
         is_released: impl Fn(&LockRequest) -> bool,
     ) {
+        for (file, unlock) in self.locks.take_waiting_ranges(key, &is_released) {
+            self.settle_batches(key).await;
+            // A repetition could release a later lock. After a failure, the next close releases all.
+            let _ = file.set_lock(unlock, future::ready(())).await;
+        }
         for holder in self.locks.remove_holders(key, is_released) {
             // The holder may have written through another descriptor, which reports any failure.
-            let _ = self.commit_batches(Some(key)).await;
+            self.settle_batches(key).await;
             if !try_release_holder(&holder).await {
                 tokio::spawn(async move { while !try_release_holder(&holder).await {} });
             }

@@ -14,6 +14,7 @@ use rustix::fs::{AtFlags, Statx, StatxFlags, makedev, statx};
 use tokio::sync::SetOnce;
 
 use crate::attribute_lookups::AttributeLookups;
+use crate::directory_lookups::DirectoryLookups;
 use crate::error::Result;
 use crate::handles::{HandleTable, OpenFile};
 use crate::holds::HeldFiles;
@@ -74,6 +75,7 @@ pub(crate) struct Mount {
     pub(crate) read_guard: ReadGuard,
     pub(crate) locks: LockTable,
     pub(crate) held_files: Arc<HeldFiles>,
+    pub(crate) directory_lookups: DirectoryLookups,
     pub(crate) retried_paths: RetriedPaths,
     pub(crate) space_cache: tokio::sync::Mutex<Option<(Instant, SpaceStatus)>>,
 }
@@ -94,6 +96,7 @@ impl Mount {
             kernel_cache: KernelCache::new(AttributeLookups::new(directory)),
             read_guard: ReadGuard::default(),
             locks: LockTable::default(),
+            directory_lookups: DirectoryLookups::default(),
             retried_paths: RetriedPaths::default(),
             space_cache: tokio::sync::Mutex::default(),
         }

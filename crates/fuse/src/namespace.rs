@@ -19,14 +19,12 @@ use crate::inode_details::get_default_owner;
 use crate::mount::Mount;
 use crate::nodes::Node;
 
-/// A cached directory entry is never wrong, because every use of the node resolves its path again.
-const DIRECTORY_ENTRY_TTL: Duration = Duration::from_secs(1);
 const SETGID_BIT: u16 = libc::S_ISGID as u16;
 
 /// The path of a name in a directory, which is valid only while `parent` holds.
 pub(crate) struct ChildPath {
     parent: Precondition,
-    path: StorePath,
+    pub(crate) path: StorePath,
 }
 
 impl Mount {
@@ -45,6 +43,7 @@ impl Mount {
 
     pub(crate) async fn look_up_name(
         &self,
+        thread_id: u32,
         parent: INodeNo,
         name: &OsStr,
     ) -> Result<EntryResponse> {
@@ -56,7 +55,10 @@ impl Mount {
             match self.fetch_status(&node).await {
                 // A rename may have replaced the file since the path was resolved.
                 Err(Errno::ENOENT | Errno::EINVAL) => {}
-                status => return Ok(self.register_node(node, status?).1),
+                status => {
+                    self.directory_lookups.record_lookup(thread_id, &node).await?;
+                    return Ok(self.register_node(node, status?).1);
+                }
             }
             let previous_kind = node.entry.kind;
             node = self.find_node(parent_id, path.as_str()).await?;
@@ -73,11 +75,12 @@ impl Mount {
     ) -> (INodeNo, EntryResponse) {
         (node.reported_status, node.cached_size) = (Some(status), status.size);
         let attributes = build_attributes(&node, status);
-        let entry_ttl =
-            if node.directory_id.is_some() { DIRECTORY_ENTRY_TTL } else { Duration::ZERO };
         // In an entry, `ino` is the node. Programs see only the `ino` of a later `getattr`.
         let attributes = FileAttr { ino: self.nodes.lock().add_lookup(node), ..attributes };
-        (attributes.ino, EntryResponse::new(Duration::ZERO, entry_ttl, attributes, Generation(0)))
+        (
+            attributes.ino,
+            EntryResponse::new(Duration::ZERO, Duration::ZERO, attributes, Generation(0)),
+        )
     }
 
     pub(crate) async fn apply_change(
@@ -117,6 +120,7 @@ impl Mount {
         Ok(self.register_node(node, VersionStatus::default()).1)
     }
 
+    /// Returns the node, and whether this call has created its file.
     pub(crate) async fn create_file(
         &self,
         directory: &Node,
@@ -124,19 +128,31 @@ impl Mount {
         mode: Mode,
         creator: fuser::Owner,
         exist_ok: bool,
-    ) -> Result<Node> {
+    ) -> Result<(Node, bool)> {
         let (name, owner) = (path.to_string(), self.select_owner(directory, creator));
         let change = match owner {
             Some(owner) => NamespaceChange::CreateOwned { path, is_directory: false, owner },
-            None => NamespaceChange::CreateFile { path, exist_ok },
+            None => NamespaceChange::CreateFile { path, exist_ok: false },
         };
-        let mut node = match self.apply_change(change, vec![parent], Some(mode.bits())).await {
-            // The kernel repeats the open, and checks the permissions of the file that it then finds.
-            Err(Errno::EEXIST) if exist_ok => return Err(Errno::ESTALE),
-            entry => Node::new(name, entry?),
-        };
-        node.details.owner = owner;
-        Ok(node)
+        loop {
+            match self.apply_change(change.clone(), vec![parent.clone()], Some(mode.bits())).await {
+                Err(Errno::EEXIST) if exist_ok => {}
+                entry => {
+                    let mut node = Node::new(name, entry?);
+                    node.details.owner = owner;
+                    return Ok((node, true));
+                }
+            }
+            let node = match self.find_node(directory.get_directory_id()?, &name).await {
+                Err(Errno::ENOENT) | Ok(Node { selector: Some(_), .. }) => continue,
+                node => node?,
+            };
+            if self.has_inode_details() && ![0, node.get_owner().user_id].contains(&creator.uid) {
+                // The kernel repeats the open, and checks the permissions of the file that it finds.
+                return Err(Errno::ESTALE);
+            }
+            return Ok((node, false));
+        }
     }
 
     pub(crate) async fn remove_path(

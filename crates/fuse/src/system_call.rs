@@ -231,6 +231,23 @@ pub(crate) async fn find_activity(thread_id: u32) -> Activity {
     }
 }
 
+pub(crate) async fn is_renaming(thread_id: u32) -> bool {
+    const RENAME_CALLS: &[libc::c_long] = &[
+        #[cfg(target_arch = "x86_64")]
+        libc::SYS_rename,
+        libc::SYS_renameat,
+        libc::SYS_renameat2,
+    ];
+    read_arguments(thread_id).await.is_ok_and(|(number, _)| RENAME_CALLS.contains(&number))
+}
+
+/// Returns whether `thread_id` is known to request a non-blocking lock for an open file description.
+pub(crate) async fn is_setting_ofd_lock(thread_id: u32) -> bool {
+    read_arguments(thread_id).await.is_ok_and(|(number, [_, command, ..])| {
+        number == libc::SYS_fcntl && command as i32 == libc::F_OFD_SETLK
+    })
+}
+
 /// Returns whether `thread_id` is known to be in a `copy_file_range` of more than `byte_count`.
 pub(crate) async fn is_copy_shortened(thread_id: u32, byte_count: u64) -> bool {
     read_arguments(thread_id).await.is_ok_and(|(number, arguments)| {

@@ -22,6 +22,7 @@ use crate::caller::Caller;
 use crate::caller_memory::CallerBuffers;
 use crate::caller_stop::CallerStop;
 use crate::error::{Result, convert_error};
+use crate::handles::OpenFile;
 use crate::mount::MountOptions;
 use crate::shutdown::Shutdown;
 use crate::system_call::{
@@ -41,6 +42,8 @@ pub(crate) struct WritePart {
     pub(crate) offset: u64,
     pub(crate) data: Bytes,
     pub(crate) is_append: bool,
+    /// Their batches precede this write wherever they overlap with it.
+    pub(crate) other_opens: Vec<Arc<OpenFile>>,
 }
 
 pub(crate) struct Writer {
@@ -79,7 +82,7 @@ impl Writer {
         part: WritePart,
         shutdown: &Shutdown,
     ) -> Result<()> {
-        let WritePart { caller, offset, data, is_append: has_append_flag } = part;
+        let WritePart { caller, offset, data, is_append: has_append_flag, other_opens } = part;
         let (direction, length) = (Direction::Write, data.len() as u64);
         let request = Request { caller, direction, offset, length, has_append_flag };
         if let Some(mut call) = self.calls.take_continued_call(request).await
@@ -89,7 +92,7 @@ impl Writer {
             return Ok(());
         }
         let _guard = shutdown.admit_request()?;
-        let result = self.store_call(file, request, data, shutdown).await;
+        let result = self.store_call(file, request, data, &other_opens, shutdown).await;
         self.has_failed_write.fetch_or(result.is_err(), Relaxed);
         let mut call = result?;
         call.take_part(length);
@@ -205,6 +208,7 @@ impl Writer {
         file: &File,
         request: Request,
         data: Bytes,
+        other_opens: &[Arc<OpenFile>],
         shutdown: &Shutdown,
     ) -> Result<UnfinishedCall> {
         let Request { caller: Caller { thread_id, .. }, offset, length, .. } = request;
@@ -235,6 +239,9 @@ impl Writer {
             chunks.inspect_ok(|(_, data)| call.chunks.extend(is_append.then(|| data.clone())));
         if let Some(batch) = &self.batch {
             let chunks = chunks.try_collect().await?;
+            for other in other_opens.iter().filter_map(|other| other.get_writer()?.batch.as_ref()) {
+                other.lock().await.commit_before(mode, range).await;
+            }
             batch.lock().await.add_call(file, mode, chunks).await?;
             return Ok(call);
         }

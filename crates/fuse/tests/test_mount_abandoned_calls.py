@@ -102,3 +102,10 @@ def test_write_after_an_abandoned_write_is_stored(path, file, write, mode, is_sa
         assert write(stream.fileno(), data, offset) == len(data)
     assert file.read(len(buffer) if mode == "ab" else offset, len(data)).data == bytes(data)
     file.truncate(0)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Linux computes the count")
+def test_count_of_an_abandoned_write_is_what_it_stored(path, file):
+    with path.open("wb", buffering=0) as stream:
+        byte_count = abandon_write(stream, file, os.pwrite, allocate_buffer(32 * MIB))
+    assert byte_count == file.stat().size

@@ -6,10 +6,13 @@ import os
 import signal
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from threading import Barrier
 
 import pytest
 from mount_calls import MIB, expect_error
+
+import piecelog
 
 
 def test_fallocate_extends_a_file_in_one_version_and_never_shrinks_it(path, file):
@@ -109,3 +112,44 @@ def test_sigterm_after_a_lazy_unmount_commits_batches(start_mount, file):
     with expect_error(errno.ENOTCONN):
         os.close(descriptor)
     assert file.read().data == b"data"
+
+
+def test_batch_does_not_overwrite_a_later_write_of_another_descriptor(start_mount, file):
+    path = start_mount("--batch-writes").path / file.path[1:]
+    with path.open("r+b", buffering=0) as first, path.open("r+b", buffering=0) as second:
+        first.write(b"old")
+        os.pwrite(second.fileno(), b"er", 3)
+        assert file.stat().version == 0
+        second.write(b"new")
+    assert file.read().data == b"newer"
+
+
+def test_failed_batch_affects_only_its_descriptor(start_mount, file):
+    path = start_mount("--batch-writes").path / file.path[1:]
+    descriptor = os.open(path, os.O_WRONLY)
+    try:
+        os.write(descriptor, b"old")
+        file.restore(0, fence=True)
+        path.touch()
+        with path.open("wb") as stream:
+            fcntl.flock(stream, fcntl.LOCK_EX)
+            stream.write(b"new")
+    finally:
+        with expect_error(errno.ESTALE):
+            os.close(descriptor)
+    assert file.read().data == b"new"
+
+
+def test_creating_open_truncates_no_write_that_follows_the_creation(path, client, directory):
+    def append_once_created(name):
+        while True:
+            with suppress(piecelog.NotFoundError):
+                return client.open(f"{directory}/{name}").append(b"data")
+
+    with ThreadPoolExecutor(16) as executor:
+        for start in range(0, 40, 8):
+            names = [str(index) for index in range(start, start + 8)]
+            appends = executor.map(append_once_created, names)
+            list(executor.map(lambda name: path.with_name(name).write_bytes(b""), names))
+            list(appends)
+            assert [path.with_name(name).read_bytes() for name in names] == [b"data"] * 8

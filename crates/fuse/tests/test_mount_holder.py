@@ -278,3 +278,18 @@ def test_systemd_accepts_the_unit(tmp_path):
     unit.write_text(source.read_text().replace("/usr/local/bin/piecelog", shutil.which("piecelog")))
     command = ["systemd-analyze", "verify", "--recursive-errors=no", unit]
     assert subprocess.check_output(command, stderr=subprocess.STDOUT) == b""
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Linux allows unguarded reads")
+def test_copy_does_not_end_early_after_the_mount_and_its_holder_are_killed(
+    start_process, open_source, file, stack
+):
+    process = start_process()
+    source = open_source(file.path)
+    process.send_signal(signal.SIGSTOP)
+    kill_holder(process, stack)
+    process.kill()
+    process.wait(60)
+    file.write(0, b"new data")
+    with suppress(OSError), open(os.memfd_create("output"), "wb") as output:
+        assert os.sendfile(output.fileno(), source.fileno(), 3, MIB) == 5

@@ -8,8 +8,8 @@ import sqlite3
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, closing
-from threading import Event
+from contextlib import ExitStack, closing, suppress
+from threading import Barrier, Event
 
 import h5py
 import pytest
@@ -127,3 +127,28 @@ def test_rewound_directory_shows_later_changes(paths):
         assert os.listdir(descriptor) == ["moved"]
     finally:
         os.close(descriptor)
+
+
+def test_only_one_mount_renames_a_directory(paths):
+    def claim_job(path):
+        path.stat()
+        barrier.wait(60)
+        with suppress(FileNotFoundError):
+            return path.rename(path.with_suffix(".running"))
+
+    barrier = Barrier(4)
+    with ThreadPoolExecutor(4) as executor:
+        for index in range(30):
+            jobs = [path.with_name(str(index)) for path in paths]
+            jobs[0].mkdir()
+            assert list(executor.map(claim_job, jobs * 2)).count(None) == 3
+
+
+def test_rmdir_does_not_hide_the_directory_that_had_its_path(paths):
+    first, second = (path.with_name("output") for path in paths)
+    first.mkdir()
+    with (first / "log").open("wb"):
+        second.rename(second.with_name("previous"))
+        second.mkdir()
+        first.rmdir()
+        assert os.listdir(first.with_name("previous")) == ["log"]

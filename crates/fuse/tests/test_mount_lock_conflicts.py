@@ -2,12 +2,18 @@
 
 import errno
 import fcntl
+import os
+import re
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
+from pathlib import Path
+from threading import get_native_id
 
 import h5py
 import pytest
+from cluster_fixtures import wait_until
 
 LOCK_BOTH_RANGES = """import fcntl, signal, sys
 first_path, first_offset, second_path, second_offset = sys.argv[1:]
@@ -69,3 +75,21 @@ def test_deadlock_on_one_file_is_detected(paths):
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="no node knows the whole cycle")
 def test_deadlock_across_mounts_and_files_is_detected(paths):
     assert_deadlock_is_detected(paths, ["first", "second"], timeout=1)
+
+
+def test_close_releases_locks_while_another_thread_waits(paths):
+    with (
+        ThreadPoolExecutor(1) as executor,
+        paths[0].open("r+b") as waiter,
+        paths[1].open("r+b") as other,
+    ):
+        fcntl.lockf(other, fcntl.LOCK_EX, 1, 10)
+        with paths[0].open("r+b") as holder:
+            fcntl.lockf(holder, fcntl.LOCK_EX, 1, 0)
+            wait_channel = Path(f"/proc/{executor.submit(get_native_id).result()}/wchan")
+            wait = executor.submit(fcntl.lockf, waiter, fcntl.LOCK_EX, 1, 10)
+            wait_until(lambda: re.search("fuse|request_wait", wait_channel.read_text()))
+            os.write(holder.fileno(), b"data")
+        fcntl.lockf(other, fcntl.LOCK_EX | fcntl.LOCK_NB, 1, 0)
+        fcntl.lockf(other, fcntl.LOCK_UN)
+        wait.result()

@@ -63,7 +63,7 @@ def test_descriptor_of_a_former_owner_cannot_change_the_mode(directories):
     assert run_as_user(USER_ID, directories[0], "touch data") == ""
     with (directories[0] / "data").open() as stream:
         os.chown(directories[1] / "data", OTHER_USER_ID, -1)
-        assert "Stale" in run_as_user(USER_ID, "/", "chmod 777 /dev/stdin", stdin=stream)
+        assert "not permitted" in run_as_user(USER_ID, "/", "chmod 777 /dev/stdin", stdin=stream)
     assert get_permissions(directories[0] / "data") == (0o664, OTHER_USER_ID, USER_ID)
 
 

@@ -1,0 +1,109 @@
+"""Wrong results that remain. Each has a file in journal/ that explains why."""
+
+import errno
+import fcntl
+import os
+import signal
+import subprocess
+import sys
+import termios
+from contextlib import contextmanager
+
+import pytest
+from cluster_fixtures import wait_until
+from mount_calls import MIB, WITHOUT_PTRACE
+
+import piecelog
+
+pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+NEEDS_ROOT = pytest.mark.skipif(os.geteuid() != 0, reason="needs the capabilities of root")
+
+POPULATE_MAPPING = """import ctypes, mmap, signal, sys
+signal.alarm(2)
+flags = mmap.MAP_PRIVATE | mmap.MAP_POPULATE
+ctypes.CDLL(None).mmap(None, 4096, mmap.PROT_READ, flags, int(sys.argv[1]), None)"""
+
+
+def get_result_or_error(function, *arguments):
+    try:
+        return function(*arguments)
+    except OSError as error:
+        return errno.errorcode[error.errno]
+
+
+@contextmanager
+def pause_mount(mount):
+    mount.process.send_signal(signal.SIGSTOP)
+    try:
+        os.waitpid(mount.process.pid, os.WUNTRACED)
+        yield
+    finally:
+        mount.process.send_signal(signal.SIGCONT)
+
+
+def test_flock_of_a_directory_excludes_another_mount(paths):
+    descriptors = [os.open(path.parent, os.O_RDONLY) for path in paths]
+    mode = fcntl.LOCK_EX | fcntl.LOCK_NB
+    results = [get_result_or_error(fcntl.flock, descriptor, mode) for descriptor in descriptors]
+    for descriptor in descriptors:
+        os.close(descriptor)
+    assert results != [None, None]
+
+
+def test_fionread_reflects_a_completed_write(start_mount, file):
+    mount = start_mount()
+    with open(f"{mount.path}{file.path}", "r+b") as stream, pause_mount(mount):
+        file.append(b"data")
+        assert int.from_bytes(fcntl.ioctl(stream, termios.FIONREAD, bytes(4)), sys.byteorder) == 4
+
+
+@NEEDS_ROOT
+def test_append_flag_of_an_unknown_caller_overwrites_no_data(start_mount, file):
+    mount = start_mount("--allow-split-calls", launcher=WITHOUT_PTRACE)
+    with open(f"{mount.path}{file.path}", "wb") as stream:
+        file.append(b"old")
+        os.pwritev(stream.fileno(), [b"new"], 0, os.RWF_APPEND)
+    assert file.read().data == b"oldnew"
+
+
+@NEEDS_ROOT
+def test_seek_to_the_end_works_after_a_lazy_unmount(start_mount, file):
+    mount = start_mount()
+    with open(f"{mount.path}{file.path}", "r+b") as stream:
+        subprocess.check_call(["umount", "--lazy", mount.path])
+        assert get_result_or_error(stream.seek, 0, os.SEEK_END) == 0
+
+
+def test_unlinked_file_survives_a_pause_beyond_the_lease_timeout(private_cluster, start_mount):
+    def is_deleted():
+        try:
+            file.stat()
+        except piecelog.NotFoundError:
+            return True
+        return False
+
+    mount = start_mount(cluster=private_cluster)
+    with piecelog.connect(private_cluster.config) as client:
+        file = client.create("/grid")
+        with (mount.path / "grid").open("r+b") as stream:
+            client.remove("/grid")
+            with pause_mount(mount):
+                wait_until(is_deleted)
+            assert get_result_or_error(os.write, stream.fileno(), b"data") == 4
+
+
+def test_populating_a_mapping_returns_after_the_mount_has_exited(start_mount, file):
+    file.truncate(MIB)
+    mount = start_mount()
+    descriptor = os.open(f"{mount.path}{file.path}", os.O_RDONLY)
+    mount.stop()
+    command = [sys.executable, "-c", POPULATE_MAPPING, str(descriptor)]
+    status = subprocess.call(command, pass_fds=[descriptor])
+    get_result_or_error(os.close, descriptor)
+    assert status != -signal.SIGALRM
+
+
+def test_link_of_a_descriptor_keeps_its_path_after_a_lookup(path):
+    with path.open("rb") as stream:
+        path.stat()
+        assert os.readlink(f"/proc/self/fd/{stream.fileno()}") == str(path)

@@ -1,0 +1,12 @@
+# Calls fail on a moved, detached or paused mount
+
+**Found by** a review of the manual.
+
+| Symptom | Cause | State |
+|---|---|---|
+| `SEEK_END` gave `EIO` after a rename of the mount's parent | The mount reaches its own nodes by path | Fixed: the path leads through a descriptor of the parent. `test_mount_works_after_a_rename_of_its_parent` |
+| The same after `umount -l` | No path remains | Open. A descriptor of its own root would make every `umount` fail with `EBUSY`. Using the caller's descriptor with `open_by_handle_at` was not tried |
+| A mount that is paused for the lease timeout loses its unlinked files | The cluster cannot tell it from a dead one | Open. Keeping them would leak the files of every failed machine |
+| Reads get `EPERM` when the mount exits or is cut off | That is how these fanotify groups deny a call | Unchanged. The call has to fail, and only its number is unusual |
+
+`test_mount_known_issues.py` shows the two open cases.

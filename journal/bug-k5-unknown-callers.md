@@ -1,0 +1,13 @@
+# Unknown callers could destroy data under `--allow-split-calls`
+
+**Found by** a review of the manual. Both cases were reproduced.
+
+**An asynchronous write with an invalid buffer removed another machine's append.** Linux then truncates to its cached size, with the same request as `ftruncate`.
+A first guess was that only `O_DIRECT` descriptors do so, but the test failed without that flag too. The mount now refuses an unknown caller's truncation to exactly the
+cached size if the file is larger. It makes an exception while it has a lock on the file, because holders commonly empty a file that was empty when they opened it.
+The test is `test_invalid_buffer_of_an_unknown_caller_removes_no_data`.
+
+**Open: `RWF_APPEND` overwrites data.** The request carries only the descriptor's `O_APPEND`, so it equals an ordinary write at the cached size, which cannot be refused.
+`test_append_flag_of_an_unknown_caller_overwrites_no_data` is expected to fail.
+
+Split calls, and the delayed durability of `--batch-writes`, are what those options ask for. Both are off by default.

@@ -1,0 +1,10 @@
+# A batch overwrote or blocked other descriptors
+
+**Found by** an independent test of the connectors, with `--batch-writes`.
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| An earlier write replaced a later, synced one | Batches committed in the order of their closes | A write first commits the mount's other batches that it overlaps | `test_batch_does_not_overwrite_a_later_write_of_another_descriptor` |
+| After a fence, locks and truncations of new processes failed | They returned the failure of any batch of the file | Only its own descriptor, and a rename, report it | `test_failed_batch_affects_only_its_descriptor` |
+
+**Cost.** Ranks on one mount whose writes overlap, as with halos, commit more often.
