@@ -6,7 +6,13 @@ use crate::{GroupId, NodeId, define_methods};
 
 define_methods! {
     710, Reader: GetReplicaStatus => Vec<ReplicaStatus>;
+    711, Reader: VerifyRaftFiles => Vec<String>;
 }
+
+/// Reads the write-ahead log and the snapshots of the recipient, which must have the log role.
+/// Returns the paths of the damaged files, which the recipient then replaces.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct VerifyRaftFiles;
 
 /// Returns the status of each replica on the recipient, which must have the log role.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -38,6 +38,8 @@ pub(crate) struct HostContext {
     pub lost_nodes: Mutex<BTreeSet<NodeId>>,
     /// The nodes whose name and address another ID has taken.
     pub wiped_nodes: Mutex<BTreeSet<NodeId>>,
+    /// Lets one verification of the files run at a time, which bounds its memory and disk load.
+    pub verification_lock: tokio::sync::Mutex<()>,
 }
 
 /// The part of a replica that does not depend on the type of its state machine.

@@ -17,6 +17,7 @@ use tokio::time::Instant;
 use crate::context::HostContext;
 use crate::driver::{Event, start_replica};
 use crate::message::{Envelope, GetNodeIdentity};
+use crate::scrub::{scrub_files, serve_verification};
 use crate::snapshot::SnapshotDirectory;
 use crate::startup::{create_replica, load_replica};
 use crate::state_machine::StateFactory;
@@ -70,8 +71,13 @@ impl RaftHost {
         witness: DiskWitness,
         options: RaftOptions,
     ) -> io::Result<Self> {
-        let (wal, mut logs, mut tasks) =
-            WriteAheadLog::open(&environment, &directory.join("wal"), &options).await?;
+        let (wal, mut logs, mut tasks) = WriteAheadLog::open(
+            &environment,
+            &directory.join("wal"),
+            witness.get_directory(),
+            &options,
+        )
+        .await?;
         let (snapshots, snapshot_groups) =
             SnapshotDirectory::open(&environment, directory.join("snapshots"), &options).await?;
         for group in snapshot_groups {
@@ -90,9 +96,11 @@ impl RaftHost {
             drivers: Default::default(),
             lost_nodes: Mutex::default(),
             wiped_nodes: Mutex::default(),
+            verification_lock: Default::default(),
         });
         let groups = Mutex::new(groups);
         tasks.push(context.environment.spawn(detect_successors(context.clone())));
+        tasks.push(context.environment.spawn(scrub_files(context.clone())));
         Ok(Self(Arc::new(Host { context, witness, groups, _tasks: tasks })))
     }
 
@@ -113,6 +121,7 @@ impl RaftHost {
             responder.respond(Ok(context.list_replica_statuses()));
         });
         router.add_async_handler(context, HostContext::serve_snapshot_frame);
+        router.add_async_handler(context, serve_verification);
     }
 
     /// Returns the groups that have a replica on this disk. Each must be opened or removed, because

@@ -24,6 +24,7 @@ mod options;
 mod recovery;
 mod replica;
 mod requests;
+mod scrub;
 mod snapshot;
 mod startup;
 mod state_guard;

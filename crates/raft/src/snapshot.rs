@@ -16,9 +16,10 @@ use piecelog_runtime::{Environment, File, OpenMode};
 use raft::eraftpb::Snapshot;
 use serde::{Deserialize, Serialize};
 
-use self::frame::{Frame, FrameKind, encode_chunk, encode_frame, read_chunk};
+use self::frame::{EMPTY_FRAME_BYTES, Frame, FrameKind, encode_chunk, encode_frame, read_chunk};
 use crate::log::LogPosition;
 use crate::membership::Membership;
+use crate::scrub::VerificationDepth;
 use crate::{RaftOptions, SnapshotChunks, StateMachine};
 
 const MAGIC: [u8; 8] = *b"PLSNAPSH";
@@ -159,9 +160,34 @@ impl SnapshotDirectory {
         group: GroupId,
         state: S,
     ) -> io::Result<(SnapshotFile, S)> {
-        let path = self.build_path(group, SNAPSHOT_SUFFIX);
+        let path = self.build_snapshot_path(group);
         let file = self.environment.file_system().open_file(&path, OpenMode::Existing).await?;
         self.restore_state(file, state).await
+    }
+
+    /// Checks the file that a restart would load.
+    pub async fn verify_snapshot(
+        &self,
+        group: GroupId,
+        depth: VerificationDepth,
+    ) -> io::Result<()> {
+        let (file_system, path) = (self.environment.file_system(), self.build_snapshot_path(group));
+        let (file, mut offset) = match depth {
+            VerificationDepth::Content => {
+                (file_system.open_file(&path, OpenMode::Uncached).await?, 0)
+            }
+            VerificationDepth::Length => {
+                let file = file_system.open_file(&path, OpenMode::Existing).await?;
+                let length = file.get_metadata().await?.length;
+                (file, length.saturating_sub(EMPTY_FRAME_BYTES))
+            }
+        };
+        while read_chunk(&*file, &mut offset).await?.is_some() {}
+        Ok(())
+    }
+
+    pub fn build_snapshot_path(&self, group: GroupId) -> PathBuf {
+        self.build_path(group, SNAPSHOT_SUFFIX)
     }
 
     pub async fn remove_snapshot(&self, group: GroupId) -> io::Result<()> {
@@ -215,7 +241,7 @@ impl SnapshotDirectory {
     async fn publish_partial_file(&self, group: GroupId) -> io::Result<()> {
         let file_system = self.environment.file_system();
         let source = self.build_path(group, PARTIAL_SUFFIX);
-        file_system.rename_file(&source, &self.build_path(group, SNAPSHOT_SUFFIX)).await?;
+        file_system.rename_file(&source, &self.build_snapshot_path(group)).await?;
         file_system.sync_directory(&self.path).await
     }
 

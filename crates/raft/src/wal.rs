@@ -7,6 +7,8 @@ mod maintenance;
 mod record;
 mod replay;
 mod retention;
+mod verification;
+mod watermark;
 mod writer;
 
 use std::collections::BTreeMap;
@@ -26,6 +28,7 @@ pub(crate) use self::record::{DurableState, LogUpdate};
 pub(crate) use self::replay::RecoveredLog;
 use self::replay::Replay;
 use self::retention::Retention;
+use self::watermark::WatermarkFile;
 use self::writer::Writer;
 use crate::RaftOptions;
 use crate::snapshot::SnapshotFile;
@@ -63,10 +66,19 @@ impl WriteAheadLog {
     pub async fn open(
         environment: &Environment,
         path: &Path,
+        watermark_directory: &Path,
         options: &RaftOptions,
     ) -> io::Result<(Arc<Self>, BTreeMap<GroupId, RecoveredLog>, Vec<Task>)> {
         let (directory, sequences) = SegmentDirectory::open(environment, path).await?;
-        let replay = Replay::read_segments(&directory, &sequences).await?;
+        let mut replay = Replay::read_segments(&directory, &sequences).await?;
+        let (watermarks, stored) =
+            WatermarkFile::open(environment, watermark_directory, &directory).await?;
+        if let Some(stored) = stored
+            && !watermarks.is_log_complete(stored, &directory, replay.last_batch_number).await?
+        {
+            replay.record_lost_tail(stored.batch_number);
+        }
+        let watermarks = Arc::new(watermarks);
         let wal = Arc::new(Self {
             environment: environment.clone(),
             options: options.clone(),
@@ -80,9 +92,15 @@ impl WriteAheadLog {
             failure: SetOnce::new(),
         });
         let (segment_sender, segment_receiver) = mpsc::channel(1);
-        let writer = Writer::new(wal.clone(), segment_receiver, replay.last_batch_number);
+        let writer = Writer::new(
+            wal.clone(),
+            watermarks.clone(),
+            segment_receiver,
+            replay.last_batch_number,
+        );
         let tasks = vec![
             environment.spawn(writer.run()),
+            environment.spawn(watermarks.run_updates()),
             environment.spawn(wal.clone().prepare_segments(segment_sender)),
             environment.spawn(wal.clone().recycle_segments()),
         ];
@@ -123,7 +141,7 @@ impl WriteAheadLog {
         let is_space_low = self.is_space_low.load(Ordering::Relaxed);
         let budget =
             if is_space_low { 1 } else { retention.compute_segment_budget(group, &self.options) };
-        retention.needs_older_segment(group, budget)
+        retention.needs_older_segment(group, budget) || retention.needs_damaged_segment(group)
     }
 
     pub fn count_queued_bytes(&self) -> usize {

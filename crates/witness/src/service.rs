@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -56,6 +56,7 @@ pub struct DiskWitness {
 
 struct Shared {
     environment: Environment,
+    directory: PathBuf,
     node: NodeId,
     cluster_router: ClusterRouter,
     options: WitnessOptions,
@@ -81,6 +82,7 @@ impl DiskWitness {
         }
         let shared = Arc::new(Shared {
             environment: environment.clone(),
+            directory: directory.to_owned(),
             node,
             cluster_router,
             options,
@@ -92,6 +94,10 @@ impl DiskWitness {
             environment.spawn(shared.clone().run_exchanges()),
         ];
         Ok(Self { shared, _tasks: Arc::new(tasks) })
+    }
+
+    pub fn get_directory(&self) -> &Path {
+        &self.shared.directory
     }
 
     pub fn register_methods(&self, router: &mut Router) {

@@ -12,6 +12,8 @@ use piecelog_runtime::File;
 const LENGTH_BYTES: usize = 4;
 const HEADER_BYTES: usize = LENGTH_BYTES + 1;
 const CHECKSUM_BYTES: usize = 4;
+/// The length of the frame that ends a file.
+pub(super) const EMPTY_FRAME_BYTES: u64 = (HEADER_BYTES + CHECKSUM_BYTES) as u64;
 const MAX_CONTENT_BYTES: usize = 16 << 20;
 
 #[derive(Clone, Copy)]

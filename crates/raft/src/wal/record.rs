@@ -1,7 +1,7 @@
 //! The records of the write-ahead log.
 //!
 //! The body of a batch is its number followed by records, all encoded with postcard. Batch numbers
-//! are consecutive across segments, so that replay notices every lost batch but the last.
+//! are consecutive across segments, so that replay notices every lost batch before the last.
 
 use piecelog_proto::GroupId;
 use piecelog_witness::Lineage;

@@ -36,11 +36,14 @@ impl Replay {
     ) -> io::Result<Self> {
         let mut replay = Self::default();
         for &sequence in sequences {
-            let (batches, may_lack_batches) = match directory.open_segment(sequence).await {
-                Err(error) if error.kind() == io::ErrorKind::InvalidData => (Vec::new(), true),
+            let (batches, end_offset, may_lack_batches) = match directory
+                .open_segment(sequence)
+                .await
+            {
+                Err(error) if error.kind() == io::ErrorKind::InvalidData => (Vec::new(), 0, true),
                 reader => {
                     let scan = reader?.scan_batches().await?;
-                    (scan.batches, scan.has_unreadable_blocks)
+                    (scan.batches, scan.end_offset, scan.has_unreadable_blocks)
                 }
             };
             if batches.is_empty() && !may_lack_batches {
@@ -49,6 +52,7 @@ impl Replay {
                 continue;
             }
             replay.retention.add_segment(sequence);
+            replay.retention.end_offsets.insert(sequence, end_offset);
             for batch in batches {
                 replay.apply_batch(sequence, batch.body).map_err(io::Error::other)?;
             }
@@ -88,8 +92,22 @@ impl Replay {
         }
     }
 
+    /// Notes that the log may lack batches after its last, and had reached `batch_number`.
+    pub fn record_lost_tail(&mut self, batch_number: u64) {
+        let last_number = self.last_batch_number;
+        tracing::warn!(last_number, batch_number, "the write-ahead log is shortened or a copy");
+        self.discard_lineages();
+        // The gap shows the loss to later replays, which find a new watermark.
+        self.last_batch_number = last_number.max(batch_number) + 1;
+    }
+
     fn record_damage(&mut self, sequence: u64) {
         tracing::warn!("the write-ahead log is corrupt in or before segment {sequence}");
+        self.retention.last_damaged_segment = Some(sequence);
+        self.discard_lineages();
+    }
+
+    fn discard_lineages(&mut self) {
         self.logs.values_mut().for_each(|recovered| recovered.state.lineage = None);
     }
 }

@@ -40,6 +40,10 @@ pub(super) struct Retention {
     /// Sequence numbers in ascending order. The last segment is being written.
     segments: VecDeque<u64>,
     groups: BTreeMap<GroupId, GroupUsage>,
+    /// The end of the durable batches in each segment.
+    pub end_offsets: BTreeMap<u64, u64>,
+    /// The log leaves this segment, and all groups release it and the older ones.
+    pub last_damaged_segment: Option<u64>,
 }
 
 impl Retention {
@@ -76,7 +80,21 @@ impl Retention {
     }
 
     pub fn remove_oldest_segment(&mut self) {
-        self.segments.pop_front();
+        if let Some(sequence) = self.segments.pop_front() {
+            self.end_offsets.remove(&sequence);
+        }
+    }
+
+    /// Returns false if all groups have released segment `sequence`, which is then being recycled.
+    pub fn record_damage(&mut self, sequence: u64) -> bool {
+        let mut oldest_segments = self.groups.values().filter_map(GroupUsage::get_oldest_segment);
+        self.last_damaged_segment = self.last_damaged_segment.max(Some(sequence));
+        oldest_segments.any(|oldest| oldest <= sequence)
+    }
+
+    pub fn needs_damaged_segment(&self, group: GroupId) -> bool {
+        let oldest_needed = self.groups.get(&group).and_then(GroupUsage::get_oldest_segment);
+        oldest_needed.is_some() && oldest_needed <= self.last_damaged_segment
     }
 
     /// Returns the number of segments above which `group` must release the oldest. A group with a

@@ -10,10 +10,12 @@ use piecelog_proto::codec;
 use piecelog_segment::{Durability, SegmentWriter, compute_batch_length};
 use tokio::sync::mpsc;
 
+use super::watermark::WatermarkFile;
 use super::{Queue, Submission, WriteAheadLog};
 
 pub(super) struct Writer {
     wal: Arc<WriteAheadLog>,
+    watermarks: Arc<WatermarkFile>,
     segment: Option<SegmentWriter>,
     prepared_segments: mpsc::Receiver<SegmentWriter>,
     last_batch_number: u64,
@@ -22,10 +24,11 @@ pub(super) struct Writer {
 impl Writer {
     pub fn new(
         wal: Arc<WriteAheadLog>,
+        watermarks: Arc<WatermarkFile>,
         prepared_segments: mpsc::Receiver<SegmentWriter>,
         last_batch_number: u64,
     ) -> Self {
-        Self { wal, segment: None, prepared_segments, last_batch_number }
+        Self { wal, watermarks, segment: None, prepared_segments, last_batch_number }
     }
 
     pub async fn run(mut self) {
@@ -50,6 +53,12 @@ impl Writer {
         loop {
             let mut segment = self.take_segment(length).await;
             let Err(error) = segment.append(body.to_vec(), Durability::Direct).await else {
+                self.wal
+                    .retention
+                    .lock()
+                    .end_offsets
+                    .insert(segment.sequence(), segment.end_offset());
+                self.watermarks.record_batch(self.last_batch_number, &segment).await;
                 self.segment = Some(segment);
                 return;
             };
@@ -63,6 +72,7 @@ impl Writer {
         let may_grow =
             self.prepared_segments.is_empty() && !self.wal.is_space_low.load(Ordering::Relaxed);
         if let Some(segment) = self.segment.take()
+            && Some(segment.sequence()) > self.wal.retention.lock().last_damaged_segment
             && (segment.end_offset() + batch_length <= self.wal.options.segment_bytes || may_grow)
         {
             return segment;

@@ -22,12 +22,13 @@ async fn move_group(cluster: &mut Cluster, voters: [u64; 3]) -> DiskImage {
     cluster.machines[&1].pause_process();
     set_first_node_isolated(cluster, true);
     cluster.start_nodes(&[4, 5, 6]).await;
-    cluster.wait_until("another leader", async || cluster.find_leader() != Some(1)).await;
+    let paused_node = cluster.nodes.remove(&1).unwrap();
     change_voters(cluster, voters).await;
     cluster.append_numbers(10..20).await;
     cluster.cut_power(&[2, 3, 4, 5, 6]);
     cluster.simulation.network.reset_connections("1");
     set_first_node_isolated(cluster, false);
+    cluster.nodes.insert(1, paused_node);
     backup
 }
 

@@ -1,6 +1,7 @@
 //! Replicates a list of numbers on simulated machines.
 #![cfg(test)]
 
+mod damaged_files;
 mod failover;
 mod fixture;
 mod former_members;
