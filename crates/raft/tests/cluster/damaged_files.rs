@@ -10,12 +10,12 @@ use tokio::time::sleep;
 use crate::fixture::{list_segments, run_cluster};
 use crate::node::FOUNDERS;
 
-async fn read_file(disk: &Disk, path: &Path) -> bytes::Bytes {
+pub async fn read_file(disk: &Disk, path: &Path) -> bytes::Bytes {
     let file = disk.open_file(path, OpenMode::Existing).await.unwrap();
     file.read_at(0, file.get_metadata().await.unwrap().length as usize).await.unwrap()
 }
 
-async fn write_file(disk: &Disk, path: &Path, content: bytes::Bytes) {
+pub async fn write_file(disk: &Disk, path: &Path, content: bytes::Bytes) {
     let file = disk.open_file(path, OpenMode::Create).await.unwrap();
     file.set_length(0).await.unwrap();
     file.write_and_sync_at(0, vec![content]).await.unwrap();

@@ -5,6 +5,7 @@ mod damaged_files;
 mod failover;
 mod fixture;
 mod former_members;
+mod known_issues;
 mod membership;
 mod node;
 mod random_faults;

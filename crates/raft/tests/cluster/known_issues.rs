@@ -1,0 +1,86 @@
+//! Open defects. Each test is expected to fail at its last assertion.
+
+use std::time::Duration;
+
+use piecelog_sim_platform::Disk;
+use tokio::time::{sleep, timeout};
+
+use crate::damaged_files::{read_file, write_file};
+use crate::fixture::{create_command, list_segments, run_cluster};
+
+#[test]
+#[should_panic(expected = "a leader lacks an acknowledged command")]
+fn a_disk_that_ignored_its_last_flushes_waits_for_the_third_member() {
+    run_cluster(0, async |cluster| {
+        cluster.append_numbers(0..5).await;
+        sleep(Duration::from_secs(3)).await;
+        cluster.cut_power(&[3]);
+        let (disk, mut old_contents) = (cluster.get_disk(2).clone(), Vec::new());
+        for path in list_segments(&disk).into_iter().chain(["/raft/log-watermark".into()]) {
+            old_contents.push((read_file(&disk, &path).await, path));
+        }
+        cluster.append_numbers(5..6).await;
+        cluster.cut_power(&[1, 2]);
+        for (content, path) in old_contents {
+            write_file(&disk, &path, content).await;
+        }
+        cluster.start_nodes(&[2, 3]).await;
+        sleep(Duration::from_secs(10)).await;
+        assert_eq!(cluster.find_leader(), None, "a leader lacks an acknowledged command");
+    });
+}
+
+#[test]
+#[should_panic(expected = "two intact members have no leader")]
+fn two_members_that_had_no_contact_resume_after_a_power_loss() {
+    run_cluster(0, async |cluster| {
+        cluster.append_numbers(0..1).await;
+        cluster.cut_power(&[3]);
+        for number in 1..6 {
+            cluster.append_numbers(number..number + 1).await;
+            sleep(Duration::from_secs(2)).await;
+        }
+        cluster.cut_power(&[1, 2]);
+        cluster.start_nodes(&[2, 3]).await;
+        sleep(Duration::from_secs(60)).await;
+        assert!(cluster.find_leader().is_some(), "two intact members have no leader");
+    });
+}
+
+/// Takes all space as soon as it is free.
+async fn keep_disk_full(disk: &Disk) {
+    loop {
+        let used_bytes = disk.count_used_bytes();
+        disk.update_faults(|faults| faults.capacity_bytes = faults.capacity_bytes.min(used_bytes));
+        disk.wait_for_operation_count(disk.count_operations() + 1).await;
+    }
+}
+
+#[test]
+#[should_panic(expected = "the group stopped committing")]
+fn commits_continue_while_another_program_keeps_two_disks_full() {
+    run_cluster(0, async |cluster| {
+        cluster.append_numbers(0..10).await;
+        let commit_numbers = async {
+            for number in 10..2000 {
+                let commit = async {
+                    loop {
+                        let replica = cluster.get_replica(cluster.find_leader().unwrap_or(1));
+                        if replica.execute(create_command(number)).await.is_ok() {
+                            break;
+                        }
+                        sleep(Duration::from_millis(100)).await;
+                    }
+                };
+                let result = timeout(Duration::from_secs(60), commit).await;
+                assert!(result.is_ok(), "the group stopped committing at number {number}");
+            }
+        };
+        tokio::select! {
+            biased;
+            () = keep_disk_full(cluster.get_disk(1)) => {}
+            () = keep_disk_full(cluster.get_disk(2)) => {}
+            () = commit_numbers => {}
+        }
+    });
+}
