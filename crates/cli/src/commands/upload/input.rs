@@ -1,0 +1,123 @@
+//! Reads a local file or pipe ahead of its upload, on another thread.
+
+use std::fs::File;
+use std::io::{self, Read, Seek};
+use std::ops::Range;
+use std::os::fd::AsFd;
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use piecelog_client::Bytes;
+use piecelog_proto::limits::MAX_PIECE_BYTES;
+use rustix::fs::{SeekFrom, seek};
+use rustix::io::Errno;
+use tokio::sync::mpsc;
+
+/// The number of chunks that are read ahead of the upload.
+const READ_AHEAD_CHUNK_COUNT: usize = 2;
+const BLOCK_BYTES: usize = 4096;
+/// The most holes that may split a chunk, since each adds one of the version's limited ranges.
+const MAX_INNER_HOLE_COUNT: usize = 32_768;
+
+/// Bytes of the input. The last chunk is empty, and has the input's length as its offset.
+#[derive(Clone, Default)]
+pub(super) struct Chunk {
+    pub(super) offset: u64,
+    pub(super) data: Bytes,
+}
+
+pub(super) struct Input {
+    name: String,
+    /// Known only for a regular file.
+    pub(super) size: Option<u64>,
+    chunks: mpsc::Receiver<io::Result<Chunk>>,
+}
+
+impl Input {
+    /// With `is_sparse`, the chunks omit blocks of zeros.
+    pub(super) fn open_stdin(is_sparse: bool) -> Result<Self> {
+        let descriptor = io::stdin().as_fd().try_clone_to_owned()?;
+        Self::new("standard input".to_owned(), descriptor.into(), is_sparse)
+    }
+
+    /// The chunks omit blocks of zeros.
+    pub(super) fn open_path(path: &Path) -> Result<Self> {
+        let file = File::open(path).with_context(|| format!("cannot open {path:?}"))?;
+        Self::new(format!("{path:?}"), file, true)
+    }
+
+    fn new(name: String, file: File, is_sparse: bool) -> Result<Self> {
+        let metadata = file.metadata()?;
+        ensure!(!metadata.is_dir(), "{name} is a directory");
+        let size = metadata.is_file().then_some(metadata.len());
+        let (sender, chunks) = mpsc::channel(READ_AHEAD_CHUNK_COUNT);
+        std::thread::spawn(move || {
+            let send_chunk = |chunk| sender.blocking_send(Ok(chunk)).map_err(io::Error::other);
+            if let Err(error) = send_chunks(&file, is_sparse, size, send_chunk) {
+                let _ = sender.blocking_send(Err(error));
+            }
+        });
+        Ok(Self { name, size, chunks })
+    }
+
+    pub(super) async fn read_chunk(&mut self) -> Result<Option<Chunk>> {
+        self.chunks.recv().await.transpose().with_context(|| format!("cannot read {}", self.name))
+    }
+}
+
+fn send_chunks(
+    file: &File,
+    is_sparse: bool,
+    size: Option<u64>,
+    send_chunk: impl Fn(Chunk) -> io::Result<()>,
+) -> io::Result<()> {
+    let (mut offset, mut inner_hole_count) = (0, 0);
+    loop {
+        let mut data = Vec::with_capacity(MAX_PIECE_BYTES);
+        let length = file.take(MAX_PIECE_BYTES as u64).read_to_end(&mut data)?;
+        let data = Bytes::from(data);
+        let ranges = match is_sparse {
+            true => find_data_ranges(&data, &mut inner_hole_count),
+            false => Vec::from_iter(std::iter::once(0..length)),
+        };
+        let is_in_hole = ranges.is_empty();
+        for range in ranges {
+            send_chunk(Chunk { offset: offset + range.start as u64, data: data.slice(range) })?;
+        }
+        offset += length as u64;
+        if length < MAX_PIECE_BYTES {
+            return send_chunk(Chunk { offset, data: Bytes::new() });
+        }
+        if is_in_hole && size.is_some_and(|size| size > offset) {
+            offset += skip_hole(file)?;
+        }
+    }
+}
+
+fn find_data_ranges(data: &[u8], inner_hole_count: &mut usize) -> Vec<Range<usize>> {
+    let mut ranges = Vec::<Range<usize>>::new();
+    let blocks = (0..).step_by(BLOCK_BYTES).zip(data.chunks(BLOCK_BYTES));
+    for (start, block) in blocks.filter(|(_, block)| ![0; BLOCK_BYTES].starts_with(block)) {
+        let end = start + block.len();
+        match ranges.last_mut() {
+            Some(last) if last.end == start || *inner_hole_count == MAX_INNER_HOLE_COUNT => {
+                last.end = end;
+            }
+            last => {
+                *inner_hole_count += usize::from(last.is_some());
+                ranges.push(start..end);
+            }
+        }
+    }
+    ranges
+}
+
+/// Moves to the next data or the end of a regular file, and returns the distance.
+fn skip_hole(mut file: &File) -> io::Result<u64> {
+    let position = file.stream_position()?;
+    let end = match seek(file, SeekFrom::Data(position)) {
+        Err(Errno::NXIO) => seek(file, SeekFrom::End(0))?,
+        result => result?,
+    };
+    Ok(end.saturating_sub(position))
+}
