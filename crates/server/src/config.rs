@@ -13,7 +13,9 @@ use piecelog_proto::cluster::{
 };
 use piecelog_proto::limits::MAX_NAME_BYTES;
 use piecelog_proto::{Result, format_error};
-use piecelog_rpc::{ClusterAccess, NodeCertificate, parse_private_toml};
+use piecelog_rpc::{
+    ClusterAccess, NodeCertificate, describe_toml_error, parse_private_toml, redact_secrets,
+};
 use serde::{Deserialize, Serialize, Serializer};
 
 const MAX_LOG_GROUP_COUNT: u16 = 1024;
@@ -53,10 +55,14 @@ pub struct NodeConfig {
 #[serde(deny_unknown_fields)]
 pub struct Limits {
     /// The most space that pieces take on each disk. The default is the whole file system.
+    #[serde(serialize_with = "serialize_exact_limit")]
     pub disk_capacity: Option<ByteSize>,
     /// 0 leaves all compaction to the other nodes.
+    #[serde(serialize_with = "serialize_exact_limit")]
     pub compaction_rate: Option<ByteSize>,
+    #[serde(serialize_with = "serialize_exact_limit")]
     pub repair_rate: Option<ByteSize>,
+    #[serde(serialize_with = "serialize_exact_limit")]
     pub scrub_rate: Option<ByteSize>,
 }
 
@@ -96,6 +102,13 @@ pub struct InitialSettings {
 /// The text form of a [`ByteSize`] is rounded.
 fn serialize_exact_size<S: Serializer>(size: &ByteSize, serializer: S) -> Result<S::Ok, S::Error> {
     serializer.serialize_u64(size.0)
+}
+
+fn serialize_exact_limit<S: Serializer>(
+    limit: &Option<ByteSize>,
+    serializer: S,
+) -> Result<S::Ok, S::Error> {
+    limit.map(|size| size.0).serialize(serializer)
 }
 
 impl InitialSettings {
@@ -180,9 +193,9 @@ impl NodeConfig {
         for (key, value) in overrides {
             set_value(&mut table, key, parse_value(key, value))?;
         }
-        let config: Self = table.try_into().map_err(|error| {
-            format_error!(InvalidArgument, "{}", error.to_string().trim().replace('\n', " "))
-        })?;
+        let config: Self = table
+            .try_into()
+            .map_err(|error| format_error!(InvalidArgument, "{}", describe_toml_error(&error)))?;
         config.validate()?;
         Ok(config)
     }
@@ -291,7 +304,8 @@ fn validate_address(key: &str, address: &str) -> Result<()> {
         parts.is_some_and(|(host, port)| {
             !host.is_empty() && !host.contains([' ', '/']) && port.parse::<u16>().is_ok()
         }),
-        "{key} {address:?} must have the form host:port"
+        "{key} {:?} must have the form host:port",
+        redact_secrets(address)
     );
     Ok(())
 }

@@ -53,3 +53,14 @@ async fn a_syntax_error_does_not_reveal_the_token() {
     let message = NodeConfig::from_toml(&text).unwrap_err().message;
     assert!(message.starts_with("line ") && !message.contains(token), "{message}");
 }
+
+#[tokio::test]
+async fn an_error_omits_a_secret_under_the_wrong_key() {
+    let config = generate_config();
+    let (text, token) = (config.to_toml().unwrap(), config.cluster.token.as_str());
+    for key in ["cluster.cluster_id", "address", "roles", "limits.scrub_rate"] {
+        let error = NodeConfig::from_toml_with_overrides(&text, &[(key.into(), token.into())]);
+        let message = error.unwrap_err().to_string();
+        assert!(message.contains(key) && !message.contains(&token[..32]), "{message}");
+    }
+}
