@@ -8,6 +8,7 @@ mod logging;
 mod output;
 mod process;
 mod progress;
+mod standard_streams;
 
 use std::process::ExitCode;
 

@@ -119,13 +119,18 @@ async fn download_snapshot(snapshot: &Snapshot, path: &Path) -> Result<()> {
             let output = File::create(path)?;
             return Ok(copy_range(snapshot, 0, snapshot.size(), output, File::write_all).await??);
         }
-        Ok(metadata) => (path.canonicalize()?, metadata.permissions()),
-        Err(_) => (std::path::absolute(path)?, Permissions::from_mode(0o666)),
+        Ok(metadata) => (path.canonicalize()?, Some(metadata.permissions())),
+        Err(_) => (std::path::absolute(path)?, None),
     };
     let directory = path.parent().context("the path has no parent directory")?;
     let mut builder = tempfile::Builder::new();
-    let temporary = builder.prefix(".piecelog-").permissions(permissions).tempfile_in(directory)?;
-    let output = temporary.reopen()?;
+    let temporary = builder
+        .prefix(".piecelog-")
+        .permissions(permissions.clone().unwrap_or(Permissions::from_mode(0o666)))
+        .tempfile_in(directory)?;
+    let output = temporary.as_file().try_clone()?;
+    // The umask applies only to a new file.
+    permissions.map(|permissions| output.set_permissions(permissions)).transpose()?;
     output.set_len(snapshot.size())?;
     copy_range(snapshot, 0, snapshot.size(), output, write_sparse).await??;
     temporary.as_file().sync_data()?;

@@ -91,7 +91,16 @@ pub struct CloneCommand {
 impl CloneCommand {
     pub async fn run(self, client: &Client, options: &GlobalOptions) -> Result<()> {
         let source = client.pin(&self.source).await?;
-        let target = resolve_target(&self.source, &self.target);
+        // A selector is not part of the source's name.
+        let path = match self.source.rsplit_once('@') {
+            Some((path, _))
+                if client.open(path).await.is_ok_and(|file| file.key() == source.file().key()) =>
+            {
+                path
+            }
+            _ => &self.source,
+        };
+        let target = resolve_target(path, &self.target);
         source.file().clone_to(&target, VersionSelector::Number(source.version())).await?;
         options.print_change(&json!({ "source": self.source, "target": target }), "");
         Ok(())

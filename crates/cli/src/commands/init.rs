@@ -1,18 +1,20 @@
 //! `init`: generates the configurations of a multi-machine cluster, or of further nodes for one.
 
+use std::net::{Ipv6Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::Args;
 use piecelog_client::{CONFIG_FILE_NAME, Environment};
 use piecelog_launcher::config_files::{
-    AUTHORITY_FILE_NAME, get_node_config_path, read_node_configs, read_private_toml,
-    write_cluster_configs, write_node_config,
+    AUTHORITY_FILE_NAME, get_node_config_path, read_node_configs, write_cluster_configs,
+    write_node_config,
 };
 use piecelog_proto::cluster::{ClusterSettings, NodeRoles};
 use piecelog_server::{ClusterSpec, NodeConfig, generate_cluster_configs, generate_node_config};
 use serde_json::json;
 
+use super::rotate_ca::read_issuing_authority;
 use super::settings::SettingsArguments;
 use crate::arguments::GlobalOptions;
 use crate::output::{format_table, print_message};
@@ -43,7 +45,7 @@ pub struct InitCommand {
     /// Add the nodes to the cluster whose files are in DIR
     #[arg(long)]
     #[arg(conflicts_with_all = ["no_tls", "log_group_count", "retention", "history_size"])]
-    #[arg(conflicts_with_all = ["lease_timeout", "replacement_timeout"])]
+    #[arg(conflicts_with_all = ["lease_timeout", "replacement_timeout", "redundancy", "max_index_size"])]
     add: bool,
     /// Send tokens and data unencrypted
     #[arg(long)]
@@ -83,7 +85,7 @@ impl InitCommand {
         let mut configs = read_node_configs(directory)?;
         let member = configs.first().cloned();
         let member = member.with_context(|| format!("{directory:?} has no node configuration"))?;
-        let read_authority = || read_private_toml(&directory.join(AUTHORITY_FILE_NAME));
+        let read_authority = || read_issuing_authority(directory);
         let authority = member.tls.is_some().then(read_authority).transpose()?;
         let existing_count = configs.len();
         for node in &self.nodes {
@@ -145,6 +147,13 @@ fn parse_node(text: &str) -> Result<NodeConfig> {
         }
     }
     ensure!(!spec.name.contains('/'), "name {:?} contains \"/\"", spec.name);
+    ensure!(address.parse::<Ipv6Addr>().is_err(), "IPv6 address {address:?} must be in brackets");
+    let is_wildcard =
+        spec.address.parse().is_ok_and(|parsed: SocketAddr| parsed.ip().is_unspecified());
+    ensure!(
+        !is_wildcard && !spec.address.ends_with(":0"),
+        "other machines cannot connect to address {address:?}; use the key listen to bind it"
+    );
     Ok(spec)
 }
 
@@ -176,7 +185,9 @@ mod tests {
         assert_eq!(spec.roles, NodeRoles { storage: true, log: false });
         assert_eq!(spec.failure_domain.as_deref(), Some("rack-1"));
         assert_eq!(spec.data_directories, ["/d1", "/d2"].map(PathBuf::from));
-        for text in ["a,rack-1", "a,role=both", "a,color=red", "a,name=../b"] {
+        for text in
+            ["a,rack-1", "a,role=both", "a,color=red", "a,name=../b", "::1", "0.0.0.0", "a:0"]
+        {
             assert!(parse_node(text).is_err(), "{text}");
         }
     }

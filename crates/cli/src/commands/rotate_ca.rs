@@ -84,6 +84,15 @@ impl RotateCaCommand {
     }
 }
 
+/// Returns the CA for new node certificates, which is the next one once the step `issue` has run.
+pub fn read_issuing_authority(directory: &Path) -> Result<CertificateAuthority> {
+    let path = directory.join(ROTATION_FILE_NAME);
+    match path.exists().then(|| read_private_toml(&path)).transpose()? {
+        Some(Rotation { is_issued: true, next_authority }) => Ok(next_authority),
+        _ => read_private_toml(&directory.join(AUTHORITY_FILE_NAME)),
+    }
+}
+
 fn trust_both_authorities(directory: &Path, next: &CertificateAuthority) -> Result<()> {
     let current: CertificateAuthority = read_private_toml(&directory.join(AUTHORITY_FILE_NAME))?;
     set_trusted_certificates(directory, &(current.certificate + &next.certificate))

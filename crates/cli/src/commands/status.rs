@@ -61,14 +61,14 @@ impl StatusCommand {
         if let Some(usage) = &data_usage {
             sections.extend([format_file_usage(usage), format_held_versions(&usage.files)]);
         }
-        options
-            .print_report(&StatusReport { status: &status, data_usage }, sections.join("\n\n"))?;
+        let printed = options
+            .print_report(&StatusReport { status: &status, data_usage }, sections.join("\n\n"));
         ensure!(
             !self.check || status.health == Health::Healthy,
             "the cluster is {}",
             status.health
         );
-        Ok(())
+        printed
     }
 }
 

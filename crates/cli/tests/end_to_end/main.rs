@@ -14,6 +14,7 @@ mod large_namespace;
 mod local_cluster;
 mod log_resources;
 mod operations;
+mod operator_commands;
 mod storage_faults;
 mod support;
 mod verification;

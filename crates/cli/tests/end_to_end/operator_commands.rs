@@ -1,0 +1,89 @@
+//! Backups, configuration files and exit codes, at their edges.
+
+use std::fs::{self, File};
+use std::os::unix::fs::{FileExt, PermissionsExt};
+
+use bytesize::ByteSize;
+use piecelog_launcher::config_files::{read_node_config, write_node_config};
+use piecelog_launcher::{ClusterOptions, PortAllocator, TemporaryCluster};
+use predicates::str::contains;
+
+use crate::support::{
+    Cli, TestCluster, assert_bytes_equal, generate_data, get_binary_path, wait_until,
+};
+
+#[test]
+fn put_stores_no_holes() {
+    let cluster = TestCluster::start();
+    let (path, data) = (cluster.get_local_path("backup"), generate_data(1, 100_000));
+    let (file, size) = (File::create(&path).unwrap(), 200 << 20);
+    for offset in [5000, 1 << 20, (4 << 20) - 7, (150 << 20) + 1] {
+        file.write_all_at(&data, offset).unwrap();
+    }
+    file.set_len(size).unwrap();
+    let expected = fs::read(&path).unwrap();
+    assert_eq!(cluster.cli.read_json(&format!("put {path} /file"))["length"], size);
+    cluster.cli.run_with_input("put - /piped", &expected);
+    for path in ["/file", "/piped"] {
+        assert_bytes_equal(&cluster.cli.read_bytes(&format!("read {path}")), &expected);
+    }
+    let stored_bytes = cluster.cli.read_json("status")["space"]["stored_bytes"].as_u64().unwrap();
+    assert!(stored_bytes < 50 << 20, "{stored_bytes}");
+}
+
+#[test]
+fn closed_standard_streams_are_errors() {
+    let cluster = TestCluster::start();
+    cluster.cli.run_with_input("put - /file", "saved");
+    for script in ["\"$0\" put - /file <&-", "\"$0\" read /file >&-"] {
+        let mut shell = assert_cmd::Command::new("sh");
+        shell.args(["-c", script]).arg(get_binary_path());
+        shell.env("PIECELOG_CONFIG", cluster.get_client_config_path());
+        shell.assert().code(1).stderr(contains("Bad file descriptor"));
+    }
+    assert_eq!(cluster.cli.read_bytes("read /file"), b"saved");
+}
+
+#[test]
+fn exit_codes_are_true_without_a_majority() {
+    let cluster = TestCluster::start();
+    (1..3).for_each(|index| cluster.kill_node(index).unwrap());
+    let (_, closed_pipe) = std::io::pipe().unwrap();
+    let status = cluster.cli.build_process("status --check --brief").stdout(closed_pipe).status();
+    assert_eq!(status.unwrap().code(), Some(1));
+    // The survivor acts on the declaration before the root group can commit it.
+    cluster.cli.assert_failure("node remove --lost node-2 --timeout 3s", 3, "repeat");
+}
+
+#[test]
+fn a_rotation_of_the_ca_covers_added_nodes_and_keeps_limits() {
+    let mut cluster =
+        TemporaryCluster::create(get_binary_path(), &ClusterOptions::default()).unwrap();
+    let (cli, directory) =
+        (Cli::new(cluster.get_client_config_path()), cluster.directory().to_owned());
+    let read_config = || read_node_config(&directory.join("nodes/node-0.toml"), &[]).unwrap();
+    let mut config = read_config();
+    config.limits.disk_capacity = Some(ByteSize::gb(1160));
+    write_node_config(&directory, &config).unwrap();
+    let (address, path) =
+        (PortAllocator::default().allocate_address().unwrap(), directory.display());
+    cli.run(&format!("rotate-ca --dir {path} trust"));
+    cli.run(&format!("rotate-ca --dir {path} issue"));
+    cli.run(&format!("init --dir {path} --add --node {address},name=added,data={path}/added"));
+    cli.run(&format!("rotate-ca --dir {path} finish"));
+    cluster.start().unwrap();
+    let _node = cli.spawn(&format!("node run --config {path}/nodes/added.toml"));
+    wait_until("the added node joins", || cli.read_json("status")["nodes"][3].is_object());
+    assert_eq!(read_config().limits, config.limits);
+}
+
+#[test]
+fn a_clone_keeps_the_name_and_a_download_keeps_the_mode() {
+    let cluster = TestCluster::start();
+    cluster.cli.run_with_input("put - /file", "saved");
+    cluster.cli.run("clone /file@1 /copies/");
+    let path = cluster.get_local_path("file");
+    File::create(&path).unwrap().set_permissions(fs::Permissions::from_mode(0o666)).unwrap();
+    cluster.cli.run(&format!("get /copies/file {path}"));
+    assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o777, 0o666);
+}
