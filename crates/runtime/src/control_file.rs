@@ -37,6 +37,21 @@ pub async fn write_control_file<T: ControlValue>(
     file_system.sync_directory(path.parent().expect("a control file is in a directory")).await
 }
 
+/// Gives the file at `path`, which holds `value`, the format version of `value`. It overwrites the
+/// file in place, so it works on a full disk, but a power loss may damage the file.
+pub async fn raise_format_version<T: ControlValue>(
+    file_system: &dyn FileSystem,
+    path: &Path,
+    value: &T,
+) -> io::Result<()> {
+    let (file, content) =
+        (file_system.open_file(path, OpenMode::Existing).await?, encode_content(value));
+    if file.read_at(0, content.len()).await? != content {
+        file.write_and_sync_at(0, vec![content.into()]).await?;
+    }
+    Ok(())
+}
+
 /// Returns `None` if the file does not exist. Damage gives `InvalidData`, and a later format
 /// version gives `Unsupported`.
 pub async fn read_control_file<T: ControlValue>(

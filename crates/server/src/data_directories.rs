@@ -14,7 +14,9 @@ use std::sync::Arc;
 use piecelog_proto::cluster::{ClusterMap, NodeRoles};
 use piecelog_proto::disks::DiskStatus;
 use piecelog_proto::{ClusterId, FIRST_FORMAT_VERSION, NodeId};
-use piecelog_runtime::control_file::{ControlValue, read_control_file, write_control_file};
+use piecelog_runtime::control_file::{
+    ControlValue, raise_format_version, read_control_file, write_control_file,
+};
 use piecelog_runtime::{Environment, File, FileSystem, OpenMode};
 use piecelog_storage::{is_disk_failure, report_unusable_disk};
 use serde::{Deserialize, Serialize};
@@ -86,7 +88,7 @@ impl ControlValue for CachedMap {
 /// Holds the lock of every data directory until it is dropped.
 pub(crate) struct DataDirectories {
     environment: Environment,
-    /// The first directory that has an identity, or else the first that works.
+    /// The directory with the latest identity, or else the first that works.
     main_directory: PathBuf,
     directories: Vec<LockedDirectory>,
     pub(crate) failed_disks: Vec<DiskStatus>,
@@ -124,6 +126,9 @@ impl DataDirectories {
                 }
                 Err(error) => return Err(error),
             }
+        }
+        if identity_paths.len() > 1 {
+            identity_paths = vec![find_latest_directory(file_system, &identity_paths).await];
         }
         let main_directory =
             identity_paths.first().copied().unwrap_or(&directories[0].path).clone();
@@ -221,6 +226,22 @@ impl DataDirectories {
     }
 }
 
+/// Returns the directory with the newest map. The others have identities from before a disk failure.
+async fn find_latest_directory<'a>(
+    file_system: &dyn FileSystem,
+    paths: &[&'a PathBuf],
+) -> &'a PathBuf {
+    let mut latest = (0, paths[0]);
+    for &path in paths {
+        if let Ok(Some(CachedMap(map))) = read_control_file(file_system, &path.join(MAP_FILE)).await
+            && map.version > latest.0
+        {
+            latest = (map.version, path);
+        }
+    }
+    latest.1
+}
+
 async fn lock_directory(
     file_system: &dyn FileSystem,
     directory: &Path,
@@ -253,10 +274,7 @@ async fn check_label(
         let (actual, expected) = (label.to_string(), expected.to_string());
         Err(NodeError::OtherNode { directory, actual, expected })
     } else {
-        // This raises the label's format version. A full disk must not prevent the start.
-        if let Err(error) = write_control_file(file_system, &path, &label).await {
-            tracing::warn!(%error, ?path, "cannot rewrite the label");
-        }
+        raise_format_version(file_system, &path, &label).await?;
         Ok(label)
     }
 }

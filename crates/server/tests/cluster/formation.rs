@@ -170,3 +170,23 @@ fn a_node_recovers_from_damage_to_any_control_file() {
         }
     });
 }
+
+#[test]
+fn a_label_of_format_version_1_is_raised_on_a_full_disk() {
+    run_cluster(3, async |cluster, _| {
+        cluster.cut_power(0);
+        let disk = cluster.machines[0].disk().clone();
+        let open_label = || disk.open_file(Path::new("/data/label"), OpenMode::Existing);
+        let file = open_label().await.unwrap();
+        let length = file.get_metadata().await.unwrap().length as usize;
+        let expected = file.read_at(0, length).await.unwrap();
+        let mut content = expected[..length - 4].to_vec();
+        content[8] = 1;
+        content.extend(compute_checksum(&content).to_le_bytes());
+        file.write_and_sync_at(0, vec![content.into()]).await.unwrap();
+        disk.update_faults(|faults| faults.capacity_bytes = 0);
+        cluster.start_nodes([0]).await;
+        assert_eq!(open_label().await.unwrap().read_at(0, length).await.unwrap(), expected);
+        disk.update_faults(|faults| faults.capacity_bytes = 1 << 40);
+    });
+}

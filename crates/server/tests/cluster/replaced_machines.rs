@@ -5,6 +5,7 @@ use std::time::Duration;
 use piecelog_proto::cluster::NodeState;
 use piecelog_proto::membership::NodeChange;
 use piecelog_server::{NodeError, RootOptions};
+use piecelog_sim_platform::DirectoryFault;
 use tokio::time::sleep;
 
 use crate::fixture::{TestCluster, change_node, run_cluster};
@@ -141,5 +142,21 @@ fn a_second_cluster_stops_when_the_first_reaches_it() {
             cluster.wipe_node(index);
         }
         cluster.start_nodes(0..3).await;
+    });
+}
+
+#[test]
+fn a_disk_that_works_again_does_not_revive_its_identity() {
+    run_cluster(3, async |cluster, _| {
+        cluster.configs.nodes[1].data_directories.push("/second".into());
+        let mut node_ids = Vec::new();
+        for fault in [None, Some(("/data".into(), DirectoryFault::ReadOnly)), None] {
+            cluster.cut_power(1);
+            cluster.machines[1].disk().set_directory_fault(fault);
+            cluster.start_nodes([1]).await;
+            node_ids.push(cluster.get_node_id(1));
+            sleep(Duration::from_secs(20)).await;
+        }
+        assert!(node_ids[0] != node_ids[1] && node_ids[1] == node_ids[2], "{node_ids:?}");
     });
 }

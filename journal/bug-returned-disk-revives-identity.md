@@ -1,0 +1,13 @@
+# A disk that worked again revived a former identity
+
+**Found by** an independent test of the operator's tools.
+
+**Symptom.** A node had taken a new identity on its second disk. After a reboot, it started with the old one from its first disk, and the cluster lacked a majority.
+
+**Cause.** The first directory with an identity was the main one.
+
+**Fix.** Among several, the one with the newest cluster map is.
+
+**Tests.** `a_disk_that_works_again_does_not_revive_its_identity`.
+
+**Cost.** None.
