@@ -6,8 +6,10 @@
 
 **Cause.** Each sent all settings without a condition.
 
-**Fix.** `ReplaceClusterSettings` is a compare-and-swap, which the command repeats. The root leader compares under a lock and logs the old command in the same term, so no format changes.
+**Fix.** The command reads the settings after the leader's revision, and repeats both if another change came first ([delayed changes](bug-delayed-admin-change.md)).
 
 **Tests.** `concurrent_changes_of_different_settings_both_take_effect`.
 
-**Cost.** The new command needs a root leader of this release.
+**Cost.** The command needs a root leader of this release.
+
+**First attempt.** A compare-and-swap of the settings' values passed the original script, but a delayed duplicate would match again once the values returned.

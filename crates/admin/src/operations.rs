@@ -3,17 +3,19 @@
 use std::fmt::Display;
 use std::time::Duration;
 
-use piecelog_client::{Client, Error, Result, classify_failed_change};
+use piecelog_client::{Client, Error, ErrorKind, Result, classify_failed_change};
 use piecelog_proto::cluster::{ClusterMap, ClusterSettings, Endpoint, NodeState};
 use piecelog_proto::membership::{
-    ChangeNode, CreateToken, ListTokens, NodeChange, RecoverGroups, ReplaceClusterSettings,
-    RevokeToken, TokenInfo,
+    AdminChange, AdminRevision, ApplyAdminChange, ChangeNode, CreateToken, ListTokens, NodeChange,
+    RecoverGroups, RevokeToken, SetClusterSettings, TokenInfo,
 };
 use piecelog_proto::{GroupId, NodeId, Request, Role, RpcError, format_error};
 use piecelog_rpc::Secret;
 use tokio::time::Instant;
 
 const RETRY_DELAY: Duration = Duration::from_millis(200);
+/// Within this time, a survivor that a just started seed does not know has contacted that seed.
+const DISCOVERY_DELAY: Duration = Duration::from_secs(8);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Finds a node by its name, address or ID. A lost identity matches only if it has no successor.
@@ -34,12 +36,24 @@ fn find_identities(map: &ClusterMap, node: &str) -> Result<Vec<NodeId>> {
 }
 
 pub async fn change_node(client: &Client, node: NodeId, change: NodeChange) -> Result<()> {
-    send_change(client, &ChangeNode { node, change }).await
+    let request = ChangeNode { node, change };
+    if change != NodeChange::DeclareLost {
+        return apply_admin_change(client, async || Ok(AdminChange::Node(request.clone()))).await;
+    }
+    // This is permanent, so it needs no revision, and a root group without a leader acts on it.
+    send_change(client, &request).await.map_err(|error| match error.kind {
+        ErrorKind::Unavailable => format_error!(
+            OutcomeUnknown,
+            "the root group may have stopped waiting for node {node}; repeat the command: {error}"
+        ),
+        _ => error,
+    })
 }
 
 /// Rebuilds every Raft group that lost its majority with `lost_nodes`, declares those nodes lost,
 /// and returns the rebuilt groups. Commits that only the lost nodes had are discarded.
 pub async fn recover_groups(client: &Client, lost_nodes: &[String]) -> Result<Vec<GroupId>> {
+    tokio::time::sleep(DISCOVERY_DELAY).await;
     let map = client.router().fetch_newest_map().await;
     let mut request = RecoverGroups { lost_nodes: Vec::new() };
     for node in lost_nodes {
@@ -108,15 +122,14 @@ pub async fn update_settings(
     client: &Client,
     update: impl Fn(&mut ClusterSettings),
 ) -> Result<ClusterSettings> {
-    let mut expected = fetch_settings(client).await?;
-    loop {
-        let mut settings = expected;
+    let mut settings = ClusterSettings::default();
+    let create_change = async || {
+        settings = fetch_settings(client).await?;
         update(&mut settings);
-        expected = send_change(client, &ReplaceClusterSettings { expected, settings }).await?;
-        if expected == settings {
-            return Ok(settings);
-        }
-    }
+        Ok(AdminChange::Settings(SetClusterSettings { settings }))
+    };
+    apply_admin_change(client, create_change).await?;
+    Ok(settings)
 }
 
 /// Returns the text of a new token. Without a `lifetime`, it never expires.
@@ -135,7 +148,35 @@ pub async fn list_tokens(client: &Client) -> Result<Vec<TokenInfo>> {
 }
 
 pub async fn revoke_token(client: &Client, name: String) -> Result<()> {
-    send_change(client, &RevokeToken { name }).await
+    let change = AdminChange::Revocation(RevokeToken { name });
+    apply_admin_change(client, async || Ok(change.clone())).await
+}
+
+/// Applies the result of `create_change`, such that no other change lies between the two.
+async fn apply_admin_change(
+    client: &Client,
+    mut create_change: impl AsyncFnMut() -> Result<AdminChange>,
+) -> Result<()> {
+    // The first attempt only obtains the revision.
+    let request =
+        ApplyAdminChange { revision: AdminRevision::default(), change: create_change().await? };
+    let mut result =
+        client.router().call_group(GroupId::ROOT, &request, compute_deadline(client)).await?;
+    let mut may_have_applied = false;
+    while let Err(revision) = result {
+        let attempt = async {
+            send_change(client, &ApplyAdminChange { revision, change: create_change().await? })
+                .await
+        };
+        result = attempt.await.map_err(|error| match error.kind {
+            ErrorKind::Unavailable | ErrorKind::PermissionDenied if may_have_applied => {
+                format_error!(OutcomeUnknown, "an earlier attempt may have taken effect: {error}")
+            }
+            _ => error,
+        })?;
+        may_have_applied = true;
+    }
+    Ok(())
 }
 
 pub(crate) async fn send_change<R: Request>(client: &Client, request: &R) -> Result<R::Response> {

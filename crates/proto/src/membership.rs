@@ -18,7 +18,7 @@ define_methods! {
     112, Admin: RecoverGroups => Vec<GroupId>;
     113, Admin: UpgradeFormat => ();
     114, Admin: GetFormatVersion => u32;
-    115, Admin: ReplaceClusterSettings => ClusterSettings;
+    115, Admin: ApplyAdminChange => Result<(), AdminRevision>;
     120, Admin: CreateToken => String;
     121, Admin: ListTokens => Vec<TokenInfo>;
     122, Admin: RevokeToken => ();
@@ -63,11 +63,26 @@ pub struct SetClusterSettings {
     pub settings: ClusterSettings,
 }
 
-/// Sets `settings` if the cluster has `expected`, and returns the settings that it has afterwards.
+/// Applies `change` if the root leader has `revision`, and otherwise returns the leader's revision.
+/// An attempt that is delayed in the network can therefore not undo a later change.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ReplaceClusterSettings {
-    pub expected: ClusterSettings,
-    pub settings: ClusterSettings,
+pub struct ApplyAdminChange {
+    pub revision: AdminRevision,
+    pub change: AdminChange,
+}
+
+/// Changes with each [`AdminChange`] and each root leader. No leader has the default.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AdminRevision {
+    pub term: u64,
+    pub change_count: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum AdminChange {
+    Node(ChangeNode),
+    Settings(SetClusterSettings),
+    Revocation(RevokeToken),
 }
 
 /// Asks for the highest format version that the recipient supports.

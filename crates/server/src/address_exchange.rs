@@ -2,7 +2,7 @@
 //!
 //! Only the root group can change an address in the cluster map, so it needs another way to reach
 //! its own members. While its replica has no leader, each host sends its address to the seeds and
-//! the other hosts, which answer with the addresses that they know for all hosts. Once a leader is
+//! the log nodes, which answer with the addresses that they know for all hosts. Once a leader is
 //! elected, ordinary heartbeats register the addresses of all nodes.
 
 use std::collections::BTreeSet;
@@ -14,6 +14,7 @@ use futures::future::join_all;
 use piecelog_proto::cluster::Endpoint;
 use piecelog_proto::{GroupId, RpcError};
 use piecelog_rpc::Router;
+use tokio::time::Instant;
 
 use crate::address_history::AddressHistory;
 use crate::protocol::ExchangeAddresses;
@@ -47,6 +48,10 @@ impl AddressExchange {
     pub(crate) fn register(self: &Arc<Self>, router: &mut Router) {
         router.add_async_handler(self, |exchange, request: ExchangeAddresses| async move {
             exchange.record_address(&request.sender, request.own_addresses);
+            // The sender may have joined after this node's map, and no leader announces it.
+            let deadline = Instant::now() + EXCHANGE_INTERVAL;
+            let _ =
+                exchange.context.cluster_router.fetch_map(request.sender.address, deadline).await;
             Ok::<_, RpcError>(exchange.list_root_hosts())
         });
     }
@@ -74,6 +79,9 @@ impl AddressExchange {
         self.record_address(&self.own_endpoint, own_addresses.clone());
         let seeds = self.seeds.iter().map(|seed| seed.as_str().into());
         let hosts = self.list_root_hosts().into_iter().map(|host| host.address);
+        let map = self.context.cluster_router.get_map();
+        let log_nodes = map.nodes.values().filter(|info| info.roles.log);
+        let hosts = hosts.chain(log_nodes.map(|info| info.address.clone()));
         let request = ExchangeAddresses { sender: self.own_endpoint.clone(), own_addresses };
         let calls = BTreeSet::from_iter(seeds.chain(hosts))
             .into_iter()

@@ -76,8 +76,8 @@ pub(crate) struct RootService {
     node_timers: IdleTimers<NodeId>,
     holder_timers: IdleTimers<u64>,
     usage: Mutex<ClusterUsage>,
-    /// Held from the comparison of the settings until their change is applied.
-    settings_lock: tokio::sync::Mutex<()>,
+    /// Locked from the comparison of an `AdminRevision` until its change is applied.
+    admin_change_count: tokio::sync::Mutex<u64>,
 }
 
 impl RootService {
@@ -96,7 +96,7 @@ impl RootService {
             node_timers: IdleTimers::default(),
             holder_timers: IdleTimers::default(),
             usage: Mutex::default(),
-            settings_lock: Default::default(),
+            admin_change_count: Default::default(),
         })
     }
 
@@ -127,7 +127,11 @@ impl RootService {
             tokio::join!(
                 Controller::new(service, replica, term).run(),
                 announce_leader(&service.context),
-                raise_feature_level(&service.context, replica, term),
+                async {
+                    raise_feature_level(&service.context, replica, term).await;
+                    // It fails only if the leadership ends.
+                    let _ = service.record_token_key().await;
+                },
                 intents::drive_intents(&service.context, replica),
                 service.remove_untagged_backups(),
                 service.remove_abandoned_files()

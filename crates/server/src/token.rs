@@ -54,6 +54,12 @@ pub(crate) fn is_node_token(token: &Secret, node_token: &Secret) -> bool {
     token.as_str().as_bytes().ct_eq(node_token.as_str().as_bytes()).into()
 }
 
+/// Identifies `node_token` without revealing it.
+pub(crate) fn compute_key_digest(node_token: &Secret) -> u64 {
+    let tag = hmac::sign(&create_key(node_token), b"key digest");
+    u64::from_le_bytes(*tag.as_ref().first_chunk().expect("a tag has 32 bytes"))
+}
+
 fn create_key(node_token: &Secret) -> hmac::Key {
     hmac::Key::new(hmac::HMAC_SHA256, node_token.as_str().as_bytes())
 }

@@ -122,6 +122,7 @@ fn replacing_a_leaked_node_token_invalidates_client_tokens_and_keeps_the_data() 
     let old_token = cluster.load_access().token;
     let config = fs::read_to_string(&config_path).unwrap();
     fs::write(&config_path, config.replace(old_token.as_str(), "new node token")).unwrap();
+    assert!(cluster.cli.run("token ls").contains("expired"));
     let new_token = cluster.cli.run("token create operator --role admin");
     fs::write(&config_path, config.replace(old_token.as_str(), &new_token)).unwrap();
     assert_eq!(cluster.cli.read_bytes("read /file"), b"saved");

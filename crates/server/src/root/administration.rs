@@ -3,23 +3,25 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use piecelog_proto::cluster::{ClusterSettings, Endpoint};
+use piecelog_proto::cluster::{Endpoint, NodeState};
 use piecelog_proto::membership::{
-    ChangeNode, CreateToken, ListTokens, NodeChange, ReplaceClusterSettings, RevokeToken,
-    SetClusterSettings, TokenInfo, UpgradeFormat,
+    AdminChange, AdminRevision, ApplyAdminChange, ChangeNode, CreateToken, ListTokens, NodeChange,
+    RevokeToken, SetClusterSettings, TokenInfo, UpgradeFormat,
 };
 use piecelog_proto::repair::ChangeStorageGroups;
 use piecelog_proto::{Epoch, FORMAT_VERSION, Request, RpcError};
 use piecelog_rpc::Router;
 
 use super::RootService;
-use super::machine::{RootCommand, RootOutput};
+use super::machine::{RootCommand, RootMachine, RootOutput};
 use super::membership::MembershipCommand;
 use crate::config::require;
+use crate::feature_level::FeatureLevels;
 use crate::protocol::{
     AnnounceMember, FinishVoterChange, GetGroupAssignment, GroupAssignment, Heartbeat, ReportUsage,
     Standing,
 };
+use crate::token::compute_key_digest;
 
 impl RootService {
     pub(super) fn register_administration(self: &Arc<Self>, router: &mut Router) {
@@ -28,32 +30,34 @@ impl RootService {
             let record_usage = |_| drop(service.usage.lock().insert(node, usage));
             responder.respond(service.get_leading_replica().map(record_usage));
         });
-        router.add_async_handler(self, Self::change_node);
         router.add_async_handler(self, Self::get_group_assignment);
         router.add_async_handler(self, Self::change_storage_groups);
-        router.add_async_handler(self, |service, SetClusterSettings { settings }| async move {
-            service.set_settings(None, settings).await.map(drop)
-        });
-        router.add_async_handler(self, |service, request: ReplaceClusterSettings| async move {
-            service.set_settings(Some(request.expected), request.settings).await
-        });
+        router.add_async_handler(
+            self,
+            |service, ApplyAdminChange { revision, change }| async move {
+                service.apply_admin_change(Some(revision), change).await
+            },
+        );
+        self.register_admin_change(router, AdminChange::Node);
+        self.register_admin_change(router, AdminChange::Settings);
+        self.register_admin_change(router, AdminChange::Revocation);
         router.add_async_handler(self, Self::upgrade_format);
         router.add_async_handler(self, Self::create_token);
         router.add_async_handler(self, Self::list_tokens);
-        self.register_command(router, |request: FinishVoterChange| {
-            RootCommand::Membership(MembershipCommand::FinishVoterChange(request))
+        router.add_async_handler(self, |service, request: FinishVoterChange| async move {
+            let command = MembershipCommand::FinishVoterChange(request);
+            service.execute_command(RootCommand::Membership(command)).await.map(drop)
         });
-        self.register_command(router, |RevokeToken { name }| RootCommand::RevokeTokens { name });
     }
 
-    /// Serves a request by executing one command that has no output.
-    fn register_command<R: Request<Response = ()>>(
+    /// Serves a request by applying its change at any revision.
+    fn register_admin_change<R: Request<Response = ()>>(
         self: &Arc<Self>,
         router: &mut Router,
-        create_command: fn(R) -> RootCommand,
+        create_change: fn(R) -> AdminChange,
     ) {
         router.add_async_handler(self, move |service, request: R| async move {
-            service.execute_command(create_command(request)).await.map(drop)
+            service.apply_admin_change(None, create_change(request)).await.map(drop)
         });
     }
 
@@ -89,46 +93,58 @@ impl RootService {
         Ok(())
     }
 
-    async fn change_node(self: Arc<Self>, request: ChangeNode) -> Result<(), RpcError> {
-        if request.change == NodeChange::DeclareLost {
-            self.context.require_unreachable(request.node).await?;
+    async fn apply_admin_change(
+        &self,
+        expected: Option<AdminRevision>,
+        change: AdminChange,
+    ) -> Result<Result<(), AdminRevision>, RpcError> {
+        if let AdminChange::Node(ChangeNode { node, change: NodeChange::DeclareLost }) = change {
+            self.context.require_unreachable(node).await?;
             // If the root group is waiting for the node, it cannot commit the declaration first.
             if self.get_replica()?.get_leadership().leader.is_none() {
-                self.host.declare_lost(request.node);
+                self.host.declare_lost(node);
             }
         }
-        let command = RootCommand::Membership(MembershipCommand::ChangeNode(request));
-        self.execute_command(command).await.map(drop)
-    }
-
-    async fn set_settings(
-        &self,
-        expected: Option<ClusterSettings>,
-        settings: ClusterSettings,
-    ) -> Result<ClusterSettings, RpcError> {
-        let _guard = self.settings_lock.lock().await;
+        let mut change_count = self.admin_change_count.lock().await;
         let replica = self.get_leading_replica()?;
         let term = replica.get_leadership().term;
         let map = self.query_latest(|state| state.membership.map.clone()).await?;
-        if expected.is_some_and(|expected| expected != map.settings) {
-            return Ok(map.settings);
+        let revision = AdminRevision { term, change_count: *change_count };
+        if expected.is_some_and(|expected| expected != revision) {
+            return Ok(Err(revision));
         }
-        let (required, enabled) = (settings.get_format_version(), map.format_version);
-        require!(
-            required <= enabled,
-            "redundancy and max_index_size need format version {required}, but the cluster has \
-             {enabled}: run `piecelog upgrade` first"
-        );
-        let command = MembershipCommand::SetSettings(settings);
-        replica.execute_in_term(term, RootCommand::Membership(command)).await??;
+        *change_count += 1;
+        let command = match change {
+            // The command would cancel a removal, which includes the drain.
+            AdminChange::Node(ChangeNode { node, change: NodeChange::Drain })
+                if map.nodes.get(&node).is_some_and(|info| info.state == NodeState::Draining) =>
+            {
+                return Ok(Ok(()));
+            }
+            AdminChange::Node(request) => {
+                RootCommand::Membership(MembershipCommand::ChangeNode(request))
+            }
+            AdminChange::Settings(SetClusterSettings { settings }) => {
+                let (required, enabled) = (settings.get_format_version(), map.format_version);
+                require!(
+                    required <= enabled,
+                    "redundancy and max_index_size need format version {required}, but the cluster \
+                     has {enabled}: run `piecelog upgrade` first"
+                );
+                RootCommand::Membership(MembershipCommand::SetSettings(settings))
+            }
+            AdminChange::Revocation(RevokeToken { name }) => RootCommand::RevokeTokens { name },
+        };
+        let output = replica.execute_in_term(term, command).await?;
         self.publish_map(&replica);
-        Ok(settings)
+        output.map(|_| Ok(()))
     }
 
     async fn upgrade_format(self: Arc<Self>, request: UpgradeFormat) -> Result<(), RpcError> {
         let version = request.format_version;
         require!(version <= FORMAT_VERSION, "format_version {version} exceeds {FORMAT_VERSION}");
-        let _guard = self.settings_lock.lock().await;
+        let mut change_count = self.admin_change_count.lock().await;
+        *change_count += 1;
         // A node that is not verified may be unable to decode the command.
         self.query_latest(|state| state.membership.check_upgrade(&request)).await??;
         let command = MembershipCommand::UpgradeFormat(request);
@@ -152,7 +168,20 @@ impl RootService {
         }
     }
 
+    /// Ends the tokens that an earlier `cluster.token` has signed, from feature level 3.
+    pub(super) async fn record_token_key(&self) -> Result<(), RpcError> {
+        let digest = compute_key_digest(&self.node_token);
+        let has_changed =
+            |state: &RootMachine| state.get_level() >= 3 && state.token_key_digest != Some(digest);
+        if self.query_latest(has_changed).await? {
+            let unix_ms = self.context.environment.get_unix_ms();
+            self.execute_command(RootCommand::SetTokenKey { digest, unix_ms }).await?;
+        }
+        Ok(())
+    }
+
     async fn create_token(self: Arc<Self>, request: CreateToken) -> Result<String, RpcError> {
+        self.record_token_key().await?;
         let CreateToken { id, name, role, lifetime } = request;
         let created_unix_ms = self.context.environment.get_unix_ms();
         let expires_unix_ms = lifetime.map(|lifetime| {
@@ -167,6 +196,7 @@ impl RootService {
     }
 
     async fn list_tokens(self: Arc<Self>, _: ListTokens) -> Result<Vec<TokenInfo>, RpcError> {
+        self.record_token_key().await?;
         self.query_latest(|state| state.tokens.list_tokens()).await
     }
 }

@@ -41,6 +41,11 @@ pub(crate) enum RootCommand {
     RaiseFeatureLevel(u32),
     /// Like `RecoverFromMinority`, but first adopts the newest map that any node has.
     RecoverWithMap(Arc<ClusterMap>),
+    /// Records the digest of the key that signs tokens, and ends the tokens of any other key.
+    SetTokenKey {
+        digest: u64,
+        unix_ms: u64,
+    },
 }
 
 #[derive(Debug)]
@@ -62,6 +67,9 @@ pub(crate) struct RootMachine {
     pub(crate) served_urls: ServedUrls,
     #[serde(skip)]
     feature_level: u32,
+    /// `None` below feature level 3.
+    #[serde(skip)]
+    pub(crate) token_key_digest: Option<u64>,
 }
 
 /// A snapshot is one `State`, followed by the fields that it lacks.
@@ -76,6 +84,7 @@ enum SnapshotChunk {
     UndecidedFiles(Vec<(FileKey, UndecidedFile)>),
     Backups(Vec<(FileKey, EntryKey)>),
     InodeDetails(Vec<(u64, InodeDetails)>),
+    TokenKeyDigest(u64),
 }
 
 fn split_map<M: Clone + IntoIterator>(
@@ -98,6 +107,7 @@ impl RootMachine {
             tokens: TokenRegistry::new(founding.unix_ms),
             served_urls: ServedUrls::default(),
             feature_level: 0,
+            token_key_digest: None,
         }
     }
 
@@ -151,9 +161,16 @@ impl StateMachine for RootMachine {
                 self.membership.update_map(|map| apply_storage_commands(map, &commands)),
             ),
             RootCommand::AddToken(token) => {
-                let claims = self.tokens.add_token(token)?;
+                let claims = self.tokens.add_token(token, self.feature_level)?;
                 self.publish_revocations();
                 RootOutput::Claims(claims)
+            }
+            RootCommand::SetTokenKey { digest, unix_ms } => {
+                if self.token_key_digest.replace(digest).is_some_and(|old| old != digest) {
+                    self.tokens.expire_all_tokens(unix_ms);
+                    self.publish_revocations();
+                }
+                RootOutput::Done
             }
             RootCommand::RecoverFromMinority => {
                 self.skip_lost_commands();
@@ -186,6 +203,7 @@ impl StateMachine for RootMachine {
             .chain(
                 (self.feature_level > 0).then_some(SnapshotChunk::FeatureLevel(self.feature_level)),
             )
+            .chain(self.token_key_digest.map(SnapshotChunk::TokenKeyDigest))
             .chain(split_map(&self.namespace.tree.inodes, SnapshotChunk::Inodes))
             .chain(split_map(&self.namespace.tree.details, SnapshotChunk::InodeDetails))
             .chain(split_map(
@@ -209,6 +227,7 @@ impl StateMachine for RootMachine {
             SnapshotChunk::Backups(files) => self.namespace.replaced_files.backups.extend(files),
             SnapshotChunk::UrlFilterWords(words) => self.served_urls.filter_words.extend(words),
             SnapshotChunk::UrlVersions(urls) => self.served_urls.only_versions.extend(urls),
+            SnapshotChunk::TokenKeyDigest(digest) => self.token_key_digest = Some(digest),
             SnapshotChunk::FeatureLevel(level) => self.feature_level = level,
         }
         Ok(())

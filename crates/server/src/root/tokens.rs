@@ -11,6 +11,8 @@ use crate::config::{require, validate_name};
 use crate::token::TokenClaims;
 
 const MAX_TOKEN_COUNT: usize = 10_000;
+/// The cluster map lists each revoked token until it expires or the signing key changes.
+const MAX_REVOKED_TOKEN_COUNT: usize = 100_000;
 /// An expired token stays listed, and stays revoked on a node whose clock is behind, for a week.
 const EXPIRED_TOKEN_RETENTION_MS: u64 = 7 * 24 * 3600 * 1000;
 
@@ -41,7 +43,11 @@ impl TokenRegistry {
     }
 
     /// Returns the claims that the first attempt with this ID registered.
-    pub(crate) fn add_token(&mut self, token: TokenInfo) -> Result<TokenClaims> {
+    pub(crate) fn add_token(
+        &mut self,
+        token: TokenInfo,
+        feature_level: u32,
+    ) -> Result<TokenClaims> {
         let (name, now_unix_ms) = (&token.name, token.created_unix_ms);
         if let Some(known) = self.0.get(&token.id) {
             require!((&known.name, known.role) == (name, token.role), "id {} is in use", token.id);
@@ -56,8 +62,13 @@ impl TokenRegistry {
             return Err(format_error!(AlreadyExists, "a token called {name:?} already exists"));
         }
         self.discard_expired_tokens(now_unix_ms.saturating_sub(EXPIRED_TOKEN_RETENTION_MS));
+        let revoked_count = if feature_level >= 3 { self.list_revoked_ids().count() } else { 0 };
         require!(
-            self.0.len() < MAX_TOKEN_COUNT,
+            revoked_count < MAX_REVOKED_TOKEN_COUNT,
+            "the limit of {MAX_REVOKED_TOKEN_COUNT} revoked tokens is reached: replace cluster.token"
+        );
+        require!(
+            self.0.len() - revoked_count < MAX_TOKEN_COUNT,
             "the limit of {MAX_TOKEN_COUNT} tokens is reached"
         );
         let claims = TokenClaims::from(&token);
@@ -89,6 +100,16 @@ impl TokenRegistry {
         }
     }
 
+    /// Reflects a change of the signing key, after which no revocation is needed.
+    pub(crate) fn expire_all_tokens(&mut self, unix_ms: u64) {
+        for id in self.find_ids(|token| token.is_revoked) {
+            self.0.remove(&id);
+        }
+        for id in self.find_ids(|token| !TokenClaims::from(token).has_expired(unix_ms)) {
+            self.0[&id].expires_unix_ms = Some(unix_ms);
+        }
+    }
+
     fn discard_expired_tokens(&mut self, unix_ms: u64) {
         for id in self.find_ids(|token| TokenClaims::from(token).has_expired(unix_ms)) {
             self.0.remove(&id);
@@ -97,5 +118,19 @@ impl TokenRegistry {
 
     fn find_ids(&self, predicate: impl Fn(&TokenInfo) -> bool) -> Vec<u64> {
         self.0.values().filter(|token| predicate(token)).map(|token| token.id).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn revoked_tokens_do_not_count_toward_the_limit_from_level_3() {
+        let mut registry = TokenRegistry::new(0);
+        registry.restore_revocations(&(1..MAX_TOKEN_COUNT as u64).collect());
+        let token = TokenInfo { id: u64::MAX, name: "next".into(), ..registry.0[&0].clone() };
+        registry.add_token(token.clone(), 2).unwrap_err();
+        registry.add_token(token, 3).unwrap();
     }
 }

@@ -3,16 +3,18 @@
 use std::time::Duration;
 
 use piecelog_admin::{
-    create_token, fetch_settings, find_node, recover_groups, revoke_token, update_settings,
+    create_token, fetch_settings, find_node, list_tokens, recover_groups, revoke_token,
+    update_settings,
 };
 use piecelog_proto::cluster::NodeRoles;
-use piecelog_proto::membership::NodeChange;
+use piecelog_proto::membership::{AdminChange, ApplyAdminChange, NodeChange, RevokeToken};
 use piecelog_proto::{ErrorKind, Role};
 use piecelog_rpc::ClusterAccess;
+use piecelog_sim_platform::DirectoryFault;
 use tokio::time::sleep;
 
 use crate::fixture::{
-    TestCluster, change_node, create_spec, read_text, run_cluster, run_unstarted,
+    TestCluster, call_root, change_node, create_spec, read_text, run_cluster, run_unstarted,
 };
 
 /// Replaces the disks of the nodes 1 and 2, and recovers from node 0.
@@ -64,11 +66,23 @@ fn a_recovery_keeps_the_moves_and_revocations_that_the_survivor_missed() {
 fn a_recovery_names_the_current_identity_beside_a_lost_one() {
     run_unstarted(1, create_spec(3), async |cluster| {
         cluster.start_nodes(0..3).await;
+        let file = cluster.connect_client().await.create("/old", false).await.unwrap();
+        file.append("data".into()).await.unwrap();
         cluster.wait_until_ready().await;
+        let former = cluster.get_node_id(1);
         cluster.wipe_node(1);
         cluster.start_nodes([1]).await;
         let mut maps = cluster.get_node(0).context().cluster_router.subscribe_map();
         maps.wait_for(|map| map.nodes.len() == 4).await.unwrap();
+        // The storage groups, and so the map, keep the predecessor until its pieces are copied.
+        let fault = ("/data/pieces".into(), DirectoryFault::HungWrites);
+        cluster.machines[1].disk().set_directory_fault(Some(fault));
+        cluster
+            .wait_for_map(|map| map.raft_groups.values().flatten().all(|&host| host != former))
+            .await;
+        assert!(cluster.get_map().nodes.contains_key(&former));
+        cluster.cut_power(1);
+        cluster.machines[1].disk().set_directory_fault(None);
         recover_from_first_node(cluster).await;
         cluster.connect_client().await.create("/file", false).await.unwrap();
     });
@@ -97,5 +111,44 @@ fn concurrent_changes_of_different_settings_both_take_effect() {
         .unwrap();
         let settings = fetch_settings(client).await.unwrap();
         assert_eq!([settings.retention.window, settings.lease_timeout], [duration; 2]);
+    });
+}
+
+#[test]
+fn a_delayed_revocation_spares_a_later_token_of_the_same_name() {
+    run_cluster(3, async |_, client| {
+        create_token(client, "job".into(), Role::Reader, None).await.unwrap();
+        let change = AdminChange::Revocation(RevokeToken { name: "job".into() });
+        let mut delayed = ApplyAdminChange { revision: Default::default(), change };
+        delayed.revision = call_root(client, delayed.clone()).await.unwrap().unwrap_err();
+        revoke_token(client, "job".into()).await.unwrap();
+        create_token(client, "job".into(), Role::Writer, None).await.unwrap();
+        call_root(client, delayed).await.unwrap().unwrap_err();
+        let tokens = list_tokens(client).await.unwrap();
+        assert!(tokens.iter().any(|token| token.role == Role::Writer && !token.is_revoked));
+    });
+}
+
+#[test]
+fn a_drain_does_not_cancel_a_removal() {
+    run_cluster(4, async |cluster, client| {
+        let node = cluster.get_node_id(3);
+        change_node(client, node, NodeChange::Remove).await.unwrap();
+        change_node(client, node, NodeChange::Drain).await.unwrap();
+        cluster.wait_for_map(|map| !map.nodes.contains_key(&node)).await;
+    });
+}
+
+#[test]
+fn a_recovery_finds_a_survivor_that_the_only_running_seed_does_not_know() {
+    run_cluster(3, async |cluster, client| {
+        let replaced = cluster.get_node_id(0);
+        cluster.cut_power(0);
+        cluster.add_node().await;
+        cluster.wait_for_map(|map| map.count_groups(replaced) == 0).await;
+        client.create("/file", false).await.unwrap().truncate(7).await.unwrap();
+        sleep(Duration::from_secs(2)).await;
+        recover_from_first_node(cluster).await;
+        assert_eq!(cluster.connect_client().await.stat("/file").await.map(drop), Ok(()));
     });
 }

@@ -67,8 +67,16 @@ fn an_applied_admin_change_whose_retry_is_denied_has_an_unknown_outcome() {
                 network.set_link_blocked(&node.name, "client", is_blocked);
             }
         };
-        set_responses_blocked(true);
+        let revocations = (0..3).map(|index| {
+            let mut maps = cluster.get_node(index).context().cluster_router.subscribe_map();
+            Box::pin(
+                async move { maps.wait_for(|map| !map.revoked_tokens.is_empty()).await.is_ok() },
+            )
+        });
         let (result, ()) = tokio::join!(revoke_token(&operator, "operator".into()), async {
+            // The leader has applied the revocation, and its response has not arrived yet.
+            futures::future::select_all(revocations).await;
+            set_responses_blocked(true);
             // The keepalive timeout discards the response, which a reset does only at random.
             sleep(Duration::from_secs(13)).await;
             set_responses_blocked(false);
