@@ -109,7 +109,7 @@ pub fn parse_size(text: &str) -> Result<u64, String> {
 }
 
 pub fn parse_duration(text: &str) -> Result<Duration, String> {
-    match humantime::parse_duration(text) {
+    match piecelog_proto::duration::parse_duration(text) {
         Ok(duration) if duration <= MAX_DURATION => Ok(duration),
         Ok(_) => Err("the duration exceeds the limit of 100 years".to_owned()),
         Err(_) => Err("expected a duration such as 500ms, 30s or 72h".to_owned()),

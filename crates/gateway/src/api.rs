@@ -5,28 +5,27 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::extract::State;
-use axum::http::{HeaderMap, Uri};
-use axum::response::IntoResponse;
-use axum::response::sse::{Event, KeepAlive, Sse};
+use axum::http::HeaderMap;
 use axum::{Extension, Json};
 use futures::{StreamExt, TryStreamExt};
-use headers::{HeaderMapExt, Host};
 use piecelog_admin::{
-    ClusterStatus, DataUsage, PathStatus, TagSummary, VersionEvent, collect_data_usage,
-    describe_path, list_tag_summaries, summarize_version,
+    ClusterStatus, DataUsage, PathStatus, TagSummary, collect_data_usage, describe_path,
+    list_tag_summaries, summarize_version,
 };
 use piecelog_client::{Version, VersionSelector, VersionSummary};
 use piecelog_proto::compaction::BLOCK_BYTES;
+use piecelog_proto::duration::parse_duration;
 use piecelog_proto::publication::MAX_PAGE_ITEMS;
 use serde::{Deserialize, Serialize};
 
-use crate::authentication::wait_for_revocation;
 use crate::error::{HttpError, HttpResult};
 use crate::file_request::{FileRequest, Parameters, build_version_query};
+use crate::origin::get_origin;
 use crate::pins::MAX_URL_TTL;
 use crate::sampler::{HotFile, Sample};
 use crate::server::Connection;
 use crate::state::SharedState;
+use crate::token_claims::TokenClaims;
 
 const DEFAULT_VERSION_COUNT: usize = 100;
 const MAX_SAMPLED_BLOCK_COUNT: u64 = 512;
@@ -129,37 +128,8 @@ pub(crate) async fn sample_fragments(
 }
 
 #[derive(Deserialize)]
-pub(crate) struct EventParameters {
-    after: Option<u64>,
-}
-
-/// Sends one event per version, whose ID is the version. It resumes after `Last-Event-ID`.
-pub(crate) async fn stream_events(
-    State(state): State<SharedState>,
-    request: FileRequest,
-    Parameters(EventParameters { after }): Parameters<EventParameters>,
-    uri: Uri,
-    headers: HeaderMap,
-) -> HttpResult<impl IntoResponse> {
-    let last_event_id = headers.get("last-event-id").and_then(|id| id.to_str().ok()?.parse().ok());
-    let min_version =
-        Version(last_event_id.or(after).map_or(0, |version| version.saturating_add(1)));
-    let watch = match request.key {
-        Some(_) => request.open_file(&state.client).await?.watch(request.selector, min_version),
-        None => state.client.watch_path(&request.path, Some(request.selector), min_version).await?,
-    };
-    let events = watch.map(|result| match result.map(VersionEvent::from) {
-        Ok(event) => Event::default().id(event.version.to_string()).json_data(event),
-        Err(error) => Event::default().event("failure").json_data(error),
-    });
-    let events = events.take_until(wait_for_revocation(state, uri, headers));
-    Ok(Sse::new(events).keep_alive(KeepAlive::default()))
-}
-
-#[derive(Deserialize)]
 pub(crate) struct SignParameters {
-    #[serde(default, with = "humantime_serde")]
-    ttl: Option<Duration>,
+    ttl: Option<String>,
 }
 
 #[derive(Serialize)]
@@ -175,16 +145,17 @@ pub(crate) struct SignedUrls {
 pub(crate) async fn sign_urls(
     State(state): State<SharedState>,
     Extension(connection): Extension<Arc<Connection>>,
+    Extension(claims): Extension<TokenClaims>,
     request: FileRequest,
     Parameters(SignParameters { ttl }): Parameters<SignParameters>,
     headers: HeaderMap,
 ) -> HttpResult<Json<SignedUrls>> {
-    let ttl = ttl.unwrap_or(DEFAULT_URL_TTL);
+    let ttl = ttl.as_deref().map_or(Ok(DEFAULT_URL_TTL), parse_duration);
+    let ttl = ttl.map_err(|error| HttpError::from_bad_request(format!("invalid ttl: {error}")))?;
     if ttl > MAX_URL_TTL {
         return Err(HttpError::from_bad_request(format!("ttl {ttl:?} exceeds {MAX_URL_TTL:?}")));
     }
-    let host = headers.typed_get::<Host>();
-    let host = host.ok_or_else(|| HttpError::from_bad_request("the Host header is missing"))?;
+    let origin = get_origin(&headers, connection.scheme)?;
     let (key, _) = state.pins.pin_version(&state.client, &request, ttl).await?;
     let expiry_unix_seconds = (state.get_unix_ms() + ttl.as_millis() as u64).div_ceil(1000);
     let sign = |prefix: &str, query| {
@@ -192,15 +163,16 @@ pub(crate) async fn sign_urls(
             &(prefix.to_owned() + &request.path),
             query,
             expiry_unix_seconds,
+            claims.id,
         );
-        format!("{}://{host}{url}", connection.scheme)
+        format!("{origin}{url}")
     };
     let events_query = match &request.selector {
         VersionSelector::Tag(pattern) => vec![("version".to_owned(), pattern.clone())],
         _ => Vec::new(),
     };
     Ok(Json(SignedUrls {
-        url: sign("/files", build_version_query(key)),
+        url: sign("/files", build_version_query(request.cluster_id, key)),
         events_url: sign("/api/events", events_query),
         version: key.version,
         expires_unix_ms: expiry_unix_seconds * 1000,

@@ -10,29 +10,34 @@ use axum::middleware::Next;
 use axum::response::Response;
 use headers::authorization::Bearer;
 use headers::{Authorization, HeaderMapExt};
-use piecelog_proto::format_error;
+use piecelog_proto::{Error, Result, format_error};
 
 use crate::error::HttpResult;
 use crate::server::Connection;
 use crate::signature::SignedUrl;
 use crate::state::{GatewayState, SharedState};
 use crate::token_cache::VALIDITY_DURATION;
+use crate::token_claims::TokenClaims;
 
 pub(crate) async fn require_credentials(
     State(state): State<SharedState>,
     Extension(connection): Extension<Arc<Connection>>,
-    request: Request,
+    mut request: Request,
     next: Next,
 ) -> HttpResult<Response> {
-    verify_credentials(&state, request.uri(), request.headers()).await?;
+    let claims = verify_credentials(&state, request.uri(), request.headers()).await?;
+    request.extensions_mut().insert(claims);
     connection.is_authenticated.store(true, Ordering::Relaxed);
     Ok(next.run(request).await)
 }
 
-/// Resolves once the credentials of an admitted request are no longer valid.
-pub(crate) async fn wait_for_revocation(state: SharedState, uri: Uri, headers: HeaderMap) {
-    while verify_credentials(&state, &uri, &headers).await.is_ok() {
-        tokio::time::sleep(VALIDITY_DURATION).await;
+/// Returns the cause once the credentials of an admitted request can no longer be verified.
+pub(crate) async fn wait_for_revocation(state: SharedState, uri: Uri, headers: HeaderMap) -> Error {
+    loop {
+        if let Err(error) = verify_credentials(&state, &uri, &headers).await {
+            return error;
+        }
+        tokio::time::sleep(VALIDITY_DURATION / 2).await;
     }
 }
 
@@ -40,19 +45,23 @@ async fn verify_credentials(
     state: &GatewayState,
     uri: &Uri,
     headers: &HeaderMap,
-) -> HttpResult<()> {
-    match SignedUrl::parse(uri) {
-        Some(url) => Ok(state.create_signer().verify_url(&url, state.get_unix_ms() / 1000)?),
-        None => verify_bearer_token(state, headers).await,
-    }
+) -> Result<TokenClaims> {
+    let Some(url) = SignedUrl::parse(uri) else { return verify_bearer_token(state, headers).await };
+    let id = state.create_signer().verify_url(&url, state.get_unix_ms() / 1000)?;
+    let claims = TokenClaims { id, expires_unix_ms: None };
+    claims.check_validity(state.client.router())?;
+    Ok(claims)
 }
 
 pub(crate) async fn verify_bearer_token(
     state: &GatewayState,
     headers: &HeaderMap,
-) -> HttpResult<()> {
+) -> Result<TokenClaims> {
     let header = headers.typed_get::<Authorization<Bearer>>().ok_or_else(|| {
         format_error!(PermissionDenied, "send \"Authorization: Bearer TOKEN\", or use a signed URL")
     })?;
-    Ok(state.tokens.verify_token(header.token().into()).await?)
+    state.tokens.verify_token(header.token().into()).await?;
+    let claims = TokenClaims::parse_token(header.token()).unwrap_or_default();
+    claims.check_validity(state.client.router())?;
+    Ok(claims)
 }

@@ -18,9 +18,10 @@ use http_range::HttpRange;
 use piecelog_client::{Snapshot, VersionSelector};
 
 use crate::error::{HttpError, HttpResult};
-use crate::file_request::FileRequest;
+use crate::file_request::{FileRequest, format_version_id};
 use crate::mutable_urls::admit_request;
 use crate::state::{GatewayState, SharedState};
+use crate::token_claims::TokenClaims;
 
 const VERSION_HEADER: HeaderName = HeaderName::from_static("x-piecelog-version");
 const IMMUTABLE: HeaderValue = HeaderValue::from_static("private, max-age=86400, immutable");
@@ -39,10 +40,12 @@ pub(crate) async fn serve_file(
             return Ok(([(VERSION_HEADER, key.version.0)], redirect).into_response());
         }
     }
-    let etag = format!("\"{}-{}\"", key.file.id, key.version).parse().expect("the ETag is valid");
+    let etag = format!("\"{}\"", format_version_id(file.cluster_id, key));
+    let etag = etag.parse().expect("the ETag is valid");
     let mut response = build_content_response(&state, &snapshot, &etag, &request).await?;
     // Without a file key, the URL names other content once another file has the path.
-    if file.key.is_some() && response.status().is_success() {
+    let status = response.status();
+    if file.key.is_some() && (status.is_success() || status == StatusCode::NOT_MODIFIED) {
         response.headers_mut().insert(header::CACHE_CONTROL, IMMUTABLE);
     }
     let headers = response.headers_mut();
@@ -63,7 +66,7 @@ async fn build_content_response(
     }
     let size = snapshot.size();
     let mut headers = HeaderMap::new();
-    let (status, range) = match parse_range(&request.headers, etag, size) {
+    let (status, range) = match parse_range(request, etag, size) {
         Ok(None) => (StatusCode::OK, 0..size),
         Ok(Some(range)) => {
             headers.typed_insert(
@@ -81,7 +84,8 @@ async fn build_content_response(
     if request.method == Method::HEAD {
         return Ok((status, headers).into_response());
     }
-    Ok((status, headers, open_body(state, snapshot, range).await?).into_response())
+    let claims = *request.extensions.get().expect("the request is authenticated");
+    Ok((status, headers, open_body(state, snapshot, range, claims).await?).into_response())
 }
 
 /// Returns the status of a conditional request that gets no content.
@@ -93,8 +97,12 @@ fn check_preconditions(headers: &HeaderMap, etag: &ETag) -> Option<StatusCode> {
     (!is_modified).then_some(StatusCode::NOT_MODIFIED)
 }
 
-/// Returns `None` if the whole file is requested.
-fn parse_range(headers: &HeaderMap, etag: &ETag, size: u64) -> HttpResult<Option<Range<u64>>> {
+/// Returns `None` if the whole file is requested. RFC 9110 defines ranges only for `GET`.
+fn parse_range(request: &Parts, etag: &ETag, size: u64) -> HttpResult<Option<Range<u64>>> {
+    if request.method != Method::GET {
+        return Ok(None);
+    }
+    let headers = &request.headers;
     let is_outdated =
         headers.typed_get::<IfRange>().is_some_and(|header| header.is_modified(Some(etag), None));
     let is_applicable =
@@ -110,17 +118,20 @@ fn parse_range(headers: &HeaderMap, etag: &ETag, size: u64) -> HttpResult<Option
 }
 
 /// Reads the first chunk before the status is sent. A later error closes the connection, so the
-/// client receives fewer bytes than `Content-Length`.
+/// client receives fewer bytes than `Content-Length`. The end of `claims` is such an error.
 async fn open_body(
     state: &GatewayState,
     snapshot: &Snapshot,
     range: Range<u64>,
+    claims: TokenClaims,
 ) -> HttpResult<Body> {
-    let mut scan = snapshot.scan(range.start, range.end - range.start);
+    let mut scan = state.downloads.start_download(snapshot.clone(), range)?;
     let first_chunk = scan.try_next().await?;
     let sent_bytes = state.metrics.sent_bytes.clone();
+    let router = state.client.router().clone();
     let chunks = stream::iter(first_chunk.map(Ok))
         .chain(scan)
+        .map(move |chunk| claims.check_validity(&router).and(chunk))
         .inspect_ok(move |chunk| _ = sent_bytes.inc_by(chunk.len() as u64))
         .inspect_err(|error| tracing::warn!(%error, "a response ended early"));
     Ok(Body::from_stream(chunks))

@@ -7,6 +7,7 @@ use axum::response::{Html, IntoResponse};
 use axum::routing::get;
 
 use crate::authentication::verify_bearer_token;
+use crate::error::HttpError;
 use crate::state::SharedState;
 
 macro_rules! include_assets {
@@ -42,7 +43,7 @@ pub(crate) fn build_router() -> Router<SharedState> {
 async fn serve_page(State(state): State<SharedState>, headers: HeaderMap) -> impl IntoResponse {
     let failure = verify_bearer_token(&state, &headers).await.err();
     (
-        failure.map_or(StatusCode::OK, |error| error.status),
+        failure.map_or(StatusCode::OK, |error| HttpError::from(error).status),
         Html(include_str!("../assets/index.html")),
     )
 }

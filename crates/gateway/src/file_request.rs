@@ -6,12 +6,13 @@ use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use piecelog_client::{
     Client, File, FileId, FileKey, GroupId, Result, VersionSelector, parse_selector,
 };
-use piecelog_proto::format_error;
 use piecelog_proto::gateway::VersionKey;
+use piecelog_proto::{ClusterId, format_error};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
 use crate::error::{HttpError, HttpResult};
+use crate::state::SharedState;
 
 const ESCAPED_IN_PATHS: &AsciiSet =
     &NON_ALPHANUMERIC.remove(b'/').remove(b'.').remove(b'-').remove(b'_').remove(b'~');
@@ -25,10 +26,19 @@ pub(crate) fn format_url(path: &str, query: &QueryPairs) -> String {
 }
 
 /// Returns the query that makes a URL immutable.
-pub(crate) fn build_version_query(key: VersionKey) -> QueryPairs {
+pub(crate) fn build_version_query(cluster_id: ClusterId, key: VersionKey) -> QueryPairs {
     let FileKey { group, id } = key.file;
-    let pairs = [("version", key.version.to_string()), ("file", format!("{group}-{id}"))];
+    let pairs = [
+        ("version", key.version.to_string()),
+        ("file", format!("{group}-{id}")),
+        ("cluster", cluster_id.to_string()),
+    ];
     pairs.map(|(key, value)| (key.to_owned(), value)).into()
+}
+
+/// Returns the ETag and event ID of `key`, which no other version, file or cluster has.
+pub(crate) fn format_version_id(cluster_id: ClusterId, key: VersionKey) -> String {
+    format!("{}-{}-{}-{cluster_id}", key.version, key.file.group, key.file.id)
 }
 
 fn parse_file_key(text: &str) -> HttpResult<FileKey> {
@@ -50,29 +60,40 @@ impl<T: DeserializeOwned, S: Sync> FromRequestParts<S> for Parameters<T> {
     }
 }
 
-/// The part `PATH[?version=SELECTOR][&file=GROUP-ID]` of a URL.
+/// The part `PATH[?version=SELECTOR][&file=GROUP-ID][&cluster=ID]` of a URL.
 pub(crate) struct FileRequest {
     pub(crate) path: String,
     pub(crate) selector: VersionSelector,
     /// Takes precedence over `path`.
     pub(crate) key: Option<FileKey>,
+    pub(crate) cluster_id: ClusterId,
 }
 
 #[derive(Deserialize)]
 struct FileParameters {
     version: Option<String>,
     file: Option<String>,
+    cluster: Option<u64>,
 }
 
-impl<S: Send + Sync> FromRequestParts<S> for FileRequest {
+impl FromRequestParts<SharedState> for FileRequest {
     type Rejection = HttpError;
 
-    async fn from_request_parts(parts: &mut Parts, state: &S) -> HttpResult<Self> {
+    async fn from_request_parts(parts: &mut Parts, state: &SharedState) -> HttpResult<Self> {
         let path = Option::<Path<String>>::from_request_parts(parts, state).await;
         let path = path.map_err(HttpError::from_bad_request)?.map(|path| path.0);
-        let Parameters(FileParameters { version, file }) =
+        let Parameters(FileParameters { version, file, cluster }) =
             Parameters::from_request_parts(parts, state).await?;
+        let cluster_id = state.client.router().pool().get_access().cluster_id;
+        if let Some(other_id) = cluster.filter(|&id| id != cluster_id.0) {
+            return Err(format_error!(
+                NotFound,
+                "the URL belongs to cluster {other_id}, but the gateway serves cluster {cluster_id}"
+            )
+            .into());
+        }
         Ok(Self {
+            cluster_id,
             path: format!("/{}", path.unwrap_or_default()),
             selector: version.as_deref().map(parse_selector).transpose()?.unwrap_or_default(),
             key: file.as_deref().map(parse_file_key).transpose()?,
@@ -88,7 +109,7 @@ impl FileRequest {
     }
 
     pub(crate) fn format_immutable_url(&self, key: VersionKey) -> String {
-        format_url(&format!("/files{}", self.path), &build_version_query(key))
+        format_url(&format!("/files{}", self.path), &build_version_query(self.cluster_id, key))
     }
 
     pub(crate) async fn open_file(&self, client: &Client) -> Result<File> {

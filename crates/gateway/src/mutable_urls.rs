@@ -4,14 +4,18 @@
 //! connection, from another address or at another gateway. The root group therefore records what
 //! each mutable URL has served to anyone. A range without a validator gets the current version if
 //! its URL has never served another, and otherwise an error.
+//!
+//! An fsspec file also sends a request without `Range`, for `read()` at offset 0. A second record
+//! per URL therefore holds the version of which fsspec has received ranges.
 
 use axum::http::request::Parts;
 use axum::http::{Method, StatusCode, header};
-use headers::{HeaderMapExt, IfMatch, IfRange};
-use piecelog_client::{Client, GroupId, Result};
+use headers::{HeaderMapExt, IfMatch, IfRange, UserAgent};
+use piecelog_client::{Client, FileId, FileKey, GroupId, Result, Version};
 use piecelog_proto::codec;
 use piecelog_proto::gateway::{RecordServedVersion, VersionKey};
 use ring::digest::{SHA256, digest};
+use serde::Serialize;
 use tokio::time::Instant;
 
 use crate::error::{HttpError, HttpResult};
@@ -20,6 +24,10 @@ use crate::file_request::FileRequest;
 const CONFLICT_REASON: &str =
     "Conflict: a range could mix versions, so open a signed URL or fs.info(url)[\"url\"]";
 
+/// In the record of fsspec's ranges: the URL changed before fsspec received any.
+const NO_VERSION: VersionKey =
+    VersionKey { file: FileKey { group: GroupId::ROOT, id: FileId(0) }, version: Version(0) };
+
 /// Records that the mutable URL of `file` serves `current`, unless `request` could mix versions.
 pub(crate) async fn admit_request(
     client: &Client,
@@ -27,14 +35,25 @@ pub(crate) async fn admit_request(
     request: &Parts,
     current: VersionKey,
 ) -> HttpResult<()> {
-    let (url_digest, could_mix) = (compute_url_digest(file), could_mix_versions(request));
+    // Other query parameters do not count, because a reader may vary them to bypass caches.
+    let url = (&file.path, &file.selector, file.key);
+    let (url_digest, could_mix) = (compute_digest(&url), could_mix_versions(request));
     let record = RecordServedVersion { url_digest, version: current, only_if_first: could_mix };
-    let only_version = record_served_version(client, &record).await?;
-    if !could_mix || only_version == Some(current) {
+    let is_only_version = record_served_version(client, &record).await? == Some(current);
+    let mut is_admitted = !could_mix || is_only_version;
+    // This is either an admitted range, or a whole file that such ranges may have preceded.
+    if is_from_fsspec(request) && is_unconditional_get(request) && could_mix == is_only_version {
+        let version = if could_mix { current } else { NO_VERSION };
+        let url_digest = compute_digest(&(url, "fsspec"));
+        let record = RecordServedVersion { url_digest, version, only_if_first: true };
+        let served = record_served_version(client, &record).await?;
+        is_admitted = served == Some(version) || served == Some(current);
+    }
+    if is_admitted {
         return Ok(());
     }
     let message = format!(
-        "this range could mix versions, because the URL has served another version; send \
+        "this request could mix versions, because the URL has served another version; send \
          If-Match, or read version {} from the immutable URL {}",
         current.version,
         file.format_immutable_url(current)
@@ -42,17 +61,33 @@ pub(crate) async fn admit_request(
     Err(HttpError::new(StatusCode::CONFLICT, message).with_reason_phrase(CONFLICT_REASON))
 }
 
-/// Other query parameters do not count, because a reader may vary them to bypass caches.
-fn compute_url_digest(file: &FileRequest) -> u128 {
-    let hash = digest(&SHA256, &codec::encode(&(&file.path, &file.selector, file.key)));
+fn compute_digest(value: &impl Serialize) -> u128 {
+    let hash = digest(&SHA256, &codec::encode(value));
     u128::from_le_bytes(*hash.as_ref().first_chunk().expect("SHA-256 has 32 bytes"))
 }
 
+/// A caching proxy removes `Range` and cuts the range out of the response. fsspec's ranges are then
+/// still recognizable, because only they have `Accept-Encoding: identity`.
 fn could_mix_versions(request: &Parts) -> bool {
+    let headers = &request.headers;
+    let is_identity = headers.get(header::ACCEPT_ENCODING).is_some_and(|value| value == "identity");
+    let is_range = headers.contains_key(header::RANGE) || is_from_fsspec(request) && is_identity;
+    is_range && is_unconditional_get(request)
+}
+
+/// fsspec sends the default `User-Agent` of its HTTP library.
+fn is_from_fsspec(request: &Parts) -> bool {
+    request
+        .headers
+        .typed_get::<UserAgent>()
+        .is_some_and(|agent| agent.as_str().contains("aiohttp/"))
+}
+
+fn is_unconditional_get(request: &Parts) -> bool {
     let headers = &request.headers;
     let has_validator = headers.typed_get::<IfMatch>().is_some_and(|header| !header.is_any())
         || headers.typed_get::<IfRange>().is_some();
-    request.method == Method::GET && headers.contains_key(header::RANGE) && !has_validator
+    request.method == Method::GET && !has_validator
 }
 
 async fn record_served_version(

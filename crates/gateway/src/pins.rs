@@ -1,6 +1,7 @@
 //! Keeps versions pinned between requests, so that a reader may reconnect to any gateway.
 //!
 //! The cluster holds the pins and ends them. This table only saves most requests a log entry.
+//! An operator may release a pin at any time, so the cluster confirms an entry for each new URL.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -8,7 +9,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use piecelog_client::{Client, File, Result, Snapshot, VersionSelector};
 use piecelog_proto::format_error;
-use piecelog_proto::gateway::VersionKey;
+use piecelog_proto::gateway::{HasTimedPin, VersionKey};
 use tokio::time::Instant;
 
 use crate::file_request::FileRequest;
@@ -22,6 +23,8 @@ const RENEWAL_INTERVAL_FRACTION: f64 = 0.25;
 struct Pin {
     snapshot: Snapshot,
     expiry_time: Instant,
+    /// When the cluster was last known to hold the pin.
+    confirmation_time: Instant,
 }
 
 pub(crate) struct PinTable {
@@ -43,16 +46,20 @@ impl PinTable {
         url_ttl: Duration,
     ) -> Result<(VersionKey, Snapshot)> {
         let duration = url_ttl + self.pin_duration;
-        if let Some(pinned) = request.get_version_key().and_then(|key| self.find_pin(key, duration))
+        if url_ttl.is_zero()
+            && let Some(key) = request.get_version_key()
+            && let Some((snapshot, true)) = self.find_pin(key, duration)
         {
-            return Ok(pinned);
+            return Ok((key, snapshot));
         }
-        let pin = |key| self.pin_selected(client.attach_file(key, 0), &request.selector, duration);
+        let selector = &request.selector;
+        let pin = |key| self.pin_selected(client, client.attach_file(key, 0), selector, duration);
         request.run_on_file(client, pin).await
     }
 
     async fn pin_selected(
         &self,
+        client: &Client,
         file: File,
         selector: &VersionSelector,
         duration: Duration,
@@ -60,26 +67,60 @@ impl PinTable {
         let get_key =
             |snapshot: &Snapshot| VersionKey { file: file.key(), version: snapshot.version() };
         let key = get_key(&file.open_unpinned(selector.clone(), false).await?);
-        if let Some(pinned) = self.find_pin(key, duration) {
-            return Ok(pinned);
+        if let Some(snapshot) = self.confirm_pin(client, key, duration).await? {
+            return Ok((key, snapshot));
         }
         self.check_capacity(key)?;
-        let duration = duration + self.pin_duration.mul_f64(RENEWAL_INTERVAL_FRACTION);
-        let expiry_time = Instant::now() + duration;
+        let duration = duration + self.get_renewal_interval();
+        let confirmation_time = Instant::now();
+        let expiry_time = confirmation_time + duration;
         // The version of `key` may have expired by now, so the selector is resolved again.
         let snapshot = file.pin_for(selector.clone(), duration).await?;
         let key = get_key(&snapshot);
         let mut pins = self.pins.lock();
-        let pin = pins.entry(key).or_insert(Pin { snapshot, expiry_time });
+        let pin = pins.entry(key).or_insert(Pin { snapshot, expiry_time, confirmation_time });
         pin.expiry_time = pin.expiry_time.max(expiry_time);
+        pin.confirmation_time = confirmation_time;
         Ok((key, pin.snapshot.clone()))
     }
 
-    /// Returns the snapshot of `key` if its pin lasts for at least `duration`.
-    fn find_pin(&self, key: VersionKey, duration: Duration) -> Option<(VersionKey, Snapshot)> {
+    fn get_renewal_interval(&self) -> Duration {
+        self.pin_duration.mul_f64(RENEWAL_INTERVAL_FRACTION)
+    }
+
+    /// Returns the snapshot of `key` if its entry lasts for at least `duration`, and whether the
+    /// cluster has confirmed the pin within the renewal interval.
+    fn find_pin(&self, key: VersionKey, duration: Duration) -> Option<(Snapshot, bool)> {
         let pins = self.pins.lock();
         let pin = pins.get(&key).filter(|pin| pin.expiry_time >= Instant::now() + duration)?;
-        Some((key, pin.snapshot.clone()))
+        Some((pin.snapshot.clone(), pin.confirmation_time.elapsed() < self.get_renewal_interval()))
+    }
+
+    /// Returns the snapshot of `key` if the cluster pins it for at least `duration`.
+    async fn confirm_pin(
+        &self,
+        client: &Client,
+        key: VersionKey,
+        duration: Duration,
+    ) -> Result<Option<Snapshot>> {
+        let Some((snapshot, is_recent)) = self.find_pin(key, duration) else { return Ok(None) };
+        let (router, now) = (client.router(), Instant::now());
+        let is_pinned = if router.get_map().has_format_version(3) {
+            // An older confirmation must also cover the interval in which it will be trusted.
+            let margin = if is_recent { Duration::ZERO } else { self.get_renewal_interval() };
+            let request = HasTimedPin { version: key, duration: duration + margin };
+            router.call_group(key.file.group, &request, now + client.options().timeout).await?
+        } else {
+            // Older nodes cannot be asked, so each signed URL gets a pin of its own.
+            is_recent && duration == self.pin_duration
+        };
+        let mut pins = self.pins.lock();
+        if !is_pinned {
+            pins.remove(&key);
+        } else if !is_recent && let Some(pin) = pins.get_mut(&key) {
+            pin.confirmation_time = now;
+        }
+        Ok(is_pinned.then_some(snapshot))
     }
 
     fn check_capacity(&self, key: VersionKey) -> Result<()> {

@@ -4,15 +4,16 @@ use axum::Router;
 use axum::extract::State;
 use axum::http::header::{self, HeaderValue};
 use axum::http::{Method, StatusCode};
-use axum::middleware::{from_fn_with_state, map_response_with_state};
+use axum::middleware::{from_fn, from_fn_with_state, map_response_with_state};
 use axum::response::Response;
 use axum::routing::get;
 use tower_http::cors::{AllowHeaders, Any, CorsLayer};
 
 use crate::authentication::require_credentials;
 use crate::error::HttpError;
+use crate::failed_transfer::fail_error_transfer;
 use crate::state::SharedState;
-use crate::{api, content, dashboard, metrics};
+use crate::{api, content, dashboard, events, metrics};
 
 const CONTENT_SECURITY_POLICY: &str = "default-src 'self'; frame-ancestors 'none'";
 
@@ -32,7 +33,7 @@ pub(crate) fn build_router(state: SharedState) -> Router {
         .route("/api/history/{*path}", get(api::list_versions))
         .route("/api/tags/{*path}", get(api::list_tags))
         .route("/api/fragments/{*path}", get(api::sample_fragments))
-        .route("/api/events/{*path}", get(api::stream_events))
+        .route("/api/events/{*path}", get(events::stream_events))
         .route("/api/sign/{*path}", get(api::sign_urls))
         .route("/api/status", get(api::get_cluster_status))
         .route("/api/activity", get(api::get_activity))
@@ -43,6 +44,7 @@ pub(crate) fn build_router(state: SharedState) -> Router {
             HttpError::new(StatusCode::NOT_FOUND, "unknown URL; files are at /files/PATH")
         })
         .layer(from_fn_with_state(state.clone(), require_credentials))
+        .layer(from_fn(fail_error_transfer))
         .route("/health", get(async || "live\n"))
         .merge(dashboard::build_router())
         .layer(cors)

@@ -11,6 +11,7 @@ use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use piecelog_client::Client;
+use socket2::SockRef;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::AbortHandle;
 use tokio_rustls::TlsAcceptor;
@@ -20,11 +21,14 @@ use crate::pins::MAX_URL_TTL;
 use crate::routes::build_router;
 use crate::state::{GatewayState, SharedState};
 use crate::tls::{CertificateFiles, TlsIdentity};
+use crate::token_claims::{fetch_revocations, poll_revocations};
 
 /// A connection is closed if it has not authenticated when this many later ones have arrived.
 const MAX_UNAUTHENTICATED_CONNECTIONS: usize = 4096;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+/// The kernel closes a connection whose client has accepted no data for this long.
+const SEND_TIMEOUT: Duration = Duration::from_secs(600);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Debug)]
@@ -64,6 +68,7 @@ impl Gateway {
             .await
             .with_context(|| format!("cannot listen on {address}"))?;
         let tls = TlsIdentity::select(listener.local_addr()?.ip(), options.certificate_files)?;
+        fetch_revocations(client.router()).await;
         let state = Arc::new(GatewayState::new(client, pin_duration));
         Ok(Self { listener, tls, state })
     }
@@ -85,7 +90,12 @@ impl Gateway {
     /// Serves requests until the future is dropped.
     pub async fn run(&self) {
         let state = &self.state;
-        tokio::join!(self.accept_connections(), state.run_expiry(), state.sampler.run(state));
+        tokio::join!(
+            self.accept_connections(),
+            state.run_expiry(),
+            state.sampler.run(state),
+            poll_revocations(state.client.router())
+        );
     }
 
     async fn accept_connections(&self) {
@@ -137,6 +147,7 @@ async fn serve_connection(
     service: ConnectionService,
 ) -> Result<()> {
     stream.set_nodelay(true)?;
+    SockRef::from(&stream).set_tcp_user_timeout(Some(SEND_TIMEOUT))?;
     let service = TowerToHyperService::new(service);
     let mut http = http1::Builder::new();
     http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT).title_case_headers(true);

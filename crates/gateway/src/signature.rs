@@ -15,6 +15,8 @@ use crate::file_request::{QueryPairs, format_url};
 const SIGNATURE_PARAMETER: &str = "signature";
 /// In seconds since the Unix epoch.
 const EXPIRY_PARAMETER: &str = "expires";
+/// The ID of the token that requested the URL.
+const ISSUER_PARAMETER: &str = "issuer";
 
 pub(crate) struct SignedUrl {
     path: String,
@@ -30,6 +32,10 @@ impl SignedUrl {
         let (_, signature) = query.remove(index);
         let path = percent_decode_str(uri.path()).decode_utf8().ok()?.into_owned();
         Some(Self { path, query, signature })
+    }
+
+    fn get_number(&self, name: &str) -> Option<u64> {
+        self.query.iter().find(|(key, _)| key == name)?.1.parse().ok()
     }
 }
 
@@ -47,23 +53,25 @@ impl UrlSigner {
         path: &str,
         mut query: QueryPairs,
         expiry_unix_seconds: u64,
+        token_id: Option<u64>,
     ) -> String {
+        query.extend(token_id.map(|id| (ISSUER_PARAMETER.to_owned(), id.to_string())));
         query.push((EXPIRY_PARAMETER.to_owned(), expiry_unix_seconds.to_string()));
         let signature = hmac::sign(&self.key, &encode_message(path, &query));
         query.push((SIGNATURE_PARAMETER.to_owned(), hex::encode(signature)));
         format_url(path, &query)
     }
 
-    pub(crate) fn verify_url(&self, url: &SignedUrl, unix_seconds: u64) -> Result<()> {
+    /// Returns the ID of the token that requested `url`, if it has one.
+    pub(crate) fn verify_url(&self, url: &SignedUrl, unix_seconds: u64) -> Result<Option<u64>> {
         let signature = hex::decode(&url.signature).unwrap_or_default();
         hmac::verify(&self.key, &encode_message(&url.path, &url.query), &signature)
             .map_err(|_| format_error!(PermissionDenied, "the signature does not match the URL"))?;
-        let expiry = url.query.iter().find(|(key, _)| key == EXPIRY_PARAMETER);
-        let expiry = expiry.and_then(|(_, value)| value.parse().ok()).unwrap_or(0);
+        let expiry = url.get_number(EXPIRY_PARAMETER).unwrap_or(0);
         if unix_seconds >= expiry {
             return Err(format_error!(PermissionDenied, "the URL expired at Unix time {expiry}"));
         }
-        Ok(())
+        Ok(url.get_number(ISSUER_PARAMETER))
     }
 }
 
@@ -85,7 +93,7 @@ mod tests {
     #[test]
     fn signature_permits_one_url_until_it_expires() {
         let signer = UrlSigner::new(&"token".into());
-        let url = signer.sign_url("/files/a b", vec![("version".into(), "7".into())], 100);
+        let url = signer.sign_url("/files/a b", vec![("version".into(), "7".into())], 100, Some(3));
         assert!(is_valid(&signer, &url, 99));
         assert!(is_valid(&signer, &url.replace("/a", "/%61"), 99));
         assert!(!is_valid(&signer, &url, 100));
@@ -93,6 +101,7 @@ mod tests {
         for (old, new) in [
             ("/files/", "/api/sign/"),
             ("version=7", "version=8"),
+            ("issuer=3&", ""),
             ("=100", "=900"),
             ("?", "?file=1&"),
         ] {

@@ -7,6 +7,7 @@ use piecelog_admin::DataUsage;
 use piecelog_client::Client;
 
 use crate::cached::Cached;
+use crate::downloads::DownloadLimits;
 use crate::metrics::RequestMetrics;
 use crate::pins::PinTable;
 use crate::sampler::{HotFile, SAMPLE_INTERVAL, Sampler};
@@ -21,6 +22,7 @@ pub(crate) type SharedState = Arc<GatewayState>;
 pub(crate) struct GatewayState {
     pub(crate) client: Client,
     pub(crate) pins: PinTable,
+    pub(crate) downloads: DownloadLimits,
     pub(crate) tokens: TokenCache,
     pub(crate) sampler: Sampler,
     pub(crate) hot_files: Cached<Vec<HotFile>>,
@@ -34,6 +36,7 @@ impl GatewayState {
             tokens: TokenCache::new(client.router().clone()),
             client,
             pins: PinTable::new(pin_duration),
+            downloads: DownloadLimits::new(),
             sampler: Sampler::default(),
             hot_files: Cached::new(SAMPLE_INTERVAL),
             data_usage: Cached::new(DATA_USAGE_MAX_AGE),

@@ -4,11 +4,11 @@ use std::net::IpAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use parking_lot::Mutex;
 use ring::digest::{SHA256, digest};
 use rustls::ServerConfig;
-use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::pem::{self, PemObject};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio_rustls::TlsAcceptor;
 
@@ -24,11 +24,21 @@ impl CertificateFiles {
         let Self { certificate_chain, private_key } = self;
         let chain = CertificateDer::pem_file_iter(certificate_chain)
             .and_then(Iterator::collect)
+            .map_err(redact_pem_error)
             .with_context(|| format!("cannot read the certificate {certificate_chain:?}"))?;
         let key = PrivateKeyDer::from_pem_file(private_key)
+            .map_err(redact_pem_error)
             .with_context(|| format!("cannot read the private key {private_key:?}"))?;
         build_acceptor(chain, key)
             .with_context(|| format!("cannot use {certificate_chain:?} with {private_key:?}"))
+    }
+}
+
+/// The parser's errors quote the file, and even the certificate's file may contain the key.
+fn redact_pem_error(error: pem::Error) -> anyhow::Error {
+    match error {
+        pem::Error::Io(error) => error.into(),
+        _ => anyhow!("the file has no valid PEM section of that type; check its line breaks"),
     }
 }
 

@@ -31,12 +31,19 @@ pub(crate) struct TokenCache {
     router: ClusterRouter,
     expiry_times: Mutex<BTreeMap<TokenHash, Instant>>,
     verifications: Semaphore,
+    /// The gateway's own token does not queue behind the others.
+    own_verification: Semaphore,
 }
 
 impl TokenCache {
     pub(crate) fn new(router: ClusterRouter) -> Self {
         let verifications = Semaphore::new(MAX_CONCURRENT_VERIFICATIONS);
-        Self { router, expiry_times: Mutex::default(), verifications }
+        Self {
+            router,
+            expiry_times: Mutex::default(),
+            verifications,
+            own_verification: Semaphore::new(1),
+        }
     }
 
     /// Accepts a token of any role, because every role may read.
@@ -51,10 +58,33 @@ impl TokenCache {
         if self.is_cached(&hash) {
             return Ok(());
         }
-        let _permit = self.verifications.acquire().await;
+        let is_own_token = hash == compute_hash(&self.router.pool().get_access().token);
+        let (permits, timeout) = if is_own_token {
+            (&self.own_verification, VALIDITY_DURATION / 2)
+        } else {
+            (&self.verifications, VERIFICATION_TIMEOUT)
+        };
+        let verification = self.verify_and_cache(token, is_own_token, permits, timeout);
+        tokio::time::timeout(VERIFICATION_TIMEOUT, verification).await.map_err(|_| {
+            format_error!(Unavailable, "no node verified the token within {VERIFICATION_TIMEOUT:?}")
+        })?
+    }
+
+    /// While no node answers, the gateway's own token stays valid, so that it can show the outage.
+    async fn verify_and_cache(
+        &self,
+        token: Secret,
+        is_own_token: bool,
+        permits: &Semaphore,
+        timeout: Duration,
+    ) -> Result<()> {
+        let (hash, _permit) = (compute_hash(&token), permits.acquire().await);
         if !self.is_cached(&hash) {
             let now = Instant::now();
-            self.connect_with_token(token).await?;
+            match self.connect_with_token(token, timeout).await {
+                Err(error) if is_own_token && error.kind == ErrorKind::Unavailable => {}
+                result => result?,
+            }
             let mut expiry_times = self.expiry_times.lock();
             expiry_times.retain(|_, expiry_time| *expiry_time > now);
             expiry_times.insert(hash, now + VALIDITY_DURATION);
@@ -74,17 +104,11 @@ impl TokenCache {
         nodes.iter().take(MAX_SEED_COUNT).map(|node| node.address.to_string()).collect()
     }
 
-    /// While no node answers, the gateway's own token stays valid, so that it can show the outage.
-    async fn connect_with_token(&self, token: Secret) -> Result<()> {
+    async fn connect_with_token(&self, token: Secret, timeout: Duration) -> Result<()> {
         let mut access = ClusterAccess::clone(&self.router.pool().get_access());
-        let is_own_token = compute_hash(&token) == compute_hash(&access.token);
         access.token = token;
         access.seeds = self.list_current_seeds();
-        let timeout = if is_own_token { VALIDITY_DURATION / 2 } else { VERIFICATION_TIMEOUT };
         let options = ClientOptions { timeout, ..ClientOptions::default() };
-        match Client::connect(Environment::from_current_runtime(), access, options).await {
-            Err(error) if is_own_token && error.kind == ErrorKind::Unavailable => Ok(()),
-            result => result.map(drop),
-        }
+        Client::connect(Environment::from_current_runtime(), access, options).await.map(drop)
     }
 }

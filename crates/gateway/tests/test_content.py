@@ -71,6 +71,25 @@ def test_conditional_requests(gateway, file, path):
     assert [get_status(headers) for headers in conditions] == [200, 412, 200]
 
 
+def test_not_modified_has_the_cache_headers_of_the_content(gateway, file, path):
+    file.write(0, b"data")
+    immutable_url = gateway.send_request(f"/files{path}").url.removeprefix(gateway.url)
+    for url in [immutable_url, f"/files{path}?version=1"]:
+        expected = gateway.send_request(url).headers
+        response = gateway.send_request(url, {"If-None-Match": expected["ETag"]})
+        assert response.status_code == 304
+        for name in ["Cache-Control", "ETag", "Vary"]:
+            assert response.headers.get(name) == expected.get(name)
+
+
+def test_head_ignores_range(gateway, file, path):
+    file.write(0, b"0123456789")
+    for requested in ["2-4", "10-"]:
+        response = gateway.send_request(f"/files{path}", {"Range": f"bytes={requested}"}, "HEAD")
+        assert (response.status_code, response.headers["Content-Length"]) == (200, "10")
+        assert "Content-Range" not in response.headers
+
+
 def test_range_after_a_head_is_neither_stale_nor_mixed(gateway, file, path):
     url, first_bytes = f"{gateway.url}/files{path}", {"Range": "bytes=0-2"}
     file.write(0, b"old")

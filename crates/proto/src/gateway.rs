@@ -10,6 +10,7 @@ use crate::{FileKey, Version, define_methods};
 define_methods! {
     1000, Reader: AddTimedPin => PinnedVersion;
     1001, Reader: RecordServedVersion => Option<VersionKey>;
+    1002, Reader: HasTimedPin => bool;
 }
 
 /// The longest `duration` of [`AddTimedPin`].
@@ -30,6 +31,14 @@ pub struct VersionKey {
 pub struct AddTimedPin {
     pub file: FileKey,
     pub selector: VersionSelector,
+    pub duration: Duration,
+}
+
+/// Asks a log group whether a timed pin retains `version` for at least `duration`. Nodes know it
+/// from format version 3.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct HasTimedPin {
+    pub version: VersionKey,
     pub duration: Duration,
 }
 

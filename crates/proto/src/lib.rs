@@ -10,6 +10,7 @@ pub mod codec;
 pub mod compaction;
 pub mod consensus;
 pub mod disks;
+pub mod duration;
 mod error;
 pub mod gateway;
 mod id;

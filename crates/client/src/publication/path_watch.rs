@@ -4,8 +4,8 @@
 
 use std::time::Duration;
 
-use futures::StreamExt;
-use futures::stream;
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
 use piecelog_proto::log::VersionSelector;
 use piecelog_proto::publication::ReachedVersion;
 use piecelog_proto::{ErrorKind, FileKey, Result, Version, format_error};
@@ -38,15 +38,28 @@ impl Client {
         selector: Option<VersionSelector>,
         min_version: Version,
     ) -> Result<Watch> {
-        let mut watch =
-            PathWatch { client: self.clone(), path: path.into(), selector, position: None };
-        watch.position = Some((watch.resolve_target().await?.0, min_version));
+        let watch = PathWatch { client: self.clone(), path: path.into(), selector, position: None };
+        let (file, _) = watch.resolve_target().await?;
+        let versions = self.watch_path_from(path, watch.selector, file, min_version);
+        Ok(versions.map_ok(|(_, reached)| reached).boxed())
+    }
+
+    /// Like [`Self::watch_path`], but `min_version` applies to `file`, and each item names its file.
+    pub fn watch_path_from(
+        &self,
+        path: &str,
+        selector: Option<VersionSelector>,
+        file: FileKey,
+        min_version: Version,
+    ) -> BoxStream<'static, Result<(FileKey, ReachedVersion)>> {
+        let position = Some((file, min_version));
+        let watch = PathWatch { client: self.clone(), path: path.into(), selector, position };
         let versions = stream::try_unfold(watch, async |mut watch| {
             let (key, reached) = watch.wait_for_version(None).await?;
             watch.position = Some((key, reached.version.next()));
-            Ok(Some((reached, watch)))
+            Ok(Some(((key, reached), watch)))
         });
-        Ok(versions.boxed())
+        versions.boxed()
     }
 }
 

@@ -129,6 +129,11 @@ impl Snapshot {
         }
     }
 
+    /// Pins the version in the background, as a long scan does, for a series of short reads.
+    pub fn keep_pinned(&self) {
+        self.start_pin_task(None);
+    }
+
     /// Keeps the version pinned from now on, starting with `pin` if there is one.
     pub(crate) fn start_pin_task(&self, pin: Option<SequenceGuard>) {
         let environment = &self.file.session.environment;

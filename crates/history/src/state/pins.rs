@@ -5,6 +5,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use imbl::OrdMap;
+use piecelog_proto::gateway::HasTimedPin;
 use piecelog_proto::log::pins::{ListPins, MAX_LISTED_PINS, PinKey, PinSummary, ReleasePins};
 use piecelog_proto::{FileId, LeaseId, Sequence};
 use serde::{Deserialize, Serialize};
@@ -54,6 +55,15 @@ impl PinScanner {
         pins.filter(|(key, _)| request.version.is_none_or(|version| version == key.version))
             .map(|(_, id)| id)
             .collect()
+    }
+
+    pub fn has_timed_pin(&self, request: &HasTimedPin) -> bool {
+        self.files.get(&request.version.file.id).is_some_and(|file| {
+            file.iter_timed_pins().any(|pin| {
+                pin.version == request.version.version
+                    && pin.get_remaining_time(self.now_ms) >= request.duration
+            })
+        })
     }
 
     fn iter_pins(&self, file_ids: RangeInclusive<FileId>) -> impl Iterator<Item = (PinKey, PinId)> {

@@ -1,0 +1,36 @@
+//! Makes the transfer of an error response fail for a client that ignores the status.
+//!
+//! netCDF-C takes the body of any complete response for the bytes of the file. It therefore gets a
+//! `Content-Length` that exceeds the body by one byte, after which the connection closes.
+
+use axum::body::{Body, HttpBody};
+use axum::extract::Request;
+use axum::http::Method;
+use axum::http::header::{ACCEPT_ENCODING, RANGE, USER_AGENT};
+use axum::middleware::Next;
+use axum::response::Response;
+use headers::{Connection, ContentLength, HeaderMapExt};
+
+use crate::signature::SignedUrl;
+
+pub(crate) async fn fail_error_transfer(request: Request, next: Next) -> Response {
+    let may_ignore_status = may_come_from_netcdf(&request);
+    let mut response = next.run(request).await;
+    if !may_ignore_status || response.status().as_u16() < 400 {
+        return response;
+    }
+    let length = response.body().size_hint().lower() + 1;
+    response.headers_mut().typed_insert(ContentLength(length));
+    response.headers_mut().typed_insert(Connection::close());
+    response.map(|body| Body::from_stream(body.into_data_stream()))
+}
+
+/// netCDF-C can use only signed URLs, and sends `Range` without `Accept-Encoding` and `User-Agent`.
+/// A proxy may remove the first or add the last.
+fn may_come_from_netcdf(request: &Request) -> bool {
+    let has_header = |name| request.headers().contains_key(name);
+    request.method() == Method::GET
+        && !has_header(ACCEPT_ENCODING)
+        && (has_header(RANGE) || !has_header(USER_AGENT))
+        && SignedUrl::parse(request.uri()).is_some()
+}
