@@ -20,7 +20,23 @@ pub(crate) fn list_problems(
     }
     add_raft_problems(&mut problems, raft_groups);
     add_storage_problems(&mut problems, storage_groups);
+    problems.extend(describe_pending_conversion(nodes, storage_groups));
     problems
+}
+
+fn describe_pending_conversion(
+    nodes: &[NodeStatus],
+    groups: &[StorageGroupStatus],
+) -> Option<String> {
+    let is_active = |node: &&NodeStatus| node.roles.storage && node.state == NodeState::Active;
+    let node_count = nodes.iter().filter(is_active).count();
+    let member_count = groups.iter().find(|group| group.scheme.is_coded())?.members.len();
+    (node_count < member_count).then(|| {
+        format!(
+            "Coded groups need {member_count} active storage nodes, and {node_count} remain. They \
+             become replicated only if those have space for three copies. Add a storage node."
+        )
+    })
 }
 
 fn add_node_problems(problems: &mut Vec<String>, node: &NodeStatus, nodes: &[NodeStatus]) {

@@ -186,15 +186,35 @@ impl<'a, 'b> Planner<'a, 'b> {
         }
     }
 
+    /// Converts nothing unless all copies fit, because no conversion is reversed. The groups otherwise
+    /// wait for another node.
     fn convert_coded_groups(&mut self) {
-        for (&storage_group, group) in &self.map.storage_groups {
+        let (mut conversions, mut added_bytes) = (Vec::new(), BTreeMap::<_, f64>::new());
+        for (&id, group) in &self.map.storage_groups {
             if group.scheme.is_coded()
                 && let Some(members) = self.choose_triple(&[], usize::MAX)
             {
                 self.add_memberships(&members);
-                let epoch = group.current.epoch;
+                for member in members {
+                    // A copy replaces its node's shard, but the other shards stay until completion.
+                    let slot_count =
+                        group.scheme.data_count - u8::from(group.current.members.contains(&member));
+                    *added_bytes.entry(member).or_default() +=
+                        f64::from(slot_count) * self.plan.space.get_slot_bytes(id);
+                }
+                conversions.push((id, group.current.epoch, members));
+            }
+        }
+        let has_space = added_bytes.iter().all(|(node, &byte_count)| {
+            let space = self.plan.space.nodes.get(node);
+            space.is_some_and(|space| byte_count <= space.get_assignable_bytes().max(0.0))
+        });
+        for (storage_group, epoch, members) in conversions {
+            if has_space {
                 let command = StorageCommand::ConvertToReplicated { storage_group, epoch, members };
                 self.plan.commands.insert(storage_group, command);
+            } else {
+                members.iter().for_each(|&member| self.candidates.adjust_load(member, -1.0));
             }
         }
     }

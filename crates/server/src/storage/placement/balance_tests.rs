@@ -302,3 +302,17 @@ fn a_full_member_gives_up_another_group_if_no_node_may_take_its_blocked_slot() {
     };
     assert!(old_member == member && storage_group != blocked_group);
 }
+
+#[test]
+fn coded_groups_wait_for_a_sixth_node_if_their_copies_would_not_fit() {
+    for (percent, is_conversion_expected) in [(20, true), (60, false)] {
+        let mut model = Model::new(Redundancy::Auto, 100, &[1; 6]);
+        model.fill_disks(percent, 50);
+        model.map.nodes.get_mut(&NodeId(1)).unwrap().state = NodeState::Draining;
+        model.apply_plans();
+        let is_converted = !model.map.storage_groups.values().any(|group| group.scheme.is_coded());
+        assert_eq!(is_converted, is_conversion_expected, "at {percent}%");
+        model.add_nodes(&[1]);
+        assert_eq!(model.map.count_groups(NodeId(1)), 0);
+    }
+}
