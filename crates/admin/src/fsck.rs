@@ -135,6 +135,7 @@ fn describe_piece(piece: &PieceCopies, map: &ClusterMap) -> String {
             Some(CopyStatus::ValidShard(shard)) => &format!("valid (shard {})", shard.slot),
             Some(CopyStatus::Missing) => "missing",
             Some(CopyStatus::Corrupt) => "corrupt",
+            Some(CopyStatus::Incomplete) => "incomplete",
             None => "unverified",
         };
         format!("{status} on {}", get_node_name(map, node))

@@ -26,7 +26,7 @@ use self::entry::FIRST_RESTATING_RANK;
 pub(crate) use self::entry::{Entry, MAX_EXACT_ROWS, get_block_range, merge_rows, split_run};
 use self::entry_list::EntryList;
 use self::image::RecentImage;
-pub(crate) use self::overwrites::{DeadRange, Overwrites};
+pub(crate) use self::overwrites::Overwrites;
 use self::pruned_writes::PrunedWrites;
 pub(crate) use self::pruned_writes::WritesByHold;
 use crate::context::Context;

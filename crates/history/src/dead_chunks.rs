@@ -21,7 +21,7 @@ use triomphe::Arc;
 
 use self::schedule::Schedule;
 use crate::IndexChanges;
-use crate::block::{DeadRange, Entry, Overwrites};
+use crate::block::Overwrites;
 use crate::file::File;
 use crate::leases::LeaseTable;
 use crate::owner_map::OwnerMap;
@@ -198,7 +198,8 @@ impl DeadChunkFinder {
             });
             references.entry_count += 1;
             if index < entries.len() {
-                references.add_live_chunks(entry, ranges, self.chunk_bytes);
+                references
+                    .add_live_chunks(self.overwrites.iter_live_offsets(index), self.chunk_bytes);
             }
         }
     }
@@ -215,20 +216,15 @@ struct References {
 }
 
 impl References {
-    fn add_live_chunks(&mut self, entry: &Entry, dead_ranges: &[DeadRange], chunk_bytes: u32) {
-        let Range { mut start, end } = entry.get_piece_offsets();
-        let dead_ranges = dead_ranges.iter().map(|range| range.piece_offsets.clone());
-        for dead in dead_ranges.chain(std::iter::once(end..end)) {
-            if start < dead.start {
-                let chunks = start / chunk_bytes..dead.start.div_ceil(chunk_bytes);
-                match self.live_chunks.last_mut() {
-                    Some(last) if (last.start..=last.end).contains(&chunks.start) => {
-                        last.end = last.end.max(chunks.end);
-                    }
-                    _ => self.live_chunks.push(chunks),
+    fn add_live_chunks(&mut self, offsets: impl Iterator<Item = Range<u32>>, chunk_bytes: u32) {
+        for Range { start, end } in offsets {
+            let chunks = start / chunk_bytes..end.div_ceil(chunk_bytes);
+            match self.live_chunks.last_mut() {
+                Some(last) if (last.start..=last.end).contains(&chunks.start) => {
+                    last.end = last.end.max(chunks.end);
                 }
+                _ => self.live_chunks.push(chunks),
             }
-            start = dead.end;
         }
     }
 

@@ -4,6 +4,7 @@ mod clones;
 mod costs;
 mod image_inputs;
 mod inline_writes;
+mod live_chunks;
 mod maintenance;
 mod pins;
 mod prefetch;

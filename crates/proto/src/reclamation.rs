@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 use crate::plan::PieceLocation;
 use crate::shard::ChunkRanges;
 use crate::{
-    FileId, GroupId, LeaseId, Result, Sequence, StorageGroupId, define_methods, format_error,
+    FileId, GroupId, LeaseId, PieceId, Result, Sequence, StorageGroupId, define_methods,
+    format_error,
 };
 
 define_methods! {
@@ -15,6 +16,7 @@ define_methods! {
     501, Node: ListDeadPieces => Vec<DeadPieces>;
     502, Reader: ListLivePieces => LivePieces;
     503, Node: ListDeadChunks => DeadChunkPage;
+    504, Reader: ListLiveChunks => LiveChunks;
 }
 
 /// The most pieces in one [`GetPieceStates`] request or one [`DeadPieces`] page.
@@ -123,4 +125,21 @@ pub struct LivePieces {
     pub pieces: Vec<PieceLocation>,
     /// `None` on the last page.
     pub next_cursor: Option<LivePieceCursor>,
+}
+
+/// Lists the chunks that the retained versions of `file` show, from a block on. It omits those that a
+/// pending clone or restore has yet to copy from its source. Needs format version 3.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListLiveChunks {
+    pub group: GroupId,
+    pub file: FileId,
+    pub block_index: u64,
+}
+
+/// A piece may appear on several pages, with other chunks on each.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LiveChunks {
+    pub pieces: Vec<(PieceId, ChunkRanges)>,
+    /// `None` on the last page.
+    pub next_block_index: Option<u64>,
 }

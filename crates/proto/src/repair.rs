@@ -15,6 +15,7 @@ define_methods! {
     804, Reader: VerifyPieces => Vec<CopyStatus>;
     805, Node: FetchStoredParts => StoredParts;
     809, Reader: GetShardBytes => u64;
+    810, Reader: VerifyParts => Vec<(CopyStatus, ChunkRanges)>;
 }
 
 /// The most pieces in one request that reads whole pieces.
@@ -172,12 +173,24 @@ pub struct VerifyPieces {
     pub pieces: Vec<PieceId>,
 }
 
+/// Like [`VerifyPieces`], for format version 3. It also returns the released chunks of each part.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct VerifyParts {
+    pub pieces: Vec<PieceId>,
+    /// The recipient also verifies the metadata of their files, unless it has within this time.
+    pub max_metadata_age_ms: u32,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum CopyStatus {
-    Valid { length: u32 },
+    Valid {
+        length: u32,
+    },
     Missing,
     Corrupt,
     ValidShard(Shard),
+    /// The part has released a chunk that a retained version shows. Only `fsck` can tell that.
+    Incomplete,
 }
 
 /// Estimates how many of the recipient's `StorageStatus::piece_bytes` belong to shards.

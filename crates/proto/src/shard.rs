@@ -72,6 +72,11 @@ impl ChunkRanges {
         self.0.get(index).is_some_and(|range| range.start <= chunk_index)
     }
 
+    pub fn overlaps(&self, chunks: Range<u32>) -> bool {
+        let index = self.0.partition_point(|range| range.end <= chunks.start);
+        self.0.get(index).is_some_and(|range| range.start < chunks.end)
+    }
+
     pub fn union(&self, other: &Self) -> Self {
         self.iter().chain(other.iter()).collect()
     }

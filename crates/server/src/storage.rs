@@ -8,6 +8,7 @@ mod backlog;
 mod commands;
 mod conversion;
 mod coverage;
+mod damaged_files;
 mod decoding;
 mod disk_health;
 mod epoch_gate;
@@ -24,6 +25,7 @@ mod scrub;
 mod synchronizer;
 mod transfer;
 mod usage;
+mod verification;
 
 use std::io;
 use std::sync::Arc;

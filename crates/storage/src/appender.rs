@@ -13,6 +13,10 @@ use crate::segment::record::compute_stored_bytes;
 use crate::volume::appender::VolumeAppender;
 use crate::{Piece, StoreOptions};
 
+/// A batch is written again if its container is deleted or unrecoverable. That can be true of the open
+/// container and of the prepared one, so the third attempt has a new file.
+const MAX_ATTEMPT_COUNT: u32 = 3;
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Priority {
     Foreground,
@@ -79,10 +83,18 @@ impl Appender {
         let _foreground_batch =
             step.is_none().then(|| scheduler.begin_foreground_batch(batch_bytes));
         let writeback = scheduler.select_writeback(is_urgent, batch_bytes);
-        let result = match is_for_volume {
-            true => self.volumes.append_batch(pieces, writeback).await,
-            false => self.segments.append_batch(pieces, writeback).await,
-        };
-        result.inspect_err(|_| self.disk.health.request_probe())
+        let mut attempt_count = 0;
+        loop {
+            attempt_count += 1;
+            let result = match is_for_volume {
+                true => self.volumes.append_batch(pieces, writeback).await,
+                false => self.segments.append_batch(pieces, writeback).await,
+            };
+            let is_file_lost =
+                result.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::NotFound);
+            if !is_file_lost || attempt_count == MAX_ATTEMPT_COUNT {
+                return result.inspect_err(|_| self.disk.health.request_probe());
+            }
+        }
     }
 }

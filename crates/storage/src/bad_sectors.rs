@@ -20,13 +20,20 @@ const RETIRED_EXTENSION: &str = "retired";
 /// The unit in which a file is read and kept allocated. Bad sectors tend to be adjacent.
 const REGION_BYTES: u64 = 64 << 10;
 
-/// Reads the closed containers that are suspect, and marks those with a bad sector as failed.
+/// Reads the closed containers that are suspect, and marks those with a bad sector as failed, like
+/// the unrecoverable ones.
 pub(crate) async fn check_suspect_containers(
     disk: &Arc<Disk>,
     catalog: &SharedCatalog,
 ) -> io::Result<()> {
     for (id, container) in list_containers(catalog, disk) {
-        if container.is_suspect && container.state == ContainerState::Closed {
+        if container.is_unrecoverable {
+            catalog.lock().containers.entry(id).and_modify(|container| {
+                if container.state == ContainerState::Closed {
+                    container.state = ContainerState::Failed;
+                }
+            });
+        } else if container.is_suspect && container.state == ContainerState::Closed {
             let file = disk.open_uncached_file(&disk.build_path(container.name)).await?;
             let has_bad_sector = scan_file(disk, &*file).await?.is_some();
             let mut catalog = catalog.lock();

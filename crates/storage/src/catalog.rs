@@ -6,18 +6,20 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
+use std::{fmt, io};
 
 use parking_lot::{Mutex, MutexGuard};
 use piecelog_proto::checksum::CHUNK_BYTES;
 use piecelog_proto::shard::ChunkRanges;
 use piecelog_proto::{PieceId, StorageGroupId};
 use rustc_hash::FxHashMap;
+use tokio::sync::Mutex as AsyncMutex;
 use tokio::time::Instant;
 
 use crate::disk::{ContainerKind, ContainerName, Disk};
 use crate::index::{ContainerId, PieceIndex, StoredPiece};
 use crate::piece::PieceInfo;
-use crate::segment::record::compute_stored_bytes;
+use crate::segment::record::{compute_record_length, compute_stored_bytes};
 use crate::volume::layout::Layout;
 
 /// The time for which background work skips a container after it has failed on it.
@@ -45,6 +47,14 @@ pub(crate) struct Container {
     pub state: ContainerState,
     /// Whether a piece in it was found corrupt since it was last checked for bad sectors.
     pub is_suspect: bool,
+    /// Whether a restart would miss pieces, because the file is deleted or its metadata is corrupt.
+    pub is_unrecoverable: bool,
+    /// Increases when its owner starts and ends a replacement of its metadata, and is odd meanwhile.
+    pub rewrite_count: u32,
+    /// When the last successful verification of its metadata started. A verification holds the lock.
+    pub verification_time: Arc<AsyncMutex<Option<Instant>>>,
+    /// For a segment, the end of the last record that has been in the index.
+    pub record_end_offset: u64,
     /// The space that its file takes.
     pub allocated_bytes: u64,
     /// Whether a volume has been written since `allocated_bytes` was measured.
@@ -68,7 +78,18 @@ impl Container {
 
     /// Returns whether its dead space may be overwritten or returned to the file system.
     pub fn is_reusable(&self) -> bool {
-        self.state == ContainerState::Closed && !self.is_suspect
+        self.state == ContainerState::Closed && !self.is_suspect && !self.is_unrecoverable
+    }
+
+    /// Fails like [`piecelog_runtime::File::check_linked`] if a restart may not find a new piece.
+    pub fn check_recoverable(&self) -> io::Result<()> {
+        match self.is_unrecoverable {
+            true => Err(io::Error::new(
+                io::ErrorKind::NotFound,
+                format!("{:?} is deleted or corrupt", self.name),
+            )),
+            false => Ok(()),
+        }
     }
 
     /// Returns the space that cleaning a segment, or reopening a volume, would gain for puts.
@@ -147,6 +168,10 @@ impl Catalog {
             name: ContainerName { kind, sequence },
             state: ContainerState::Open,
             is_suspect: false,
+            is_unrecoverable: false,
+            rewrite_count: 0,
+            verification_time: Arc::default(),
+            record_end_offset: 0,
             allocated_bytes: 0,
             is_allocation_stale: false,
             overhead_bytes: 0,
@@ -213,6 +238,13 @@ impl Catalog {
     pub fn insert_absent_piece(&mut self, piece: StoredPiece) {
         self.index.insert(piece);
         self.account_piece(&piece, 1);
+        let container = self.get_container_mut(piece.location.container);
+        let end_offset =
+            u64::from(piece.location.offset) + u64::from(compute_record_length(piece.info.length));
+        container.record_end_offset = container.record_end_offset.max(end_offset);
+        if container.is_unrecoverable {
+            self.mark_corrupt(&piece);
+        }
     }
 
     pub fn remove_piece(&mut self, id: PieceId) {
@@ -278,9 +310,9 @@ impl Catalog {
     /// Does nothing if the piece has been moved, replaced or deleted since it was read.
     pub fn mark_corrupt(&mut self, piece: &StoredPiece) {
         if self.is_current(piece) && self.corrupt_pieces.insert(piece.info.id) {
-            let Container { disk, name, is_suspect, .. } =
+            let Container { disk, name, is_suspect, is_unrecoverable, .. } =
                 self.get_container_mut(piece.location.container);
-            if !disk.health.has_failed() {
+            if !disk.health.has_failed() && !*is_unrecoverable {
                 tracing::error!(piece = %piece.info.id, %disk, ?name, "found a corrupt piece");
                 disk.health.request_probe();
                 *is_suspect = true;
@@ -288,11 +320,22 @@ impl Catalog {
         }
     }
 
-    /// Records a successful read of the whole piece, which shows that an error was transient.
+    /// Does nothing if the container has been removed.
+    pub fn mark_unrecoverable(&mut self, id: ContainerId, cause: &dyn fmt::Display) {
+        if let Some(Container { disk, name, is_unrecoverable: is_unrecoverable @ false, .. }) =
+            self.containers.get_mut(&id)
+        {
+            tracing::error!(%disk, ?name, %cause, "a restart would lose the pieces of a file");
+            *is_unrecoverable = true;
+            disk.health.container_losses.notify_one();
+        }
+    }
+
+    /// Records a verification of the whole piece on the device, which shows that an error was transient.
     pub fn mark_intact(&mut self, piece: &StoredPiece) {
         if self.is_corrupt(piece.info.id)
             && self.is_current(piece)
-            && !self.get_disk(piece).health.has_failed()
+            && !self.get_disk(piece).health.is_evacuating()
         {
             self.corrupt_pieces.remove(&piece.info.id);
         }

@@ -15,7 +15,7 @@ use crate::catalog::{Container, ITEMS_PER_LOCK, SharedCatalog, list_containers};
 use crate::cleaning_policy::select_victims;
 use crate::disk::Disk;
 use crate::index::{ContainerId, StoredPiece};
-use crate::reader::read_pieces;
+use crate::reader::{ReadSource, read_pieces};
 use crate::segment::recovery::read_footer;
 use crate::writer::MoveGate;
 
@@ -118,7 +118,7 @@ impl Cleaner {
         let begin_move = |piece| Some((piece, self.move_gate.begin_move(&piece)?));
         let (originals, _permits): (Vec<_>, Vec<_>) =
             originals.into_iter().filter_map(begin_move).unzip();
-        let results = read_pieces(&self.catalog, &originals).await;
+        let results = read_pieces(&self.catalog, &originals, ReadSource::Cache).await;
         let (originals, pieces): (Vec<_>, Vec<_>) = (originals.into_iter().zip(results))
             .filter_map(|(original, result)| Some((original, result.ok()?)))
             .unzip();

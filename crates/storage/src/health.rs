@@ -5,25 +5,34 @@
 
 use std::io;
 use std::path::Path;
+use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use piecelog_proto::disks::DiskStatus;
-use piecelog_runtime::OpenMode;
+use piecelog_runtime::{OpenMode, Task};
+use piecelog_segment::read_with_retries;
 use tokio::sync::Notify;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
-use crate::catalog::{ITEMS_PER_LOCK, SharedCatalog};
+use crate::catalog::{Container, ITEMS_PER_LOCK, SharedCatalog};
 use crate::disk::{Disk, is_out_of_resources, is_out_of_space};
 
 const PROBE_FILE: &str = "probe";
 /// The interval between probes of a disk without errors.
-const PROBE_INTERVAL: Duration = Duration::from_secs(10);
+const PROBE_INTERVAL: Duration = Duration::from_secs(4);
 /// The interval between probes after an error.
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// A disk has failed after this many failed probes in a row.
 const FAILED_PROBE_COUNT: u32 = 3;
+/// A disk hangs if a probe takes this long.
+const PROBE_TIMEOUT_SECONDS: u32 = 10;
+/// A read fails after this time, so that its piece is replaced.
+const READ_TIMEOUT_SECONDS: u32 = 30;
+const FAILED_DISK_READ_TIMEOUT_SECONDS: u32 = 2;
 /// While this many pieces wait for repair, further ones are marked slowly, which bounds the memory.
 const MAX_MARKED_PIECE_COUNT: usize = 1 << 16;
 
@@ -45,22 +54,61 @@ pub fn report_unusable_disk(directory: &Path, error: &io::Error) -> DiskStatus {
 
 #[derive(Default)]
 pub(crate) struct DiskHealth {
-    failure: Mutex<Option<String>>,
+    /// The time at which the failure was detected, and its error.
+    failure: Mutex<Option<(Instant, String)>>,
+    /// Whether the pieces of a failed disk are being replaced on another one.
+    is_evacuating: AtomicBool,
     probe_requests: Notify,
+    /// Notified when a container becomes unrecoverable.
+    pub container_losses: Notify,
 }
 
 impl DiskHealth {
     /// Returns the error of a disk that has failed.
     pub fn get_failure(&self) -> Option<String> {
-        self.failure.lock().clone()
+        self.failure.lock().clone().map(|(_, error)| error)
+    }
+
+    pub fn get_failure_time(&self) -> Option<Instant> {
+        self.failure.lock().as_ref().map(|&(time, _)| time)
     }
 
     pub fn has_failed(&self) -> bool {
         self.failure.lock().is_some()
     }
 
+    pub fn is_evacuating(&self) -> bool {
+        self.is_evacuating.load(Relaxed)
+    }
+
     pub fn request_probe(&self) {
         self.probe_requests.notify_one();
+    }
+
+    /// Fails with `TimedOut` if `read` hangs.
+    pub async fn limit_read<T>(&self, read: impl Future<Output = io::Result<T>>) -> io::Result<T> {
+        let get_timeout_seconds = || {
+            if self.has_failed() { FAILED_DISK_READ_TIMEOUT_SECONDS } else { READ_TIMEOUT_SECONDS }
+        };
+        limit_operation(read, get_timeout_seconds).await?
+    }
+}
+
+/// It counts single seconds, so that a pause of the process does not look like a disk that hangs.
+async fn limit_operation<T>(
+    operation: impl Future<Output = T>,
+    get_timeout_seconds: impl Fn() -> u32,
+) -> io::Result<T> {
+    let (mut operation, mut seconds) = (pin!(operation), 0);
+    loop {
+        if let Ok(output) = timeout(Duration::from_secs(1), &mut operation).await {
+            return Ok(output);
+        }
+        seconds += 1;
+        if seconds >= get_timeout_seconds() {
+            let message = format!("an operation has not completed within {seconds} s");
+            return Err(io::Error::new(io::ErrorKind::TimedOut, message));
+        }
     }
 }
 
@@ -70,40 +118,65 @@ pub(crate) async fn monitor_disk(
     catalog: SharedCatalog,
 ) {
     let (mut failure_count, mut marking_task) = (0, None);
+    let record_failure = |error: io::Error, marking_task: &mut Option<Task>| {
+        disk.health.failure.lock().get_or_insert_with(|| {
+            tracing::error!(%disk, %error, "a disk has failed");
+            (Instant::now(), error.to_string())
+        });
+        if all_disks.iter().any(|other| !other.health.has_failed()) {
+            disk.health.is_evacuating.store(true, Relaxed);
+            marking_task.get_or_insert_with(|| {
+                disk.environment.spawn(mark_pieces(disk.clone(), catalog.clone(), |_| true))
+            });
+        }
+    };
     loop {
         sleep(RETRY_INTERVAL).await;
         if failure_count == 0 {
             timeout(PROBE_INTERVAL, disk.health.probe_requests.notified()).await.ok();
         }
-        match probe_disk(&disk).await {
+        let mut probe = pin!(probe_disk(&disk));
+        // Another probe of a disk that hangs would only block another thread.
+        let result = loop {
+            match limit_operation(&mut probe, || PROBE_TIMEOUT_SECONDS).await {
+                Ok(result) => break result,
+                Err(error) => record_failure(error, &mut marking_task),
+            }
+        };
+        match result {
             Err(error) if is_out_of_resources(&error) => {}
             Err(error) if !is_out_of_space(&error) => {
                 failure_count += 1;
-                if failure_count == FAILED_PROBE_COUNT {
-                    tracing::error!(%disk, %error, "a disk has failed");
-                    *disk.health.failure.lock() = Some(error.to_string());
+                if failure_count >= FAILED_PROBE_COUNT {
+                    record_failure(error, &mut marking_task);
                 }
             }
-            _ => (failure_count, marking_task, *disk.health.failure.lock()) = (0, None, None),
-        }
-        if disk.health.has_failed() && all_disks.iter().any(|other| !other.health.has_failed()) {
-            marking_task.get_or_insert_with(|| {
-                disk.environment.spawn(mark_pieces(disk.clone(), catalog.clone()))
-            });
+            _ => {
+                (failure_count, marking_task, *disk.health.failure.lock()) = (0, None, None);
+                disk.health.is_evacuating.store(false, Relaxed);
+            }
         }
     }
 }
 
-/// Fails unless a file can be created and written durably.
+/// Fails unless a file can be created, written durably and read from the device.
 async fn probe_disk(disk: &Disk) -> io::Result<()> {
     let (file_system, path) =
         (disk.environment.file_system(), disk.directory.path().join(PROBE_FILE));
     let file = file_system.open_file(&path, OpenMode::Create).await?;
-    let result = file.write_and_sync_at(0, vec![PROBE_FILE.into()]).await;
-    result.and(file_system.remove_file(&path).await)
+    let round_trip = async {
+        file.write_and_sync_at(0, vec![PROBE_FILE.into()]).await?;
+        read_with_retries(&*disk.open_uncached_file(&path).await?, 0, PROBE_FILE.len()).await
+    };
+    round_trip.await.and(file_system.remove_file(&path).await)
 }
 
-async fn mark_pieces(disk: Arc<Disk>, catalog: SharedCatalog) {
+/// Marks the pieces in the selected containers of `disk` as corrupt.
+pub(crate) async fn mark_pieces(
+    disk: Arc<Disk>,
+    catalog: SharedCatalog,
+    is_selected: fn(&Container) -> bool,
+) {
     let mut cursor = None;
     loop {
         let marked_count = {
@@ -112,7 +185,8 @@ async fn mark_pieces(disk: Arc<Disk>, catalog: SharedCatalog) {
             let Some(last_piece) = page.last() else { return };
             cursor = Some(last_piece.info);
             for piece in &page {
-                if Arc::ptr_eq(catalog.get_disk(piece), &disk) {
+                let container = &catalog.containers[&piece.location.container];
+                if Arc::ptr_eq(&container.disk, &disk) && is_selected(container) {
                     catalog.mark_corrupt(piece);
                 }
             }

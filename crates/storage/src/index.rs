@@ -139,6 +139,10 @@ impl PieceIndex {
         }
     }
 
+    pub fn list_max_sequences(&self) -> BTreeMap<(GroupId, LeaseId), Sequence> {
+        self.leases.iter().map(|(&key, lease)| (key, lease.max_sequence)).collect()
+    }
+
     pub fn list_storage_groups(&self) -> Vec<StorageGroupId> {
         self.partition_counts.keys().copied().collect()
     }

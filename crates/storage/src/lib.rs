@@ -28,6 +28,7 @@ mod scheduler;
 mod segment;
 mod space_manager;
 mod store;
+mod verification;
 mod volume;
 mod writer;
 

@@ -21,8 +21,17 @@ use crate::{Piece, PieceError, VerifiedChunks, segment};
 
 const MAX_CONCURRENT_CONTAINER_READS: usize = 32;
 
+#[derive(Clone, Copy)]
+pub(crate) enum ReadSource {
+    /// The page cache and the open files, where they have the data.
+    Cache,
+    Device,
+}
+
 #[derive(Clone)]
 pub(crate) struct SpanRead {
+    /// The same for all reads of one call.
+    source: ReadSource,
     pub piece: StoredPiece,
     /// It lies within the piece.
     pub span: Range<u32>,
@@ -32,7 +41,8 @@ pub(crate) struct SpanRead {
 
 impl SpanRead {
     pub fn new(catalog: &Catalog, piece: StoredPiece, span: Range<u32>) -> Self {
-        let mut read = Self { piece, span, released: ChunkRanges::default() };
+        let mut read =
+            Self { source: ReadSource::Cache, piece, span, released: ChunkRanges::default() };
         read.released = catalog.list_released(&piece, read.get_chunks());
         read
     }
@@ -85,9 +95,12 @@ pub(crate) async fn read_spans(
 pub(crate) async fn read_pieces(
     catalog: &SharedCatalog,
     pieces: &[StoredPiece],
+    source: ReadSource,
 ) -> Vec<ReadResult<Piece>> {
-    let plan_read =
-        |&piece: &StoredPiece| SpanRead::new(&catalog.lock(), piece, 0..piece.info.length);
+    let plan_read = |&piece: &StoredPiece| SpanRead {
+        source,
+        ..SpanRead::new(&catalog.lock(), piece, 0..piece.info.length)
+    };
     let reads: Vec<_> = pieces.iter().map(plan_read).collect();
     let build_piece = |(result, read): (ReadResult<VerifiedChunks>, SpanRead)| {
         let VerifiedChunks { checksums, data, shard, stripe_checksums } = result?;
@@ -105,30 +118,42 @@ pub(crate) async fn open_span(
     catalog: &SharedCatalog,
     read: &SpanRead,
 ) -> Option<(ChunkChecksums, Vec<FileRange>)> {
-    let result = match open_container(catalog, &[read]).await.ok()? {
-        (_, file, Some(rows)) => rows.open_span(file, read).await,
-        (_, file, None) => segment::reader::open_span(file, read).await,
+    let container = find_container(catalog, read).ok()?;
+    let opening = async {
+        match open_container(catalog, &container, &[read]).await? {
+            (file, Some(rows)) => rows.open_span(file, read).await,
+            (file, None) => segment::reader::open_span(file, read).await,
+        }
     };
+    let result = container.disk.health.limit_read(opening).await;
     let catalog = catalog.lock();
     result
         .ok()
         .filter(|_| catalog.is_current(&read.piece) && !catalog.is_corrupt(read.piece.info.id))
 }
 
+fn find_container(catalog: &SharedCatalog, read: &SpanRead) -> io::Result<Container> {
+    let container = catalog.lock().containers.get(&read.piece.location.container).cloned();
+    Ok(container.ok_or(io::ErrorKind::NotFound)?)
+}
+
 /// Opens the container of `reads`. For a volume, it also locates their rows.
 async fn open_container(
     catalog: &SharedCatalog,
+    Container { disk, name, .. }: &Container,
     reads: &[&SpanRead],
-) -> io::Result<(Container, Arc<dyn File>, Option<RowLocations>)> {
+) -> io::Result<(Arc<dyn File>, Option<RowLocations>)> {
     let id = reads[0].piece.location.container;
-    let container = catalog.lock().containers.get(&id).cloned().ok_or(io::ErrorKind::NotFound)?;
-    let file = container.disk.open_file(container.name).await?;
+    let file = match reads[0].source {
+        ReadSource::Cache => disk.open_file(*name).await?,
+        ReadSource::Device => disk.open_uncached_file(&disk.build_path(*name)).await?,
+    };
     let catalog = catalog.lock();
     if !catalog.containers.contains_key(&id) {
-        container.disk.close_file(container.name);
+        disk.close_file(*name);
         return Err(io::ErrorKind::NotFound.into());
     }
-    Ok((container, file, catalog.get_layout(id).map(|layout| RowLocations::new(layout, reads))))
+    Ok((file, catalog.get_layout(id).map(|layout| RowLocations::new(layout, reads))))
 }
 
 /// Returns `None` for each read that fails verification.
@@ -136,10 +161,14 @@ async fn read_file(
     catalog: &SharedCatalog,
     reads: &[&SpanRead],
 ) -> io::Result<Vec<Option<VerifiedChunks>>> {
-    match open_container(catalog, reads).await? {
-        (_, file, Some(rows)) => rows.read_chunks(&*file, reads).await,
-        (container, file, None) => segment::reader::read_chunks(&container, &file, reads).await,
-    }
+    let container = find_container(catalog, reads[0])?;
+    let read = async {
+        match open_container(catalog, &container, reads).await? {
+            (file, Some(rows)) => rows.read_chunks(&*file, reads).await,
+            (file, None) => segment::reader::read_chunks(&container, &file, reads).await,
+        }
+    };
+    container.disk.health.limit_read(read).await
 }
 
 /// Performs `reads`, which are all in one container.
@@ -151,6 +180,9 @@ async fn read_container(
     match read_file(catalog, &reads).await {
         Ok(chunks) => {
             results.extend(chunks.into_iter().map(|chunks| chunks.ok_or(PieceError::Corrupt)))
+        }
+        Err(error) if error.kind() == io::ErrorKind::TimedOut => {
+            results.resize(reads.len(), Err(PieceError::Corrupt))
         }
         // One unreadable block must not mark the other pieces as corrupt.
         Err(_) => {

@@ -14,7 +14,7 @@ use crate::catalog::{ContainerState, SharedCatalog, count_used_bytes};
 use crate::disk::{ContainerKind, ContainerName, Disk};
 use crate::health::{is_disk_failure, report_unusable_disk};
 use crate::index::{ContainerId, Location, StoredPiece};
-use crate::reader::read_pieces;
+use crate::reader::{ReadSource, read_pieces};
 use crate::segment::recovery::read_segment;
 use crate::volume::layout::Layout;
 use crate::volume::lifecycle::OwnedVolume;
@@ -191,7 +191,9 @@ impl Recovery<'_> {
         for pieces in
             duplicates.chunk_by(|left, right| left.location.container == right.location.container)
         {
-            for (result, piece) in read_pieces(self.catalog, pieces).await.iter().zip(pieces) {
+            for (result, piece) in
+                read_pieces(self.catalog, pieces, ReadSource::Device).await.iter().zip(pieces)
+            {
                 let indexed =
                     self.catalog.lock().index().get(piece.info.id).expect("it is a duplicate");
                 let is_preferred = if indexed.info.shard.or(piece.info.shard).is_none() {

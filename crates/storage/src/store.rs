@@ -13,8 +13,11 @@ use piecelog_proto::checksum::{CHUNK_BYTES, compute_checksum};
 use piecelog_proto::disks::{DiskStatus, WriteCause};
 use piecelog_proto::shard::ChunkRanges;
 use piecelog_proto::storage::{Fragment, FragmentStatus};
-use piecelog_proto::{PieceId, Result, RpcError, StorageGroupId, format_error};
+use piecelog_proto::{
+    GroupId, LeaseId, PieceId, Result, RpcError, Sequence, StorageGroupId, format_error,
+};
 use piecelog_runtime::{DataSource, Environment, Task};
+use tokio::time::Instant;
 
 use crate::catalog::{
     ContainerState, ITEMS_PER_LOCK, SharedCatalog, count_used_bytes, list_containers,
@@ -23,9 +26,10 @@ use crate::cleaner::Cleaner;
 use crate::disk::Disk;
 use crate::health::monitor_disk;
 use crate::index::StoredPiece;
-use crate::reader::{ReadError, SpanRead, open_span, read_pieces, read_spans};
+use crate::reader::{ReadError, ReadSource, SpanRead, open_span, read_pieces, read_spans};
 use crate::recovery::{RecoveredStore, recover_store};
 use crate::space_manager::SpaceManager;
+use crate::verification::{monitor_containers, verify_piece};
 use crate::writer::Writers;
 use crate::{Piece, PieceError, PieceInfo, PutCause, StoreOptions, VerifiedChunks};
 
@@ -59,6 +63,7 @@ pub struct PieceStore {
     writers: Writers,
     /// The disks that could not be opened.
     unusable_disks: Vec<DiskStatus>,
+    start_time: Instant,
     _tasks: Vec<Task>,
 }
 
@@ -83,13 +88,23 @@ impl PieceStore {
                 environment
                     .spawn_computation(SpaceManager::new(disk.clone(), catalog.clone()).run()),
             );
+            tasks.push(
+                environment.spawn_computation(monitor_containers(disk.clone(), catalog.clone())),
+            );
             tasks.push(environment.spawn(monitor_disk(
                 disk.clone(),
                 disks.clone(),
                 catalog.clone(),
             )));
         }
-        Ok(Self { catalog, disks, writers, unusable_disks, _tasks: tasks })
+        Ok(Self {
+            catalog,
+            disks,
+            writers,
+            unusable_disks,
+            start_time: Instant::now(),
+            _tasks: tasks,
+        })
     }
 
     /// Stores a piece, and calls `completion`, possibly before it returns. Success means that the
@@ -209,13 +224,16 @@ impl PieceStore {
         }
     }
 
-    /// Reads and verifies a whole piece, for repair and fsck.
+    /// Reads and verifies a whole piece, for repair. The page cache may supply one that is corrupt on
+    /// the device, so only [`Self::verify_piece`] can show that an earlier error was transient.
     pub async fn read_piece(&self, id: PieceId) -> Result<Piece, PieceError> {
         loop {
             let stored_piece = self.catalog.lock().index().get(id).ok_or(PieceError::NotFound)?;
-            match read_pieces(&self.catalog, &[stored_piece]).await.remove(0) {
+            match read_pieces(&self.catalog, &[stored_piece], ReadSource::Cache).await.remove(0) {
                 Ok(piece) => {
-                    self.catalog.lock().mark_intact(&stored_piece);
+                    if self.catalog.lock().is_corrupt(id) {
+                        self.verify_piece(id, self.start_time).await.ok();
+                    }
                     return Ok(piece);
                 }
                 Err(ReadError::Failed(error)) => return Err(error),
@@ -224,14 +242,20 @@ impl PieceStore {
         }
     }
 
-    /// Like [`Self::read_piece`], as background work of the piece's disk.
-    pub async fn scrub_piece(&self, id: PieceId) -> Result<Piece, PieceError> {
+    /// Reads a whole piece from the device, and fails unless a restart would find it. The metadata of
+    /// its file is verified too, unless that has happened since `min_time`.
+    pub async fn verify_piece(&self, id: PieceId, min_time: Instant) -> Result<Piece, PieceError> {
+        verify_piece(&self.catalog, id, min_time).await
+    }
+
+    /// Like [`Self::verify_piece`], as background work of the piece's disk.
+    pub async fn scrub_piece(&self, id: PieceId, min_time: Instant) -> Result<Piece, PieceError> {
         let disk = {
             let catalog = self.catalog.lock();
             catalog.get_disk(&catalog.index().get(id).ok_or(PieceError::NotFound)?).clone()
         };
         let _step = disk.scheduler.begin_background_step().await;
-        self.read_piece(id).await
+        self.verify_piece(id, min_time).await
     }
 
     /// Reads and verifies those of `chunks` that lie within the copy or shard. It fails with
@@ -294,6 +318,11 @@ impl PieceStore {
         pieces.take(max_count).map(|piece| piece.info).collect()
     }
 
+    /// Returns the highest sequence that each lease with a piece has stored.
+    pub fn list_max_sequences(&self) -> BTreeMap<(GroupId, LeaseId), Sequence> {
+        self.catalog.lock().index().list_max_sequences()
+    }
+
     /// Returns the storage groups that have a piece in this store, in ID order.
     pub fn list_storage_groups(&self) -> Vec<StorageGroupId> {
         self.catalog.lock().index().list_storage_groups()
@@ -319,13 +348,19 @@ impl PieceStore {
             .any(|container| container.state == ContainerState::Damaged)
     }
 
-    /// Lets the cleaner discard the damaged containers, once the node has caught up with its peers.
+    /// Lets the cleaner discard the damaged containers, once the node has all of its live pieces.
     pub fn clear_lost_pieces(&self) {
         for container in self.catalog.lock().containers.values_mut() {
             if container.state == ContainerState::Damaged {
                 container.state = ContainerState::Failed;
             }
         }
+    }
+
+    /// Returns since when every disk has been failed.
+    pub fn get_failure_time(&self) -> Option<Instant> {
+        let times = self.disks.iter().map(|disk| disk.health.get_failure_time());
+        times.collect::<Option<Vec<_>>>()?.into_iter().max()
     }
 
     pub fn list_disks(&self) -> Vec<DiskStatus> {
@@ -335,11 +370,11 @@ impl PieceStore {
     pub fn get_statistics(&self) -> StoreStatistics {
         let sum = |get_value: &dyn Fn(&Arc<Disk>) -> u64| self.disks.iter().map(get_value).sum();
         let used_bytes = sum(&|disk| count_used_bytes(&self.catalog, disk));
-        let slack_bytes = sum(&|disk| {
-            list_containers(&self.catalog, disk)
-                .iter()
-                .map(|(_, container)| container.count_slack_bytes())
-                .sum()
+        let free_bytes = sum(&|disk| {
+            let containers = list_containers(&self.catalog, disk);
+            let slack_bytes: u64 =
+                containers.iter().map(|(_, container)| container.count_slack_bytes()).sum();
+            if disk.health.has_failed() { 0 } else { disk.get_free_bytes() + slack_bytes }
         });
         let capacity_bytes = sum(&|disk| {
             let total_bytes = count_used_bytes(&self.catalog, disk) + disk.get_free_bytes();
@@ -355,7 +390,7 @@ impl PieceStore {
             piece_count: catalog.piece_count,
             piece_bytes: catalog.piece_bytes,
             used_bytes,
-            free_bytes: sum(&|disk| disk.get_free_bytes()) + slack_bytes,
+            free_bytes,
             put_bytes: sum(&|disk| disk.count_put_bytes()),
             moved_bytes: sum(&|disk| disk.get_written_bytes(WriteCause::Cleaning)),
             written_bytes: sum(&|disk| {

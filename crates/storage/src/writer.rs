@@ -238,11 +238,11 @@ fn select_queue<'a>(
 ) -> Result<&'a mut Queue, RpcError> {
     let stored_bytes = compute_disk_bytes(piece, &queues[0].disk.options);
     let kind = QueueKind::select(piece, cause, &queues[0].disk.options);
-    let is_eligible = |queue: &&mut Queue| {
+    let is_eligible = |(_, queue): &(usize, &Queue)| {
         (queue.kind == kind || (queue.kind == QueueKind::Overflow && cause == PutCause::Upload))
             && queue.disk.has_space(stored_bytes, cause)
     };
-    let queue = queues.iter_mut().filter(is_eligible).min_by_key(|queue| {
+    let selection = queues.iter().enumerate().filter(is_eligible).min_by_key(|(_, queue)| {
         let has_failed = queue.failure_time.is_some_and(|time| time.elapsed() < FAILURE_PENALTY)
             || queue.disk.health.has_failed();
         let load_level = queue.queued_bytes / queue.disk.options.overflow_bytes;
@@ -255,9 +255,14 @@ fn select_queue<'a>(
             Reverse(queue.disk.get_free_bytes()),
         )
     });
-    let queue = queue.ok_or_else(|| {
+    // A failed disk adds no space to working ones that are full.
+    let has_failed = |queue: &Queue| queue.disk.health.has_failed();
+    let selection =
+        selection.filter(|(_, queue)| !has_failed(queue) || queues.iter().all(has_failed));
+    let (index, _) = selection.ok_or_else(|| {
         format_error!(NoSpace, "no disk of the storage node has space for {stored_bytes} bytes")
     })?;
+    let queue = &mut queues[index];
     if queue.queued_bytes >= queue.disk.options.max_queued_bytes {
         return Err(RpcError::Overloaded);
     }

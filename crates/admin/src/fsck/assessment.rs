@@ -31,7 +31,7 @@ pub fn assess_piece(piece: &PieceCopies) -> Condition {
                     data_count = usize::from(shard.data_count);
                 }
             }
-            Some(CopyStatus::Corrupt) => is_corrupt = true,
+            Some(CopyStatus::Corrupt | CopyStatus::Incomplete) => is_corrupt = true,
             Some(CopyStatus::Missing) | None => {}
         }
     }
@@ -69,7 +69,8 @@ mod tests {
             });
             let copies = members.iter().copied().zip(statuses).collect();
             let group = Some(group.clone().into());
-            let piece = PieceCopies { piece: Default::default(), group, copies };
+            let piece =
+                PieceCopies { piece: Default::default(), group, copies, released: Vec::new() };
             assert_eq!(assess_piece(&piece), expected);
         }
     }

@@ -12,8 +12,9 @@ use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use piecelog_proto::cluster::{ClusterMap, Endpoint, StorageGroup};
 use piecelog_proto::plan::PieceLocation;
-use piecelog_proto::reclamation::{GetPieceStates, ListLivePieces, PieceState};
-use piecelog_proto::repair::{CopyStatus, MAX_PIECES_PER_READ, VerifyPieces};
+use piecelog_proto::reclamation::{GetPieceStates, ListLiveChunks, ListLivePieces, PieceState};
+use piecelog_proto::repair::{CopyStatus, MAX_PIECES_PER_READ, VerifyParts, VerifyPieces};
+use piecelog_proto::shard::ChunkRanges;
 use piecelog_proto::storage::GetStorageStatus;
 use piecelog_proto::{FileKey, GroupId, NodeId, PieceId, Request, Result, StorageGroupId};
 use piecelog_rpc::ClusterRouter;
@@ -22,6 +23,8 @@ use tokio::time::Instant;
 const CONCURRENT_BATCH_COUNT: usize = 8;
 /// A pack of small writes appears on many pages. Beyond this many pieces, it may be verified again.
 const MAX_REMEMBERED_PIECE_COUNT: usize = 1 << 20;
+/// The released chunks of at most this many pieces are compared with one listing of the live ones.
+const MAX_PARTIAL_PIECE_COUNT: usize = 1 << 17;
 /// A node that does not answer within this time is not asked again.
 const NODE_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -31,18 +34,37 @@ pub struct PieceCopies {
     pub group: Option<Arc<StorageGroup>>,
     /// The status on each holder of the storage group, or `None` if it did not answer.
     pub copies: Vec<(NodeId, Option<CopyStatus>)>,
+    /// The released chunks of each of `copies`.
+    pub released: Vec<ChunkRanges>,
+}
+
+impl PieceCopies {
+    fn mark_incomplete_parts(&mut self, live_chunks: &ChunkRanges) {
+        for ((_, status), released) in self.copies.iter_mut().zip(&self.released) {
+            let data_count = match status {
+                Some(CopyStatus::ValidShard(shard)) => u32::from(shard.data_count),
+                _ => 1,
+            };
+            if live_chunks.iter().any(|chunks| {
+                released.overlaps(chunks.start / data_count..chunks.end.div_ceil(data_count))
+            }) {
+                *status = Some(CopyStatus::Incomplete);
+            }
+        }
+    }
 }
 
 pub struct Verifier {
     router: ClusterRouter,
     timeout: Duration,
+    start_time: Instant,
     unreachable_nodes: Mutex<BTreeSet<NodeId>>,
 }
 
 impl Verifier {
     /// `timeout` applies to each request to a log group.
     pub fn new(router: ClusterRouter, timeout: Duration) -> Self {
-        Self { router, timeout, unreachable_nodes: Mutex::default() }
+        Self { router, timeout, start_time: Instant::now(), unreachable_nodes: Mutex::default() }
     }
 
     /// Returns the nodes that have failed to answer, and whose copies are thus unverified.
@@ -53,10 +75,11 @@ impl Verifier {
     /// Calls `on_piece` for each piece of `file`.
     pub async fn verify_file(
         &self,
-        file: FileKey,
+        key: FileKey,
         mut on_piece: impl FnMut(PieceCopies),
     ) -> Result<()> {
-        let (group, file) = (file.group, Some(file.id));
+        let (group, file) = (key.group, Some(key.id));
+        let mut partial_pieces = BTreeMap::new();
         let (mut next_cursor, mut verified_pieces) = (Some(Default::default()), BTreeSet::new());
         while let Some(cursor) = next_cursor {
             let request = ListLivePieces { group, file, cursor };
@@ -79,12 +102,42 @@ impl Verifier {
                 remaining.clear();
                 while let Some(result) = results.next().await {
                     match result {
-                        Ok(verified) => verified.into_iter().for_each(&mut on_piece),
+                        Ok(mut verified) => {
+                            let is_partial = |copies: &mut PieceCopies| {
+                                !copies.released.iter().all(ChunkRanges::is_empty)
+                            };
+                            let partial = verified.extract_if(.., is_partial);
+                            partial_pieces.extend(partial.map(|copies| (copies.piece, copies)));
+                            verified.into_iter().for_each(&mut on_piece);
+                        }
                         Err(batch) => remaining.extend(batch),
                     }
                 }
             }
             next_cursor = page.next_cursor;
+            if partial_pieces.len() > next_cursor.map_or(0, |_| MAX_PARTIAL_PIECE_COUNT) {
+                self.check_released_chunks(key, &mut partial_pieces).await?;
+                std::mem::take(&mut partial_pieces).into_values().for_each(&mut on_piece);
+            }
+        }
+        Ok(())
+    }
+
+    /// Death is permanent, so a chunk that is live after its verification was released wrongly.
+    async fn check_released_chunks(
+        &self,
+        FileKey { group, id: file }: FileKey,
+        pieces: &mut BTreeMap<PieceId, PieceCopies>,
+    ) -> Result<()> {
+        let mut next_block_index = Some(0);
+        while let Some(block_index) = next_block_index {
+            let request = ListLiveChunks { group, file, block_index };
+            let page =
+                self.router.call_group(group, &request, Instant::now() + self.timeout).await?;
+            for (id, chunks) in page.pieces {
+                pieces.entry(id).and_modify(|copies| copies.mark_incomplete_parts(&chunks));
+            }
+            next_block_index = page.next_block_index;
         }
         Ok(())
     }
@@ -98,12 +151,17 @@ impl Verifier {
     ) -> Option<Vec<PieceCopies>> {
         let group = self.get_group(storage_group);
         let holders = group.as_ref().map(|group| group.list_holders()).unwrap_or_default();
-        let statuses =
+        let answers =
             join_all(holders.iter().map(|&node| self.verify_on_node(node, &pieces))).await;
-        let collect_copies = |(index, &piece)| {
+        let (statuses, released): (Vec<_>, Vec<_>) = answers.into_iter().unzip();
+        let collect_copies = |(index, &piece): (usize, _)| {
             let column = statuses.iter().map(|statuses: &Vec<_>| statuses.get(index).copied());
             let copies = holders.iter().copied().zip(column).collect();
-            PieceCopies { piece, group: group.clone(), copies }
+            let released = released
+                .iter()
+                .map(|chunks| chunks.get(index).cloned().unwrap_or_default())
+                .collect();
+            PieceCopies { piece, group: group.clone(), copies, released }
         };
         let mut results: Vec<_> = pieces.iter().enumerate().map(collect_copies).collect();
         let is_intact = |statuses: &Vec<CopyStatus>| {
@@ -128,15 +186,34 @@ impl Verifier {
         self.call_node(node, &GetStorageStatus).await.is_some_and(|status| status.is_full())
     }
 
-    /// Returns fewer statuses than `pieces` if the node stops answering.
-    async fn verify_on_node(&self, node: NodeId, pieces: &[PieceId]) -> Vec<CopyStatus> {
-        let mut statuses = Vec::new();
-        while statuses.len() < pieces.len() {
-            let request = VerifyPieces { pieces: pieces[statuses.len()..].to_vec() };
-            let Some(response) = self.call_node(node, &request).await else { break };
-            statuses.extend(response);
+    /// Returns the status and the released chunks of each of `pieces`, until the node stops answering.
+    async fn verify_on_node(
+        &self,
+        node: NodeId,
+        pieces: &[PieceId],
+    ) -> (Vec<CopyStatus>, Vec<ChunkRanges>) {
+        let mut results = Vec::new();
+        while results.len() < pieces.len() {
+            let Some(response) = self.verify_prefix(node, pieces[results.len()..].to_vec()).await
+            else {
+                break;
+            };
+            results.extend(response);
         }
-        statuses
+        results.into_iter().unzip()
+    }
+
+    async fn verify_prefix(
+        &self,
+        node: NodeId,
+        pieces: Vec<PieceId>,
+    ) -> Option<Vec<(CopyStatus, ChunkRanges)>> {
+        if self.router.get_map().has_format_version(3) {
+            let max_metadata_age_ms = self.start_time.elapsed().as_millis() as u32;
+            return self.call_node(node, &VerifyParts { pieces, max_metadata_age_ms }).await;
+        }
+        let statuses = self.call_node(node, &VerifyPieces { pieces }).await?;
+        Some(statuses.into_iter().map(|status| (status, ChunkRanges::default())).collect())
     }
 
     /// Asks every replica, because a storage node deletes a piece on the word of any one.

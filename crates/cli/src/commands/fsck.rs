@@ -23,7 +23,7 @@ impl FsckCommand {
         let printed = options.print_report(&report, &report);
         ensure!(
             report.damaged_files.is_empty(),
-            "some pieces are damaged; the nodes now repair those that have a valid copy"
+            "some pieces are damaged; the nodes now repair those that have a valid copy, except incomplete ones"
         );
         ensure!(report.is_success(), "full nodes lack pieces; add storage nodes or remove data");
         printed

@@ -53,6 +53,11 @@ impl Overwrites {
         owner_map: &mut OwnerMap,
     ) {
         self.select_entries(block, versions);
+        self.analyze_entries(versions, owner_map);
+    }
+
+    /// Finds the dead ranges of [`Self::entries`], which are up to the floor or of a single version.
+    pub fn analyze_entries(&mut self, versions: &VersionLog, owner_map: &mut OwnerMap) {
         let Self { entries, dead_ranges, holds, last_range_indexes, .. } = self;
         dead_ranges.clear();
         holds.clear();
@@ -95,6 +100,18 @@ impl Overwrites {
             }
         }
         dead_ranges.sort_unstable_by_key(|range| (range.entry_index, range.piece_offsets.start));
+    }
+
+    /// Iterates over the piece offsets of one of [`Self::entries`] that are in no dead range.
+    pub fn iter_live_offsets(&self, entry_index: usize) -> impl Iterator<Item = Range<u32>> {
+        let Range { mut start, end } = self.entries[entry_index].get_piece_offsets();
+        let first_index = self.dead_ranges.partition_point(|range| range.entry_index < entry_index);
+        let dead_offsets = (self.dead_ranges[first_index..].iter())
+            .take_while(move |range| range.entry_index == entry_index)
+            .map(|range| range.piece_offsets.clone());
+        (dead_offsets.chain(std::iter::once(end..end)))
+            .map(move |dead| std::mem::replace(&mut start, dead.end)..dead.start)
+            .filter(|offsets| !offsets.is_empty())
     }
 
     fn select_entries(&mut self, block: &Block, versions: &VersionLog) {

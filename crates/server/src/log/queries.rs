@@ -3,11 +3,12 @@
 use std::sync::Arc;
 
 use piecelog_history::LogState;
+use piecelog_proto::checksum::CHUNK_BYTES;
 use piecelog_proto::compaction::TakeCompactionTasks;
 use piecelog_proto::log::space::{GetSpaceReport, SpaceReport};
 use piecelog_proto::log::{Consistency, GetFileStatus, ResolveRead, VersionSelector};
 use piecelog_proto::publication::{DiffVersions, GetRetention, ListVersions};
-use piecelog_proto::reclamation::{GetPieceStates, ListDeadPieces, PieceState};
+use piecelog_proto::reclamation::{GetPieceStates, ListDeadPieces, ListLiveChunks, PieceState};
 use piecelog_proto::{FileId, GroupId, Request, Result, Role, RpcError};
 use piecelog_rpc::Responder;
 
@@ -70,6 +71,7 @@ impl GroupRoutes<'_> {
         self.add_async_handler(get_piece_states, |request| request.group);
         self.add_handler(take_compaction_tasks, |request| request.group);
         self.add_handler(list_dead_pieces, |request| request.group);
+        self.add_handler(list_live_chunks, |request| request.group);
         self.add_handler(list_dead_chunks, |request| request.group);
     }
 
@@ -223,6 +225,18 @@ async fn get_piece_states(
         tokio::task::yield_now().await;
     }
     Ok(states)
+}
+
+fn list_live_chunks(
+    group: Arc<LogGroup>,
+    request: ListLiveChunks,
+    responder: Responder<ListLiveChunks>,
+) {
+    let query = Query {
+        find_costly_file: |_, request: &ListLiveChunks| Some(request.file),
+        ..Query::from_cheap(|state, request| state.list_live_chunks(request, CHUNK_BYTES as u32))
+    };
+    group.answer_after_quorum_check(request, query, responder);
 }
 
 fn list_dead_pieces(

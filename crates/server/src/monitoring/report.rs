@@ -57,6 +57,9 @@ impl NodeReport {
         if self.storage.as_ref().is_some_and(|storage| !storage.has_rejoined) {
             problems.push("the node has not rejoined its storage groups".into());
         }
+        if self.storage.is_some() && self.disks.iter().all(|disk| disk.failure.is_some()) {
+            problems.push("every disk has failed".into());
+        }
         for (id, group) in &self.map.storage_groups {
             if group.current.members.contains(&self.node) && !group.previous.is_empty() {
                 problems.push(format!("storage group {id} is synchronizing"));

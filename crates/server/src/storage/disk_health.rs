@@ -40,15 +40,28 @@ impl PutOutcomes {
 
 pub async fn drain_on_disk_failure(node: Arc<StorageNode>) {
     loop {
-        wait_for_disk_failure(&node).await;
+        tokio::select! {
+            biased;
+            () = wait_for_disk_failure(&node) => {}
+            () = wait_for_failed_probes(&node) => {}
+        }
         let request = ChangeNode { node: node.id, change: NodeChange::Drain };
         let deadline = Instant::now() + QUERY_TIMEOUT;
         let result = node.cluster_router.call_group(GroupId::ROOT, &request, deadline).await;
         let duration = node.options.disk_failure_timeout;
         match result {
-            Ok(()) => tracing::error!(?duration, "every disk write has failed, so the node drains"),
+            Ok(()) => tracing::error!(?duration, "every disk has failed, so the node drains"),
             Err(error) => tracing::error!(?duration, %error, "cannot drain after a disk failure"),
         }
+    }
+}
+
+/// The puts of a disk that hangs have no outcome, and those of one that only fails reads succeed.
+async fn wait_for_failed_probes(node: &StorageNode) {
+    let (start_time, timeout) = (Instant::now(), node.options.disk_failure_timeout);
+    while node.store.get_failure_time().is_none_or(|time| time.max(start_time).elapsed() < timeout)
+    {
+        tokio::time::sleep(node.options.comparison_interval).await;
     }
 }
 

@@ -8,6 +8,7 @@ use piecelog_proto::repair::{ChangeStorageGroups, StorageCommand};
 use piecelog_proto::{Epoch, GroupId, StorageGroupId};
 use tokio::time::Instant;
 
+use super::damaged_files::release_damaged_files;
 use super::node::{QUERY_TIMEOUT, StorageNode};
 use super::synchronizer::Synchronizer;
 use super::usage::UsageMeter;
@@ -20,7 +21,11 @@ pub async fn follow_membership(node: Arc<StorageNode>) {
     assert!(has_earlier_epochs, "the cluster router outlives its subscribers");
     node.epoch_gate.set_first_epoch(first_epoch);
     tracing::info!(%first_epoch, "rejoined the storage groups");
-    futures::join!(run_synchronizers(&node), release_obsolete_data(&node, first_epoch));
+    futures::join!(
+        run_synchronizers(&node),
+        release_obsolete_data(&node),
+        release_damaged_files(&node, first_epoch)
+    );
 }
 
 /// Repeats `command` until the root group has applied it.
@@ -54,7 +59,7 @@ async fn run_synchronizers(node: &Arc<StorageNode>) {
     }
 }
 
-async fn release_obsolete_data(node: &StorageNode, first_epoch: Epoch) {
+async fn release_obsolete_data(node: &StorageNode) {
     let (mut dropped_groups, mut meter) = (BTreeMap::new(), UsageMeter::default());
     loop {
         node.sleep_with_jitter(node.options.comparison_interval).await;
@@ -64,9 +69,6 @@ async fn release_obsolete_data(node: &StorageNode, first_epoch: Epoch) {
         }
         // During a drop, the first pieces of an origin would not be a sample of all.
         report_usage(node, &mut meter);
-        if node.store.has_lost_pieces() && has_caught_up(node, first_epoch) {
-            node.store.clear_lost_pieces();
-        }
     }
 }
 
@@ -108,13 +110,4 @@ fn report_usage(node: &StorageNode, meter: &mut UsageMeter) {
         let report = async move { router.call_group(GroupId::ROOT, &request, deadline).await.ok() };
         node.environment.spawn(report).detach();
     }
-}
-
-/// Returns whether every epoch that the node took part in before its restart has been superseded
-/// by a complete change.
-fn has_caught_up(node: &StorageNode, first_epoch: Epoch) -> bool {
-    let map = node.cluster_router.get_map();
-    (map.storage_groups.values())
-        .flat_map(|group| group.previous.iter().chain([&group.current]))
-        .all(|membership| membership.epoch >= first_epoch || !membership.members.contains(&node.id))
 }

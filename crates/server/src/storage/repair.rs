@@ -9,11 +9,11 @@ use piecelog_proto::repair::FetchStoredParts;
 use piecelog_proto::{NodeId, PieceId, RpcError, StorageGroupId};
 use piecelog_storage::{Piece, PieceError, PutCause};
 use tokio::sync::oneshot;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use super::coverage::Listing;
 use super::decoding::decode_part;
-use super::node::StorageNode;
+use super::node::{StorageNode, TRANSFER_TIMEOUT};
 use super::piece_repair::{Answer, Part, PieceRepair, Step};
 use super::placement::is_lost;
 use super::transfer::fetch_from_holder;
@@ -60,13 +60,27 @@ pub async fn repair_pieces(
         let cost_bytes = byte_count + results.len() * PIECE_COST_BYTES;
         node.repair_throttle.consume_bytes(start_time, cost_bytes).await;
         for result in results {
-            result
-                .await
-                .map_err(|_| RpcError::Interrupted("the piece store has stopped".into()))??;
+            wait_for_put(node, result).await?;
         }
         node.repaired_bytes.fetch_add(byte_count as u64, Relaxed);
     }
     Ok(batch.deferred)
+}
+
+/// Fails if the put may be queued for a disk that hangs, so that its repetition takes another disk.
+async fn wait_for_put(
+    node: &StorageNode,
+    mut completion: oneshot::Receiver<Result<(), RpcError>>,
+) -> Result<(), RpcError> {
+    loop {
+        if let Ok(result) = timeout(TRANSFER_TIMEOUT, &mut completion).await {
+            return result
+                .map_err(|_| RpcError::Interrupted("the piece store has stopped".into()))?;
+        }
+        if let Some(failure) = node.store.list_disks().into_iter().find_map(|disk| disk.failure) {
+            return Err(RpcError::Interrupted(failure));
+        }
+    }
 }
 
 /// Returns a copy of a piece from the holders of its group, without storing it.

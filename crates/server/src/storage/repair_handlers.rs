@@ -6,20 +6,21 @@ use std::sync::{Arc, Weak};
 use piecelog_proto::RpcError;
 use piecelog_proto::cluster::Endpoint;
 use piecelog_proto::repair::{
-    CopyStatus, GetShardBytes, ListPieces, ListRecentPieces, PiecePage, RecentPieces, VerifyPieces,
+    GetShardBytes, ListPieces, ListRecentPieces, PiecePage, RecentPieces,
 };
 use piecelog_proto::storage::{GetStorageStatus, StorageStatus};
 use piecelog_rpc::Router;
-use piecelog_storage::{Piece, PieceError};
 
 use super::handlers::add_payload_handler;
 use super::node::StorageNode;
-use super::transfer::{read_batch, serve_copies, serve_stored_parts};
+use super::transfer::{serve_copies, serve_stored_parts};
+use super::verification::{verify_parts, verify_pieces};
 
 pub fn register_handlers(node: &Arc<StorageNode>, router: &mut Router) {
     add_payload_handler(router, node, serve_copies);
     add_payload_handler(router, node, serve_stored_parts);
     router.add_async_handler(node, verify_pieces);
+    router.add_async_handler(node, verify_parts);
     router.add_handler(node, |node, GetShardBytes, _, responder| {
         responder.respond(Ok(estimate_shard_bytes(node)));
     });
@@ -33,19 +34,6 @@ pub fn register_handlers(node: &Arc<StorageNode>, router: &mut Router) {
         let page = list_pieces(node.clone(), request, responder.peer().endpoint.clone());
         node.environment.spawn(async move { responder.respond(page.await) }).detach();
     });
-}
-
-async fn verify_pieces(
-    node: Arc<StorageNode>,
-    request: VerifyPieces,
-) -> Result<Vec<CopyStatus>, RpcError> {
-    let convert_result = |result| match result {
-        Ok(Piece { shard: Some(shard), .. }) => CopyStatus::ValidShard(shard),
-        Ok(piece) => CopyStatus::Valid { length: piece.data.len() as u32 },
-        Err(PieceError::NotFound) => CopyStatus::Missing,
-        Err(_) => CopyStatus::Corrupt,
-    };
-    Ok(read_batch(&node, &request.pieces).await?.into_iter().map(convert_result).collect())
 }
 
 async fn list_pieces(

@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use piecelog_proto::StorageGroupId;
+use futures::future::join_all;
 use piecelog_proto::repair::MAX_PIECES_PER_READ;
+use piecelog_proto::{GroupId, LeaseId, PieceId, Sequence, StorageGroupId};
 use piecelog_runtime::Throttle;
 use tokio::time::Instant;
 
@@ -19,21 +20,40 @@ pub async fn scrub_pieces(node: Arc<StorageNode>) {
     let throttle = Throttle::new(node.options.scrub_bytes_per_second);
     loop {
         node.sleep_with_jitter(node.options.scrub_interval).await;
-        // Concurrently, because a group that grows faster than it is read never ends its pass.
+        let pass =
+            Pass { start_time: Instant::now(), max_sequences: node.store.list_max_sequences() };
         let storage_groups = node.store.list_storage_groups().into_iter();
-        futures::future::join_all(storage_groups.map(|id| scrub_group(&node, id, &throttle))).await;
+        join_all(storage_groups.map(|id| scrub_group(&node, id, &pass, &throttle))).await;
     }
 }
 
-async fn scrub_group(node: &StorageNode, storage_group: StorageGroupId, throttle: &Throttle) {
+/// A pass omits later pieces, so that it ends even if writers are faster than the scrubber.
+struct Pass {
+    start_time: Instant,
+    max_sequences: BTreeMap<(GroupId, LeaseId), Sequence>,
+}
+
+impl Pass {
+    fn includes_piece(&self, id: PieceId) -> bool {
+        Some(&id.sequence) <= self.max_sequences.get(&(id.group, id.lease))
+    }
+}
+
+async fn scrub_group(
+    node: &StorageNode,
+    storage_group: StorageGroupId,
+    pass: &Pass,
+    throttle: &Throttle,
+) {
     let mut page = Some(node.list_page(storage_group, None));
     while let Some((pieces, last_piece)) = page {
-        for id in pieces {
+        for id in pieces.into_iter().filter(|&id| pass.includes_piece(id)) {
             let start_time = Instant::now();
-            if let Ok(piece) = node.store.scrub_piece(id).await {
+            if let Ok(piece) = node.store.scrub_piece(id, pass.start_time).await {
                 throttle.consume_bytes(start_time, piece.data.len().max(MIN_READ_BYTES)).await;
             }
         }
+        tokio::task::yield_now().await;
         page = last_piece.map(|piece| node.list_page(storage_group, Some(piece)));
     }
 }

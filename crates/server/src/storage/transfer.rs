@@ -12,6 +12,7 @@ use piecelog_proto::repair::{
 use piecelog_proto::shard::ChunkRanges;
 use piecelog_proto::{Epoch, NodeId, PieceId, RpcError, StorageGroupId};
 use piecelog_storage::{Piece, PieceError};
+use tokio::sync::SemaphorePermit;
 
 use super::coverage::Listing;
 use super::handlers::{acquire_read_permit, check_limit};
@@ -80,23 +81,36 @@ pub async fn serve_copies(
     Ok((parts.into_iter().map(|part| part.copy).collect(), payload))
 }
 
-/// Reads the prefix of `pieces` that fills one transfer batch. A lack of resources says nothing
-/// about a piece, so it fails the whole batch.
-pub async fn read_batch(
+/// Reads the prefix of `pieces` that fills one transfer batch.
+async fn read_batch(
     node: &StorageNode,
     pieces: &[PieceId],
 ) -> Result<Vec<Result<Piece, PieceError>>, RpcError> {
+    let (pieces, _permit) = admit_batch(node, pieces).await?;
+    check_resources(join_all(pieces.iter().map(|&id| node.store.read_piece(id))).await)
+}
+
+/// Returns the prefix of `pieces` that fills one transfer batch, and the permit to read it.
+pub async fn admit_batch<'a>(
+    node: &'a StorageNode,
+    pieces: &'a [PieceId],
+) -> Result<(&'a [PieceId], SemaphorePermit<'a>), RpcError> {
     check_limit("piece count", pieces.len(), MAX_PIECES_PER_READ)?;
-    let (mut reads, mut byte_count) = (Vec::new(), 0);
+    let (mut piece_count, mut byte_count) = (0, 0);
     for &id in pieces {
-        reads.push(node.store.read_piece(id));
+        piece_count += 1;
         byte_count += node.store.get_piece_info(id).map_or(0, |info| info.length as usize);
         if byte_count >= node.options.transfer_batch_bytes {
             break;
         }
     }
-    let _permit = acquire_read_permit(node, byte_count).await;
-    let results = join_all(reads).await;
+    Ok((&pieces[..piece_count], acquire_read_permit(node, byte_count).await))
+}
+
+/// A lack of resources says nothing about a piece, so it fails the whole batch.
+pub fn check_resources(
+    results: Vec<Result<Piece, PieceError>>,
+) -> Result<Vec<Result<Piece, PieceError>>, RpcError> {
     if results.contains(&Err(PieceError::Overloaded)) {
         Err(RpcError::Overloaded)
     } else {

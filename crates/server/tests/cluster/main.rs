@@ -24,3 +24,4 @@ mod replaced_files;
 mod replaced_machines;
 mod scale;
 mod security;
+mod verification;

@@ -221,8 +221,13 @@ impl Fixture {
 
     /// Returns the sequences below 100 of which the node has a valid copy.
     pub async fn list_valid_pieces(&self, number: u64) -> Vec<u64> {
-        let request = VerifyPieces { pieces: (0..100).map(create_piece_id).collect() };
-        let (statuses, _) = self.call_node(number, request, Bytes::new()).await.unwrap();
+        let mut statuses = Vec::new();
+        while statuses.len() < 100 {
+            let request = VerifyPieces {
+                pieces: (statuses.len() as u64..100).map(create_piece_id).collect(),
+            };
+            statuses.extend(self.call_node(number, request, Bytes::new()).await.unwrap().0);
+        }
         (0..100)
             .filter(|&index| matches!(statuses[index as usize], CopyStatus::Valid { .. }))
             .collect()

@@ -111,7 +111,9 @@ impl Inode {
     }
 
     pub(super) fn corrupt_durable_byte(&mut self, offset: usize, mask: u8) {
-        self.durable[offset] ^= mask;
+        if let Some(byte) = self.durable.get_mut(offset) {
+            *byte ^= mask;
+        }
     }
 
     /// Replaces the clean sectors of `data`, the cached content at `offset`, with those of the medium.

@@ -122,6 +122,7 @@ impl SegmentAppender {
         let writer = &mut segment.writer;
         let start_offset = writer.end_offset();
         let offset = writer.append_with_attachment(body, records, durability).await?;
+        writer.file().check_linked()?;
         let entries = record::assign_offsets(infos, offset as u32);
         segment.footer.extend(&entries);
 
@@ -132,6 +133,7 @@ impl SegmentAppender {
         self.disk.count_write(WriteCause::Metadata, batch_bytes - data_bytes - padding_bytes);
         let mut catalog = self.catalog.lock();
         let metadata = catalog.get_container_mut(segment.id);
+        metadata.check_recoverable()?;
         metadata.written_bytes += batch_bytes;
         metadata.allocated_bytes =
             metadata.allocated_bytes.max(writer.end_offset()).max(segment.initialized_length);
@@ -216,11 +218,13 @@ async fn seal_segment(disk: Arc<Disk>, catalog: SharedCatalog, segment: OpenSegm
     let footer = codec::encode(&segment.footer);
     let footer_bytes = compute_batch_length(footer.len() as u64);
     let end_offset = segment.writer.end_offset() + footer_bytes;
+    catalog.lock().get_container_mut(segment.id).rewrite_count += 1;
     let result = segment.writer.seal(footer.into()).await;
     disk.count_write(WriteCause::Metadata, footer_bytes);
     let mut catalog = catalog.lock();
     let metadata = catalog.get_container_mut(segment.id);
     metadata.allocated_bytes = metadata.allocated_bytes.max(end_offset);
+    metadata.rewrite_count += 1;
     metadata.state = match result {
         Ok(()) => ContainerState::Closed,
         Err(error) => {

@@ -43,6 +43,21 @@ pub(crate) async fn read_segment(disk: &Disk, sequence: u64) -> io::Result<Conta
     Ok(ContainerContent { allocated_bytes, written_bytes, pieces, ..ContainerContent::default() })
 }
 
+/// Fails with `InvalidData` unless the device has the entries of all records below `end_offset`.
+pub(crate) async fn verify_segment(disk: &Disk, sequence: u64, end_offset: u64) -> io::Result<()> {
+    let reader = disk.directory.open_uncached_segment(sequence).await?;
+    if read_footer(&reader).await?.is_some() {
+        return Ok(());
+    }
+    let scan = reader.read_batches().await?;
+    let intact_length = scan.corrupt_ranges.first().map_or(scan.end_offset, |range| range.start);
+    if intact_length < end_offset {
+        let message = format!("segment {sequence} has no intact batch at offset {intact_length}");
+        return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+    }
+    Ok(())
+}
+
 /// Reads and verifies all batches. Only the pieces of a torn last batch are left out.
 async fn scan_segment(reader: &SegmentReader) -> io::Result<ContainerContent> {
     let scan = reader.scan_batches().await?;

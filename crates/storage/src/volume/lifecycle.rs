@@ -73,6 +73,7 @@ impl OwnedVolume {
         is_open: bool,
     ) -> io::Result<Option<Self>> {
         let Some(container) = catalog.lock().acquire_container(id) else { return Ok(None) };
+        catalog.lock().get_container_mut(id).rewrite_count += 1;
         let acquisition = async {
             let loader = VolumeLoader::open(&container.disk, container.name.sequence).await?;
             let mut owned = Self::new(catalog.clone(), id, loader.load_sealed().await?);
@@ -92,6 +93,7 @@ impl OwnedVolume {
         let result = acquisition.await;
         let mut catalog = catalog.lock();
         let current = catalog.get_container_mut(id);
+        current.rewrite_count += 1;
         match &result {
             Ok(_) if is_open => current.written_bytes = container.live_bytes,
             Ok(_) => {}
@@ -132,6 +134,7 @@ impl OwnedVolume {
         let written_bytes = free_bytes - self.count_free_bytes();
         container.written_bytes += written_bytes;
         container.is_allocation_stale = true;
+        container.check_recoverable()?;
         let records = &self.volume.records[self.volume.records.len() - result?..];
         let layout = catalog.get_layout_mut(self.id);
         layout.row_blocks.extend(&self.volume.layout.row_blocks[layout.row_blocks.len()..]);
@@ -150,6 +153,8 @@ impl OwnedVolume {
 
     /// Replaces the headers with a table, so that a restart reads only the directory.
     pub async fn seal(mut self) {
+        // The rewrite never ends, because the container is replaced or fails.
+        self.catalog.lock().get_container_mut(self.id).rewrite_count += 1;
         self.remove_dead_records();
         let originals = self.volume.list_pieces(self.id);
         if let Err(error) = self.write_sealed_metadata().await {
@@ -175,6 +180,9 @@ impl OwnedVolume {
         container.overhead_bytes = self.volume.count_metadata_bytes();
         container.state = ContainerState::Closed;
         container.is_suspect |= previous.is_suspect;
+        if previous.is_unrecoverable {
+            catalog.mark_unrecoverable(id, &"it was deleted or corrupt before it was sealed");
+        }
     }
 
     /// Waits for space on a full file system, where the cleaner could not move the pieces either.

@@ -5,8 +5,9 @@ use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
 use piecelog_proto::checksum::compute_checksum;
-use piecelog_runtime::OpenMode;
+use piecelog_runtime::{File, OpenMode};
 use piecelog_segment::SalvagingFile;
 
 use super::format::{
@@ -19,6 +20,9 @@ use super::state::{Record, Volume};
 use crate::disk::Disk;
 use crate::index::ContainerId;
 use crate::recovery::ContainerContent;
+
+const HEADER_BLOCKS_PER_READ: usize = 16;
+const MAX_CONCURRENT_HEADER_READS: usize = 8;
 
 pub(crate) struct VolumeLoader {
     source: SalvagingFile,
@@ -36,6 +40,18 @@ async fn read_blocks(source: &SalvagingFile, blocks: &[BlockIndex]) -> io::Resul
         parts.extend(run.iter().map(|_| bytes.split_to(BLOCK_BYTES.min(bytes.len()))));
     }
     Ok(parts)
+}
+
+async fn verify_headers(
+    source: &SalvagingFile,
+    volume: &Volume,
+    blocks: &[BlockIndex],
+) -> io::Result<()> {
+    let parts = read_blocks(source, blocks).await?;
+    match parts.iter().all(|part| decode_block(part, volume.superblock.nonce).is_some()) {
+        true => Ok(()),
+        false => Err(create_corruption_error(volume.sequence, "header of a batch")),
+    }
 }
 
 fn decode_directory(content: &[u8]) -> Option<Directory> {
@@ -80,6 +96,37 @@ impl VolumeLoader {
     pub async fn open(disk: &Arc<Disk>, sequence: u64) -> io::Result<Self> {
         let path = disk.volume_files.build_path(sequence);
         let file = disk.environment.file_system().open_file(&path, OpenMode::Existing).await?;
+        Self::read_directory(disk, file, sequence).await
+    }
+
+    /// Fails with `InvalidData` unless the device has the directory and the headers that `layout`
+    /// describes. The rows are verified with their pieces.
+    pub async fn verify_metadata(
+        disk: &Arc<Disk>,
+        sequence: u64,
+        layout: &Layout,
+    ) -> io::Result<()> {
+        let file = disk.open_uncached_file(&disk.volume_files.build_path(sequence)).await?;
+        let Self { source, volume } = Self::read_directory(disk, file, sequence).await?;
+        let mut header_blocks =
+            (layout.row_blocks.strip_prefix(volume.layout.row_blocks.as_slice()))
+                .filter(|blocks| volume.superblock.is_open || blocks.is_empty())
+                .ok_or_else(|| create_corruption_error(sequence, "current directory"))?
+                .to_vec();
+        header_blocks.sort_unstable();
+        let verifications = Vec::from_iter(
+            header_blocks
+                .chunks(HEADER_BLOCKS_PER_READ)
+                .map(|blocks| verify_headers(&source, &volume, blocks)),
+        );
+        stream::iter(verifications).buffered(MAX_CONCURRENT_HEADER_READS).try_collect().await
+    }
+
+    async fn read_directory(
+        disk: &Arc<Disk>,
+        file: Arc<dyn File>,
+        sequence: u64,
+    ) -> io::Result<Self> {
         let source = SalvagingFile::new(file.clone());
         let mut superblocks = Vec::new();
         for index in 0..2 {

@@ -278,6 +278,7 @@ impl Volume {
             }
         };
         self.file.write_ranges_and_sync(writes.writes, writeback).await?;
+        self.file.check_linked()?;
         self.add_batch(records, &blocks, start + entry_bytes);
         Ok(piece_count)
     }

@@ -3,8 +3,10 @@
 
 mod corruption;
 mod crashes;
+mod failed_disks;
 mod fixture;
 mod operations;
 mod space;
 mod threads;
+mod verification;
 mod volumes;

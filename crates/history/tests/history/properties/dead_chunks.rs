@@ -1,10 +1,13 @@
 //! Compares the reported dead chunks with the piece bytes that reads of retained versions fetch.
 
+use std::collections::BTreeSet;
+
 use piecelog_history::DeadChunkFinder;
-use piecelog_proto::reclamation::PieceState;
+use piecelog_proto::reclamation::{ListLiveChunks, PieceState};
 use rand::Rng;
 
 use super::{ChunkKey, Scenario};
+use crate::harness::GROUP;
 
 impl Scenario {
     /// Plays a new leader, which knows nothing of earlier changes.
@@ -22,6 +25,25 @@ impl Scenario {
             let chunks = dead.chunks.iter().flatten();
             self.released_chunks.extend(chunks.map(|chunk| (dead.piece, chunk)));
         }
+        assert_eq!(self.list_live_chunks().intersection(&self.released_chunks).next(), None);
+    }
+
+    fn list_live_chunks(&self) -> BTreeSet<ChunkKey> {
+        let (state, mut live_chunks) = (&self.harness.state, BTreeSet::new());
+        for key in self.files.keys().filter(|&&key| !self.list_retained(key).is_empty()) {
+            let mut next_block_index = Some(0);
+            while let Some(block_index) = next_block_index {
+                let request = ListLiveChunks { group: GROUP, file: key.id, block_index };
+                let page = state.list_live_chunks(&request, self.chunk_bytes).unwrap();
+                for (id, chunks) in page.pieces {
+                    live_chunks.extend(
+                        chunks.iter().flatten().map(|index| ((id.lease, id.sequence), index)),
+                    );
+                }
+                next_block_index = page.next_block_index;
+            }
+        }
+        live_chunks
     }
 
     /// Expires the history, and checks that exactly the chunks which no read fetches are released.
@@ -33,6 +55,7 @@ impl Scenario {
         self.harness.expire_history();
         self.release_dead_chunks();
         let fetched_chunks = self.check_all_versions();
+        assert_eq!(fetched_chunks.difference(&self.list_live_chunks()).next(), None);
         for (&piece, &length) in &self.uploaded_pieces {
             if length > self.chunk_bytes && self.harness.get_piece_state(piece) == PieceState::Live
             {

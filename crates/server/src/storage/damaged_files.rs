@@ -1,0 +1,71 @@
+//! Keeps the files whose piece IDs are lost until no live piece can be among those (I7).
+//!
+//! A complete change does not prove that, because repair skips the pieces that no member lists.
+
+use piecelog_proto::plan::PieceLocation;
+use piecelog_proto::reclamation::{ListLivePieces, PieceState};
+use piecelog_proto::{Epoch, GroupId};
+use tokio::time::Instant;
+
+use super::node::{QUERY_TIMEOUT, StorageNode};
+use super::reclamation::query_piece_states;
+
+pub async fn release_damaged_files(node: &StorageNode, first_epoch: Epoch) {
+    if !node.store.has_lost_pieces() {
+        return;
+    }
+    tracing::warn!("corrupt files are kept until the node has all of its live pieces");
+    while !has_caught_up(node, first_epoch) {
+        node.sleep_with_jitter(node.options.comparison_interval).await;
+    }
+    let log_groups = Vec::from_iter(node.cluster_router.get_map().list_log_groups());
+    for group in log_groups {
+        wait_for_live_pieces(node, group).await;
+    }
+    tracing::info!("the node has all of its live pieces, and discards the corrupt files");
+    node.store.clear_lost_pieces();
+}
+
+/// Returns whether every epoch that the node took part in before its restart has been superseded
+/// by a complete change.
+fn has_caught_up(node: &StorageNode, first_epoch: Epoch) -> bool {
+    let map = node.cluster_router.get_map();
+    (map.storage_groups.values())
+        .flat_map(|group| group.previous.iter().chain([&group.current]))
+        .all(|membership| membership.epoch >= first_epoch || !membership.members.contains(&node.id))
+}
+
+async fn wait_for_live_pieces(node: &StorageNode, group: GroupId) {
+    let mut next_cursor = Some(Default::default());
+    while let Some(cursor) = next_cursor {
+        let (request, deadline) =
+            (ListLivePieces { group, file: None, cursor }, Instant::now() + QUERY_TIMEOUT);
+        let Ok(page) = node.cluster_router.call_group(group, &request, deadline).await else {
+            tokio::time::sleep_until(deadline).await;
+            continue;
+        };
+        for pieces in page.pieces.chunks(node.options.page_piece_count) {
+            wait_until_stored_or_dead(node, pieces).await;
+        }
+        next_cursor = page.next_cursor;
+    }
+}
+
+async fn wait_until_stored_or_dead(node: &StorageNode, pieces: &[PieceLocation]) {
+    loop {
+        let map = node.cluster_router.get_map();
+        let is_missing = |piece: &&PieceLocation| {
+            let group = map.storage_groups.get(&map.locate_piece(piece.storage_group, piece.id));
+            group.is_some_and(|group| group.current.members.contains(&node.id))
+                && node.store.get_piece_info(piece.id).is_none()
+        };
+        let missing_pieces = Vec::from_iter(pieces.iter().filter(is_missing).map(|piece| piece.id));
+        let are_all_dead = |states: Vec<_>| states.iter().all(|&state| state == PieceState::Dead);
+        if missing_pieces.is_empty()
+            || query_piece_states(node, &missing_pieces, Vec::new()).await.is_ok_and(are_all_dead)
+        {
+            return;
+        }
+        node.sleep_with_jitter(node.options.reclamation_interval).await;
+    }
+}

@@ -1,0 +1,50 @@
+//! Verifies pieces on the device for `fsck`.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use piecelog_proto::RpcError;
+use piecelog_proto::repair::{CopyStatus, VerifyParts, VerifyPieces};
+use piecelog_proto::shard::ChunkRanges;
+use piecelog_storage::{Piece, PieceError};
+use tokio::time::Instant;
+
+use super::node::StorageNode;
+use super::transfer::{admit_batch, check_resources};
+
+const MAX_CONCURRENT_PIECE_COUNT: usize = 16;
+/// A request starts no further piece after this time, because each may need the metadata of a file.
+const MAX_REQUEST_DURATION: Duration = Duration::from_secs(1);
+/// Applies to [`VerifyPieces`], which states no age.
+const DEFAULT_METADATA_AGE: Duration = Duration::from_secs(10);
+
+pub async fn verify_pieces(
+    node: Arc<StorageNode>,
+    VerifyPieces { pieces }: VerifyPieces,
+) -> Result<Vec<CopyStatus>, RpcError> {
+    let request =
+        VerifyParts { pieces, max_metadata_age_ms: DEFAULT_METADATA_AGE.as_millis() as u32 };
+    Ok(verify_parts(node, request).await?.into_iter().map(|(status, _)| status).collect())
+}
+
+pub async fn verify_parts(
+    node: Arc<StorageNode>,
+    request: VerifyParts,
+) -> Result<Vec<(CopyStatus, ChunkRanges)>, RpcError> {
+    let start_time = Instant::now();
+    let min_time = start_time - Duration::from_millis(request.max_metadata_age_ms.into());
+    let (pieces, _permit) = admit_batch(&node, &request.pieces).await?;
+    let indexes = (0..pieces.len())
+        .take_while(|&index| index == 0 || start_time.elapsed() < MAX_REQUEST_DURATION);
+    let verifications =
+        stream::iter(indexes).map(|index| node.store.verify_piece(pieces[index], min_time));
+    let results = verifications.buffered(MAX_CONCURRENT_PIECE_COUNT).boxed().collect().await;
+    let convert_result = |result| match result {
+        Ok(Piece { shard: Some(shard), released, .. }) => (CopyStatus::ValidShard(shard), released),
+        Ok(piece) => (CopyStatus::Valid { length: piece.data.len() as u32 }, piece.released),
+        Err(PieceError::NotFound) => (CopyStatus::Missing, ChunkRanges::default()),
+        Err(_) => (CopyStatus::Corrupt, ChunkRanges::default()),
+    };
+    Ok(check_resources(results)?.into_iter().map(convert_result).collect())
+}

@@ -1,0 +1,174 @@
+//! Damage that `fsck`, `status` and the scrubber must notice, and that must not destroy more data.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use piecelog_admin::{collect_cluster_status, verify_path};
+use piecelog_client::{Bytes, Client, File};
+use piecelog_proto::cluster::NodeRoles;
+use piecelog_server::{Node, NodeOptions};
+use piecelog_sim_platform::{DirectoryFault, Disk};
+use tokio::time::sleep;
+
+use crate::fixture::{TestCluster, create_spec, run_unstarted, wait_until_resolved};
+
+const FILE_BYTES: usize = 1 << 20;
+/// The nodes before this one have only the log role, and the others only the storage role.
+const FIRST_STORAGE_INDEX: usize = 3;
+
+fn create_content() -> Bytes {
+    (0..FILE_BYTES).map(|index| (index % 251) as u8).collect()
+}
+
+fn run_with_file(
+    storage_node_count: usize,
+    scenario: impl AsyncFnOnce(&mut TestCluster, &Client, &File),
+) {
+    let node_count = FIRST_STORAGE_INDEX + storage_node_count;
+    let mut spec = create_spec(node_count);
+    for (index, node) in spec.nodes.iter_mut().enumerate() {
+        let storage = index >= FIRST_STORAGE_INDEX;
+        node.roles = NodeRoles { log: !storage, storage };
+        node.limits.compaction_rate = Some(Default::default());
+    }
+    run_unstarted(1, spec, async |cluster| {
+        cluster.start_nodes(0..node_count).await;
+        cluster.wait_until_ready().await;
+        let client = cluster.connect_client().await;
+        let file = client.create("/grid", false).await.unwrap();
+        file.set_retention(Some(Duration::from_secs(1)), Some(0)).await.unwrap();
+        file.write(0, create_content()).await.unwrap();
+        sleep(Duration::from_secs(5)).await;
+        assert!(verify_path(&client, "/", drop).await.unwrap().is_success());
+        scenario(cluster, &client, &file).await;
+    });
+}
+
+fn find_volume(disk: &Disk) -> PathBuf {
+    let mut paths = disk.list_files().into_iter().map(|(path, _)| path);
+    paths.find(|path| path.extension() == Some("volume".as_ref())).unwrap()
+}
+
+/// Returns the path of the damaged volume.
+fn corrupt_superblocks(disk: &Disk) -> PathBuf {
+    let path = find_volume(disk);
+    [0, 4096].into_iter().for_each(|offset| disk.flip_bit(&path, offset));
+    path
+}
+
+async fn wait_for_all_copies(client: &Client) {
+    wait_until_resolved(async || {
+        let report = verify_path(client, "/", drop).await.unwrap();
+        (report.pending_piece_count > 0 || !report.is_success()).then(|| report.to_string())
+    })
+    .await;
+}
+
+#[test]
+fn fsck_reports_corrupt_superblocks_until_their_pieces_are_safe() {
+    run_with_file(3, async |cluster, client, file| {
+        for machine in &cluster.machines[FIRST_STORAGE_INDEX..] {
+            corrupt_superblocks(machine.disk());
+            assert!(!verify_path(client, "/", drop).await.unwrap().is_success());
+            wait_for_all_copies(client).await;
+        }
+        (FIRST_STORAGE_INDEX..6).for_each(|index| cluster.cut_power(index));
+        cluster.start_nodes(FIRST_STORAGE_INDEX..6).await;
+        assert!(file.read(0, FILE_BYTES as u64).await.unwrap().data == create_content());
+    });
+}
+
+#[test]
+fn a_volume_without_superblocks_stays_while_it_may_hold_a_live_piece() {
+    run_with_file(3, async |cluster, _, file| {
+        let mut volumes = Vec::new();
+        for index in FIRST_STORAGE_INDEX..6 {
+            cluster.cut_power(index);
+            let disk = cluster.machines[index].disk().clone();
+            volumes.push((corrupt_superblocks(&disk), disk));
+        }
+        let count_volumes = || {
+            let exists = |(path, disk): &&(PathBuf, Disk)| {
+                disk.list_files().iter().any(|file| file.0 == *path)
+            };
+            volumes.iter().filter(exists).count()
+        };
+        cluster.start_nodes(FIRST_STORAGE_INDEX..6).await;
+        cluster.wait_until_ready().await;
+        sleep(Duration::from_secs(30)).await;
+        assert_eq!(count_volumes(), 3);
+        file.write(0, create_content()).await.unwrap();
+        wait_until_resolved(async || (count_volumes() > 0).then(|| "a volume remains".into()))
+            .await;
+    });
+}
+
+#[test]
+fn a_node_whose_disk_hangs_is_reported_and_replaced() {
+    for fault in [DirectoryFault::HungWrites, DirectoryFault::HungReads] {
+        run_with_file(4, async |cluster, client, file| {
+            let node = cluster.get_node_id(FIRST_STORAGE_INDEX);
+            let disk = cluster.machines[FIRST_STORAGE_INDEX].disk();
+            disk.set_directory_fault(Some(("/data".into(), fault)));
+            for _ in 0..15 {
+                file.append(create_content().slice(..50_000)).await.unwrap();
+                sleep(Duration::from_secs(1)).await;
+            }
+            let problems = collect_cluster_status(client).await.problems.concat();
+            assert!(problems.contains("on server-3.test has failed"), "{problems}");
+            sleep(Duration::from_secs(100)).await;
+            cluster.wait_for_map(|map| map.count_groups(node) == 0).await;
+            wait_for_all_copies(client).await;
+        });
+    }
+}
+
+#[test]
+fn fsck_names_a_file_whose_live_chunks_are_released() {
+    run_with_file(3, async |cluster, _, file| {
+        // All log nodes return to a time before the overwrite.
+        let images = [0, 1, 2].map(|index| cluster.machines[index].disk().copy_files());
+        file.write(0, create_content().slice(..FILE_BYTES / 4)).await.unwrap();
+        sleep(Duration::from_secs(20)).await;
+        assert!(
+            verify_path(&cluster.connect_client().await, "/", drop).await.unwrap().is_success()
+        );
+        for (index, image) in images.into_iter().enumerate() {
+            cluster.cut_power(index);
+            cluster.machines[index].disk().restore_files(image);
+        }
+        cluster.start_nodes(0..FIRST_STORAGE_INDEX).await;
+        let report = verify_path(&cluster.connect_client().await, "/", drop).await.unwrap();
+        assert!(report.to_string().contains("is incomplete on"), "{report}");
+        assert_eq!(report.damaged_files["/grid"].unreadable_piece_count, 1);
+    });
+}
+
+#[test]
+fn the_scrubber_reaches_old_data_beside_a_writer_that_is_faster() {
+    run_with_file(3, async |cluster, client, _| {
+        let disk = cluster.machines[FIRST_STORAGE_INDEX].disk().clone();
+        let path = find_volume(&disk);
+        // The scrubber reads 16 small pieces per second, and the writer adds about 40.
+        let mut options = NodeOptions::default();
+        options.storage.scrub_bytes_per_second = 256 << 10;
+        options.storage.scrub_interval = Duration::from_secs(1);
+        options.storage.page_piece_count = 8;
+        cluster.cut_power(FIRST_STORAGE_INDEX);
+        let environment = cluster.machines[FIRST_STORAGE_INDEX].start_process();
+        let config = cluster.configs.nodes[FIRST_STORAGE_INDEX].clone();
+        let _node =
+            environment.spawn(Node::start(environment.clone(), config, options)).await.unwrap();
+        let busy_file = client.create("/busy", false).await.unwrap();
+        busy_file.set_retention(Some(Duration::from_secs(1)), Some(0)).await.unwrap();
+        for index in 0..2000 {
+            if index == 600 {
+                disk.flip_durable_bit(&path, FILE_BYTES as u64 / 2);
+            }
+            let write = busy_file.write(0, Bytes::from_static(&[1; 5000]));
+            tokio::join!(write, sleep(Duration::from_millis(25))).0.unwrap();
+        }
+        let report = verify_path(client, "/grid", drop).await.unwrap();
+        assert!(report.is_success(), "{report}");
+    });
+}
