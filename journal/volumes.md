@@ -71,6 +71,5 @@ writes/s. They need 2.5 times the space, and cannot free a full disk without wri
 
 ## Open
 
-- Dead blocks are reused even if a read of them has failed, so a permanently bad sector can corrupt a piece again.
 - Large pieces in the segments of format version 1 release no chunks until cleaning moves them.
 - A 1 MiB piece in a reused volume lies in several extents. Its cold read was not measured.
