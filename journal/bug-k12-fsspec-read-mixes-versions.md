@@ -1,0 +1,13 @@
+# fsspec's `read()` returned a newer version than its earlier ranges
+
+**Found by** an earlier review. The manual stated it as a limit.
+
+**Cause.** `HTTPFile.read()` at offset 0 of a file larger than its block size sends a `GET` without `Range`, which always got the current version. `async_fetch_all` and `_cat_file` both call `session.get(url, **kwargs)`, so that request equals the one of `fs.cat`.
+
+**Fix.** A second record per URL holds the version of which fsspec has received ranges. Its whole-file requests for another version get 409. If the URL changes first, the record is closed with a placeholder, so a program that only calls `cat` keeps getting each version. Both sides write the record with `only_if_first`, which decides a race. No format changed.
+
+Refusing every request of fsspec once the URL has changed needed no record, but would have broken all polling with `cat`. journal/gateway.md shows why nothing identifies one handle, which is also why the 409 is permanent.
+
+**Test.** `test_fsspec_read_of_the_whole_file_mixes_no_versions`, which fails without the fix.
+
+**Cost and limits.** After one fsspec range and a change, `cat` and `get` of that mutable URL get 409, as does any program with aiohttp's default `User-Agent`. These requests take one more quorum check. fsspec with a `User-Agent` of the caller's is not recognized, and ranges that an older gateway served are not in the record.
