@@ -7,6 +7,7 @@ import os
 import sqlite3
 import subprocess
 import sys
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing, suppress
 from threading import Barrier, Event
@@ -130,18 +131,21 @@ def test_rewound_directory_shows_later_changes(paths):
 
 
 def test_only_one_mount_renames_a_directory(paths):
-    def claim_job(path):
+    """The delay moves the first rename through all steps of the second."""
+
+    def claim_job(path, delay):
         path.stat()
         barrier.wait(60)
+        time.sleep(delay)
         with suppress(FileNotFoundError):
             return path.rename(path.with_suffix(".running"))
 
-    barrier = Barrier(4)
-    with ThreadPoolExecutor(4) as executor:
-        for index in range(30):
+    barrier = Barrier(2)
+    with ThreadPoolExecutor(2) as executor:
+        for index in range(40):
             jobs = [path.with_name(str(index)) for path in paths]
             jobs[0].mkdir()
-            assert list(executor.map(claim_job, jobs * 2)).count(None) == 3
+            assert list(executor.map(claim_job, jobs, [0, 0.1 * 0.85**index])).count(None) == 1
 
 
 def test_rmdir_does_not_hide_the_directory_that_had_its_path(paths):
