@@ -1,6 +1,7 @@
 //! Verifies every copy and shard of the retained data below a path, and names the damaged files.
 
 mod assessment;
+mod listing;
 mod verifier;
 
 use std::collections::BTreeMap;
@@ -16,6 +17,7 @@ use piecelog_proto::repair::CopyStatus;
 use serde::Serialize;
 
 use self::assessment::{Condition, assess_piece};
+use self::listing::list_files;
 use self::verifier::{PieceCopies, Verifier};
 
 const CONCURRENT_FILE_COUNT: usize = 8;
@@ -46,6 +48,8 @@ pub struct FileDamage {
     pub damaged_piece_count: u64,
     /// The damaged pieces that the nodes that answered cannot supply.
     pub unreadable_piece_count: u64,
+    /// Whether the log group lacks the file, which then has no readable version.
+    pub is_history_missing: bool,
     /// The state of each copy of the first damaged pieces.
     pub examples: Vec<String>,
 }
@@ -69,11 +73,21 @@ pub async fn verify_path(
         on_progress(list_valid_lengths(&piece).sum());
         report.lock().add_piece(path, &piece, &router.get_map());
     };
-    let verify_file = |(path, key): (String, FileKey)| {
-        verifier.verify_file(key, move |piece| record_piece(&path, piece))
+    let verify_file = async |(path, key): (String, FileKey)| match verifier
+        .verify_file(key, |piece| record_piece(&path, piece))
+        .await
+    {
+        Err(error) if error.kind == ErrorKind::NotFound => {
+            if is_linked(client, &path, key).await? {
+                report.lock().damaged_files.entry(path).or_default().is_history_missing = true;
+            }
+            Ok(())
+        }
+        result => result,
     };
-    let results = stream::iter(files).map(verify_file).buffer_unordered(CONCURRENT_FILE_COUNT);
-    results.map(ignore_removal).try_collect::<()>().await?;
+    let results =
+        stream::iter(files).map(|file| verify_file(file)).buffer_unordered(CONCURRENT_FILE_COUNT);
+    results.try_collect::<()>().await?;
     let map = router.get_map();
     let mut full_nodes = BTreeMap::new();
     for (node, missing_count) in missing_counts.into_inner() {
@@ -86,28 +100,13 @@ pub async fn verify_path(
     Ok(FsckReport { unreachable_nodes, full_nodes, ..report.into_inner() })
 }
 
-async fn list_files(client: &Client, path: &str) -> Result<Vec<(String, FileKey)>> {
-    let mut files = Vec::new();
-    let mut entries = vec![(path.to_owned(), client.lookup(path).await?)];
-    while let Some((path, kind)) = entries.pop() {
-        match kind {
-            EntryKind::File(key) => files.push((path, key)),
-            EntryKind::Directory => {
-                let children = ignore_removal(client.list(&path).await)?.into_iter();
-                let parent = path.trim_end_matches('/');
-                entries
-                    .extend(children.map(|child| (format!("{parent}/{}", child.name), child.kind)));
-            }
+/// Returns whether `path` still names a file that its log group lacks. A removal unlinks the path first.
+async fn is_linked(client: &Client, path: &str, key: FileKey) -> Result<bool> {
+    match client.lookup(path).await {
+        Err(error) if matches!(error.kind, ErrorKind::NotFound | ErrorKind::NotADirectory) => {
+            Ok(false)
         }
-    }
-    Ok(files)
-}
-
-/// Treats a file or directory that was removed during the check as empty.
-fn ignore_removal<T: Default>(result: Result<T>) -> Result<T> {
-    match result {
-        Err(error) if error.kind == ErrorKind::NotFound => Ok(T::default()),
-        result => result,
+        result => Ok(result? == EntryKind::File(key)),
     }
 }
 
@@ -171,7 +170,11 @@ impl FsckReport {
 impl fmt::Display for FsckReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         for (path, damage) in &self.damaged_files {
-            let FileDamage { damaged_piece_count, unreadable_piece_count, examples } = damage;
+            let FileDamage { damaged_piece_count, unreadable_piece_count, examples, .. } = damage;
+            if damage.is_history_missing {
+                writeln!(formatter, "{path:?}: all versions are lost; remove the path")?;
+                continue;
+            }
             writeln!(
                 formatter,
                 "{path:?}: {damaged_piece_count} damaged pieces, of which {unreadable_piece_count} \

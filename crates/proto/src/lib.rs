@@ -12,6 +12,7 @@ pub mod consensus;
 pub mod disks;
 pub mod duration;
 mod error;
+pub mod file_listing;
 pub mod gateway;
 mod id;
 pub mod limits;

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
 use futures::{StreamExt, stream};
 use piecelog_proto::disks::DiskStatus;
@@ -60,7 +61,8 @@ pub(crate) async fn recover_store(
     options: &StoreOptions,
 ) -> io::Result<RecoveredStore> {
     let (mut store, mut directories) = (RecoveredStore::default(), directories.to_vec());
-    let last_put_number = Arc::default();
+    // The time in microseconds exceeds the put numbers of a disk that is absent now and returns later.
+    let last_put_number = Arc::new(AtomicU64::new(environment.get_unix_ms() * 1000));
     while let Some(path) = directories.get(store.disks.len()) {
         let recovery = async {
             let (disk, names) =

@@ -25,8 +25,9 @@ const CONCURRENT_BATCH_COUNT: usize = 8;
 const MAX_REMEMBERED_PIECE_COUNT: usize = 1 << 20;
 /// The released chunks of at most this many pieces are compared with one listing of the live ones.
 const MAX_PARTIAL_PIECE_COUNT: usize = 1 << 17;
-/// A node that does not answer within this time is not asked again.
 const NODE_TIMEOUT: Duration = Duration::from_secs(10);
+/// After a timeout, a node is not asked for this long.
+const RETRY_DELAY: Duration = Duration::from_secs(30);
 
 pub struct PieceCopies {
     pub piece: PieceId,
@@ -58,7 +59,8 @@ pub struct Verifier {
     router: ClusterRouter,
     timeout: Duration,
     start_time: Instant,
-    unreachable_nodes: Mutex<BTreeSet<NodeId>>,
+    /// The nodes that have failed to answer, each with the time from which it is asked again.
+    unreachable_nodes: Mutex<BTreeMap<NodeId, Instant>>,
 }
 
 impl Verifier {
@@ -69,7 +71,7 @@ impl Verifier {
 
     /// Returns the nodes that have failed to answer, and whose copies are thus unverified.
     pub fn list_unreachable_nodes(&self) -> BTreeSet<NodeId> {
-        self.unreachable_nodes.lock().clone()
+        self.unreachable_nodes.lock().keys().copied().collect()
     }
 
     /// Calls `on_piece` for each piece of `file`.
@@ -151,8 +153,17 @@ impl Verifier {
     ) -> Option<Vec<PieceCopies>> {
         let group = self.get_group(storage_group);
         let holders = group.as_ref().map(|group| group.list_holders()).unwrap_or_default();
-        let answers =
+        let mut answers =
             join_all(holders.iter().map(|&node| self.verify_on_node(node, &pieces))).await;
+        // In a rolling restart, the holders that did not answer were not down at the same time.
+        if answers.iter().filter(|(statuses, _)| statuses.len() < pieces.len()).count() > 1 {
+            self.refresh_map(&holders).await;
+            for (&node, answer) in holders.iter().zip(&mut answers) {
+                let (statuses, released) =
+                    self.verify_on_node(node, &pieces[answer.0.len()..]).await;
+                answer.extend(statuses.into_iter().zip(released));
+            }
+        }
         let (statuses, released): (Vec<_>, Vec<_>) = answers.into_iter().unzip();
         let collect_copies = |(index, &piece): (usize, _)| {
             let column = statuses.iter().map(|statuses: &Vec<_>| statuses.get(index).copied());
@@ -248,14 +259,18 @@ impl Verifier {
     }
 
     fn get_reachable_endpoint(&self, node: NodeId) -> Option<Endpoint> {
-        self.router.get_endpoint(node).filter(|_| !self.unreachable_nodes.lock().contains(&node))
+        let retry_time = self.unreachable_nodes.lock().get(&node).copied();
+        let is_due = |time| time <= Instant::now() && self.router.get_map().is_node_up(node);
+        self.router.get_endpoint(node).filter(|_| retry_time.is_none_or(is_due))
     }
 
     async fn call_node<R: Request>(&self, node: NodeId, request: &R) -> Option<R::Response> {
         let endpoint = self.get_reachable_endpoint(node)?;
-        let result = self.router.call_node(&endpoint, request, Instant::now() + NODE_TIMEOUT).await;
+        let deadline = Instant::now() + NODE_TIMEOUT;
+        let result = self.router.call_node(&endpoint, request, deadline).await;
         if result.is_err() {
-            self.unreachable_nodes.lock().insert(node);
+            let delay = if Instant::now() < deadline { Duration::ZERO } else { RETRY_DELAY };
+            self.unreachable_nodes.lock().insert(node, Instant::now() + delay);
         }
         result.ok()
     }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use piecelog_proto::cluster::{Endpoint, NodeState};
+use piecelog_proto::file_listing::ListFiles;
 use piecelog_proto::membership::{
     AdminChange, AdminRevision, ApplyAdminChange, ChangeNode, CreateToken, ListTokens, NodeChange,
     RevokeToken, SetClusterSettings, TokenInfo, UpgradeFormat,
@@ -29,6 +30,10 @@ impl RootService {
         router.add_handler(self, |service, ReportUsage { node, usage }, _, responder| {
             let record_usage = |_| drop(service.usage.lock().insert(node, usage));
             responder.respond(service.get_leading_replica().map(record_usage));
+        });
+        router.add_async_handler(self, |service, request: ListFiles| async move {
+            let tree = service.query_latest(|state| state.namespace.tree.clone()).await?;
+            Ok(service.context.environment.run_blocking(move || tree.list_files(&request)).await?)
         });
         router.add_async_handler(self, Self::get_group_assignment);
         router.add_async_handler(self, Self::change_storage_groups);

@@ -6,11 +6,13 @@ use std::time::Duration;
 use piecelog_admin::{collect_cluster_status, verify_path};
 use piecelog_client::{Bytes, Client, File};
 use piecelog_proto::cluster::NodeRoles;
+use piecelog_proto::log::DeleteHistories;
+use piecelog_proto::membership::NodeChange;
 use piecelog_server::{Node, NodeOptions};
 use piecelog_sim_platform::{DirectoryFault, Disk};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
-use crate::fixture::{TestCluster, create_spec, run_unstarted, wait_until_resolved};
+use crate::fixture::{TestCluster, change_node, create_spec, run_unstarted, wait_until_resolved};
 
 const FILE_BYTES: usize = 1 << 20;
 /// The nodes before this one have only the log role, and the others only the storage role.
@@ -44,16 +46,18 @@ fn run_with_file(
     });
 }
 
-fn find_volume(disk: &Disk) -> PathBuf {
-    let mut paths = disk.list_files().into_iter().map(|(path, _)| path);
-    paths.find(|path| path.extension() == Some("volume".as_ref())).unwrap()
+fn list_volumes(disk: &Disk) -> Vec<PathBuf> {
+    let paths = disk.list_files().into_iter().map(|(path, _)| path);
+    paths.filter(|path| path.extension() == Some("volume".as_ref())).collect()
 }
 
-/// Returns the path of the damaged volume.
-fn corrupt_superblocks(disk: &Disk) -> PathBuf {
-    let path = find_volume(disk);
-    [0, 4096].into_iter().for_each(|offset| disk.flip_bit(&path, offset));
-    path
+/// Returns the paths of the damaged volumes.
+fn corrupt_superblocks(disk: &Disk) -> Vec<PathBuf> {
+    let paths = list_volumes(disk);
+    for path in &paths {
+        [0, 4096].into_iter().for_each(|offset| disk.flip_bit(path, offset));
+    }
+    paths
 }
 
 async fn wait_for_all_copies(client: &Client) {
@@ -85,7 +89,7 @@ fn a_volume_without_superblocks_stays_while_it_may_hold_a_live_piece() {
         for index in FIRST_STORAGE_INDEX..6 {
             cluster.cut_power(index);
             let disk = cluster.machines[index].disk().clone();
-            volumes.push((corrupt_superblocks(&disk), disk));
+            volumes.extend(corrupt_superblocks(&disk).into_iter().map(|path| (path, disk.clone())));
         }
         let count_volumes = || {
             let exists = |(path, disk): &&(PathBuf, Disk)| {
@@ -148,7 +152,7 @@ fn fsck_names_a_file_whose_live_chunks_are_released() {
 fn the_scrubber_reaches_old_data_beside_a_writer_that_is_faster() {
     run_with_file(3, async |cluster, client, _| {
         let disk = cluster.machines[FIRST_STORAGE_INDEX].disk().clone();
-        let path = find_volume(&disk);
+        let paths = list_volumes(&disk);
         // The scrubber reads 16 small pieces per second, and the writer adds about 40.
         let mut options = NodeOptions::default();
         options.storage.scrub_bytes_per_second = 256 << 10;
@@ -163,12 +167,88 @@ fn the_scrubber_reaches_old_data_beside_a_writer_that_is_faster() {
         busy_file.set_retention(Some(Duration::from_secs(1)), Some(0)).await.unwrap();
         for index in 0..2000 {
             if index == 600 {
-                disk.flip_durable_bit(&path, FILE_BYTES as u64 / 2);
+                paths.iter().for_each(|path| disk.flip_durable_bit(path, FILE_BYTES as u64 / 2));
             }
             let write = busy_file.write(0, Bytes::from_static(&[1; 5000]));
             tokio::join!(write, sleep(Duration::from_millis(25))).0.unwrap();
         }
         let report = verify_path(client, "/grid", drop).await.unwrap();
         assert!(report.is_success(), "{report}");
+    });
+}
+
+#[test]
+fn fsck_finds_no_damage_during_a_rolling_restart() {
+    run_with_file(3, async |cluster, client, _| {
+        for index in 0..400 {
+            let file = client.create(&format!("/{index}"), false).await.unwrap();
+            file.write(0, create_content().slice(..5000)).await.unwrap();
+        }
+        wait_for_all_copies(client).await;
+        // Slow disks make the check outlast the restarts.
+        for machine in &cluster.machines[FIRST_STORAGE_INDEX..] {
+            machine.disk().update_faults(|faults| faults.max_latency = Duration::from_millis(500));
+        }
+        let restart_nodes = async {
+            for index in FIRST_STORAGE_INDEX..6 {
+                cluster.shut_down_node(index).await;
+                cluster.start_nodes([index]).await;
+                cluster.wait_until_ready().await;
+            }
+        };
+        let report = tokio::join!(verify_path(client, "/", drop), restart_nodes).0.unwrap();
+        assert!(report.unreachable_nodes.len() > 1 && report.damaged_files.is_empty(), "{report}");
+    });
+}
+
+#[test]
+fn fsck_misses_no_file_while_its_directory_is_renamed() {
+    run_with_file(3, async |_, client, _| {
+        client.create("/0/nested/file", false).await.unwrap();
+        for index in 0..20 {
+            let (source, target) = (format!("/{index}"), format!("/{}", index + 1));
+            let (report, result) = tokio::join!(
+                verify_path(client, "/", drop),
+                client.rename(&source, &target, false)
+            );
+            result.unwrap();
+            assert_eq!(report.unwrap().file_count, 2);
+        }
+    });
+}
+
+#[test]
+fn fsck_names_a_path_whose_history_is_lost() {
+    run_with_file(3, async |cluster, client, file| {
+        let request =
+            DeleteHistories { group: file.key().group, files: file.key().id..=file.key().id };
+        let (router, deadline) = (
+            &cluster.get_node(0).context().cluster_router,
+            Instant::now() + Duration::from_secs(10),
+        );
+        router.call_group(request.group, &request, deadline).await.unwrap();
+        let report = verify_path(client, "/", drop).await.unwrap();
+        assert!(
+            report.damaged_files.get("/grid").is_some_and(|file| file.is_history_missing),
+            "{report}"
+        );
+    });
+}
+
+/// Known issue: the node keeps an unreadable copy without which the piece is lost.
+#[test]
+#[should_panic(expected = "the drain has not ended")]
+fn a_drain_ends_although_every_copy_of_a_piece_is_corrupt() {
+    run_with_file(3, async |cluster, client, _| {
+        for machine in &cluster.machines[FIRST_STORAGE_INDEX..] {
+            let disk = machine.disk();
+            list_volumes(disk).iter().for_each(|path| disk.flip_bit(path, FILE_BYTES as u64 / 2));
+        }
+        cluster.add_node().await;
+        cluster.wait_for_map(|map| map.nodes.len() == 7).await;
+        let node = cluster.get_node_id(FIRST_STORAGE_INDEX);
+        change_node(client, node, NodeChange::Drain).await.unwrap();
+        let is_holder = || cluster.get_map().count_groups(node) > 0;
+        wait_until_resolved(async || is_holder().then(|| "the drain has not ended".into())).await;
     });
 }

@@ -77,6 +77,7 @@ impl Script<'_> {
         })
         .await?;
         cluster.clients.kill_processes();
+        filler.check_content().await?;
         inspector.check_balance(cluster).await?;
         filler.check_content().await?;
         self.restore_capacities().await

@@ -7,7 +7,7 @@ use piecelog_sim_platform::DirectoryFault;
 use piecelog_storage::PieceError;
 use tokio::time::{sleep, timeout};
 
-use crate::fixture::{Setup, build_id, build_piece_with_length, get_error_kind};
+use crate::fixture::{Setup, build_id, build_piece_with_length, build_shard, get_error_kind};
 
 const DETECTION_TIME: Duration = Duration::from_secs(15);
 
@@ -54,4 +54,23 @@ fn a_failed_disk_has_no_free_space() {
         }
         assert_eq!(get_error_kind(result), ErrorKind::NoSpace);
     });
+}
+
+#[test]
+fn a_shard_supersedes_that_of_a_disk_that_was_absent_meanwhile() {
+    let directories = vec!["/a".into(), "/b".into()];
+    Setup { directories: directories[..1].to_vec(), ..Setup::default() }.run(
+        1,
+        async |mut fixture| {
+            for number in (0..10).rev() {
+                fixture.put_piece(build_shard(number, 1, 100_000)).await.unwrap();
+            }
+            fixture.setup.directories = directories[1..].to_vec();
+            fixture.restart_process().await;
+            fixture.put_piece(build_shard(0, 2, 100_000)).await.unwrap();
+            fixture.setup.directories = directories;
+            fixture.restart_process().await;
+            fixture.verify_pieces().await;
+        },
+    );
 }

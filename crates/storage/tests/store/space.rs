@@ -32,8 +32,33 @@ async fn put_forecast_pieces(fixture: &mut Fixture, numbers: Range<u64>) {
 
 #[test]
 fn an_idle_store_returns_its_garbage() {
+    assert_garbage_returns(async |fixture| put_forecast_pieces(fixture, 0..3000).await);
+}
+
+/// Known issue: a piece in a volume is padded to whole blocks.
+#[test]
+#[should_panic(expected = "for piece_bytes")]
+fn an_idle_store_of_small_pieces_returns_its_garbage() {
+    assert_garbage_returns(async |fixture| assert_eq!(fixture.put_pieces(0..3000).await, []));
+}
+
+/// Known issue: a piece in a segment of format version 1 stays whole.
+#[test]
+#[should_panic(expected = "the released chunks remain")]
+fn a_large_piece_in_a_segment_returns_its_released_chunks() {
+    Setup::without_volumes().run(1, async |mut fixture| {
+        fixture.put_piece(build_piece_with_length(0, 200_000)).await.unwrap();
+        fixture.setup = Setup::default();
+        fixture.restart_process().await;
+        fixture.release_chunks(0, 1..49);
+        wait_for_cleaner().await;
+        assert_eq!(fixture.store.get_statistics().piece_bytes, 4096, "the released chunks remain");
+    });
+}
+
+fn assert_garbage_returns(put_pieces: impl AsyncFnOnce(&mut Fixture)) {
     Setup::default().run(1, async |mut fixture| {
-        put_forecast_pieces(&mut fixture, 0..3000).await;
+        put_pieces(&mut fixture).await;
         for divisor in [4, 2, 1] {
             fixture.delete_pieces(|number| number % divisor == 0);
             wait_for_cleaner().await;

@@ -6,6 +6,7 @@
 
 mod backup_names;
 mod details;
+mod file_listing;
 
 use std::iter::successors;
 use std::ops::Bound;
