@@ -85,6 +85,9 @@ pub struct RaftGroupStatus {
     pub caught_up_member_count: usize,
     /// The counters of a log group, from its leader or else from any member.
     pub log: Option<LogGroupStatus>,
+    /// Whether the leader is the only voter, as after a recovery.
+    #[serde(skip)]
+    has_sole_voter: bool,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -222,12 +225,14 @@ impl RaftGroupStatus {
             caught_up_member_count: available
                 .filter(|(_, replica)| replica.is_caught_up && replica.is_witnessed_by_all)
                 .count(),
+            has_sole_voter: leader.is_some_and(|(_, replica)| replica.voters.len() == 1),
             log: logs.max_by_key(|log| log.is_leader).cloned(),
         }
     }
 
     pub fn is_available(&self) -> bool {
-        self.leader.is_some() && self.available_member_count >= QUORUM_COUNT
+        self.has_sole_voter
+            || (self.leader.is_some() && self.available_member_count >= QUORUM_COUNT)
     }
 }
 

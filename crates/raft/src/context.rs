@@ -23,6 +23,8 @@ use crate::wal::WriteAheadLog;
 
 /// A driver publishes its status at every tick, so an older one means that it hangs.
 const MAX_STATUS_AGE: Duration = Duration::from_secs(5);
+/// A declaration of loss that the root group has not committed expires after this time.
+const DECLARATION_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub(crate) struct HostContext {
     pub environment: Environment,
@@ -35,7 +37,8 @@ pub(crate) struct HostContext {
     /// Lets one replica at a time create a snapshot, which bounds the extra CPU, memory and space.
     pub snapshot_permit: Arc<Semaphore>,
     pub drivers: RwLock<BTreeMap<GroupId, Arc<DriverHandle>>>,
-    pub lost_nodes: Mutex<BTreeSet<NodeId>>,
+    /// The time at which an operator last declared each node lost.
+    pub lost_nodes: Mutex<BTreeMap<NodeId, Instant>>,
     /// The nodes whose name and address another ID has taken.
     pub wiped_nodes: Mutex<BTreeSet<NodeId>>,
     /// Lets one verification of the files run at a time, which bounds its memory and disk load.
@@ -77,7 +80,11 @@ impl HostContext {
     pub fn is_lost(&self, node: NodeId) -> bool {
         let map = self.cluster_router.get_map();
         map.nodes.get(&node).is_some_and(|info| info.state == NodeState::Lost)
-            || self.lost_nodes.lock().contains(&node)
+            || self
+                .lost_nodes
+                .lock()
+                .get(&node)
+                .is_some_and(|time| time.elapsed() < DECLARATION_TIMEOUT)
     }
 
     pub fn list_replica_statuses(&self) -> Vec<ReplicaStatus> {

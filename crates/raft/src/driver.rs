@@ -41,7 +41,7 @@ use crate::context::{DriverHandle, HostContext};
 use crate::log::{LogPosition, LogStore};
 use crate::membership::Membership;
 use crate::message::{Envelope, Incarnation};
-use crate::recovery::{Recovery, VoteLimits};
+use crate::recovery::{Recovery, Report, VoteLimits};
 use crate::replica::{SharedReplica, wait_for_completion};
 use crate::requests::{Completion, RequestQueue};
 use crate::startup::InitialReplica;
@@ -67,6 +67,7 @@ pub(crate) enum Event {
         first_command: Bytes,
         completion: Completion<u64>,
     },
+    CreateReport(Completion<Report>),
     SnapshotUnreadable,
     Stop,
 }
@@ -258,6 +259,7 @@ impl<S: StateMachine> Driver<S> {
                 completion.complete(self.force_sole_voter(first_command));
             }
             Event::SnapshotUnreadable => self.node.store().is_snapshot_requested.set(true),
+            Event::CreateReport(completion) => completion.complete(Ok(self.create_report())),
             Event::Stop => self.is_stopping = true,
         }
     }

@@ -1,13 +1,13 @@
 //! Opens, owns and removes the replicas of one node.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use piecelog_proto::consensus::{GetReplicaStatus, ReplicaStatus};
-use piecelog_proto::{GroupId, NodeId};
+use piecelog_proto::{GroupId, NodeId, RpcError};
 use piecelog_rpc::{ClusterRouter, Router};
 use piecelog_runtime::{Environment, Task};
 use piecelog_witness::DiskWitness;
@@ -22,6 +22,7 @@ use crate::snapshot::SnapshotDirectory;
 use crate::startup::{create_replica, load_replica};
 use crate::state_machine::StateFactory;
 use crate::successor::detect_successors;
+use crate::survivor::{is_chosen_survivor, serve_report};
 use crate::wal::{RecoveredLog, WriteAheadLog};
 use crate::{GroupOrigin, RaftOptions, Replica, StateMachine};
 
@@ -122,6 +123,7 @@ impl RaftHost {
         });
         router.add_async_handler(context, HostContext::serve_snapshot_frame);
         router.add_async_handler(context, serve_verification);
+        router.add_async_handler(context, serve_report);
     }
 
     /// Returns the groups that have a replica on this disk. Each must be opened or removed, because
@@ -172,9 +174,21 @@ impl RaftHost {
     }
 
     /// Lets restarted replicas proceed without an answer from `node`, whose data is gone for good.
-    /// It is for the time in which the root group cannot record that in the cluster map.
+    /// It is for the time in which the root group cannot record that in the cluster map, and expires
+    /// unless it is repeated.
     pub fn declare_lost(&self, node: NodeId) {
-        self.0.context.lost_nodes.lock().insert(node);
+        self.0.context.lost_nodes.lock().insert(node, Instant::now());
+    }
+
+    /// Returns whether `group` has no quorum without `lost_nodes`, and this node has the most
+    /// up-to-date log of the other `hosts`. It fails if one of those does not answer.
+    pub async fn is_chosen_survivor(
+        &self,
+        group: GroupId,
+        hosts: &[NodeId],
+        lost_nodes: &BTreeSet<NodeId>,
+    ) -> Result<bool, RpcError> {
+        is_chosen_survivor(&self.0.context, group, hosts, lost_nodes).await
     }
 
     pub fn list_replica_statuses(&self) -> Vec<ReplicaStatus> {

@@ -30,6 +30,7 @@ mod startup;
 mod state_guard;
 mod state_machine;
 mod successor;
+mod survivor;
 mod wal;
 
 pub use host::RaftHost;

@@ -20,6 +20,7 @@ define_methods! {
     701, Node: FetchSnapshotFrame => Bytes;
     // 702 is reserved, because nodes of format versions 1 and 2 call it.
     703, Node: GetNodeIdentity => (NodeId, String);
+    704, Node: GetReport => Report;
 }
 
 /// A random number that identifies a replica from its opening until it stops.
@@ -73,6 +74,12 @@ pub(crate) struct FetchSnapshotFrame {
 /// Asks for the ID and the name of the node that serves an address.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct GetNodeIdentity;
+
+/// Asks for the current state of the recipient's replica of `group`.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct GetReport {
+    pub group: GroupId,
+}
 
 /// The types that cross the network. A type is encoded as its index in this table.
 const MESSAGE_TYPES: [MessageType; 10] = [

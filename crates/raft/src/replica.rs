@@ -156,7 +156,7 @@ impl<S: StateMachine> Replica<S> {
     /// Revives a group that has lost its majority for good, with this node as its only member.
     ///
     /// Commands that this replica lacks are lost, and those in its log are all applied. After them
-    /// comes `first_command`. The other replicas must never run again.
+    /// comes `first_command`. A replica with a more up-to-date log must never run again.
     pub async fn force_sole_voter(&self, first_command: S::Command) -> Result<(), RpcError> {
         let first_command = codec::encode(&first_command).into();
         let send = |completion| {

@@ -88,15 +88,18 @@ impl<S: StateMachine> Driver<S> {
         }
     }
 
-    fn create_probe(&self, origin: ProbeOrigin) -> Probe {
-        let report = Report {
+    pub(super) fn create_report(&self) -> Report {
+        Report {
             term: if self.is_new() { 0 } else { self.node.raft.term },
             last_position: self.get_last_position(),
             committed_position: self.dispatched_position,
             membership: self.membership.clone(),
-        };
+        }
+    }
+
+    fn create_probe(&self, origin: ProbeOrigin) -> Probe {
         Probe {
-            report,
+            report: self.create_report(),
             origin,
             best_round_trip: self.get_best_round_trip(self.host.node),
             is_caught_up: self.is_caught_up(),

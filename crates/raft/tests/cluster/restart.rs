@@ -171,3 +171,18 @@ fn a_replica_reports_a_voter_that_has_missed_its_disk_generations() {
         cluster.wait_until("node 3 has stored the generation of node 1", is_witnessed).await;
     });
 }
+
+#[test]
+fn a_declaration_of_loss_that_was_never_committed_expires() {
+    run_cluster(0, async |cluster| {
+        cluster.set_hosts(&FOUNDERS);
+        damage_second_node(cluster, |disk, backup| disk.restore_files(backup)).await;
+        cluster.kill_node(3);
+        cluster.start_nodes(&[2]).await;
+        cluster.nodes[&2].host.declare_lost(NodeId(1));
+        sleep(Duration::from_secs(15)).await;
+        cluster.start_nodes(&[3]).await;
+        sleep(Duration::from_secs(10)).await;
+        assert_eq!(cluster.find_leader(), None);
+    });
+}

@@ -70,7 +70,8 @@ impl<S: StateMachine> LeaderDuties<S> {
             _ = is_stopping.wait_for(|&is_stopping| is_stopping) => {}
             () = lead => {}
         }
-        self.hand_over_leadership().await;
+        // Fewer remaining voters could not keep a leader.
+        self.hand_over_leadership(QUORUM_COUNT).await;
     }
 
     async fn run_voter_changes(&self, term: u64) {
@@ -138,10 +139,18 @@ impl<S: StateMachine> LeaderDuties<S> {
     async fn change_voters(&self, term: u64, change: &VoterChange) -> Result<(), RpcError> {
         let (group, map_version) = (self.replica.get_group(), change.map_version);
         let current_voters = self.replica.get_status().voters;
-        for &voter in change.voters.iter().filter(|voter| !current_voters.contains(voter)) {
+        let map = self.context.cluster_router.get_map();
+        let mut new_voters = change.voters.clone();
+        new_voters.retain(|voter| !current_voters.contains(voter));
+        new_voters.sort_by_key(|&voter| !map.is_node_up(voter));
+        for (index, &voter) in new_voters.iter().enumerate() {
             let endpoint = self.context.cluster_router.get_endpoint(voter);
             let request = WaitForReplicas { map_version };
             self.context.call_node(&endpoint.ok_or(RpcError::StaleMap)?, &request).await?;
+            // A recovered group commits on one disk, so its second voter must not wait for the third.
+            if let (0, &[sole_voter]) = (index, &current_voters[..]) {
+                self.replica.change_voters(term, vec![sole_voter, voter]).await?;
+            }
         }
         self.replica.change_voters(term, change.voters.clone()).await?;
         self.replica.wait_for_read_barrier().await?;
@@ -180,18 +189,18 @@ impl<S: StateMachine> LeaderDuties<S> {
         let mut maps = self.context.cluster_router.subscribe_map();
         let is_down = |map: &Arc<ClusterMap>| !map.is_node_up(self.context.node_id);
         while self.replica.get_group() != GroupId::ROOT && maps.wait_for(is_down).await.is_ok() {
-            let _ = timeout(RETRY_DELAY, self.hand_over_leadership()).await;
+            let _ = timeout(RETRY_DELAY, self.hand_over_leadership(1)).await;
             sleep(RETRY_DELAY).await;
         }
     }
 
     /// Tries the other voters in turn. The first choice depends on the group, to spread the load.
-    async fn hand_over_leadership(&self) {
+    /// It has no effect unless `min_target_count` of them are up.
+    async fn hand_over_leadership(&self, min_target_count: usize) {
         let map = self.context.cluster_router.get_map();
         let mut targets = self.replica.get_status().voters;
         targets.retain(|&voter| voter != self.context.node_id && map.is_node_up(voter));
-        // The remaining voters could not keep a leader.
-        if targets.len() < QUORUM_COUNT {
+        if targets.len() < min_target_count {
             return;
         }
         let mut leadership = self.replica.watch_leadership();

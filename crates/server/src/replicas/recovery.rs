@@ -1,7 +1,7 @@
 //! Revives the Raft groups that have lost their majority, at an operator's request.
 //!
 //! Two replicas of one group must never both continue alone. A replica therefore does so only if
-//! the lost nodes do not answer, and every other host of the group has an empty log.
+//! the lost nodes do not answer, and no other host of the group has a more up-to-date log.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -9,7 +9,6 @@ use std::sync::Arc;
 use futures::future::join_all;
 use piecelog_history::Command;
 use piecelog_proto::cluster::{ClusterMap, NodeState};
-use piecelog_proto::consensus::GetReplicaStatus;
 use piecelog_proto::membership::{GetFormatVersion, RecoverGroups};
 use piecelog_proto::{GroupId, NodeId, RpcError};
 
@@ -30,14 +29,20 @@ impl ReplicaManager {
 
         let (mut recovered_groups, assigned_groups) = (Vec::new(), self.list_assigned_groups(&map));
         for replica in self.host.list_replica_statuses() {
-            let survivors = replica.voters.iter().filter(|voter| !lost_nodes.contains(voter));
-            if assigned_groups.contains(&replica.group) && survivors.eq([&self.context.node_id]) {
-                // With one voter, an earlier attempt of the request has recovered the group.
-                if replica.voters.len() > 1 {
-                    self.require_only_copy(&map, replica.group, &lost_nodes).await?;
-                    self.force_sole_voter(&map, replica.group, &lost_nodes).await?;
-                }
-                recovered_groups.push(replica.group);
+            let group = replica.group;
+            if !assigned_groups.contains(&group) {
+                continue;
+            }
+            // With one voter, an earlier attempt of the request has recovered the group.
+            if replica.voters == [self.context.node_id] {
+                recovered_groups.push(group);
+            } else if self
+                .host
+                .is_chosen_survivor(group, &map.raft_groups[&group], &lost_nodes)
+                .await?
+            {
+                self.force_sole_voter(&map, group, &lost_nodes).await?;
+                recovered_groups.push(group);
             }
         }
         Ok(recovered_groups)
@@ -74,26 +79,6 @@ impl ReplicaManager {
             );
         }
         Ok(true)
-    }
-
-    async fn require_only_copy(
-        &self,
-        map: &ClusterMap,
-        group: GroupId,
-        lost_nodes: &BTreeSet<NodeId>,
-    ) -> Result<(), RpcError> {
-        let is_other =
-            |host: &&NodeId| **host != self.context.node_id && !lost_nodes.contains(host);
-        for host in map.raft_groups[&group].iter().filter(is_other) {
-            let endpoint = map.get_endpoint(*host).expect("a host is in the map");
-            let replicas = self.context.call_node(&endpoint, &GetReplicaStatus).await?;
-            require!(
-                replicas.iter().all(|replica| replica.group != group || replica.last_index == 0),
-                "node {:?} also has a replica of group {group}; stop it and name it as lost too",
-                map.nodes[host].name
-            );
-        }
-        Ok(())
     }
 
     async fn force_sole_voter(

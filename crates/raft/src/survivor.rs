@@ -1,0 +1,63 @@
+//! Chooses the replica from which a group continues after the loss of its majority.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use piecelog_proto::consensus::GetReplicaStatus;
+use piecelog_proto::{GroupId, NodeId, RpcError};
+use tokio::time::Instant;
+
+use crate::context::HostContext;
+use crate::driver::Event;
+use crate::message::GetReport;
+use crate::recovery::Report;
+use crate::replica::wait_for_completion;
+
+const CALL_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub(crate) async fn serve_report(
+    host: Arc<HostContext>,
+    GetReport { group }: GetReport,
+) -> Result<Report, RpcError> {
+    let driver = host.drivers.read().get(&group).cloned().ok_or(RpcError::StaleMap)?;
+    wait_for_completion(|completion| driver.send_event(Event::CreateReport(completion))).await
+}
+
+pub(crate) async fn is_chosen_survivor(
+    host: &Arc<HostContext>,
+    group: GroupId,
+    hosts: &[NodeId],
+    lost_nodes: &BTreeSet<NodeId>,
+) -> Result<bool, RpcError> {
+    let local = serve_report(host.clone(), GetReport { group }).await?;
+    let has_quorum =
+        |report: &Report| report.membership.has_quorum(|voter| !lost_nodes.contains(&voter));
+    if local.membership.voters.is_empty() || has_quorum(&local) {
+        return Ok(false);
+    }
+    for &peer in hosts.iter().filter(|&peer| *peer != host.node && !lost_nodes.contains(peer)) {
+        let remote = fetch_report(host, peer, group).await?;
+        if (remote.last_position, peer) > (local.last_position, host.node)
+            || (remote.committed_position > local.committed_position && has_quorum(&remote))
+        {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}
+
+/// Returns an empty report if `peer` has no state of `group`.
+async fn fetch_report(
+    host: &HostContext,
+    peer: NodeId,
+    group: GroupId,
+) -> Result<Report, RpcError> {
+    let endpoint = host.cluster_router.get_endpoint(peer).ok_or(RpcError::StaleMap)?;
+    let (pool, deadline) = (host.cluster_router.pool(), Instant::now() + CALL_TIMEOUT);
+    let statuses = pool.call(&endpoint, &GetReplicaStatus, deadline).await?;
+    if statuses.iter().all(|status| status.group != group || status.last_index == 0) {
+        return Ok(Report::default());
+    }
+    pool.call(&endpoint, &GetReport { group }, deadline).await
+}
