@@ -62,6 +62,8 @@ fn an_applied_admin_change_whose_retry_is_denied_has_an_unknown_outcome() {
         let operator = cluster.connect_with(access).await.unwrap();
         list_tokens(&operator).await.unwrap();
         let network = &cluster.simulation.network;
+        // The response could otherwise arrive before the link is blocked.
+        network.set_added_latency("client", Duration::from_millis(20));
         let set_responses_blocked = |is_blocked| {
             for node in &cluster.configs.nodes {
                 network.set_link_blocked(&node.name, "client", is_blocked);
