@@ -11,6 +11,7 @@ mod operations;
 mod path_status;
 mod pins;
 mod problems;
+mod raft_files;
 mod upgrade;
 mod versions;
 
@@ -29,5 +30,6 @@ pub use path_status::{
     summarize_version,
 };
 pub use pins::{PinStatus, list_pins, release_pins};
+pub use raft_files::{RaftFileReport, verify_raft_files};
 pub use upgrade::upgrade_format;
 pub use versions::{TagSummary, VersionEvent, list_tag_summaries};

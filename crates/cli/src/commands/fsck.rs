@@ -20,12 +20,19 @@ impl FsckCommand {
         let progress_bar = create_progress_bar(None);
         let on_progress = move |byte_count| progress_bar.inc(byte_count);
         let report = verify_path(client, &self.path, on_progress).await?;
-        let printed = options.print_report(&report, &report);
+        let raft_files = piecelog_admin::verify_raft_files(client).await;
+        let mut fields = serde_json::to_value(&report)?;
+        fields["raft_files"] = serde_json::to_value(&raft_files)?;
+        let printed = options.print_report(&fields, format_args!("{raft_files}{report}"));
         ensure!(
             report.damaged_files.is_empty(),
             "some pieces are damaged; the nodes now repair those that have a valid copy, except incomplete ones"
         );
         ensure!(report.is_success(), "full nodes lack pieces; add storage nodes or remove data");
+        ensure!(
+            raft_files.damaged_paths.is_empty(),
+            "some Raft files are damaged; their nodes now replace them"
+        );
         printed
     }
 }

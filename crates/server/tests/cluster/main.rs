@@ -21,6 +21,7 @@ mod outages;
 mod outdated_handles;
 mod partial_recovery;
 mod permissions;
+mod raft_files;
 mod recovery;
 mod replaced_files;
 mod replaced_machines;
