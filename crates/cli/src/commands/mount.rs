@@ -9,10 +9,9 @@ use piecelog_client::{Client, ClientOptions, Environment, load_config};
 use piecelog_fuse::{
     MountOptions, adopt_stored_groups, drop_capabilities, run_guard_holder, serve_mount,
 };
-use tokio::signal::unix::{SignalKind, signal};
 
 use crate::arguments::GlobalOptions;
-use crate::process::{listen_for_termination, run_service};
+use crate::process::{listen_for_termination, reload_on_hangup, run_service};
 
 /// One mount serves a whole machine, so a write may buffer more than in a client library.
 const MAX_CONCURRENT_UPLOADS: usize = 48;
@@ -84,9 +83,13 @@ impl MountCommand {
                 ..options.get_client_options()
             };
             let client = Client::connect(environment, access, client_options).await?;
-            let _hangups = signal(SignalKind::hangup())?;
+            let reloads = reload_on_hangup(|| Ok(client.reload_config()?))?;
             let termination = listen_for_termination()?;
-            let result = serve_mount(client.clone(), &directory, mount_options, termination).await;
+            let mount = serve_mount(client.clone(), &directory, mount_options, termination);
+            let result = tokio::select! {
+                result = mount => result,
+                never = reloads => match never {},
+            };
             client.close().await;
             result.with_context(|| format!("the mount on {directory:?} failed"))
         })
