@@ -51,8 +51,8 @@ def match_pattern(
 ) -> dict[str, dict[str, Any]] | None:
     """Return the `info` of each match of `path`, or `None` if `path` is not a pattern.
 
-    `PATTERN@SELECTOR` matches that version of each file that has it. With `literal_brackets`, `[`
-    is not a wildcard, even in a name that does not exist.
+    `PATTERN@SELECTOR` matches that version of each file that has it. With `literal_brackets`, as
+    for a move or removal, `[` is not a wildcard and `@` is part of the name.
     """
     if maxdepth is not None and maxdepth < 1:
         raise piecelog.InvalidArgumentError(f"maxdepth {maxdepth} must be at least 1")
@@ -65,11 +65,12 @@ def match_pattern(
     pattern = glob.escape(prefix) + suffix + ("/" if path.endswith("/") else "")
     matches = dict(AbstractFileSystem.glob(fs, pattern, maxdepth, detail=True))
     file_pattern, separator, selector = path.rpartition("@")
-    if matches or not separator or "/" in selector:
+    if literal_brackets or not separator or "/" in selector:
         return matches
     file_paths = match_pattern(fs, file_pattern, maxdepth, literal_brackets) or {}
     version_paths = (f"{file_path}@{selector}" for file_path in file_paths)
-    return {name: fs.info(name) for name in version_paths if fs.exists(name)}
+    versions = {name: fs.info(name) for name in version_paths if fs.exists(name)}
+    return dict(sorted((matches | versions).items()))
 
 
 def reduce_depth(maxdepth: int | None) -> int | None:

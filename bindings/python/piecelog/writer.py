@@ -45,6 +45,7 @@ class TransactionWriter(AbstractBufferedFile):
         self._is_deferred = not options.get("autocommit", True)
         self._is_discarded = False
         self._ignores_next_close = False
+        self._is_entered = False
         self._content = PendingVersion(fs.client, path, mode)
         super().__init__(fs, path, mode, **options)
         self.loc = self.size = self._content.start_offset
@@ -113,6 +114,9 @@ class TransactionWriter(AbstractBufferedFile):
         if self._ignores_next_close:
             self._ignores_next_close = False
             return
+        # A wrapper's `__exit__` closes its file before this writer's `__exit__` sees the exception.
+        if self._is_entered and sys.exception() is not None:
+            return
         if not self.closed and _is_leaving_failed_open_file():
             self.discard()
         super().close()
@@ -172,7 +176,12 @@ class TransactionWriter(AbstractBufferedFile):
                 )
             raise type(error)(message) from error
 
+    def __enter__(self) -> Self:
+        self._is_entered = True
+        return self
+
     def __exit__(self, exception_type: type[BaseException] | None, *details: object) -> None:
+        self._is_entered = False
         if exception_type is not None:
             self.discard()
         self.close()

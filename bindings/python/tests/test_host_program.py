@@ -2,6 +2,7 @@
 
 import ctypes
 import json
+import multiprocessing
 import os
 import signal
 import tracemalloc
@@ -9,6 +10,7 @@ from importlib import metadata
 
 import numpy as np
 import pytest
+from cluster_fixtures import is_expired, wait_until
 from packaging.requirements import Requirement
 from process_helpers import run_script
 
@@ -105,3 +107,24 @@ def test_package_refuses_an_fsspec_without_the_cache_interfaces_that_it_uses():
     [requirement] = map(Requirement, metadata.requires("piecelog"))
     assert "2026.12" not in requirement.specifier
     assert metadata.version("fsspec") in requirement.specifier
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a child pins only at its first use")
+def test_inherited_snapshot_outlives_that_of_the_parent(cluster, file):
+    def read_after_signal():
+        is_released.wait()
+        snapshot.read()
+
+    file.set_retention(window=0, history_bytes=0)
+    file.write(0, b"one")
+    context = multiprocessing.get_context("fork")
+    is_released, child = context.Event(), context.Process(target=read_after_signal)
+    with piecelog.connect(cluster.config) as client:
+        snapshot = client.pin(file.path)
+        child.start()
+    file.write(0, b"two")
+    file.write(0, b"three")
+    wait_until(lambda: is_expired(file, 2))
+    is_released.set()
+    child.join()
+    assert child.exitcode == 0

@@ -53,3 +53,11 @@ def test_directory_has_a_modification_time(fs, file, directory):
 
     initial_time = fs.modified(directory)
     wait_until(lambda: change_directory() > initial_time)
+
+
+def test_literal_name_does_not_hide_the_versions_that_a_pattern_matches(fs, file, directory):
+    file.add_tag("step-3")
+    fs.touch(f"{directory}/copy@step-3")
+    assert fs.glob(f"{directory}/*@step-3") == [f"{directory}/copy@step-3", f"{file.path}@step-3"]
+    fs.rm(f"{directory}/*@step-3")
+    assert fs.find(directory) == [file.path]

@@ -71,3 +71,14 @@ def test_failed_transaction_neither_copies_nor_moves_nor_removes(fs, file, direc
     with fs.transaction:
         fs.copy(file.path, f"{directory}/copy")
     assert fs.exists(f"{directory}/copy")
+
+
+def test_wrapper_that_closes_the_writer_after_an_exception_commits_nothing(fs, file):
+    with (
+        pytest.raises(KeyError),
+        fs.open(file.path, "wb") as writer,
+        io.TextIOWrapper(writer) as text,
+    ):
+        text.write("half")
+        raise KeyError
+    assert file.stat().version == 0
