@@ -267,6 +267,10 @@ impl Client {
             observed.record_lookup(&request.path, kind, start_time);
             break result?;
         };
+        if allow_stale && let EntryKind::File(key) = entry.kind {
+            // An earlier version may precede the rename that gave the file this path.
+            self.session.observe_version(key, entry.modified.version);
+        }
         if path.ends_with('/') && entry.kind != EntryKind::Directory {
             return Err(format_error!(NotADirectory, "{path:?} is not a directory"));
         }

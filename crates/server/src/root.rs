@@ -13,6 +13,7 @@ mod membership;
 mod namespace;
 mod path_requests;
 mod placement;
+mod renamed_versions;
 mod served_urls;
 mod temporary_files;
 mod tokens;

@@ -20,7 +20,8 @@ use std::ops::RangeInclusive;
 use imbl::OrdMap;
 use piecelog_proto::cluster::{ClusterMap, QUORUM_COUNT};
 use piecelog_proto::namespace::{
-    ChangeNamespace, ChangeOptions, Entry, EntryKind, HoldFiles, NamespaceChange, Owner,
+    ChangeNamespace, ChangeOptions, Entry, EntryKind, HoldFiles, ModificationTime, NamespaceChange,
+    Owner,
 };
 use piecelog_proto::path::StorePath;
 use piecelog_proto::publication::UntaggedFile;
@@ -75,6 +76,12 @@ pub(crate) enum NamespaceCommand {
         attempt: UntaggedFile,
         is_closed: bool,
         unix_ms: u64,
+    },
+    /// Records the latest commit of `file` in its entry, before a rename. Needs feature level 3.
+    RecordCommit {
+        path: StorePath,
+        file: FileKey,
+        modified: ModificationTime,
     },
 }
 
@@ -198,6 +205,13 @@ impl Namespace {
             }
             NamespaceCommand::FinishClosing { attempt, is_closed, unix_ms } => {
                 self.finish_closing(attempt, is_closed, unix_ms, feature_level);
+            }
+            NamespaceCommand::RecordCommit { path, file, modified } => {
+                if self.tree.get_entry(&path).is_ok_and(|entry| {
+                    entry.kind == EntryKind::File(file) && entry.modified.version < modified.version
+                }) {
+                    self.tree.set_attributes(&path, None, Some(modified))?;
+                }
             }
             NamespaceCommand::HoldFiles(request) => {
                 self.holds.check_capacity(&request)?;

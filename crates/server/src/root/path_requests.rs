@@ -123,6 +123,9 @@ impl RootService {
             precondition_count <= MAX_PRECONDITIONS,
             "{precondition_count} preconditions exceed the limit of {MAX_PRECONDITIONS}"
         );
+        if let NamespaceChange::Rename { source, .. } = &request.change {
+            self.record_latest_commit(source).await?;
+        }
         loop {
             match self.propose_change(request.clone(), options.clone()).await? {
                 ChangeProgress::Applied { entry, unlinked_file } => {

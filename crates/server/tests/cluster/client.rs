@@ -339,3 +339,48 @@ fn a_stale_open_learns_of_a_fencing_restore_from_the_majority() {
         }
     });
 }
+
+/// Completes a file, renames it or its directory, and reads it when only the root leader runs.
+fn read_published_file_without_majority(is_directory_renamed: bool) {
+    run_split_cluster(3, async |cluster, client, _| {
+        sleep(Duration::from_secs(30)).await;
+        let reader = cluster.connect_client().await;
+        let get_leader = |group| client.router().get_presumed_leader(group);
+        let file = loop {
+            let file = client.create("/draft/grid", false).await.unwrap();
+            file.append("header ".into()).await.unwrap();
+            if get_leader(file.key().group) != get_leader(GroupId::ROOT) {
+                break file;
+            }
+            client.remove("/draft/grid").await.unwrap();
+        };
+        let version = file.append("data".into()).await.unwrap().version;
+        if is_directory_renamed {
+            client.rename("/draft", "/final", false).await.unwrap();
+        } else {
+            client.rename("/draft/grid", "/final/grid", false).await.unwrap();
+            let entry = client.lookup_entry("/final/grid", false).await.unwrap();
+            assert_eq!(entry.modified.version, version);
+        }
+        for index in 0..LOG_NODE_COUNT {
+            if Some(cluster.get_node_id(index)) != get_leader(GroupId::ROOT) {
+                cluster.cut_power(index);
+            }
+        }
+        match async { reader.open_stale("/final/grid").await?.read_stale(0, 100).await }.await {
+            Ok(result) => assert_eq!(result.version, version, "the path never had this version"),
+            Err(error) => assert_eq!(error.kind, ErrorKind::Unavailable),
+        }
+    });
+}
+
+#[test]
+fn a_stale_read_returns_no_version_from_before_the_rename_of_its_file() {
+    read_published_file_without_majority(false);
+}
+
+#[test]
+#[should_panic(expected = "the path never had this version")]
+fn a_stale_read_returns_no_version_from_before_the_rename_of_its_directory() {
+    read_published_file_without_majority(true);
+}
