@@ -149,8 +149,9 @@ impl LogGroup {
         if leader.as_ref().is_some_and(|leader| leader.clock_unix_ms == unix_ms) {
             return Ok(());
         }
-        let command = command.unwrap_or(Command::AdvanceClock {
-            now_ms: 0,
+        let command = command.unwrap_or_else(|| Command::AdvanceClock {
+            // Every clock command starts the pending TTLs, which an older value would shorten.
+            now_ms: leader.as_mut().map_or(0, |leader| leader.clock.begin_proposal()),
             unix_ms,
             applied_commit_count: 0,
         });
