@@ -16,6 +16,8 @@ and whose pieces are reclaimed. Below level 3:
 - A command predicts what the pending restores would add to a block. It omits the hidden entries only if that is at least 131,072
   entries, and takes the index beyond both its limit and 1 GiB. A stopped cluster therefore starts again. If a replica of the
   previous release had enough memory to survive such a command, a replay of it gives a smaller index than that replica had.
+  A command that stays within the limit is replayed unchanged, and needs that memory: with the default limit of 16 GiB and nodes killed
+  above 1.5 GiB, a cluster that the previous release had stopped with 60 restores did not start.
 
 **Tests.** `restore_chains.rs` triggers the chain with a write and with an image, and repeats the strided rollback, at levels 2 and 3.
 The first version of the test had 35 restores and passed without the fix: the budget of a commit covers the analysis of the first ones.

@@ -3,7 +3,8 @@
 **Found by** independent tests of the operator's tools and of the protocol, in two forms.
 
 **A restart soon after the change.** The delay of a lower value existed only in the memory of the nodes that had seen the old one. From
-feature level 3, each group replicates the timeout that it enforces. Its leader logs a higher value at once, and a lower one after leading
+feature level 3, each log group, and the root group for the holds of mounts,
+replicates the timeout that it enforces. Its leader logs a higher value at once, and a lower one after leading
 for twice the replicated value. Before `piecelog upgrade`, only the delay in memory applies.
 
 **A client that had no lease during the change.** It polled the map when it opened one, but then slept for up to 2 s by the old value.

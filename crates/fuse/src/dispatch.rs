@@ -129,8 +129,12 @@ impl AsyncFilesystem for Dispatcher {
         if flags.acc_mode() == OpenAccMode::O_RDWR {
             self.0.require_read_guard()?;
         }
+        let removed_file = self.0.removed_files.take_file(context.pid(), &path.path);
         let (mut node, is_new) =
             self.0.create_file(&self.0.get_node(parent)?, path, mode, creator, exist_ok).await?;
+        if let Some(file) = removed_file {
+            self.0.link_backup(&file).await?;
+        }
         if is_new {
             // Others may have written to the file since its creation.
             flags.0 &= !libc::O_TRUNC;
@@ -145,8 +149,14 @@ impl AsyncFilesystem for Dispatcher {
         Ok((entry, response))
     }
 
-    async fn unlink(&self, _: &RequestContext, parent: INodeNo, name: &OsStr) -> Result<()> {
-        self.0.remove_path(self.0.build_path(parent, name)?, ExpectedEntry::AnyFile).await
+    async fn unlink(&self, context: &RequestContext, parent: INodeNo, name: &OsStr) -> Result<()> {
+        let child = self.0.build_path(parent, name)?;
+        let (path, tagged_file) = (child.path.clone(), self.0.hold_tagged_file(&child.path).await?);
+        self.0.remove_path(child, ExpectedEntry::AnyFile).await?;
+        if let Some(file) = tagged_file {
+            self.0.removed_files.insert_file(context.pid(), path, file);
+        }
+        Ok(())
     }
 
     async fn rmdir(&self, context: &RequestContext, parent: INodeNo, name: &OsStr) -> Result<()> {

@@ -45,6 +45,7 @@ mod privileges;
 mod process_files;
 mod read_barrier;
 mod read_guard;
+mod recreated_files;
 mod service_manager;
 mod session;
 mod shutdown;

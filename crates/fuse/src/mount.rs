@@ -25,6 +25,7 @@ use crate::lock_table::LockTable;
 use crate::lookup_retries::RetriedPaths;
 use crate::nodes::NodeTable;
 use crate::read_guard::ReadGuard;
+use crate::recreated_files::RemovedFiles;
 use crate::shutdown::Shutdown;
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -76,6 +77,7 @@ pub(crate) struct Mount {
     pub(crate) locks: LockTable,
     pub(crate) held_files: Arc<HeldFiles>,
     pub(crate) directory_lookups: DirectoryLookups,
+    pub(crate) removed_files: RemovedFiles,
     pub(crate) retried_paths: RetriedPaths,
     pub(crate) space_cache: tokio::sync::Mutex<Option<(Instant, SpaceStatus)>>,
 }
@@ -97,6 +99,7 @@ impl Mount {
             read_guard: ReadGuard::default(),
             locks: LockTable::default(),
             directory_lookups: DirectoryLookups::default(),
+            removed_files: RemovedFiles::default(),
             retried_paths: RetriedPaths::default(),
             space_cache: tokio::sync::Mutex::default(),
         }

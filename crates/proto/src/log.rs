@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 pub use self::lease_handle::{LeaseHandle, LeaseSecret};
+use crate::cluster::RetentionPolicy;
 use crate::compaction::CompactionBacklog;
 use crate::plan::ReadPlan;
 use crate::record::Record;
@@ -37,6 +38,7 @@ define_methods! {
     309, Node: CreateHistory => ();
     310, Node: DeleteHistories => ();
     311, Node: CloneHistory => ();
+    312, Node: CreateHistoryWithRetention => ();
     319, Reader: OpenProtectedLease => LeaseId;
 }
 
@@ -248,6 +250,15 @@ pub struct CloneHistory {
     pub source: FileKey,
     pub version: Version,
     pub target: FileId,
+}
+
+/// Like [`CreateHistory`] or [`CloneHistory`], with the root group's `retention` instead of that of
+/// the recipient's map, which may be outdated. It needs format version 3.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CreateHistoryWithRetention {
+    pub file: FileKey,
+    pub clone_source: Option<(FileKey, Version)>,
+    pub retention: RetentionPolicy,
 }
 
 /// Describes every log replica on the recipient.

@@ -224,6 +224,13 @@ pub enum NamespaceChange {
         path: StorePath,
         owner: Owner,
     },
+    /// Treats the file of `entry` as replaced by the one at `path`, so that it becomes a backup if it
+    /// has tags. Fails with `NotFound` unless only a hold keeps that file. Needs format version 3.
+    LinkBackup {
+        path: StorePath,
+        entry: Entry,
+        owner: Option<Owner>,
+    },
 }
 
 /// What `path` must name at the moment when the root group applies a change or answers a query.

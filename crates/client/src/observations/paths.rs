@@ -124,6 +124,8 @@ impl ObservedPaths {
             | NamespaceChange::SetOwner { path, .. } => {
                 self.record_state(path.as_str(), state, start_time);
             }
+            // The result does not tell the name of the backup.
+            NamespaceChange::LinkBackup { .. } => {}
         }
     }
 

@@ -37,6 +37,8 @@ enum Profile {
 struct Scenario {
     rng: SmallRng,
     profile: Profile,
+    /// The scenario began at the first feature level.
+    has_first_level: bool,
     options: HistoryOptions,
     /// Writes start below this offset.
     max_offset: u64,
@@ -76,7 +78,7 @@ impl Scenario {
             options.max_analysis_rows = rng.random_range(1..40);
             options.max_rewind_entries = rng.random_range(0..20);
         }
-        let chunk_bytes = 1 << (seed % 5 / 2);
+        let (chunk_bytes, has_first_level) = (1 << (seed % 5 / 2), seed.is_multiple_of(4));
         let mut scenario = Self {
             chunk_bytes,
             finder: DeadChunkFinder::new(options.block_bytes, chunk_bytes),
@@ -86,9 +88,10 @@ impl Scenario {
             max_clock_step_ms: 1 << rng.random_range(4..11),
             rng,
             profile,
-            harness: match seed % 4 {
-                0 => Harness::at_first_feature_level(options.clone()),
-                _ => Harness::new(options.clone()),
+            has_first_level,
+            harness: match has_first_level {
+                true => Harness::at_first_feature_level(options.clone()),
+                false => Harness::new(options.clone()),
             },
             options,
             files: BTreeMap::from([(FILE, ModelFile::new())]),

@@ -11,13 +11,13 @@ use piecelog_proto::limits::MAX_NAME_BYTES;
 use piecelog_proto::log::inline::StorePack;
 use piecelog_proto::log::{
     AcquirePin, CloneHistory, CloseLease, CommitImage, CommitResult, CreateHistory,
-    DeleteHistories, LeaseHandle, LeaseSecret, OpenLease, OpenProtectedLease, PinnedVersion,
-    RenewLease,
+    CreateHistoryWithRetention, DeleteHistories, LeaseHandle, LeaseSecret, OpenLease,
+    OpenProtectedLease, PinnedVersion, RenewLease,
 };
 use piecelog_proto::publication::{
     AddTag, CloseTags, FencedRemoveTag, FencedSetRetention, RemoveTag, SetRetention,
 };
-use piecelog_proto::{LeaseId, Request, RpcError, Version, format_error};
+use piecelog_proto::{FileKey, LeaseId, Request, RpcError, Version, format_error};
 use piecelog_rpc::Responder;
 
 use super::commits::handle_commit;
@@ -103,6 +103,9 @@ impl GroupRoutes<'_> {
         self.add_handler(close_lease, |request| request.group);
         self.add_handler(add_timed_pin, |request| request.file.group);
         self.add_handler(create_history, |request| request.file.group);
+        self.add_handler(create_with_retention::<CreateHistoryWithRetention>, |request| {
+            request.file.group
+        });
         self.add_async_handler(close_tags, |request| request.0.file.group);
         self.add_async_handler(delete_histories, |request| request.group);
         self.add_handler(clone_history, |request| request.source.group);
@@ -210,7 +213,22 @@ fn create_history(
     responder: Responder<CreateHistory>,
 ) {
     let retention = group.get_settings().retention;
-    group.propose_command(Command::CreateFile { file: request.file.id, retention }, responder);
+    let request = CreateHistoryWithRetention { file: request.file, clone_source: None, retention };
+    create_with_retention(group, request, responder);
+}
+
+fn create_with_retention<R: Request<Response = ()>>(
+    group: Arc<LogGroup>,
+    CreateHistoryWithRetention { file, clone_source, retention }: CreateHistoryWithRetention,
+    responder: Responder<R>,
+) {
+    let command = match clone_source {
+        None => Command::CreateFile { file: file.id, retention },
+        Some((source, version)) => {
+            Command::CloneFile { source: source.id, version, target: file.id, retention }
+        }
+    };
+    group.propose_command(command, responder);
 }
 
 async fn delete_histories(group: Arc<LogGroup>, request: DeleteHistories) -> Result<(), RpcError> {
@@ -235,6 +253,7 @@ async fn close_tags(group: Arc<LogGroup>, CloseTags(request): CloseTags) -> Resu
 fn clone_history(group: Arc<LogGroup>, request: CloneHistory, responder: Responder<CloneHistory>) {
     let CloneHistory { source, version, target } = request;
     let retention = group.get_settings().retention;
-    let command = Command::CloneFile { source: source.id, version, target, retention };
-    group.propose_command(command, responder);
+    let (file, clone_source) = (FileKey { id: target, ..source }, Some((source, version)));
+    let request = CreateHistoryWithRetention { file, clone_source, retention };
+    create_with_retention(group, request, responder);
 }

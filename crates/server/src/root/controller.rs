@@ -16,6 +16,7 @@ use super::namespace::NamespaceCommand;
 use super::placement::plan_raft_commands;
 use super::{RootMachine, RootService};
 use crate::NodeContext;
+use crate::log::lease_timeout::{get_enforced_lease_timeout, replicate_lease_timeout};
 use crate::protocol::AnnounceMember;
 use crate::storage::plan_storage_commands;
 
@@ -49,7 +50,12 @@ impl<'a> Controller<'a> {
         Self { service, replica, term, planned_inputs, next_plan_time }
     }
 
-    pub(super) async fn run(mut self) {
+    pub(super) async fn run(self) {
+        let replication = replicate_lease_timeout(&self.service.context, self.replica, self.term);
+        futures::join!(replication, self.run_ticks());
+    }
+
+    async fn run_ticks(mut self) {
         loop {
             tokio::time::sleep(TICK).await;
             if let Err(error) = self.run_tick().await {
@@ -71,7 +77,7 @@ impl<'a> Controller<'a> {
         idle_times.retain(|_, idle_time| *idle_time > replacement_timeout);
         self.update_placement(idle_times.into_keys().collect()).await?;
         self.drop_departed_nodes().await?;
-        let lease_timeout = self.service.context.cluster_router.get_enforced_lease_timeout();
+        let lease_timeout = get_enforced_lease_timeout(&self.service.context, self.replica);
         self.expire_holders(lease_timeout.max(map.settings.lease_timeout)).await
     }
 

@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use piecelog_proto::log::{CloneHistory, CreateHistory, DeleteHistories};
+use piecelog_proto::log::{
+    CloneHistory, CreateHistory, CreateHistoryWithRetention, DeleteHistories,
+};
 use piecelog_proto::publication::{CloseTags, FindUntaggedFiles, UntaggedFile};
 use piecelog_proto::{ErrorKind, FileKey, RpcError};
 use piecelog_raft::Replica;
@@ -69,7 +71,7 @@ async fn execute_intent(
         Intent::Create(creation)
         | Intent::CreateIf(creation, _)
         | Intent::CreateOwned(creation, ..) => {
-            let result = match create_history(context, file, creation).await {
+            let result = match create_history(context, replica, file, creation).await {
                 Err(RpcError::Failed(error)) => Err(error),
                 result => Ok(result?),
             };
@@ -111,9 +113,16 @@ async fn close_tags(
 
 async fn create_history(
     context: &NodeContext,
+    replica: &Replica<RootMachine>,
     file: FileKey,
     creation: Creation,
 ) -> Result<(), RpcError> {
+    let map = replica.read_state().membership.map.clone();
+    if map.has_format_version(3) {
+        let (clone_source, retention) = (creation.clone_source, map.settings.retention);
+        let request = CreateHistoryWithRetention { file, clone_source, retention };
+        return context.call_group(file.group, &request).await;
+    }
     match creation.clone_source {
         None => context.call_group(file.group, &CreateHistory { file }).await,
         Some((source, version)) => {

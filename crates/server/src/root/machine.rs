@@ -1,6 +1,7 @@
 //! The state machine of the root group.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use piecelog_proto::cluster::ClusterMap;
 use piecelog_proto::codec::{self, DecodeError};
@@ -18,6 +19,7 @@ use super::namespace::{ChangeProgress, EntryKey, Namespace, NamespaceCommand, Un
 use super::served_urls::ServedUrls;
 use super::tokens::TokenRegistry;
 use crate::feature_level::FeatureLevels;
+use crate::log::lease_timeout::LeaseTimeouts;
 use crate::protocol::{FoundingRecord, GetRootFeatureLevel};
 use crate::storage::apply_storage_commands;
 use crate::token::TokenClaims;
@@ -46,6 +48,8 @@ pub(crate) enum RootCommand {
         digest: u64,
         unix_ms: u64,
     },
+    /// Records the timeout of holds that every leader must enforce. Needs feature level 3.
+    SetLeaseTimeout(Duration),
 }
 
 #[derive(Debug)]
@@ -70,6 +74,8 @@ pub(crate) struct RootMachine {
     /// `None` below feature level 3.
     #[serde(skip)]
     pub(crate) token_key_digest: Option<u64>,
+    #[serde(skip)]
+    lease_timeout: Option<Duration>,
 }
 
 /// A snapshot is one `State`, followed by the fields that it lacks.
@@ -85,6 +91,7 @@ enum SnapshotChunk {
     Backups(Vec<(FileKey, EntryKey)>),
     InodeDetails(Vec<(u64, InodeDetails)>),
     TokenKeyDigest(u64),
+    LeaseTimeout(Duration),
 }
 
 fn split_map<M: Clone + IntoIterator>(
@@ -107,6 +114,7 @@ impl RootMachine {
             tokens: TokenRegistry::new(founding.unix_ms),
             served_urls: ServedUrls::default(),
             feature_level: 0,
+            lease_timeout: None,
             token_key_digest: None,
         }
     }
@@ -139,6 +147,16 @@ impl FeatureLevels for RootMachine {
 
     fn build_raise_command(level: u32) -> RootCommand {
         RootCommand::RaiseFeatureLevel(level)
+    }
+}
+
+impl LeaseTimeouts for RootMachine {
+    fn get_replicated_timeout(&self) -> Option<Duration> {
+        self.lease_timeout
+    }
+
+    fn build_timeout_command(timeout: Duration) -> RootCommand {
+        RootCommand::SetLeaseTimeout(timeout)
     }
 }
 
@@ -185,6 +203,10 @@ impl StateMachine for RootMachine {
             RootCommand::RecordServedVersion(request) => {
                 RootOutput::OnlyServedVersion(self.served_urls.record_version(&request))
             }
+            RootCommand::SetLeaseTimeout(timeout) => {
+                self.lease_timeout = Some(timeout);
+                RootOutput::Done
+            }
             RootCommand::RaiseFeatureLevel(level) => {
                 self.feature_level = self.feature_level.max(level);
                 RootOutput::Done
@@ -204,6 +226,7 @@ impl StateMachine for RootMachine {
                 (self.feature_level > 0).then_some(SnapshotChunk::FeatureLevel(self.feature_level)),
             )
             .chain(self.token_key_digest.map(SnapshotChunk::TokenKeyDigest))
+            .chain(self.lease_timeout.map(SnapshotChunk::LeaseTimeout))
             .chain(split_map(&self.namespace.tree.inodes, SnapshotChunk::Inodes))
             .chain(split_map(&self.namespace.tree.details, SnapshotChunk::InodeDetails))
             .chain(split_map(
@@ -228,6 +251,7 @@ impl StateMachine for RootMachine {
             SnapshotChunk::UrlFilterWords(words) => self.served_urls.filter_words.extend(words),
             SnapshotChunk::UrlVersions(urls) => self.served_urls.only_versions.extend(urls),
             SnapshotChunk::TokenKeyDigest(digest) => self.token_key_digest = Some(digest),
+            SnapshotChunk::LeaseTimeout(timeout) => self.lease_timeout = Some(timeout),
             SnapshotChunk::FeatureLevel(level) => self.feature_level = level,
         }
         Ok(())

@@ -325,6 +325,9 @@ impl Namespace {
                 self.create_directory(&path, false, options.creation_mode, unix_ms)?;
                 (self.tree.set_owner(&path, owner)?, None)
             }
+            NamespaceChange::LinkBackup { path, entry, owner } => {
+                (entry, self.replace_unlinked_file(request_id, &path, entry, owner)?)
+            }
             NamespaceChange::SetOwner { path, owner } => {
                 self.tree.record_change(self.tree.get_inode(&path)?.id, unix_ms, feature_level);
                 (self.tree.set_owner(&path, owner)?, None)

@@ -6,9 +6,9 @@ use std::time::Duration;
 use piecelog_proto::limits::MAX_NAME_BYTES;
 use piecelog_proto::namespace::{
     ChangeNamespace, ChangeNamespaceIf, ChangeOptions, ChildrenPage, DirectoryPage, Entry,
-    FindPaths, GetNamespaceRevision, HoldFiles, Inode, InodeDetails, ListChildren, ListDirectory,
-    ListDirectoryIf, LookupChild, LookupDetails, LookupInode, LookupPath, MAX_FIND_FILES,
-    MAX_HELD_FILES, MAX_PRECONDITIONS, NamespaceChange, Precondition,
+    EntryKind, FindPaths, GetNamespaceRevision, HoldFiles, Inode, InodeDetails, ListChildren,
+    ListDirectory, ListDirectoryIf, LookupChild, LookupDetails, LookupInode, LookupPath,
+    MAX_FIND_FILES, MAX_HELD_FILES, MAX_PRECONDITIONS, NamespaceChange, Precondition,
 };
 use piecelog_proto::path::StorePath;
 use piecelog_proto::{FileKey, Result, RpcError};
@@ -129,12 +129,15 @@ impl RootService {
         loop {
             match self.propose_change(request.clone(), options.clone()).await? {
                 ChangeProgress::Applied { entry, unlinked_file } => {
-                    if let Some(file) = unlinked_file {
-                        // A rename is acknowledged only once the replaced file has its backup name.
-                        let decision = self.wait_until(|namespace| !namespace.is_pending(file));
+                    // The stored result of a repeated removal has only the entry.
+                    let removed_file = match (&request.change, entry.kind) {
+                        (NamespaceChange::Remove { .. }, EntryKind::File(file)) => Some(file),
+                        _ => None,
+                    };
+                    if let Some(file) = unlinked_file.or(removed_file) {
+                        // The file must have its backup name, or refuse the writes of open handles.
+                        let decision = self.wait_until(|namespace| !namespace.has_intent(file));
                         decision.await.map_err(|error| RpcError::Interrupted(error.to_string()))?;
-                        // The change stands in any case. Waiting makes open handles fail from now on.
-                        let _ = self.wait_until(|namespace| !namespace.has_intent(file)).await;
                     }
                     return Ok(entry);
                 }
@@ -161,8 +164,9 @@ impl RootService {
         {
             require_feature_level(&self.get_leading_replica()?, 2)?;
         }
-        if let NamespaceChange::CreateOwned { .. } | NamespaceChange::SetOwner { .. } =
-            request.change
+        if let NamespaceChange::CreateOwned { .. }
+        | NamespaceChange::SetOwner { .. }
+        | NamespaceChange::LinkBackup { .. } = request.change
         {
             require_feature_level(&self.get_leading_replica()?, 3)?;
         }

@@ -10,6 +10,7 @@ mod fixture;
 mod formation;
 mod former_members;
 mod inline_writes;
+mod intents;
 mod log_service;
 mod long_waits;
 mod membership;

@@ -171,6 +171,7 @@ fn restart_does_not_shorten_the_delay_of_a_lower_lease_timeout() {
         restart_nodes(cluster, Duration::ZERO).await;
         sleep(Duration::from_secs(15)).await;
         assert_eq!(renew_lease(client, &file, lease).await, Ok(()));
+        assert_eq!(file.truncate(0).await, Ok(Version(1)));
     });
 }
 

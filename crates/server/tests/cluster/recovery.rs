@@ -3,11 +3,15 @@
 use std::time::Duration;
 
 use piecelog_client::Client;
+use piecelog_proto::cluster::NodeRoles;
 use piecelog_proto::membership::{NodeChange, RecoverGroups};
 use piecelog_proto::{ErrorKind, GroupId, NodeId, RpcError};
 use tokio::time::{Instant, sleep};
 
-use crate::fixture::{TestCluster, change_node, read_text, run_cluster};
+use crate::fixture::{
+    TestCluster, change_node, create_spec, read_text, run_cluster, run_unstarted,
+};
+use crate::log_service::create_tag;
 use crate::namespace::wait_for_history_count;
 
 async fn recover_groups(
@@ -85,4 +89,39 @@ fn each_group_is_recovered_by_its_own_survivor() {
             }
         });
     }
+}
+
+/// A known bug: the inputs of an image are reclaimed although an absent member knows only them.
+#[test]
+#[should_panic(expected = "the tagged version is unreadable")]
+fn a_survivor_keeps_a_tag_that_was_compacted_in_its_absence() {
+    let mut spec = create_spec(6);
+    for (index, node) in spec.nodes.iter_mut().enumerate() {
+        node.roles = NodeRoles { log: index < 3, storage: index >= 3 };
+    }
+    run_unstarted(1, spec, async |cluster| {
+        cluster.start_nodes(0..6).await;
+        let client = cluster.connect_client().await;
+        cluster.wait_until_ready().await;
+        let file = client.create("/grid", false).await.unwrap();
+        file.set_retention(Some(Duration::ZERO), Some(0)).await.unwrap();
+        let writes = (0..200).map(|index| file.write(index * 5000, vec![1; 5000].into()));
+        futures::future::try_join_all(writes).await.unwrap();
+        file.add_tag(create_tag("step"), Default::default()).await.unwrap();
+        sleep(Duration::from_millis(100)).await;
+        let hosts = cluster.get_map().raft_groups[&file.key().group].clone();
+        let find_index = |&host| (0..6).find(|&index| cluster.get_node_id(index) == host).unwrap();
+        let indexes = Vec::from_iter(hosts.iter().map(find_index));
+        cluster.cut_power(indexes[0]);
+        for _ in 0..20 {
+            file.read(0, 1_000_000).await.unwrap();
+        }
+        sleep(Duration::from_secs(12)).await;
+        indexes[1..].iter().for_each(|&index| cluster.wipe_node(index));
+        cluster.start_nodes(indexes.clone()).await;
+        let client = cluster.connect_client().await;
+        recover_groups(cluster, &client, indexes[0], &hosts[1..]).await.unwrap();
+        let snapshot = client.pin("/grid@step").await.unwrap();
+        snapshot.read(0, 1_000_000).await.expect("the tagged version is unreadable");
+    });
 }

@@ -50,6 +50,11 @@ impl Holds {
         self.unlinked_files.contains(&file)
     }
 
+    /// Returns whether only holds kept `file`. Their end then no longer deletes it.
+    pub(super) fn take_unlinked_file(&mut self, file: FileKey) -> bool {
+        self.unlinked_files.remove(&file).is_some()
+    }
+
     /// Records that `file` has lost its path, and returns whether a hold keeps it.
     pub(super) fn retain_file(&mut self, file: FileKey) -> bool {
         let is_held = self.is_held(file);

@@ -9,12 +9,13 @@
 //! has succeeded or that revision has passed. A delayed request therefore has no effect.
 
 use imbl::OrdMap;
-use piecelog_proto::FileKey;
-use piecelog_proto::namespace::{Entry, EntryKind, Inode, NamespaceChange};
+use piecelog_proto::namespace::{Entry, EntryKind, Inode, NamespaceChange, Owner};
 use piecelog_proto::path::StorePath;
 use piecelog_proto::publication::UntaggedFile;
+use piecelog_proto::{FileKey, Result, format_error};
 use serde::{Deserialize, Serialize};
 
+use super::tree::{Location, describe_unexpected_directory, validate_mode};
 use super::{EntryKey, Intent, Namespace};
 
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -51,6 +52,30 @@ impl Namespace {
         Some(file)
     }
 
+    /// Applies [`NamespaceChange::LinkBackup`], and returns the replaced file.
+    pub(super) fn replace_unlinked_file(
+        &mut self,
+        request_id: u128,
+        path: &StorePath,
+        entry: Entry,
+        owner: Option<Owner>,
+    ) -> Result<Option<FileKey>> {
+        validate_mode(Some(entry.mode))?;
+        let Location { key, inode } = self.tree.get_location(path)?;
+        if inode.is_directory() {
+            return Err(describe_unexpected_directory(path));
+        }
+        if !matches!(entry.kind, EntryKind::File(file) if self.holds.take_unlinked_file(file)) {
+            return Err(format_error!(
+                NotFound,
+                "no hold keeps the former file of {:?}",
+                path.as_str()
+            ));
+        }
+        let inode = self.tree.allocate_owned_inode(entry, owner);
+        Ok(self.begin_replacement(UndecidedFile { request_id, key, inode }))
+    }
+
     pub(super) fn begin_closing(&mut self, UntaggedFile { file, tag_revision }: UntaggedFile) {
         let ReplacedFiles { undecided, backups } = &self.replaced_files;
         if (undecided.contains_key(&file) || backups.contains_key(&file))
@@ -83,7 +108,9 @@ impl Namespace {
             }
             self.release_file(file);
         } else if let Some(UndecidedFile { key, inode, .. }) = undecided {
-            self.replaced_files.backups.insert(file, self.tree.link_backup(key, inode, unix_ms));
+            self.replaced_files
+                .backups
+                .insert(file, self.tree.link_backup(key, inode, unix_ms, feature_level));
             self.tree.record_change(inode.id, unix_ms, feature_level);
         }
     }

@@ -249,7 +249,7 @@ impl DirectoryTree {
         Ok(Some(location))
     }
 
-    fn get_location(&self, path: &StorePath) -> Result<Location> {
+    pub(super) fn get_location(&self, path: &StorePath) -> Result<Location> {
         self.find_location(path)?
             .ok_or_else(|| format_error!(NotFound, "{:?} does not exist", path.as_str()))
     }

@@ -28,12 +28,16 @@ fn generate_path(rng: &mut SmallRng) -> StorePath {
 fn generate_change(rng: &mut SmallRng) -> NamespaceChange {
     let (path, target) = (generate_path(rng), generate_path(rng));
     let version = Version(generate_number(rng));
-    match rng.random_range(0..10) {
+    match rng.random_range(0..12) {
         0..3 => NamespaceChange::CreateFile { path, exist_ok: rng.random() },
         3 => NamespaceChange::CreateDirectory { path, exist_ok: rng.random() },
         4..6 => NamespaceChange::Rename { source: path, target, replace: true },
         6..8 => NamespaceChange::Remove { path },
         8 => NamespaceChange::CloneFile { source: generate_file(rng), version, target },
+        9..11 => {
+            let entry = Entry::new(EntryKind::File(generate_file(rng)), u64::MAX);
+            NamespaceChange::LinkBackup { path, entry, owner: None }
+        }
         _ => NamespaceChange::SetAttributes {
             path,
             mode: Some(generate_number(rng) as u16),

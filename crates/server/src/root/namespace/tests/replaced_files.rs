@@ -128,3 +128,16 @@ fn a_snapshot_restores_undecided_files_and_backups() {
     machine.create_snapshot().for_each(|chunk| restored.restore_chunk(&chunk).unwrap());
     assert_eq!(restored, machine);
 }
+
+#[test]
+fn a_shortened_backup_name_follows_the_highest_number_from_feature_level_3() {
+    for (feature_level, expected_number) in [(2, 1), (3, 3)] {
+        let mut fixture = Fixture { feature_level, ..Fixture::new() };
+        let stem = format!("/{}", "n".repeat(251));
+        fixture.create_file(&format!("{stem}.~2~"));
+        let file = fixture.replace_file(&format!("{stem}long"));
+        fixture.finish_closing(file, 0, false);
+        let expected = format!("{stem}.~{expected_number}~");
+        assert_eq!(fixture.get_kind(&expected), Ok(EntryKind::File(file)));
+    }
+}

@@ -38,6 +38,12 @@ impl DirectoryTree {
         Ok(inode.entry)
     }
 
+    pub(crate) fn allocate_owned_inode(&mut self, entry: Entry, owner: Option<Owner>) -> Inode {
+        let id = self.allocate_inode(entry.kind, 0).id;
+        self.details.insert(id, InodeDetails { owner, changed_unix_ms: None });
+        Inode { id, entry }
+    }
+
     pub(crate) fn record_change(&mut self, inode_id: u64, unix_ms: u64, feature_level: u32) {
         if feature_level >= 3 {
             self.details.entry(inode_id).or_default().changed_unix_ms = Some(unix_ms);
