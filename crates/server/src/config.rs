@@ -11,6 +11,7 @@ use bytesize::ByteSize;
 use piecelog_proto::cluster::{
     ClusterSettings, NodeInfo, NodeRoles, NodeState, REPLICA_COUNT, Redundancy, RetentionPolicy,
 };
+use piecelog_proto::duration::deserialize_duration;
 use piecelog_proto::limits::MAX_NAME_BYTES;
 use piecelog_proto::{Result, format_error};
 use piecelog_rpc::{
@@ -86,13 +87,16 @@ impl Limits {
 #[serde(default, deny_unknown_fields)]
 pub struct InitialSettings {
     pub log_group_count: u16,
-    #[serde(with = "humantime_serde")]
+    #[serde(serialize_with = "humantime_serde::serialize")]
+    #[serde(deserialize_with = "deserialize_duration")]
     pub retention: Duration,
     #[serde(serialize_with = "serialize_exact_size")]
     pub history_size: ByteSize,
-    #[serde(with = "humantime_serde")]
+    #[serde(serialize_with = "humantime_serde::serialize")]
+    #[serde(deserialize_with = "deserialize_duration")]
     pub lease_timeout: Duration,
-    #[serde(with = "humantime_serde")]
+    #[serde(serialize_with = "humantime_serde::serialize")]
+    #[serde(deserialize_with = "deserialize_duration")]
     pub replacement_timeout: Duration,
     pub redundancy: Redundancy,
     #[serde(serialize_with = "serialize_exact_size")]
