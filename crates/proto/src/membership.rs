@@ -48,6 +48,8 @@ pub enum NodeChange {
     Remove,
     /// States that a node that is down will never return with its data.
     DeclareLost,
+    /// Like `Drain`, but the node is active again once it has new disks. Needs format version 3.
+    DrainFailedDisks,
 }
 
 /// Makes the recipient, a log node, the only voter of each Raft group whose other voters are all

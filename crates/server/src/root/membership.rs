@@ -52,7 +52,8 @@ pub(crate) struct Membership {
     pub(crate) voter_changes: BTreeMap<GroupId, VoterChange>,
     /// The nodes in the map that an operator has asked to remove.
     pending_removals: BTreeSet<NodeId>,
-    /// The identities that have left the map, and must never join again.
+    /// The identities that have left the map, and must never join again. A member has its entry
+    /// in advance while it drains because its disks have failed.
     departed_nodes: BTreeMap<NodeId, Standing>,
 }
 
@@ -184,8 +185,13 @@ impl Membership {
             let error = format_error!(AlreadyExists, "a node at {address} has the name {name:?}");
             return Err(error.into());
         }
-        // From format version 3, a new identity continues its predecessor's drain or removal.
-        let former = predecessor.filter(|_| self.map.has_format_version(3)).unwrap_or(node);
+        // From format version 3, a new identity continues its predecessor's drain or removal,
+        // unless only the failure of the replaced disks caused that.
+        let former = predecessor
+            .filter(|former| {
+                self.map.has_format_version(3) && !self.departed_nodes.contains_key(former)
+            })
+            .unwrap_or(node);
         let state = self.map.nodes.get(&former).map_or(NodeState::Active, |known| known.state);
         if self.pending_removals.contains(&former) {
             self.pending_removals.insert(node);
@@ -218,7 +224,10 @@ impl Membership {
         }
         let state = match change {
             NodeChange::Activate => NodeState::Active,
-            NodeChange::Drain | NodeChange::Remove => {
+            NodeChange::DrainFailedDisks if self.map.nodes[&node].state != NodeState::Active => {
+                return Ok(());
+            }
+            NodeChange::Drain | NodeChange::Remove | NodeChange::DrainFailedDisks => {
                 let others = self.map.nodes.iter().filter(|&(&other, _)| other != node);
                 let active = others.filter(|(_, info)| info.state == NodeState::Active);
                 validate_role_counts(active.map(|(_, info)| info.roles))?;
@@ -226,6 +235,11 @@ impl Membership {
             }
             NodeChange::DeclareLost => NodeState::Lost,
         };
+        if change == NodeChange::DrainFailedDisks {
+            self.departed_nodes.insert(node, Standing::Lost);
+        } else {
+            self.departed_nodes.remove(&node);
+        }
         if change == NodeChange::Remove {
             self.pending_removals.insert(node);
         } else if change != NodeChange::DeclareLost {

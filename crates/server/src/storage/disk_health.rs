@@ -45,7 +45,11 @@ pub async fn drain_on_disk_failure(node: Arc<StorageNode>) {
             () = wait_for_disk_failure(&node) => {}
             () = wait_for_failed_probes(&node) => {}
         }
-        let request = ChangeNode { node: node.id, change: NodeChange::Drain };
+        let change = match node.cluster_router.get_map().has_format_version(3) {
+            true => NodeChange::DrainFailedDisks,
+            false => NodeChange::Drain,
+        };
+        let request = ChangeNode { node: node.id, change };
         let deadline = Instant::now() + QUERY_TIMEOUT;
         let result = node.cluster_router.call_group(GroupId::ROOT, &request, deadline).await;
         let duration = node.options.disk_failure_timeout;

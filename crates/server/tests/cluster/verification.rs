@@ -123,6 +123,12 @@ fn a_node_whose_disk_hangs_is_reported_and_replaced() {
             sleep(Duration::from_secs(100)).await;
             cluster.wait_for_map(|map| map.count_groups(node) == 0).await;
             wait_for_all_copies(client).await;
+
+            cluster.wipe_node(FIRST_STORAGE_INDEX);
+            cluster.machines[FIRST_STORAGE_INDEX].disk().set_directory_fault(None);
+            cluster.start_nodes([FIRST_STORAGE_INDEX]).await;
+            let successor = cluster.get_node_id(FIRST_STORAGE_INDEX);
+            cluster.wait_for_map(|map| map.count_groups(successor) > 0).await;
         });
     }
 }
