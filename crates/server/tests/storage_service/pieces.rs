@@ -87,5 +87,5 @@ async fn a_node_whose_writes_keep_failing_drains_itself() {
     std::fs::write(&directory, "").unwrap();
     fixture.upload_pieces(0..300, &[1]).await;
     wait_until(async || !fixture.mock.lock().node_changes.is_empty()).await;
-    assert_eq!(fixture.mock.lock().node_changes[0], (NodeId(3), NodeChange::Drain));
+    assert_eq!(fixture.mock.lock().node_changes[0], (NodeId(3), NodeChange::DrainFailedDisks));
 }
