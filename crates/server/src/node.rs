@@ -35,6 +35,18 @@ pub struct NodeOptions {
 }
 
 impl NodeOptions {
+    /// Lowers the limits of connections and cached files, so that they leave 3/16 of
+    /// `descriptor_limit` for the Raft log, new volumes and the connections of other nodes.
+    pub fn apply_descriptor_limit(&mut self, descriptor_limit: usize, disk_count: usize) {
+        for (count, divisor) in [
+            (&mut self.server.max_client_connection_count, 2),
+            (&mut self.server.max_handshake_count, 16),
+            (&mut self.storage.store.max_open_file_count, 4 * disk_count.max(1)),
+        ] {
+            *count = descriptor_limit.div_ceil(divisor).min(*count);
+        }
+    }
+
     fn apply_limits(&mut self, limits: &Limits) {
         let store = &mut self.storage.store;
         store.capacity_bytes = limits.disk_capacity.map(|size| size.0).or(store.capacity_bytes);

@@ -10,6 +10,7 @@ use clap::Args;
 use piecelog_launcher::config_files::read_node_config;
 use piecelog_runtime::{Environment, run_node_runtime};
 use piecelog_server::{Node, NodeConfig, NodeError, NodeOptions};
+use rustix::process::{Resource, getrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::arguments::GlobalOptions;
@@ -71,6 +72,9 @@ impl RunCommand {
         let mut hangup = signal(SignalKind::hangup())?;
         let config = self.load_config(path)?;
         let mut options = NodeOptions::default();
+        if let Some(limit) = getrlimit(Resource::Nofile).current {
+            options.apply_descriptor_limit(limit as usize, config.data_directories.len());
+        }
         if self.new_cluster {
             options.root.formation_delay = Duration::ZERO;
         }
