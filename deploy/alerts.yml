@@ -3,12 +3,18 @@
 groups:
   - name: piecelog
     rules:
+      # A group whose replicas are all down has no series, which the last two conditions detect.
       - alert: PiecelogGroupWithoutLeader
-        expr: max by (group) (piecelog_raft_has_leader) == 0
+        expr: >
+          max by (group) (piecelog_raft_has_leader) == 0
+          or count(max by (group) (piecelog_raft_has_leader)) < max(piecelog_cluster_raft_groups)
+          or absent(piecelog_raft_has_leader)
         for: 15s
         labels: { severity: critical }
         annotations:
-          summary: Raft group {{ $labels.group }} has no leader. Run `piecelog status`.
+          summary: >-
+            {{ with $labels.group }}Raft group {{ . }} has no leader.
+            {{- else }}All replicas of a Raft group are down.{{ end }} Run `piecelog status`.
 
       - alert: PiecelogNodeDown
         expr: up{job="piecelog"} == 0 or max(piecelog_cluster_down_nodes) > 0
@@ -28,6 +34,7 @@ groups:
         expr: >
           piecelog_storage_free_bytes
           / (piecelog_storage_free_bytes + piecelog_storage_used_bytes) < 0.1
+          or piecelog_log_disk_free_bytes / piecelog_log_disk_size_bytes < 0.1
         for: 1m
         labels: { severity: critical }
         annotations:
@@ -54,8 +61,12 @@ groups:
         annotations:
           summary: Raft group {{ $labels.group }} keeps changing its leader.
 
+      # A new node has a backlog for as long as it receives its share of the data, which is normal.
       - alert: PiecelogRepairBacklog
-        expr: min_over_time(piecelog_storage_repair_backlog[15m]) > 0
+        expr: >
+          piecelog_storage_repair_backlog > 0
+          and rate(piecelog_storage_repaired_bytes_total[5m]) < 1e6
+        for: 15m
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.instance }} has lacked copies of pieces for 15 minutes."
+          summary: "{{ $labels.instance }} lacks pieces, and repairs less than 1 MB/s."

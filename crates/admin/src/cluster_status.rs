@@ -2,12 +2,14 @@
 //!
 //! It needs no majority, so it also works during an outage.
 
+use std::collections::BTreeSet;
 use std::fmt;
+use std::time::Duration;
 
 use futures::StreamExt;
 use piecelog_client::Client;
 use piecelog_proto::cluster::{
-    ClusterMap, QUORUM_COUNT, REPLICA_COUNT, RedundancyScheme, StorageGroup, StorageMembership,
+    ClusterMap, QUORUM_COUNT, RedundancyScheme, StorageGroup, StorageMembership,
 };
 use piecelog_proto::log::LogGroupStatus;
 use piecelog_proto::storage::StorageStatus;
@@ -19,6 +21,8 @@ use crate::failure_risks::list_risks;
 use crate::problems::list_problems;
 
 const MAX_CONCURRENT_NODES: usize = 256;
+/// Members that disagree about their leader are queried again after each of these delays.
+const LEADER_RETRY_DELAYS: [Duration; 2] = [Duration::from_millis(100), Duration::from_millis(200)];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "lowercase")]
@@ -26,7 +30,7 @@ pub enum Health {
     Healthy,
     /// All operations work, but [`ClusterStatus::problems`] is not empty.
     Degraded,
-    /// A group lacks a majority, so some operations fail.
+    /// A Raft group lacks a majority, or the storage groups cannot serve some reads or writes.
     Unavailable,
 }
 
@@ -79,15 +83,14 @@ pub struct RaftGroupStatus {
     pub leader: Option<String>,
     pub term: u64,
     pub members: Vec<String>,
+    /// The number of voters that the leader reports, or 0 without a leader.
+    pub voter_count: usize,
     /// The number of members that answered and may vote.
     pub available_member_count: usize,
     /// The number of available members that have caught up, and whose disks all others know.
     pub caught_up_member_count: usize,
     /// The counters of a log group, from its leader or else from any member.
     pub log: Option<LogGroupStatus>,
-    /// Whether the leader is the only voter, as after a recovery.
-    #[serde(skip)]
-    has_sole_voter: bool,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -122,15 +125,44 @@ pub async fn collect_cluster_status(client: &Client) -> ClusterStatus {
 }
 
 async fn fetch_node_statuses(client: &Client, map: &ClusterMap) -> Vec<NodeStatus> {
-    let queries = map.nodes.iter().map(|(&id, member)| NodeStatus::fetch(client, id, member));
-    let queries = futures::stream::iter(Vec::from_iter(queries));
-    let mut nodes: Vec<_> = queries.buffer_unordered(MAX_CONCURRENT_NODES).collect().await;
+    let mut nodes = query_nodes(client, map, map.nodes.keys().copied().collect()).await;
+    // The answers are no snapshot, so they may stem from both sides of a leadership transfer.
+    for delay in LEADER_RETRY_DELAYS {
+        let node_ids = list_disagreeing_members(map, &nodes);
+        if node_ids.is_empty() {
+            break;
+        }
+        tokio::time::sleep(delay).await;
+        nodes.retain(|node| !node_ids.contains(&node.id));
+        nodes.extend(query_nodes(client, map, node_ids).await);
+    }
     nodes.sort_by_cached_key(|node| (node.name.len(), node.name.clone()));
     nodes
 }
 
+async fn query_nodes(client: &Client, map: &ClusterMap, ids: BTreeSet<NodeId>) -> Vec<NodeStatus> {
+    let queries = ids.into_iter().map(|id| NodeStatus::fetch(client, id, &map.nodes[&id]));
+    let queries = futures::stream::iter(Vec::from_iter(queries));
+    queries.buffer_unordered(MAX_CONCURRENT_NODES).collect().await
+}
+
+/// Returns the members that answered, of each Raft group in which they do not all name one leader.
+fn list_disagreeing_members(map: &ClusterMap, nodes: &[NodeStatus]) -> BTreeSet<NodeId> {
+    let mut node_ids = BTreeSet::new();
+    for (&group, member_ids) in &map.raft_groups {
+        let members = nodes.iter().filter(|node| node.is_up && member_ids.contains(&node.id));
+        let replicas = members.clone().filter_map(|node| node.find_replica(group));
+        let leaders = BTreeSet::from_iter(replicas.map(|replica| replica.leader));
+        if leaders.len() > 1 || leaders.contains(&None) {
+            node_ids.extend(members.map(|node| node.id));
+        }
+    }
+    node_ids
+}
+
 impl ClusterStatus {
-    fn new(map: &ClusterMap, nodes: Vec<NodeStatus>) -> Self {
+    fn new(map: &ClusterMap, mut nodes: Vec<NodeStatus>) -> Self {
+        nodes.iter_mut().for_each(|node| node.is_up_in_map = map.is_node_up(node.id));
         let raft_groups = map.raft_groups.iter();
         let raft_groups: Vec<_> =
             raft_groups.map(|(&id, members)| RaftGroupStatus::new(id, members, &nodes)).collect();
@@ -138,9 +170,10 @@ impl ClusterStatus {
         let storage_groups: Vec<_> =
             storage_groups.map(|(&id, group)| StorageGroupStatus::new(id, group, &nodes)).collect();
         let problems = list_problems(&nodes, &raft_groups, &storage_groups);
+        // Clients upload to any group with a quorum, and a replicated one accepts every piece.
         let is_available = raft_groups.iter().all(RaftGroupStatus::is_available)
-            && !storage_groups.is_empty()
-            && storage_groups.iter().all(StorageGroupStatus::is_available);
+            && storage_groups.iter().any(|group| group.is_available() && !group.scheme.is_coded())
+            && storage_groups.iter().all(StorageGroupStatus::is_readable);
         Self {
             health: match (is_available, problems.is_empty()) {
                 (false, _) => Health::Unavailable,
@@ -151,7 +184,7 @@ impl ClusterStatus {
             risks: list_risks(&nodes, &raft_groups, &storage_groups),
             map_version: map.version,
             format_version: map.format_version,
-            space: SpaceStatus::new(&nodes, &raft_groups),
+            space: SpaceStatus::new(&nodes, &raft_groups, &storage_groups),
             repair_backlog_count: sum_storage(&nodes, |storage| storage.repair_backlog_count),
             compaction_backlog_bytes: sum_logs(&raft_groups, |log| {
                 log.compaction_backlog.byte_count
@@ -170,7 +203,11 @@ impl ClusterStatus {
     /// Returns whether every group would remain available after the failure of any one node.
     pub fn is_fully_redundant(&self) -> bool {
         let mut storage_groups = self.storage_groups.iter();
-        self.raft_groups.iter().all(|group| group.caught_up_member_count == group.members.len())
+        self.nodes.iter().all(|node| node.is_up_in_map || !node.is_up)
+            && self
+                .raft_groups
+                .iter()
+                .all(|group| group.caught_up_member_count == group.members.len())
             && storage_groups.all(|group| {
                 group.available_member_count == group.members.len() && !group.is_changing
             })
@@ -186,13 +223,28 @@ fn sum_logs(groups: &[RaftGroupStatus], get_value: fn(&LogGroupStatus) -> u64) -
 }
 
 impl SpaceStatus {
-    fn new(nodes: &[NodeStatus], groups: &[RaftGroupStatus]) -> Self {
+    fn new(
+        nodes: &[NodeStatus],
+        groups: &[RaftGroupStatus],
+        storage_groups: &[StorageGroupStatus],
+    ) -> Self {
         let retained_bytes = sum_logs(groups, |log| log.live_piece_bytes);
         let stored_bytes = sum_storage(nodes, |storage| storage.piece_bytes);
         let shard_bytes = nodes.iter().map(|node| node.shard_bytes).sum::<u64>().min(stored_bytes);
-        let coded = RedundancyScheme::CODED;
-        let unique_bytes = (stored_bytes - shard_bytes) / REPLICA_COUNT as u64
-            + shard_bytes * u64::from(coded.data_count) / coded.member_count() as u64;
+        let reporting_nodes = nodes.iter().filter(|node| node.storage.is_some());
+        let names = BTreeSet::from_iter(reporting_nodes.map(|node| &node.name));
+        // `byte_count` covers only the members that answered.
+        let estimate_unique_bytes = |scheme: RedundancyScheme, byte_count: u64| {
+            let groups = storage_groups.iter().filter(|group| group.scheme == scheme);
+            let data_count = groups.clone().count() * usize::from(scheme.data_count);
+            let members = groups.flat_map(|group| &group.members);
+            let member_count = members.filter(|name| names.contains(name)).count();
+            let product = u128::from(byte_count) * data_count as u128;
+            product.checked_div(member_count as u128).unwrap_or_default() as u64
+        };
+        let unique_bytes =
+            estimate_unique_bytes(RedundancyScheme::REPLICATED, stored_bytes - shard_bytes)
+                + estimate_unique_bytes(RedundancyScheme::CODED, shard_bytes);
         Self {
             retained_bytes,
             awaiting_reclamation_bytes: unique_bytes.saturating_sub(retained_bytes),
@@ -221,18 +273,17 @@ impl RaftGroupStatus {
             leader: leader.map(|(node, _)| node.name.clone()),
             term,
             members: members.map(|node| node.name.clone()).collect(),
+            voter_count: leader.map_or(0, |(_, replica)| replica.voters.len()),
             available_member_count: available.clone().count(),
             caught_up_member_count: available
                 .filter(|(_, replica)| replica.is_caught_up && replica.is_witnessed_by_all)
                 .count(),
-            has_sole_voter: leader.is_some_and(|(_, replica)| replica.voters.len() == 1),
             log: logs.max_by_key(|log| log.is_leader).cloned(),
         }
     }
 
     pub fn is_available(&self) -> bool {
-        self.has_sole_voter
-            || (self.leader.is_some() && self.available_member_count >= QUORUM_COUNT)
+        self.leader.is_some() && self.available_member_count >= QUORUM_COUNT.min(self.voter_count)
     }
 }
 
@@ -260,5 +311,10 @@ impl StorageGroupStatus {
 
     pub fn is_available(&self) -> bool {
         self.available_member_count >= self.scheme.quorum_count()
+    }
+
+    /// Returns whether the members that answered suffice to read every fully redundant piece.
+    fn is_readable(&self) -> bool {
+        self.readable_member_count >= self.scheme.data_count.into()
     }
 }

@@ -21,6 +21,14 @@ pub(crate) fn list_risks(
     for scheme in BTreeSet::from_iter(storage_groups.iter().map(|group| group.scheme)) {
         risks.extend(list_storage_risks(scheme, storage_groups));
     }
+    let lacks_member =
+        |group: &StorageGroupStatus| group.readable_member_count < group.members.len();
+    let mut stores = nodes.iter().flat_map(|node| &node.storage);
+    if storage_groups.iter().any(lacks_member)
+        && stores.any(|store| store.repair_backlog_count + store.corrupt_piece_count > 0)
+    {
+        risks.push("One more failure can make pieces that await repair unreadable.".to_owned());
+    }
     risks
 }
 

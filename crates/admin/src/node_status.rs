@@ -29,6 +29,9 @@ pub struct NodeStatus {
     pub state: NodeState,
     /// Whether the node answered, directly or through a relay.
     pub is_up: bool,
+    /// Whether the cluster map says that the root leader receives the node's heartbeats.
+    #[serde(skip)]
+    pub(crate) is_up_in_map: bool,
     /// Why the node did not answer.
     pub error: Option<String>,
     /// The nodes that must answer, or be declared lost, before this one completes its recovery.
@@ -59,6 +62,7 @@ impl NodeStatus {
             failure_domain: member.failure_domain.clone(),
             state: member.state,
             is_up: false,
+            is_up_in_map: member.is_up,
             error: None,
             awaited_nodes: BTreeSet::new(),
             storage: None,

@@ -1,7 +1,7 @@
 //! Describes what is wrong with a cluster, and what an operator can do about it.
 
 use piecelog_proto::GroupId;
-use piecelog_proto::cluster::NodeState;
+use piecelog_proto::cluster::{NodeState, REPLICA_COUNT};
 
 use crate::{NodeStatus, RaftGroupStatus, StorageGroupStatus};
 
@@ -16,7 +16,8 @@ pub(crate) fn list_problems(
     let mut problems = Vec::new();
     for node in nodes {
         add_node_problems(&mut problems, node, nodes);
-        problems.extend(describe_lagging_replicas(node, raft_groups));
+        problems.extend(describe_missing_heartbeats(node, raft_groups));
+        problems.extend(describe_lagging_replicas(node, nodes, raft_groups));
     }
     add_raft_problems(&mut problems, raft_groups);
     add_storage_problems(&mut problems, storage_groups);
@@ -76,14 +77,58 @@ fn add_node_problems(problems: &mut Vec<String>, node: &NodeStatus, nodes: &[Nod
     }
 }
 
+/// The cluster map is outdated while the root group has no leader.
+fn describe_missing_heartbeats(node: &NodeStatus, groups: &[RaftGroupStatus]) -> Option<String> {
+    let leader = groups.iter().find(|group| group.id == GroupId::ROOT)?.leader.as_ref()?;
+    (node.is_up && !node.is_up_in_map && node.state != NodeState::Lost).then(|| {
+        format!(
+            "{} answers, but the root leader {leader} receives no heartbeats from it. If this \
+             persists, check the network between them.",
+            node.name
+        )
+    })
+}
+
+/// Returns whether the replica of `node` is not caught up merely because another member of `group`
+/// lags, and has not stored the disk generation of `node`.
+fn is_delayed_by_peer(
+    node: &NodeStatus,
+    nodes: &[NodeStatus],
+    group: &RaftGroupStatus,
+    groups: &[RaftGroupStatus],
+) -> bool {
+    let is_cause = |node: &NodeStatus| {
+        let mut replicas =
+            list_lagging_groups(node, groups).filter_map(|group| node.find_replica(group.id));
+        replicas.any(|replica| replica.is_witnessed_by_all)
+    };
+    let mut members = nodes.iter().filter(|peer| group.members.contains(&peer.name));
+    let replica = node.find_replica(group.id);
+    replica.is_some_and(|replica| replica.leader.is_some() && replica.awaited_nodes.is_empty())
+        && !is_cause(node)
+        && members.any(is_cause)
+}
+
 /// Such a replica may lack commits, so its group cannot afford to lose another disk.
-fn describe_lagging_replicas(node: &NodeStatus, groups: &[RaftGroupStatus]) -> Option<String> {
-    let lagging = groups.iter().filter(|group| {
-        let is_expected = node.is_up && group.is_available() && group.members.contains(&node.name);
-        is_expected && !node.find_replica(group.id).is_some_and(|replica| replica.is_caught_up)
-    });
+fn describe_lagging_replicas(
+    node: &NodeStatus,
+    nodes: &[NodeStatus],
+    groups: &[RaftGroupStatus],
+) -> Option<String> {
+    let lagging = list_lagging_groups(node, groups)
+        .filter(|group| !is_delayed_by_peer(node, nodes, group, groups));
     let ids = lagging.map(|group| group.id.to_string()).collect::<Vec<_>>().join(", ");
     (!ids.is_empty()).then(|| format!("{} has not caught up in the Raft groups {ids}.", node.name))
+}
+
+fn list_lagging_groups<'a>(
+    node: &NodeStatus,
+    groups: &'a [RaftGroupStatus],
+) -> impl Iterator<Item = &'a RaftGroupStatus> {
+    groups.iter().filter(|group| {
+        let is_expected = node.is_up && group.is_available() && group.members.contains(&node.name);
+        is_expected && !node.find_replica(group.id).is_some_and(|replica| replica.is_caught_up)
+    })
 }
 
 fn add_raft_problems(problems: &mut Vec<String>, groups: &[RaftGroupStatus]) {
@@ -95,6 +140,13 @@ fn add_raft_problems(problems: &mut Vec<String>, groups: &[RaftGroupStatus]) {
     if !logs.is_empty() {
         let ids = logs.iter().map(ToString::to_string).collect::<Vec<_>>().join(", ");
         problems.push(format!("Log groups without a leader refuse writes to their files: {ids}."));
+    }
+    let incomplete = groups.iter().filter(|group| (1..REPLICA_COUNT).contains(&group.voter_count));
+    let ids = incomplete.map(|group| group.id.to_string()).collect::<Vec<_>>().join(", ");
+    if !ids.is_empty() {
+        problems.push(format!(
+            "Raft groups with fewer than {REPLICA_COUNT} voters tolerate no failure of a voter: {ids}."
+        ));
     }
 }
 

@@ -319,7 +319,10 @@ impl<S: StateMachine> Driver<S> {
             committed_index: self.node.raft.raft_log.committed,
             applied_index: self.replica.get_applied_index(),
             snapshot_index: self.node.store().snapshot.position.index,
-            is_caught_up: self.get_leader().is_some() && self.is_caught_up() && self.is_witnessed(),
+            is_caught_up: self.get_leader().is_some()
+                && self.is_caught_up()
+                && self.is_witnessed()
+                && !self.is_write_stalled(),
             is_witnessed_by_all: (self.membership.list_voters().into_iter())
                 .all(|voter| voter == self.host.node || self.witness.is_witnessed_by(voter)),
             awaited_nodes: self.list_awaited_nodes(),

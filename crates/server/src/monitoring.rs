@@ -25,6 +25,8 @@ use crate::services::Services;
 /// Beyond this count, the oldest connection is closed.
 const MAX_CONNECTION_COUNT: usize = 64;
 const CONNECTION_TIMEOUT: Duration = Duration::from_secs(10);
+/// A hung disk must not withhold the other metrics.
+const DISK_TIMEOUT: Duration = Duration::from_secs(2);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 const PLAIN_TEXT: &str = "text/plain; charset=utf-8";
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
@@ -60,7 +62,7 @@ impl Monitor {
     async fn serve_connection(self: Arc<Self>, stream: Box<dyn Stream>) {
         let monitor = &*self;
         let service = service_fn(|request| async move {
-            Ok::<_, Infallible>(monitor.create_response(request.uri().path()))
+            Ok::<_, Infallible>(monitor.create_response(request.uri().path()).await)
         });
         let connection =
             http1::Builder::new().keep_alive(false).serve_connection(TokioIo::new(stream), service);
@@ -69,11 +71,13 @@ impl Monitor {
         }
     }
 
-    fn create_response(&self, path: &str) -> Response<String> {
+    async fn create_response(&self, path: &str) -> Response<String> {
         let collect_report = || NodeReport::collect(&self.services);
         let (status, content_type, body) = match path {
             "/metrics" => {
+                let query = tokio::time::timeout(DISK_TIMEOUT, self.services.read_log_disk_space());
                 let metrics = Metrics {
+                    log_disk_space: query.await.ok().flatten(),
                     report: collect_report(),
                     connection_count: self.server.count_connections(),
                     methods: self.statistics.list_methods(),
@@ -81,7 +85,7 @@ impl Monitor {
                 (StatusCode::OK, OPEN_METRICS, metrics.encode_text())
             }
             "/health/live" => (StatusCode::OK, PLAIN_TEXT, "live\n".into()),
-            "/health/ready" => match collect_report().list_problems().as_slice() {
+            "/health/ready" => match collect_report().list_readiness_problems().as_slice() {
                 [] => (StatusCode::OK, PLAIN_TEXT, "ready\n".into()),
                 problems => {
                     (StatusCode::SERVICE_UNAVAILABLE, PLAIN_TEXT, problems.join("\n") + "\n")

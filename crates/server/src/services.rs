@@ -7,7 +7,7 @@ use futures::future::{OptionFuture, join};
 use piecelog_proto::disks::{DiskStatus, ListDisks};
 use piecelog_proto::statistics::GetRequestStatistics;
 use piecelog_rpc::Router;
-use piecelog_runtime::{Environment, Task};
+use piecelog_runtime::{DiskSpace, Environment, Task};
 
 use crate::address_exchange::AddressExchange;
 use crate::address_history::AddressHistory;
@@ -103,6 +103,13 @@ impl Services {
     pub(crate) fn list_disks(&self) -> Vec<DiskStatus> {
         let disks = self.storage.iter().flat_map(StorageService::list_disks);
         disks.chain(self.directories.failed_disks.clone()).collect()
+    }
+
+    /// Returns the space of the file system with the Raft logs, or `None` without the log role.
+    pub(crate) async fn read_log_disk_space(&self) -> Option<DiskSpace> {
+        self.replicas.as_ref()?;
+        let directory = self.directories.get_identity_directory(self.context.node_id);
+        self.context.environment.file_system().get_disk_space(&directory).await.ok()
     }
 
     pub(crate) fn create_router(self: &Arc<Self>) -> Router {

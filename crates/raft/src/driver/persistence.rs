@@ -1,5 +1,7 @@
 //! Passes the library's output to the write-ahead log, and holds back the messages that depend on it.
 
+use std::time::Duration;
+
 use raft::Ready;
 use raft::eraftpb::{Message, MessageType};
 use tokio::time::Instant;
@@ -10,6 +12,9 @@ use crate::log::{EntryLog, LogEntry, LogPosition};
 use crate::recovery::Recovery;
 use crate::snapshot::SnapshotMetadata;
 use crate::wal::{DurableState, LogUpdate};
+
+/// A replica does not report itself as caught up while a write has been pending for this long.
+const STALLED_WRITE_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// An update that is not durable yet.
 pub(super) struct PendingWrite {
@@ -83,6 +88,12 @@ impl<S: StateMachine> Driver<S> {
         let write =
             PendingWrite { start_time, messages: Vec::new(), ready_number: None, is_rewrite };
         self.pending_writes.push_back(write);
+    }
+
+    /// A follower applies committed entries before they are durable, so it keeps up without a disk.
+    pub(super) fn is_write_stalled(&self) -> bool {
+        let oldest_write = self.pending_writes.front();
+        oldest_write.is_some_and(|write| write.start_time.elapsed() >= STALLED_WRITE_TIMEOUT)
     }
 
     pub(super) fn complete_write(&mut self) {

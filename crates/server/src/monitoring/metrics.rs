@@ -10,6 +10,7 @@ use piecelog_proto::disks::{DiskStatus, WriteCause};
 use piecelog_proto::log::LogGroupStatus;
 use piecelog_proto::statistics::{MethodStatistics, get_bucket_bound};
 use piecelog_proto::storage::StorageStatus;
+use piecelog_runtime::DiskSpace;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, NoLabelSet, text};
 use prometheus_client::metrics::MetricType;
@@ -23,12 +24,15 @@ use super::report::NodeReport;
 type Metric<T> = (&'static str, &'static str, fn(&T) -> u64);
 
 const NODE_GAUGES: &[Metric<NodeReport>] = &[
-    ("ready", "Whether /health/ready succeeds", |report| report.list_problems().is_empty().into()),
+    ("ready", "Whether the node counts fully toward all of its groups", |report| {
+        report.list_problems().is_empty().into()
+    }),
     ("failed_disks", "Disks of the node that have failed", |report| {
         report.disks.iter().filter(|disk| disk.failure.is_some()).count() as u64
     }),
     ("map_version", "Version of the node's cluster map", |report| report.map.version),
     ("cluster_nodes", "Nodes in the map", |report| report.map.nodes.len() as u64),
+    ("cluster_raft_groups", "Raft groups in the map", |report| report.map.raft_groups.len() as u64),
     ("cluster_down_nodes", "Active nodes that send no heartbeats", |report| {
         let nodes = report.map.nodes.values();
         nodes.filter(|info| !info.is_up && info.state == NodeState::Active).count() as u64
@@ -73,6 +77,13 @@ const LOG_GAUGES: &[Metric<LogGroupStatus>] = &[
     }),
 ];
 
+const LOG_DISK_GAUGES: &[Metric<DiskSpace>] = &[
+    ("log_disk_size_bytes", "Size of the file system with the Raft logs", |space| {
+        space.total_bytes
+    }),
+    ("log_disk_free_bytes", "Space available in that file system", |space| space.available_bytes),
+];
+
 const LOG_COUNTERS: &[Metric<LogGroupStatus>] = &[
     ("log_commits", "Versions created", |status| status.commit_count),
     ("log_ingested_bytes", "Bytes that those versions wrote", |status| status.ingested_bytes),
@@ -81,7 +92,7 @@ const LOG_COUNTERS: &[Metric<LogGroupStatus>] = &[
 const STORAGE_GAUGES: &[Metric<StorageStatus>] = &[
     ("storage_pieces", "Stored pieces", |status| status.piece_count),
     ("storage_piece_bytes", "Length of the stored pieces", |status| status.piece_bytes),
-    ("storage_used_bytes", "Size of all segment files", |status| status.used_bytes),
+    ("storage_used_bytes", "Space that volumes and segments take", |status| status.used_bytes),
     ("storage_free_bytes", "Space available for pieces", |status| status.free_bytes),
     ("storage_repair_backlog", "Pieces still to copy", |status| status.repair_backlog_count),
     ("storage_corrupt_pieces", "Pieces with a checksum mismatch", |status| {
@@ -123,6 +134,7 @@ const METHOD_COUNTERS: &[Metric<MethodStatistics>] = &[
 #[derive(Debug)]
 pub(super) struct Metrics {
     pub(super) report: NodeReport,
+    pub(super) log_disk_space: Option<DiskSpace>,
     pub(super) connection_count: usize,
     pub(super) methods: Vec<MethodStatistics>,
 }
@@ -152,6 +164,7 @@ impl Collector for Metrics {
         encode_table(encoder, counter, LOG_COUNTERS, &report.log_groups, |status| {
             label_group(status.group)
         })?;
+        encode_table(encoder, gauge, LOG_DISK_GAUGES, self.log_disk_space.as_slice(), |_| None)?;
         encode_table(encoder, gauge, STORAGE_GAUGES, report.storage.as_slice(), |_| None)?;
         encode_table(encoder, counter, STORAGE_COUNTERS, report.storage.as_slice(), |_| None)?;
         encode_table(

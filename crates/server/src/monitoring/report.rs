@@ -1,12 +1,13 @@
 //! Collects the state of a node, and decides whether it is ready.
 //!
-//! A node is ready when it counts fully toward every one of its groups, so that another node may
-//! be stopped.
+//! A node is ready when it counts fully toward every one of its groups and no member of any group
+//! is down, so that another node may be stopped.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use piecelog_proto::NodeId;
-use piecelog_proto::cluster::ClusterMap;
+use piecelog_proto::cluster::{ClusterMap, NodeState};
 use piecelog_proto::consensus::ReplicaStatus;
 use piecelog_proto::disks::DiskStatus;
 use piecelog_proto::log::LogGroupStatus;
@@ -40,7 +41,21 @@ impl NodeReport {
         }
     }
 
-    /// Returns the reasons why the node is not ready.
+    /// Returns the reasons why no other node may be stopped. That node may be in any group.
+    pub(super) fn list_readiness_problems(&self) -> Vec<String> {
+        let storage_members = self.map.storage_groups.values().map(|group| &group.current.members);
+        let members = self.map.raft_groups.values().chain(storage_members).flatten();
+        let down_members = (BTreeSet::from_iter(members).into_iter())
+            .filter(|&&member| member != self.node)
+            .filter_map(|member| self.map.nodes.get(member))
+            .filter(|info| !info.is_up || info.state == NodeState::Lost);
+        let mut problems = self.list_problems();
+        problems
+            .extend(down_members.map(|info| format!("{:?} is down and not replaced", info.name)));
+        problems
+    }
+
+    /// Returns the reasons why the node does not count fully toward its groups.
     pub(crate) fn list_problems(&self) -> Vec<String> {
         let mut problems = Vec::new();
         if !self.is_map_current || !self.map.is_node_up(self.node) {
@@ -77,8 +92,10 @@ impl NodeReport {
             Some("has no leader".into())
         } else if !replica.voters.contains(&self.node) {
             Some("is changing its voters".into())
+        } else if !replica.is_caught_up && !replica.is_witnessed_by_all {
+            Some("waits for another voter to store this node's disk generation".into())
         } else if !replica.is_caught_up {
-            Some("is catching up".into())
+            Some("is catching up, or waits for this node's disk".into())
         } else {
             None
         }

@@ -124,11 +124,24 @@ impl Synchronizer {
     pub fn list_awaited_nodes(&self) -> impl Iterator<Item = NodeId> {
         let is_waiting = !self.is_synchronized(self.membership.epoch);
         let map = self.node.cluster_router.get_map();
+        let needs_down_peers = self.needs_down_peers(&map);
         let peers = self.peers.keys().copied();
         peers.filter(move |&peer| {
             let is_down = !map.is_node_up(peer) && !is_lost(&map, peer);
-            is_waiting && (is_down || self.get_listing(&map, peer) == Listing::Pending)
+            let is_pending = self.get_listing(&map, peer) == Listing::Pending;
+            is_waiting && if is_down { needs_down_peers } else { is_pending }
         })
+    }
+
+    /// Returns whether the peers that are up cannot supply everything, even if all are intact.
+    fn needs_down_peers(&self, map: &ClusterMap) -> bool {
+        let predict_listing = |peer| match self.get_listing(map, peer) {
+            Listing::Pending if map.is_node_up(peer) => Listing::Intact { first_epoch: Epoch(0) },
+            listing => listing,
+        };
+        let group = map.storage_groups.get(&self.storage_group);
+        self.count_deferred_pieces() > 0
+            || group.is_some_and(|group| !is_covered(&group.previous, predict_listing))
     }
 
     fn get_listing(&self, map: &ClusterMap, holder: NodeId) -> Listing {

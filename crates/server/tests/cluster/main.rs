@@ -29,4 +29,5 @@ mod replaced_machines;
 mod root_partition;
 mod scale;
 mod security;
+mod status;
 mod verification;

@@ -108,12 +108,26 @@ async fn assert_waits_for_the_valid_copy(piece_count: u64) {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_dead_member_is_replaced_without_its_help() {
     let mut fixture = Fixture::start(4).await;
-    fixture.upload_pieces(0..10, &[1, 2]).await;
-    fixture.upload_pieces(10..20, &[1, 3]).await;
+    // Node 1 stands for the second copy of each piece. If it ran, repair could read that copy.
     fixture.stop_node(1);
+    fixture.upload_pieces(0..10, &[2]).await;
+    fixture.upload_pieces(10..20, &[3]).await;
     fixture.replace_member(1, 4);
     fixture.wait_for_completion().await;
     assert_eq!(fixture.list_valid_pieces(4).await.len(), 20);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_dead_member_is_not_awaited_while_the_others_suffice() {
+    let mut fixture = Fixture::start(4).await;
+    fixture.upload_pieces(0..10, &[1, 2, 3]).await;
+    fixture.stop_node(1);
+    fixture.mock.lock().change_map(|map| map.nodes.get_mut(&NodeId(1)).unwrap().is_up = false);
+    let pause_guard = fixture.pause_node(2).await;
+    fixture.replace_member(1, 4);
+    assert_waits_for(&fixture, 4, 2).await;
+    drop(pause_guard);
+    fixture.wait_for_completion().await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -46,7 +46,7 @@ pub struct MockState {
     /// The number of entries that the death queue has discarded.
     pub death_queue_start: u64,
     pub death_query_count: usize,
-    /// How often the state of each piece has been asked for.
+    /// How often reclamation has asked for the state of each piece.
     pub query_counts: BTreeMap<u64, usize>,
     pub node_changes: Vec<(NodeId, NodeChange)>,
 }
@@ -63,7 +63,10 @@ impl MockState {
 
     fn get_piece_states(&mut self, request: GetPieceStates) -> Vec<PieceState> {
         let get_state = |(_, Sequence(sequence))| {
-            *self.query_counts.entry(sequence).or_default() += 1;
+            // The queries of repair have no cursors.
+            if !request.min_cursors.is_empty() {
+                *self.query_counts.entry(sequence).or_default() += 1;
+            }
             self.piece_states.get(&sequence).copied().unwrap_or(PieceState::Unsettled)
         };
         request.pieces.into_iter().map(get_state).collect()
