@@ -65,6 +65,7 @@ pub fn check_history(history: &[Entry], options: &CheckOptions) -> CheckReport {
     let mut options = *options;
     let mut operations = Vec::new();
     let mut isolations = availability::Isolations::default();
+    let mut fault_free_intervals = Vec::new();
     for entry in history {
         match *entry {
             Entry::Operation(ref operation) => operations.push(&**operation),
@@ -73,6 +74,9 @@ pub fn check_history(history: &[Entry], options: &CheckOptions) -> CheckReport {
             }
             Entry::RecorderIsolation { clock, start_us, end_us } => {
                 isolations.by_clock.entry(clock).or_default().push(start_us..end_us);
+            }
+            Entry::FaultFree { clock, start_us, end_us } => {
+                fault_free_intervals.push((clock, start_us..end_us));
             }
             Entry::Settings { retention_us, history_bytes, lease_timeout_us } => {
                 let window = Duration::from_micros(retention_us);
@@ -98,7 +102,7 @@ pub fn check_history(history: &[Entry], options: &CheckOptions) -> CheckReport {
     content::check_contents(&files, &options, &mut report);
     naming::check_names(&operations, &options, &mut report);
     availability::check_isolated_clients(&operations, &isolations, &mut report);
-    availability::check_errors(&operations, &mut report);
+    availability::check_errors(&operations, &fault_free_intervals, &mut report);
     report
 }
 

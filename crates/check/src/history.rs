@@ -23,6 +23,12 @@ pub enum Entry {
         start_us: u64,
         end_us: u64,
     },
+    /// During this interval on `clock`, the cluster had recovered and no fault was injected.
+    FaultFree {
+        clock: u32,
+        start_us: u64,
+        end_us: u64,
+    },
     /// The cluster's settings, which replace those of the `CheckOptions`.
     Settings {
         retention_us: u64,

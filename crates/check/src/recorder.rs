@@ -55,6 +55,12 @@ impl Recorder {
         self.add_entries([Entry::Isolation { client, start_us, end_us }]);
     }
 
+    /// States that the cluster had recovered at `start`, and that no fault was injected before `end`.
+    pub fn record_fault_free_interval(&self, start: Instant, end: Instant) {
+        let (start_us, end_us) = (self.convert_time(start), self.convert_time(end));
+        self.add_entries([Entry::FaultFree { clock: self.clock, start_us, end_us }]);
+    }
+
     pub fn add_entries(&self, entries: impl IntoIterator<Item = Entry>) {
         self.state.lock().history.extend(entries);
     }

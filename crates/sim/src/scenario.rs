@@ -83,7 +83,9 @@ async fn run_episodes(cluster: &Cluster, episode: Option<Episode>) -> Result<()>
                 random.choose_value(Episode::value_variants())
             }
         });
+        let recovery_time = tokio::time::Instant::now();
         cluster.wait_random_time().await;
+        clients.recorder.record_fault_free_interval(recovery_time, tokio::time::Instant::now());
         episode.run(cluster, &inspector).await.with_context(|| format!("during {episode:?}"))?;
         inspector
             .wait_until_healthy(cluster)

@@ -25,9 +25,7 @@ pub fn check_isolated_clients(
             isolations.by_clock.get(&operation.clock),
         ];
         let mut intervals = lists.into_iter().flatten().flatten();
-        if !intervals
-            .any(|interval| interval.start < operation.start_us && operation.end_us < interval.end)
-        {
+        if !intervals.any(|interval| is_within(operation, interval)) {
             continue;
         }
         report.isolated_operation_count += 1;
@@ -47,8 +45,24 @@ fn needs_majority(call: &Call) -> bool {
     }
 }
 
-/// Covers the error kinds for which no other check looks for a cause.
-pub fn check_errors(operations: &[&Operation], report: &mut CheckReport) {
+fn is_fault_free_read(operation: &Operation, intervals: &[(u32, Range<u64>)]) -> bool {
+    matches!(operation.call, Call::Read { .. })
+        && intervals
+            .iter()
+            .any(|(clock, interval)| *clock == operation.clock && is_within(operation, interval))
+}
+
+fn is_within(operation: &Operation, interval: &Range<u64>) -> bool {
+    interval.start < operation.start_us && operation.end_us < interval.end
+}
+
+/// Covers the error kinds for which no other check looks for a cause. Each of
+/// `fault_free_intervals` has the clock to which it applies.
+pub fn check_errors(
+    operations: &[&Operation],
+    fault_free_intervals: &[(u32, Range<u64>)],
+    report: &mut CheckReport,
+) {
     use ErrorKind::*;
     for &operation in operations {
         match operation.error_kind() {
@@ -58,6 +72,8 @@ pub fn check_errors(operations: &[&Operation], report: &mut CheckReport) {
                         Promise::P1,
                         format!("{operation} after all faults had ended"),
                     );
+                } else if is_fault_free_read(operation, fault_free_intervals) {
+                    report.add_violation(Promise::P1, format!("{operation} without a fault"));
                 }
             }
             None | Some(NotFound | VersionNotFound | VersionExpired | Conflict | Fenced) => {}

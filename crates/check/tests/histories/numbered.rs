@@ -146,6 +146,20 @@ fn success_without_a_majority_violates_p5() {
 }
 
 #[test]
+fn a_failed_read_without_a_fault_violates_p1() {
+    for kind in [ErrorKind::Unavailable, ErrorKind::Corruption] {
+        let fail_read = |clock, start_us, end_us| {
+            let history = create_history().with_error(create_read(Selector::Latest), kind);
+            history.with_entry(Entry::FaultFree { clock, start_us, end_us })
+        };
+        fail_read(0, 0, 9000).assert_violations(&[Promise::P1]);
+        fail_read(0, 0, 2000).assert_violations(&[]);
+        fail_read(0, 8000, 9000).assert_violations(&[]);
+        fail_read(1, 0, 9000).assert_violations(&[]);
+    }
+}
+
+#[test]
 fn early_expiry_violates_retention() {
     let expire_version = |retention_us, history_bytes, lease_timeout_us| {
         let selector = Selector::Pinned { version: 1, since_us: 1600 };
