@@ -11,6 +11,11 @@
 `ReplicaStatus` could not choose the survivor, because it has the current term and not that of the last entry. The hosts
 therefore exchange the reports of the restart rules.
 
+**A stall remained** in 2 of 12 trials on real processes. In the one whose logs we kept, a learner that opened during joint
+consensus never got its snapshot. By the code, `Recovery` checked for a quorum only when a peer first reported, not when the
+membership changed, and under the rules for former members the removed voter's report no longer completes it. It now checks
+after every report (`reports_from_a_joint_membership_count_for_the_next_one`).
+
 **Tests.** `groups_are_recovered_at_each_stage_of_a_drain` and `the_first_substitute_becomes_a_voter_without_the_second`.
 
 **Cost.** If a group has two survivors, both must run this release. Until the first substitute starts, a recovered group

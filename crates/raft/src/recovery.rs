@@ -148,16 +148,16 @@ impl Recovery {
     /// Takes the answer to a request that was sent in `round`.
     pub fn record_report(&mut self, peer: NodeId, round: u64, report: &Report) {
         self.record_membership(report.committed_position, &report.membership);
-        if round != self.round || self.has_report_with_state(peer) {
-            return;
+        if round == self.round && !self.has_report_with_state(peer) {
+            if report.term == 0 {
+                self.new_peers.insert(peer);
+            } else {
+                self.new_peers.remove(&peer);
+            }
+            self.highest_term = self.highest_term.max(report.term);
+            self.last_positions.insert(peer, report.last_position);
         }
-        if report.term == 0 {
-            self.new_peers.insert(peer);
-        } else {
-            self.new_peers.remove(&peer);
-        }
-        self.highest_term = self.highest_term.max(report.term);
-        self.last_positions.insert(peer, report.last_position);
+        // The earlier reports may be a quorum of a newer membership.
         self.was_nonvoter |= self.has_quorum_of_reports(false)
             && !self.membership.list_voters().contains(&self.node);
     }
@@ -205,5 +205,31 @@ impl Recovery {
         self.membership.has_quorum(|voter| {
             (includes_self && voter == self.node) || self.has_report_with_state(voter)
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reports_from_a_joint_membership_count_for_the_next_one() {
+        let context = RecoveryContext { is_new: true, is_suspect: true, ..Default::default() };
+        let mut recovery = Recovery::new(NodeId(5), 0);
+        for (index, outgoing_voters) in [(1, [2, 3, 4].map(NodeId).to_vec()), (2, Vec::new())] {
+            let (position, voters) =
+                (LogPosition { term: 1, index }, [1, 2, 3].map(NodeId).to_vec());
+            let membership = Membership { voters, outgoing_voters, learners: Vec::new() };
+            let report = Report {
+                term: 1,
+                last_position: position,
+                committed_position: position,
+                membership,
+            };
+            for peer in [1, 2] {
+                recovery.record_report(NodeId(peer), 0, &report);
+            }
+            assert_eq!(recovery.compute_limits(&context).is_some(), !report.membership.is_joint());
+        }
     }
 }
