@@ -354,6 +354,13 @@ fn read_published_file_without_majority(is_directory_renamed: bool) {
             }
             client.remove("/draft/grid").await.unwrap();
         };
+        sleep(Duration::from_secs(1)).await;
+        // The root leader's log replica misses the next commit. A file's rename needs that link.
+        let [log_host, root_host] = [file.key().group, GroupId::ROOT].map(|group| {
+            let is_leader = |&index: &usize| Some(cluster.get_node_id(index)) == get_leader(group);
+            cluster.machines[(0..LOG_NODE_COUNT).find(is_leader).unwrap()].host()
+        });
+        cluster.simulation.network.set_link_blocked(log_host, root_host, is_directory_renamed);
         let version = file.append("data".into()).await.unwrap().version;
         if is_directory_renamed {
             client.rename("/draft", "/final", false).await.unwrap();
