@@ -152,7 +152,7 @@ impl Client {
     /// Pins `PATH@SELECTOR`, or the latest version of `PATH`.
     pub async fn pin(&self, path: &str) -> Result<Snapshot> {
         let pin = |key, selector| async move { self.open_key(key).await?.pin(selector).await };
-        self.run_on_version(path, false, pin).await
+        self.run_on_confirmed_version(path, pin).await
     }
 
     pub async fn lookup(&self, path: &str) -> Result<EntryKind> {
@@ -160,7 +160,11 @@ impl Client {
     }
 
     pub async fn stat(&self, path: &str) -> Result<FileStatus> {
-        self.run_on_path(path, false, |key| self.stat_key(key)).await
+        let stat = |key| async move {
+            let status = self.stat_key(key).await?;
+            self.confirm_path(path, key).await.map(|()| status)
+        };
+        self.run_on_path(path, false, stat).await
     }
 
     pub async fn stat_key(&self, key: FileKey) -> Result<FileStatus> {

@@ -3,6 +3,9 @@
 //! The root group resolves the path, and a log group serves the operation. If the file is removed
 //! between both, `NotFound` says nothing about the path, which may have existed throughout.
 
+use std::future::ready;
+
+use futures::TryFutureExt;
 use piecelog_proto::log::VersionSelector;
 use piecelog_proto::{ErrorKind, FileKey, Result, format_error};
 
@@ -47,6 +50,30 @@ impl Client {
             }
             (result, _) => result,
         }
+    }
+
+    /// Like [`Self::run_on_version`], but repeats `operation` unless `path` still names the same
+    /// file afterwards. A replaced file that has tags or is open may get further versions.
+    pub(crate) async fn run_on_confirmed_version<T, F: Future<Output = Result<T>>>(
+        &self,
+        path: &str,
+        operation: impl Fn(FileKey, VersionSelector) -> F,
+    ) -> Result<T> {
+        loop {
+            let run = |key, selector| operation(key, selector).map_ok(move |value| (key, value));
+            let (key, value) = self.run_on_version(path, false, run).await?;
+            if self.run_on_version(path, false, |key, _| ready(Ok(key))).await? == key {
+                return Ok(value);
+            }
+        }
+    }
+
+    /// Fails with `NotFound` unless `path` names the file `key`.
+    pub(crate) async fn confirm_path(&self, path: &str, key: FileKey) -> Result<()> {
+        if get_file_key(path, self.lookup_entry(path, false).await?)? == key {
+            return Ok(());
+        }
+        Err(format_error!(NotFound, "the file of {path:?} was replaced"))
     }
 
     /// Like [`Self::run_on_path`], for a `path` that was already resolved to `key`.

@@ -35,3 +35,31 @@ fn wait_for_an_expired_version_fails() {
         assert_eq!(result.map_err(|error| error.kind), Err(ErrorKind::VersionExpired));
     });
 }
+
+#[test]
+fn path_selects_no_version_that_its_file_got_after_a_replacement() {
+    run_cluster(3, async |cluster, client| {
+        let old_file = client.create("/file", false).await.unwrap();
+        old_file.add_tag(create_tag("step"), VersionSelector::Latest).await.unwrap();
+        client.create("/new", false).await.unwrap();
+        let machine = cluster.simulation.add_machine("reader");
+        let environment = std::mem::replace(&mut cluster.environment, machine.start_process());
+        let reader = cluster.connect_client().await;
+        cluster.environment = environment;
+        reader.pin("/file").await.unwrap();
+
+        // The reader's lookups arrive after 1 s, and its next requests after 3 s.
+        cluster.simulation.network.set_added_latency(machine.host(), Duration::from_secs(1));
+        let replace_file = async {
+            sleep(Duration::from_millis(1500)).await;
+            client.rename("/new", "/file", true).await.unwrap();
+            old_file.truncate(7).await.unwrap();
+        };
+        let (status, snapshot, ()) =
+            futures::join!(reader.stat("/file"), reader.pin("/file"), replace_file);
+        assert_eq!(
+            (status.unwrap().version, snapshot.unwrap().version()),
+            (Version(0), Version(0))
+        );
+    });
+}
