@@ -16,7 +16,7 @@ use piecelog_proto::{
 };
 use piecelog_rpc::{CallError, ClusterRouter};
 use smallvec::SmallVec;
-use tokio::sync::SetOnce;
+use tokio::sync::{Notify, SetOnce};
 use tokio::time::Instant;
 
 pub(crate) use table::LeaseTable;
@@ -82,12 +82,16 @@ pub(crate) struct Lease {
     router: ClusterRouter,
     state: Mutex<State>,
     end: SetOnce<()>,
+    /// Requests a renewal at once, because other ranks wait for its settlement.
+    withdrawal: Notify,
 }
 
 struct State {
     next_sequence: Sequence,
     /// Settled sequences that no successful or running request carries.
     unreported: SmallVec<[Sequence; 4]>,
+    /// The last rank of a collective tag whose call was abandoned.
+    withdrawn_sequence: Option<Sequence>,
     /// When the latest successful request began.
     renewal_time: Instant,
 }
@@ -97,10 +101,20 @@ impl Lease {
         let state = State {
             next_sequence: Sequence(0),
             unreported: SmallVec::new(),
+            withdrawn_sequence: None,
             renewal_time: Instant::now(),
         };
         let (state, inline_retry_time) = (Mutex::new(state), Mutex::default());
-        Self { group, id, inline_retry_time, secret, router, state, end: SetOnce::new() }
+        Self {
+            group,
+            id,
+            inline_retry_time,
+            secret,
+            router,
+            state,
+            end: SetOnce::new(),
+            withdrawal: Notify::new(),
+        }
     }
 
     fn get_handle(&self) -> LeaseHandle {
@@ -186,12 +200,14 @@ pub(crate) struct SequenceGuard {
 }
 
 impl SequenceGuard {
-    /// Returns the header of a long poll, which would delay any settlement that it carried.
+    /// Returns the header of a long poll, which would delay any settlement that it carried. It only
+    /// repeats the last withdrawal, which must precede a new report of the same rank.
     pub(crate) fn build_header(&self) -> RequestHeader {
+        let mut withdrawn_sequence = self.lease.state.lock().withdrawn_sequence;
         RequestHeader {
             lease: self.lease.get_handle(),
             sequence: self.sequence,
-            settled: SettledSequences::new(),
+            settled: compress_sequences(withdrawn_sequence.as_mut_slice()),
         }
     }
 }
@@ -199,6 +215,30 @@ impl SequenceGuard {
 impl Drop for SequenceGuard {
     fn drop(&mut self) {
         self.lease.state.lock().unreported.push(self.sequence);
+    }
+}
+
+/// The sequence of a rank of a collective tag. Dropping it before [`Self::finish_call`] withdraws
+/// the rank without the usual delay of a settlement.
+pub(crate) struct RankGuard(Option<SequenceGuard>);
+
+impl RankGuard {
+    pub(crate) fn new(guard: SequenceGuard) -> Self {
+        Self(Some(guard))
+    }
+
+    pub(crate) fn finish_call(mut self) {
+        self.0 = None;
+    }
+}
+
+impl Drop for RankGuard {
+    fn drop(&mut self) {
+        let Some(guard) = self.0.take() else { return };
+        let lease = guard.lease.clone();
+        lease.state.lock().withdrawn_sequence = Some(guard.sequence);
+        drop(guard);
+        lease.withdrawal.notify_one();
     }
 }
 

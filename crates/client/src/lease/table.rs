@@ -135,13 +135,17 @@ async fn renew_until_ended(lease: Arc<Lease>, settlement_delay: Duration) {
         let renewal_interval = timeout / 4;
         let tick = settlement_delay.min(renewal_interval / 2).max(MIN_RENEWAL_TICK);
         let lower_timeout = maps.wait_for(|map| map.settings.lease_timeout < timeout);
-        let _ = tokio::time::timeout(tick, lower_timeout).await;
+        let has_withdrawal = tokio::select! {
+            biased;
+            () = lease.withdrawal.notified() => true,
+            _ = tokio::time::timeout(tick, lower_timeout) => false,
+        };
         let is_due = {
             let state = lease.state.lock();
             let interval = if state.unreported.is_empty() { renewal_interval } else { tick };
             state.renewal_time.elapsed() >= interval
         };
-        if is_due {
+        if is_due || has_withdrawal {
             // A renewal that times out is repeated at the next tick.
             let _ = Box::pin(lease.send_renewal(Instant::now() + timeout)).await;
         }

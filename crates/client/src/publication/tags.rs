@@ -12,7 +12,7 @@ use tokio::time::Instant;
 
 use super::should_repeat_poll;
 use crate::File;
-use crate::lease::LeaseError;
+use crate::lease::{LeaseError, RankGuard};
 use crate::observations::{LogicalTime, TagState};
 
 impl File {
@@ -57,13 +57,15 @@ impl File {
             timeout: timeout.unwrap_or(session.options.timeout).min(crate::MAX_TIMEOUT),
             poll_timeout: session.get_poll_timeout(),
         };
+        let (lease, guard) = (guard.lease.clone(), RankGuard::new(guard));
         let (mut has_joined, end_time) = (false, Instant::now() + request.timeout);
         loop {
             let deadline = session.compute_deadline() + request.poll_timeout;
             let result = session.router.poll_group(self.key.group, &request, deadline).await;
             let should_repeat = should_repeat_poll(&result, deadline, Some(end_time));
-            match guard.lease.check_result(result) {
+            match lease.check_result(result) {
                 Ok(Some(version)) => {
+                    guard.finish_call();
                     self.observe_new_tag(&request.tag, version, start_time);
                     return Ok(version);
                 }

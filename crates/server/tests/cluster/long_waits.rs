@@ -4,9 +4,9 @@ use std::future::{pending, ready};
 use std::time::Duration;
 
 use piecelog_client::{Client, ClientOptions, File};
-use piecelog_proto::Version;
 use piecelog_proto::log::VersionSelector;
 use piecelog_proto::log::locks::{Lock, LockMode};
+use piecelog_proto::{ErrorKind, Version};
 use piecelog_sim_platform::Machine;
 use tokio::time::sleep;
 
@@ -75,5 +75,27 @@ fn waits_outlast_a_suspension_of_their_process() {
         machine.pause_process();
         sleep(Duration::from_secs(8)).await;
         machine.resume_process();
+    });
+}
+
+#[test]
+fn abandoned_rank_counts_toward_no_collective_tag() {
+    run_cluster(3, async |cluster, client| {
+        let file = client.open("/sentinel").await.unwrap();
+        let other_file = cluster.connect_client().await.open("/sentinel").await.unwrap();
+        let delay = Duration::from_millis(100);
+        let join_tag = async |file: &File, rank| {
+            file.add_collective_tag(create_tag("step"), rank, 2, Some(10 * delay)).await
+        };
+        tokio::time::timeout(delay, join_tag(&file, 0)).await.unwrap_err();
+        sleep(delay).await;
+        assert_eq!(join_tag(&other_file, 1).await.unwrap_err().kind, ErrorKind::WaitTimeout);
+
+        tokio::time::timeout(delay, join_tag(&file, 0)).await.unwrap_err();
+        let last_rank = async {
+            sleep(delay).await;
+            join_tag(&other_file, 1).await
+        };
+        assert_eq!(futures::try_join!(join_tag(&file, 0), last_rank), Ok((Version(1), Version(1))));
     });
 }
