@@ -13,3 +13,5 @@
 **Cost.** A substitute that is started before its predecessor stops no longer waits: it exits, and its data directories must be emptied.
 
 **Not changed.** An empty node that first starts while the owner of its name is down still replaces it. That is the manual's procedure for replacing a machine, so it counts as the operator's request.
+
+The manual first said that deleting `addresses` revives a replaced machine. An independent test showed that this holds only for a copied one.

@@ -11,3 +11,5 @@
 **Tests.** `a_disk_that_works_again_does_not_revive_its_identity`.
 
 **Cost.** None.
+
+**First attempt.** It compared only the maps' versions, so an identity that had never joined could hide the intact one. An independent test found that. The map must now list the identity (`an_identity_that_never_joined_does_not_hide_the_intact_one`).

@@ -37,16 +37,17 @@ pub async fn write_control_file<T: ControlValue>(
     file_system.sync_directory(path.parent().expect("a control file is in a directory")).await
 }
 
-/// Gives the file at `path`, which holds `value`, the format version of `value`. It overwrites the
-/// file in place, so it works on a full disk, but a power loss may damage the file.
-pub async fn raise_format_version<T: ControlValue>(
+/// Overwrites the file at `path` in place, unless it has that content. For a small file, this works
+/// on a full disk, but a power loss may damage the file.
+pub async fn overwrite_control_file<T: ControlValue>(
     file_system: &dyn FileSystem,
     path: &Path,
     value: &T,
 ) -> io::Result<()> {
     let (file, content) =
         (file_system.open_file(path, OpenMode::Existing).await?, encode_content(value));
-    if file.read_at(0, content.len()).await? != content {
+    if file.read_at(0, file.get_metadata().await?.length as usize).await? != content {
+        file.set_length(content.len() as u64).await?;
         file.write_and_sync_at(0, vec![content.into()]).await?;
     }
     Ok(())

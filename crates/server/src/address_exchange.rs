@@ -48,10 +48,12 @@ impl AddressExchange {
     pub(crate) fn register(self: &Arc<Self>, router: &mut Router) {
         router.add_async_handler(self, |exchange, request: ExchangeAddresses| async move {
             exchange.record_address(&request.sender, request.own_addresses);
-            // The sender may have joined after this node's map, and no leader announces it.
-            let deadline = Instant::now() + EXCHANGE_INTERVAL;
-            let _ =
-                exchange.context.cluster_router.fetch_map(request.sender.address, deadline).await;
+            let router = &exchange.context.cluster_router;
+            if request.map_version > router.get_map().version {
+                let _ = router
+                    .fetch_map(request.sender.address, Instant::now() + EXCHANGE_INTERVAL)
+                    .await;
+            }
             Ok::<_, RpcError>(exchange.list_root_hosts())
         });
     }
@@ -82,7 +84,11 @@ impl AddressExchange {
         let map = self.context.cluster_router.get_map();
         let log_nodes = map.nodes.values().filter(|info| info.roles.log);
         let hosts = hosts.chain(log_nodes.map(|info| info.address.clone()));
-        let request = ExchangeAddresses { sender: self.own_endpoint.clone(), own_addresses };
+        let request = ExchangeAddresses {
+            sender: self.own_endpoint.clone(),
+            own_addresses,
+            map_version: map.version,
+        };
         let calls = BTreeSet::from_iter(seeds.chain(hosts))
             .into_iter()
             .map(|address| self.context.call_node(&Endpoint { node: None, address }, &request));

@@ -24,6 +24,8 @@ struct AddressRecord {
     addresses: BTreeSet<Arc<str>>,
     /// Maps up to this version may have earlier addresses.
     map_version: u64,
+    /// Tells the directory that had the earlier addresses from a file-level copy of it.
+    change_time_ns: i64,
     /// The address of the machine that has replaced this one.
     successor_address: Option<Arc<str>>,
 }
@@ -35,6 +37,7 @@ impl ControlValue for AddressRecord {
 pub(crate) struct AddressHistory {
     directories: Arc<DataDirectories>,
     address: Arc<str>,
+    change_time_ns: i64,
     record: Mutex<AddressRecord>,
 }
 
@@ -48,27 +51,40 @@ impl AddressHistory {
     ) -> Result<Arc<Self>, NodeError> {
         let stored = directories.read_value::<AddressRecord>(RECORD_FILE).await?;
         let stored = stored.filter(|record| record.node == node);
+        let change_time_ns = directories.read_change_time().await?;
         let mut record = stored.clone().unwrap_or_else(|| AddressRecord {
             node,
             addresses: cached_map.get_endpoint(node).into_iter().map(|old| old.address).collect(),
             map_version: cached_map.version.max(1),
+            change_time_ns,
             successor_address: None,
         });
         if let Some(address) = record.successor_address {
             return Err(NodeError::Replaced { address });
         }
         record.addresses.insert(address.clone());
+        if record.addresses.len() == 1 {
+            record.change_time_ns = change_time_ns;
+        } else if record.change_time_ns != change_time_ns {
+            tracing::warn!(
+                "the data directory is a copy, so only a root leader can accept its new address; if \
+                 a majority has moved, erase the originals and delete the file {RECORD_FILE:?}"
+            );
+        }
         let has_changed = stored.as_ref() != Some(&record);
-        let history = Self { directories, address, record: Mutex::new(record) };
+        let history = Self { directories, address, change_time_ns, record: Mutex::new(record) };
         if has_changed {
             history.store_record().await;
         }
         Ok(Arc::new(history))
     }
 
-    /// Returns the current address, and those that it may replace.
+    /// Returns the addresses that the current one may replace without a root leader. A copy has
+    /// none, because the originals of a copied majority could elect a leader of their own.
     pub(crate) fn list_addresses(&self) -> BTreeSet<Arc<str>> {
-        self.record.lock().addresses.clone()
+        let record = self.record.lock();
+        let is_original = record.change_time_ns == self.change_time_ns;
+        if is_original { record.addresses.clone() } else { BTreeSet::new() }
     }
 
     /// Returns the address of a copy of the data directory that has taken over the identity.
@@ -88,6 +104,7 @@ impl AddressHistory {
                 return;
             }
             (record.addresses, record.map_version) = ([self.address.clone()].into(), map.version);
+            record.change_time_ns = self.change_time_ns;
         }
         self.store_record().await;
     }
@@ -108,7 +125,9 @@ impl AddressHistory {
     /// A full disk must not prevent the start.
     async fn store_record(&self) {
         let record = self.record.lock().clone();
-        if let Err(error) = self.directories.write_value(RECORD_FILE, &record).await {
+        if self.directories.write_value(RECORD_FILE, &record).await.is_err()
+            && let Err(error) = self.directories.overwrite_value(RECORD_FILE, &record).await
+        {
             tracing::warn!(%error, "cannot store the node's addresses");
         }
     }

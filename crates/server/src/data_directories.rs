@@ -15,7 +15,7 @@ use piecelog_proto::cluster::{ClusterMap, NodeRoles};
 use piecelog_proto::disks::DiskStatus;
 use piecelog_proto::{ClusterId, FIRST_FORMAT_VERSION, NodeId};
 use piecelog_runtime::control_file::{
-    ControlValue, raise_format_version, read_control_file, write_control_file,
+    ControlValue, overwrite_control_file, read_control_file, write_control_file,
 };
 use piecelog_runtime::{Environment, File, FileSystem, OpenMode};
 use piecelog_storage::{is_disk_failure, report_unusable_disk};
@@ -216,6 +216,22 @@ impl DataDirectories {
         read_undamaged_value(self.environment.file_system(), &self.main_directory.join(name)).await
     }
 
+    pub(crate) async fn overwrite_value(
+        &self,
+        name: &str,
+        value: &impl ControlValue,
+    ) -> io::Result<()> {
+        let path = self.main_directory.join(name);
+        overwrite_control_file(self.environment.file_system(), &path, value).await
+    }
+
+    /// Returns the ctime of a file that the node never changes, which differs in any copy.
+    pub(crate) async fn read_change_time(&self) -> io::Result<i64> {
+        let path = self.main_directory.join(LOCK_FILE);
+        let file = self.environment.file_system().open_file(&path, OpenMode::Existing).await?;
+        Ok(file.get_metadata().await?.change_time_ns)
+    }
+
     pub(crate) async fn write_value(
         &self,
         name: &str,
@@ -226,7 +242,8 @@ impl DataDirectories {
     }
 }
 
-/// Returns the directory with the newest map. The others have identities from before a disk failure.
+/// Returns the directory with the newest map that lists its identity. The other identities precede
+/// a disk failure, or never joined.
 async fn find_latest_directory<'a>(
     file_system: &dyn FileSystem,
     paths: &[&'a PathBuf],
@@ -234,6 +251,9 @@ async fn find_latest_directory<'a>(
     let mut latest = (0, paths[0]);
     for &path in paths {
         if let Ok(Some(CachedMap(map))) = read_control_file(file_system, &path.join(MAP_FILE)).await
+            && let Ok(Some(Identity { node_id, .. })) =
+                read_control_file(file_system, &path.join(IDENTITY_FILE)).await
+            && map.nodes.contains_key(&node_id)
             && map.version > latest.0
         {
             latest = (map.version, path);
@@ -274,7 +294,8 @@ async fn check_label(
         let (actual, expected) = (label.to_string(), expected.to_string());
         Err(NodeError::OtherNode { directory, actual, expected })
     } else {
-        raise_format_version(file_system, &path, &label).await?;
+        // This raises the label's format version.
+        overwrite_control_file(file_system, &path, &label).await?;
         Ok(label)
     }
 }

@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::address_history::AddressHistory;
 use crate::context::CALL_TIMEOUT;
 use crate::data_directories::DataDirectories;
-use crate::protocol::{Heartbeat, Standing, WaitForMapUpdate};
+use crate::protocol::{ExchangeAddresses, Heartbeat, Standing, WaitForMapUpdate};
 use crate::{NodeContext, NodeError};
 
 /// After an update, a node waits this long for each node of the cluster before it asks again. That
@@ -121,6 +121,9 @@ impl MapService {
             {
                 break substitute.address;
             }
+            if result.is_err() {
+                self.offer_map();
+            }
             self.is_map_current.store(result.is_ok(), Ordering::Release);
             if let Err(error) = result
                 && Instant::now() >= next_warning_time
@@ -131,6 +134,22 @@ impl MapService {
             tokio::time::sleep_until(next_time).await;
         };
         Err(self.addresses.record_successor(successor_address, router.get_map()).await)
+    }
+
+    /// Offers the map to the hosts of the root group, whose last survivor may not know this node.
+    fn offer_map(&self) {
+        let router = &self.context.cluster_router;
+        let map = router.get_map();
+        let request = ExchangeAddresses {
+            sender: Endpoint { node: None, address: self.info.address.clone() },
+            own_addresses: Default::default(),
+            map_version: map.version,
+        };
+        for host in
+            map.raft_groups[&GroupId::ROOT].iter().filter_map(|&host| router.get_endpoint(host))
+        {
+            let _ = router.pool().notify(&host, &request, Vec::new());
+        }
     }
 
     /// Returns the member that has this node's name, with another identity and address.

@@ -58,13 +58,15 @@ pub(crate) struct AnnounceMember {
     pub(crate) member: Endpoint,
 }
 
-/// Tells the recipient the address of a host of the root group, and returns the addresses that the
-/// recipient knows for all of its hosts.
+/// Tells the recipient the address of a node that finds no root leader, and returns the addresses
+/// that the recipient knows for all hosts of the root group.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct ExchangeAddresses {
     pub(crate) sender: Endpoint,
     /// The addresses that the sender's may replace.
     pub(crate) own_addresses: BTreeSet<Arc<str>>,
+    /// The recipient fetches the sender's map if it is newer, so that `node recover` finds it.
+    pub(crate) map_version: u64,
 }
 
 /// Tells the root leader that a node is up, and adds or updates its entry in the map.

@@ -49,7 +49,7 @@ impl ReplicaManager {
     }
 
     /// Returns whether the root group continues from `map`, which needs format version 3. Before
-    /// that version, it does so only if the survivor's own map would lose pieces or revocations.
+    /// that version, it does so only if the survivor's own map would undo moves or revocations.
     async fn should_adopt_map(
         &self,
         map: &ClusterMap,
@@ -63,7 +63,11 @@ impl ReplicaManager {
             let groups = map.storage_groups.iter();
             Vec::from_iter(groups.map(|(&id, group)| (id, group.current.members.clone())))
         };
-        if list_members(map) == list_members(&own_map)
+        let list_endpoints =
+            |map: &ClusterMap| Vec::from_iter(map.nodes.keys().map(|&node| map.get_endpoint(node)));
+        if list_endpoints(map) == list_endpoints(&own_map)
+            && map.raft_groups == own_map.raft_groups
+            && list_members(map) == list_members(&own_map)
             && map.revoked_tokens == own_map.revoked_tokens
         {
             return Ok(false);

@@ -1,5 +1,6 @@
 //! The state machine of the root group.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -74,6 +75,9 @@ pub(crate) struct RootMachine {
     /// `None` below feature level 3.
     #[serde(skip)]
     pub(crate) token_key_digest: Option<u64>,
+    /// The tokens of each earlier key, whose revocations apply again if that key returns.
+    #[serde(skip)]
+    retired_tokens: BTreeMap<u64, TokenRegistry>,
     #[serde(skip)]
     lease_timeout: Option<Duration>,
 }
@@ -92,6 +96,7 @@ enum SnapshotChunk {
     InodeDetails(Vec<(u64, InodeDetails)>),
     TokenKeyDigest(u64),
     LeaseTimeout(Duration),
+    RetiredTokens(Vec<(u64, TokenRegistry)>),
 }
 
 fn split_map<M: Clone + IntoIterator>(
@@ -116,6 +121,7 @@ impl RootMachine {
             feature_level: 0,
             lease_timeout: None,
             token_key_digest: None,
+            retired_tokens: BTreeMap::new(),
         }
     }
 
@@ -184,8 +190,12 @@ impl StateMachine for RootMachine {
                 RootOutput::Claims(claims)
             }
             RootCommand::SetTokenKey { digest, unix_ms } => {
-                if self.token_key_digest.replace(digest).is_some_and(|old| old != digest) {
-                    self.tokens.expire_all_tokens(unix_ms);
+                if let Some(old) = self.token_key_digest.replace(digest) {
+                    self.retired_tokens.insert(old, self.tokens.clone());
+                    match self.retired_tokens.remove(&digest) {
+                        Some(tokens) => self.tokens = tokens,
+                        None => self.tokens.expire_all_tokens(unix_ms),
+                    }
                     self.publish_revocations();
                 }
                 RootOutput::Done
@@ -226,6 +236,7 @@ impl StateMachine for RootMachine {
                 (self.feature_level > 0).then_some(SnapshotChunk::FeatureLevel(self.feature_level)),
             )
             .chain(self.token_key_digest.map(SnapshotChunk::TokenKeyDigest))
+            .chain(split_map(&self.retired_tokens, SnapshotChunk::RetiredTokens))
             .chain(self.lease_timeout.map(SnapshotChunk::LeaseTimeout))
             .chain(split_map(&self.namespace.tree.inodes, SnapshotChunk::Inodes))
             .chain(split_map(&self.namespace.tree.details, SnapshotChunk::InodeDetails))
@@ -251,6 +262,7 @@ impl StateMachine for RootMachine {
             SnapshotChunk::UrlFilterWords(words) => self.served_urls.filter_words.extend(words),
             SnapshotChunk::UrlVersions(urls) => self.served_urls.only_versions.extend(urls),
             SnapshotChunk::TokenKeyDigest(digest) => self.token_key_digest = Some(digest),
+            SnapshotChunk::RetiredTokens(tokens) => self.retired_tokens.extend(tokens),
             SnapshotChunk::LeaseTimeout(timeout) => self.lease_timeout = Some(timeout),
             SnapshotChunk::FeatureLevel(level) => self.feature_level = level,
         }
@@ -277,6 +289,20 @@ mod tests {
     use super::*;
     use crate::root::placement::tests::create_map;
     use crate::root::served_urls::tests::create_request;
+
+    #[test]
+    fn a_restored_token_key_restores_its_revocations() {
+        let founding = FoundingRecord { map: create_map(3, 3).into(), unix_ms: 1 };
+        let mut machine = RootMachine::new(&founding, &RootOptions::default());
+        machine.apply(RootCommand::RevokeTokens { name: "admin".into() }).unwrap();
+        for (digest, expected_count) in [(1, 1), (2, 0), (1, 1)] {
+            machine.apply(RootCommand::SetTokenKey { digest, unix_ms: 2 }).unwrap();
+            assert_eq!(machine.membership.map.revoked_tokens.len(), expected_count);
+            for chunk in Vec::from_iter(machine.create_snapshot()) {
+                machine.restore_chunk(&chunk).unwrap();
+            }
+        }
+    }
 
     #[test]
     fn inode_details_need_level_3_survive_a_snapshot_and_end_with_their_entry() {

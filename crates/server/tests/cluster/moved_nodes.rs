@@ -5,6 +5,7 @@ use std::time::Duration;
 use piecelog_admin::collect_cluster_status;
 use piecelog_proto::GroupId;
 use piecelog_proto::cluster::NodeRoles;
+use piecelog_runtime::FileSystem;
 use piecelog_server::ClusterSpec;
 use tokio::time::sleep;
 
@@ -128,4 +129,38 @@ fn an_address_change_may_be_interrupted_by_another_or_reverted() {
             }
         });
     }
+}
+
+#[test]
+fn a_copied_majority_waits_until_the_operator_has_erased_its_originals() {
+    run_address_change(1, create_spec(3), async |cluster| {
+        for index in 0..2 {
+            cluster.cut_power(index);
+            let disk = cluster.machines[index].disk();
+            disk.restore_files(disk.copy_files());
+            set_port(cluster, index, 8000);
+        }
+        cluster.start_nodes(0..2).await;
+        assert!(cluster.connect_client().await.lookup("/file").await.is_err());
+        for index in 0..2 {
+            cluster.cut_power(index);
+            cluster.machines[index].disk().remove_file("/data/addresses".as_ref()).await.unwrap();
+        }
+        cluster.start_nodes(0..2).await;
+    });
+}
+
+#[test]
+fn a_node_moves_again_after_a_move_with_a_full_disk() {
+    run_address_change(1, create_spec(3), async |cluster| {
+        for (port, capacity_bytes) in [(8000, 1 << 20), (9000, 1 << 40)] {
+            cluster.cut_power(0);
+            cluster.machines[0]
+                .disk()
+                .update_faults(|faults| faults.capacity_bytes = capacity_bytes);
+            set_port(cluster, 0, port);
+            cluster.start_nodes([0]).await;
+            sleep(Duration::from_secs(5)).await;
+        }
+    });
 }

@@ -48,6 +48,7 @@ fn a_recovery_keeps_the_moves_and_revocations_that_the_survivor_missed() {
             cluster.wait_for_map(|map| map.count_groups(node) == 0).await;
         }
         sleep(Duration::from_secs(10)).await;
+        (3..6).for_each(|index| cluster.cut_power(index));
         recover_from_first_node(cluster).await;
         cluster.wait_until_ready().await;
         sleep(Duration::from_secs(30)).await;

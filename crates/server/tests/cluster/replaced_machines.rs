@@ -160,3 +160,22 @@ fn a_disk_that_works_again_does_not_revive_its_identity() {
         assert!(node_ids[0] != node_ids[1] && node_ids[1] == node_ids[2], "{node_ids:?}");
     });
 }
+
+#[test]
+fn an_identity_that_never_joined_does_not_hide_the_intact_one() {
+    run_cluster(3, async |cluster, _| {
+        let node = cluster.get_node_id(1);
+        cluster.configs.nodes[1].data_directories.push("/second".into());
+        cluster.cut_power(1);
+        cluster.wait_for_map(|map| !map.is_node_up(node)).await;
+        sleep(Duration::from_secs(1)).await;
+        cluster.cut_power(2);
+        for fault in [Some(("/data".into(), DirectoryFault::ReadOnly)), None] {
+            cluster.cut_power(1);
+            cluster.machines[1].disk().set_directory_fault(fault);
+            cluster.start_nodes([1]).await;
+            sleep(Duration::from_secs(20)).await;
+        }
+        assert_eq!(cluster.get_node_id(1), node);
+    });
+}
