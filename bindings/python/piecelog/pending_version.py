@@ -106,7 +106,10 @@ class PendingVersion:
         if self.temporary_file is None:
             assert self._target is not None
             # A clone is in the log group of its source, where the uploaded pieces belong.
-            clone = self._target.clone(self._generate_temporary_path())
+            path = self._generate_temporary_path()
+            with self._target.pin() as snapshot:
+                self._client._create_private_clone(snapshot, path)
+            clone = self._client.open(path)
             clone._set_writer_lock(True)
             self._transaction._set_file(clone)
             self.temporary_file = clone

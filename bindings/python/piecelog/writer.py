@@ -172,7 +172,8 @@ class TransactionWriter(AbstractBufferedFile):
             if temporary_file and isinstance(error, piecelog.NotFoundError):
                 message += (
                     f"; the cluster removes the temporary file {temporary_file.path!r} if the "
-                    "writer is paused or disconnected until its lease ends"
+                    "writer is paused or disconnected until its lease ends, and its directory "
+                    "must not be moved or removed"
                 )
             raise type(error)(message) from error
 

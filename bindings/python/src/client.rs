@@ -7,6 +7,8 @@ use piecelog_client::{
     ClientOptions, ErrorKind, FileId, FileKey, FileStatus, blocking, find_config_path, load_config,
 };
 use piecelog_proto::codec::{DecodeError, decode, encode};
+use piecelog_proto::namespace::{ChangeOptions, NamespaceChange};
+use piecelog_proto::path::StorePath;
 use pyo3::prelude::*;
 use pyo3::types::PyTuple;
 
@@ -137,6 +139,25 @@ impl Client {
             self.handle.run_operation(async |client| client.lookup_entry(path, false).await)
         })?;
         Ok(entry.modified.unix_ns as f64 / 1e9)
+    }
+
+    /// Clone `snapshot` to a file at `path` that only its owner can access through a mount.
+    fn _create_private_clone(
+        &self,
+        py: Python<'_>,
+        snapshot: &Snapshot,
+        path: &str,
+    ) -> PyResult<()> {
+        let snapshot = snapshot.get_handle()?;
+        let (source, version) = (snapshot.file().key(), snapshot.version());
+        run_detached(py, || {
+            let change =
+                NamespaceChange::CloneFile { source, version, target: StorePath::parse(path)? };
+            let options = ChangeOptions { creation_mode: Some(0o600), ..Default::default() };
+            self.handle
+                .run_operation(async |client| client.change_namespace_if(change, options).await)
+        })?;
+        Ok(())
     }
 
     /// Rebuild a pickled file.

@@ -1,7 +1,7 @@
 //! `piecelog.Snapshot`.
 
 use parking_lot::Mutex;
-use piecelog_client::{Error, StridedRange, VersionSelector, blocking};
+use piecelog_client::{Error, ErrorKind, StridedRange, VersionSelector, blocking};
 use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyTuple};
 
@@ -40,7 +40,7 @@ impl Snapshot {
         Self { handle: Mutex::new(Some(handle)), file, version, size }
     }
 
-    fn get_handle(&self) -> PyResult<blocking::Snapshot> {
+    pub(crate) fn get_handle(&self) -> PyResult<blocking::Snapshot> {
         let handle = self.handle.lock().clone();
         handle.ok_or_else(|| reject_argument("the snapshot is closed"))
     }
@@ -105,7 +105,8 @@ impl Snapshot {
     #[pyo3(signature = (offset=0, length=None))]
     fn scan(&self, py: Python<'_>, offset: Integer, length: Option<Integer>) -> PyResult<Scan> {
         let (handle, (offset, length)) = (self.get_handle()?, convert_range(offset, length)?);
-        run_detached(py, || handle.scan(offset, length)).map(Scan)
+        run_detached(py, || handle.scan(offset, length))
+            .map(|chunks| Scan { chunks, failure: None })
     }
 
     /// Return the number of piece spans that a read of the range fetches.
@@ -145,7 +146,11 @@ impl Snapshot {
 
 /// The iterator that `Snapshot.scan` returns.
 #[pyclass(module = "piecelog")]
-pub(crate) struct Scan(blocking::Scan);
+pub(crate) struct Scan {
+    chunks: blocking::Scan,
+    /// The error that has ended `chunks`. A retry must not take that for the end of the range.
+    failure: Option<Error>,
+}
 
 #[pymethods]
 impl Scan {
@@ -154,7 +159,15 @@ impl Scan {
     }
 
     fn __next__<'py>(&mut self, py: Python<'py>) -> PyResult<Option<Bound<'py, PyBytes>>> {
-        Ok(run_detached(py, || self.0.next().transpose())?.map(|chunk| PyBytes::new(py, &chunk)))
+        let read_chunk = || {
+            self.failure.clone().map_or(Ok(()), Err)?;
+            let result = self.chunks.next().transpose();
+            // After an interruption by a signal handler, the scan can continue.
+            self.failure =
+                result.clone().err().filter(|error| error.kind != ErrorKind::OutcomeUnknown);
+            result
+        };
+        Ok(run_detached(py, read_chunk)?.map(|chunk| PyBytes::new(py, &chunk)))
     }
 }
 

@@ -120,3 +120,15 @@ def test_stale_read_selects_a_newer_version_if_its_own_expires(tmp_path, request
         cluster.start()
         version, data = read.result()
     assert data == b"saved" + bytes(version - 1)
+
+
+def test_failed_scan_never_reports_its_end(cluster, file):
+    file.write(0, b"data")
+    with piecelog.connect(cluster.config) as other_client:
+        scan = other_client.pin(file.path).scan()
+    file.set_retention(window=0, history_bytes=0)
+    file.write(0, b"next")
+    wait_until(lambda: is_expired(file, 1), timeout=120)
+    for _ in range(2):
+        with pytest.raises(piecelog.VersionExpiredError):
+            next(scan)

@@ -12,7 +12,7 @@ import numpy as np
 import pytest
 from cluster_fixtures import is_expired, wait_until
 from packaging.requirements import Requirement
-from process_helpers import run_script
+from process_helpers import run_forked, run_script
 
 import piecelog
 
@@ -128,3 +128,12 @@ def test_inherited_snapshot_outlives_that_of_the_parent(cluster, file):
     is_released.set()
     child.join()
     assert child.exitcode == 0
+
+
+def test_close_is_the_first_call_of_a_forked_child(client, file):
+    def close_and_write():
+        client.close()
+        with pytest.raises(piecelog.InvalidArgumentError, match="closed"):
+            file.write(0, b"data")
+
+    run_forked(close_and_write)

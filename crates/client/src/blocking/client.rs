@@ -1,6 +1,7 @@
 //! The blocking form of [`crate::Client`].
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use piecelog_proto::{ClusterId, format_error};
 
@@ -22,6 +23,8 @@ struct Shared {
     options: ClientOptions,
     is_interrupted: InterruptCheck,
     connection: ProcessLocal<Connection>,
+    /// Also applies to the connection that a forked child opens later.
+    is_closed: AtomicBool,
 }
 
 struct Connection {
@@ -66,7 +69,8 @@ impl Client {
         is_interrupted: InterruptCheck,
     ) -> Result<Self> {
         let connection = ProcessLocal::new(Connection::open(&access, &options, is_interrupted)?);
-        Ok(Self(Arc::new(Shared { access, options, is_interrupted, connection })))
+        let is_closed = AtomicBool::new(false);
+        Ok(Self(Arc::new(Shared { access, options, is_interrupted, connection, is_closed })))
     }
 
     pub fn get_cluster_id(&self) -> ClusterId {
@@ -85,6 +89,7 @@ impl Client {
 
     /// See [`crate::Client::close`].
     pub fn close(&self) {
+        self.0.is_closed.store(true, Ordering::Relaxed);
         if let Some(connection) = self.0.connection.get_own() {
             connection.executor.run_to_completion(connection.client.close());
         }
@@ -146,7 +151,7 @@ impl Client {
     }
 
     fn get_connection(&self) -> Result<&Connection> {
-        let Shared { access, options, is_interrupted, connection } = &*self.0;
+        let Shared { access, options, is_interrupted, connection, is_closed } = &*self.0;
         connection.get_or_replace(|inherited| {
             // A lock that another thread held during the fork is never released.
             let observations = (inherited.client.session.observations.try_lock())
@@ -158,6 +163,9 @@ impl Client {
             let connection =
                 Connection::open(current.as_ref().unwrap_or(access), options, *is_interrupted)?;
             connection.client.set_observations(observations);
+            if is_closed.load(Ordering::Relaxed) {
+                connection.executor.run_to_completion(connection.client.close());
+            }
             Ok(connection)
         })
     }
