@@ -11,3 +11,5 @@
 **Tests.** `a_name_is_resolved_in_the_newest_map` and `a_draining_node_that_gets_a_new_disk_stays_drained`.
 
 **Cost.** The command contacts every member twice. A drained node that gets a new disk needs `node activate`.
+
+**Regression.** A node that had drained itself after a disk failure stayed drained with its new disk. [K108](bug-k108-disk-failure-fills-coded-cluster.md) has the fix.

@@ -26,7 +26,6 @@ const EXCHANGE_INTERVAL: Duration = Duration::from_secs(1);
 pub(crate) struct AddressExchange {
     context: NodeContext,
     own_endpoint: Endpoint,
-    seeds: Vec<String>,
     addresses: Arc<AddressHistory>,
     /// `None` without the log role.
     replicas: Option<Arc<ReplicaManager>>,
@@ -41,8 +40,7 @@ impl AddressExchange {
     ) -> Arc<Self> {
         let own_endpoint =
             Endpoint { node: Some(context.node_id), address: config.address.as_str().into() };
-        let seeds = config.cluster.seeds.clone();
-        Arc::new(Self { context, own_endpoint, seeds, addresses, replicas })
+        Arc::new(Self { context, own_endpoint, addresses, replicas })
     }
 
     pub(crate) fn register(self: &Arc<Self>, router: &mut Router) {
@@ -79,7 +77,8 @@ impl AddressExchange {
     async fn exchange_addresses(&self) {
         let own_addresses = self.addresses.list_addresses();
         self.record_address(&self.own_endpoint, own_addresses.clone());
-        let seeds = self.seeds.iter().map(|seed| seed.as_str().into());
+        let access = self.context.cluster_router.pool().get_access();
+        let seeds = access.seeds.iter().map(|seed| seed.as_str().into());
         let hosts = self.list_root_hosts().into_iter().map(|host| host.address);
         let map = self.context.cluster_router.get_map();
         let log_nodes = map.nodes.values().filter(|info| info.roles.log);

@@ -10,9 +10,9 @@ use clap::{Args, Subcommand};
 use indicatif::{ProgressBar, ProgressFinish};
 use piecelog_admin::{change_node, fetch_settings, find_node};
 use piecelog_client::Client;
-use piecelog_proto::NodeId;
 use piecelog_proto::cluster::NodeState;
 use piecelog_proto::membership::NodeChange;
+use piecelog_proto::{NodeId, format_error};
 use serde_json::json;
 
 use crate::arguments::GlobalOptions;
@@ -75,7 +75,12 @@ impl NodeCommand {
                     break;
                 }
                 // This fetches the root leader's map, which has the change.
-                fetch_settings(client).await?;
+                fetch_settings(client).await.map_err(|error| {
+                    format_error!(
+                        OutcomeUnknown,
+                        "the change has begun; repeat the command: {error}"
+                    )
+                })?;
                 if should_wait {
                     wait_until_drained(client, id, change == NodeChange::Remove).await?;
                 }
