@@ -7,17 +7,19 @@
 **Cause.** gfortran marks an assumed-size array by a last upper bound of -1, and gives the result of an expression the bounds 0 to
 n - 1.
 
-**Fix.** An argument with that mark whose lower bounds are all 0 is empty. Every argument error of the module now goes through
-`stat=`.
+**Partial fix.** Every argument error of the module now goes through `stat=`, and the message names a form that works. An
+expression that is empty at compile time has a null address, and is accepted.
 
 **Failed attempts.** Generic procedures with an assumed-shape argument for each rank made assumed-size arrays a compile error, and
 accepted all empty arrays. They were built and removed: gfortran then passes an allocatable array's own descriptor, whose span was
 wrong after `grid = reshape(...)`, and whose element size was wrong even under `type is`.
 
-**Test.** `test_empty_arrays` in `bindings/fortran/tests/layouts.f90`.
+The first fix took every argument with that mark and lower bounds of 0 for empty. A whole assumed-size array `x(0:*)` then
+succeeded and transferred nothing. A review judged that silent loss worse than the stop, so that part was undone before any release.
+With gfortran 12 at `-O0` and `-O2`, the two descriptors are equal in every member but the address.
 
-**Cost.** A whole assumed-size array `x(0:*)`, which the manual excludes, has exactly the descriptor of an empty expression. It
-stopped the program at the first call, and now counts as empty.
+**Tests.** `test_empty_arrays` in `bindings/fortran/tests/layouts.f90`, and `test_zero_based_assumed_size_array_is_rejected`.
 
-**Still open.** That case, and the section `x(i:i-2)` of K30, which has the descriptor of `x(*)`. It is still refused, but no
-longer stops a program that passes `stat=`. `test_ambiguous_argument` is expected to fail for both.
+**Still open.** An expression whose last dimension alone is empty at run time, and the section `x(i:i-2)` of K30, which has the
+descriptor of `x(*)`. Both get `PIECELOG_STATUS_INVALID_ARGUMENT`, which stops a program without `stat=`. `test_ambiguous_argument`
+is expected to fail for both.

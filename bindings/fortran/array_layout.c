@@ -29,13 +29,10 @@ struct gfortran_descriptor {
 };
 
 /* gfortran marks an assumed-size array by a last upper bound of -1. The result of an expression has
- * the bounds 0 to n - 1, so an empty one has that mark too. */
+ * the bounds 0 to n - 1, so an empty one has the descriptor of `x(0:*)`. Only an expression that is
+ * empty at compile time differs, by its null address. */
 bool piecelog_is_empty_expression_(const struct gfortran_descriptor *array) {
-    if (!IS_GFORTRAN) return false;
-    for (int axis = 0; axis < array->rank; axis++) {
-        if (array->dimensions[axis].lower_bound != 0) return false;
-    }
-    return array->dimensions[array->rank - 1].upper_bound == -1;
+    return IS_GFORTRAN && array->base_address == NULL;
 }
 
 /* For a polymorphic array, gfortran passes the size of the declared type, and that of the dynamic

@@ -58,7 +58,8 @@ contains
       problem = "data must be an array; pass a scalar x as [x]"
     else if (size(array, kind=c_size_t) < 0) then
       if (piecelog_is_empty_expression(array)) return
-      problem = "data is an assumed-size array or a section x(i:i-2); pass x(1:n), n >= 0"
+      problem = "data is an assumed-size array, a section x(i:i-2) or an empty expression; pass &
+        &x(1:n) with n >= 0, or assign the expression to an allocatable array and pass that"
     else if (size(array, kind=c_size_t) > 0) then
       if (piecelog_has_known_element_size(array)) return
       problem = "the compiler does not pass the element size of data; pass a polymorphic array &

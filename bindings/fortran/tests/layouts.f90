@@ -141,14 +141,17 @@ contains
   subroutine test_empty_arrays(element_count)
     integer, intent(in) :: element_count
     integer :: values(3), grid(3, 3), halo(-2:-1)
-    type(cell) :: cells(3)
+    integer, allocatable :: matches(:)
     values = 1
     grid = 1
-    call file%append(pack(values, values > 1))
-    call file%append(real(values(1:element_count)))
-    call file%append(grid(:, 1:element_count) + 1)
-    call file%append(cells(1:element_count)%level)
-    call file%append([(values(index), index=1, element_count)])
+    matches = pack(values, values > 1)
+    call file%append(matches)
+    call file%append([integer ::])
+    call file%append(values(1:0) + 1)
+    call file%append(values(1:element_count))
+    call file%append(grid(:, 1:element_count))
+    call file%append(grid(1:element_count, :) + 1)
+    call file%append(grid(1:element_count, 1:element_count) + 1)
     call check_and_clear([integer ::], "empty arrays")
     halo = [1, 2]
     call file%append(halo)

@@ -22,19 +22,8 @@ def test_noncontiguous_arguments(run_program, directory, optimization):
     assert "assumed-size" in result.stderr
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="gfortran 12 describes it like another argument"
-)
-@pytest.mark.parametrize(
-    ("argument", "expected_outputs"),
-    [
-        ("values(3:command_argument_count() + 1)", ["0 0"]),
-        ("values", ["3 0"]),
-        ("levels", ["3 0", "0 12"]),
-    ],
-)
-def test_ambiguous_argument(run_program, tmp_path, directory, argument, expected_outputs):
-    """The program prints `stat` and the file size."""
+def append_argument(run_program, tmp_path, directory, argument):
+    """Appends the Fortran expression `argument`, and returns the printed `stat` and file size."""
     source = tmp_path / "ambiguous.f90"
     source.write_text(f"""
         call append_argument([1, 2, 3])
@@ -61,4 +50,23 @@ def test_ambiguous_argument(run_program, tmp_path, directory, argument, expected
     """)
     result = run_program(["gfortran"], source, "piecelog-fortran")
     result.check_returncode()
-    assert result.stdout.strip() in expected_outputs
+    return result.stdout.strip()
+
+
+def test_zero_based_assumed_size_array_is_rejected(run_program, tmp_path, directory):
+    assert append_argument(run_program, tmp_path, directory, "values") == "3 0"
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="gfortran 12 describes it like another argument"
+)
+@pytest.mark.parametrize(
+    ("argument", "expected_outputs"),
+    [
+        ("values(3:command_argument_count() + 1)", ["0 0"]),
+        ("pack(values(0:2), values(0:2) > 3)", ["0 0"]),
+        ("levels", ["3 0", "0 12"]),
+    ],
+)
+def test_ambiguous_argument(run_program, tmp_path, directory, argument, expected_outputs):
+    assert append_argument(run_program, tmp_path, directory, argument) in expected_outputs
