@@ -5,6 +5,7 @@ import re
 import time
 
 from cluster_fixtures import wait_until
+from process_helpers import run_forked, run_script
 
 import piecelog
 
@@ -52,3 +53,29 @@ def test_invalid_change_is_ignored_as_a_whole(cluster, tmp_path):
         config.write_text(re.sub(pattern, replacement, text).replace('token = "', 'token = "x'))
     time.sleep(RELOAD_INTERVAL_SECONDS + 1)
     assert all(map(is_permitted, clients))
+
+
+def test_reload_ignores_an_empty_token_or_seed_list(cluster, tmp_path):
+    clients, text = [], cluster.config.read_text()
+    for pattern, replacement in [('token = ".*"', 'token = ""'), (r"seeds = \[[^]]*", "seeds = [")]:
+        config = tmp_path / f"{len(clients)}.toml"
+        config.write_text(text)
+        clients.append(piecelog.connect(config))
+        config.write_text(re.sub(pattern, replacement, text))
+    for client in clients:
+        # A child reloads at its first call, with the checks of the periodic reload.
+        run_forked(client.list)
+
+
+def test_reload_at_the_thread_limit_does_not_abort(cluster):
+    script = f"""
+        import os, resource, time, piecelog
+
+        with piecelog.connect() as client:
+            if os.getuid() == 0:  # RLIMIT_NPROC does not apply to root.
+                os.setuid(65534)
+            resource.setrlimit(resource.RLIMIT_NPROC, (1, 1))
+            time.sleep({RELOAD_INTERVAL_SECONDS + 1})
+            client.list("/")
+    """
+    run_script(cluster, script)

@@ -6,6 +6,8 @@ use std::{env, fs};
 
 use piecelog_proto::{Result, format_error};
 use piecelog_rpc::{ClusterAccess, ConnectionPool, parse_private_toml};
+use piecelog_runtime::library_threads::spawn_thread;
+use tokio::sync::oneshot;
 
 /// The name of the client configuration in the directory of a cluster.
 pub const CONFIG_FILE_NAME: &str = "client.toml";
@@ -48,12 +50,17 @@ pub fn load_config(path: Option<&Path>) -> Result<ClusterAccess> {
     })
 }
 
-/// Like [`load_config`], but refuses a pipe, which a second read would find empty or wait for.
+/// Like [`load_config`], but refuses a pipe, which a second read would find empty or wait for,
+/// and values with which no connection can succeed.
 pub(crate) fn load_config_again(path: &Path) -> Result<ClusterAccess> {
     if !path.is_file() {
         return Err(format_error!(InvalidArgument, "{path:?} is missing or not a regular file"));
     }
-    load_config(Some(path))
+    let access = load_config(Some(path))?;
+    if access.seeds.is_empty() || access.token.as_str().is_empty() {
+        return Err(format_error!(InvalidArgument, "seeds or token is empty in {path:?}"));
+    }
+    Ok(access)
 }
 
 /// Applies every change of the file at `path` to `pool`, and logs each new error once.
@@ -61,8 +68,7 @@ pub(crate) async fn watch_config(pool: ConnectionPool, path: PathBuf) {
     let mut last_message = None;
     loop {
         tokio::time::sleep(RELOAD_INTERVAL).await;
-        let path = path.clone();
-        let access = pool.environment().run_blocking(move || load_config_again(&path)).await;
+        let access = load_config_in_thread(path.clone()).await;
         let result = access.and_then(|access| pool.set_access(access));
         let message = result.err().map(|error| error.message);
         if let Some(text) = message.as_ref().filter(|_| message != last_message) {
@@ -70,6 +76,15 @@ pub(crate) async fn watch_config(pool: ConnectionPool, path: PathBuf) {
         }
         last_message = message;
     }
+}
+
+/// Avoids Tokio's blocking pool, which panics if the process cannot create a thread, and whose
+/// shutdown would wait for a read from an unresponsive file system.
+async fn load_config_in_thread(path: PathBuf) -> Result<ClusterAccess> {
+    let (sender, receiver) = oneshot::channel();
+    spawn_thread("piecelog-config", move || drop(sender.send(load_config_again(&path))))
+        .map_err(|error| format_error!(Unavailable, "cannot start the reload thread: {error}"))?;
+    receiver.await.expect("the reload thread always sends a result")
 }
 
 fn get_path_variable(name: &str) -> Option<PathBuf> {

@@ -67,8 +67,6 @@ impl Executor {
             runtime: Builder::new_current_thread()
                 .enable_all()
                 .thread_stack_size(compute_stack_bytes())
-                // Otherwise the periodic reload of the configuration would keep a third thread.
-                .thread_keep_alive(Duration::ZERO)
                 .build()?,
             tasks: DrainedTaskQueue(Arc::default()),
             has_short_call: AtomicBool::new(false),
