@@ -107,11 +107,22 @@ impl ObservedPaths {
         let state = PathState::Present(kind);
         match change {
             NamespaceChange::Rename { source, target, .. } => {
+                // An overlapping call may already have seen a later change below `target`.
+                let moved_entries = if kind == EntryKind::Directory && self.clock == start_time {
+                    self.list_descendants(source)
+                } else {
+                    Vec::new()
+                };
                 if source != target {
                     self.record_state(source.as_str(), PathState::Absent, start_time);
                 }
-                let target = self.record_state(target.as_str(), state, start_time);
-                target.subtree_change_time = target.end_time;
+                let observation = self.record_state(target.as_str(), state, start_time);
+                observation.subtree_change_time = observation.end_time;
+                let move_time = self.begin_call();
+                for (suffix, kind) in moved_entries {
+                    let path = format!("{}/{suffix}", target.as_str());
+                    self.record_state(&path, PathState::Present(kind), move_time);
+                }
             }
             NamespaceChange::Remove { path } => {
                 self.record_state(path.as_str(), PathState::Absent, start_time);
@@ -133,6 +144,17 @@ impl ObservedPaths {
     pub(super) fn discard_entries(&mut self) {
         let now = self.clock.advance();
         *self = Self { discard_time: now, clock: now, ..Self::default() };
+    }
+
+    /// Returns the relative path and kind of each entry that is known to be below `directory`.
+    fn list_descendants(&self, directory: &StorePath) -> Vec<(String, EntryKind)> {
+        let descendants = self.by_path.iter().filter_map(|(path, observation)| {
+            let suffix = path.strip_prefix(directory.as_str())?.strip_prefix('/')?;
+            let PathState::Present(kind) = observation.state else { return None };
+            let path = StorePath::parse(path).ok()?;
+            self.permits_answer(&path, kind).then(|| (suffix.to_owned(), kind))
+        });
+        descendants.collect()
     }
 
     fn record_state(
@@ -194,6 +216,24 @@ mod tests {
         assert!(!permits_file(&paths, "/old/grid", 2) && !permits_file(&paths, "/new/grid", 1));
         record_file(&mut paths, "/new/grid", 2);
         assert!(permits_file(&paths, "/new/grid", 2) && permits_file(&paths, "/other", 3));
+    }
+
+    #[test]
+    fn a_directory_rename_moves_the_known_descendants_unless_a_call_overlaps() {
+        for has_overlap in [false, true] {
+            let mut paths = ObservedPaths::default();
+            record_file(&mut paths, "/old/grid", 1);
+            record_file(&mut paths, "/older/wind", 2);
+            let rename_time = paths.begin_call();
+            if has_overlap {
+                record_file(&mut paths, "/new/grid", 3);
+            }
+            let (source, target) = (parse_path("/old"), parse_path("/new"));
+            let change = NamespaceChange::Rename { source, target, replace: false };
+            paths.record_change(&change, EntryKind::Directory, rename_time);
+            assert_eq!(permits_file(&paths, "/new/grid", 1), !has_overlap);
+            assert!(!permits_file(&paths, "/old/grid", 1) && !permits_file(&paths, "/new/wind", 2));
+        }
     }
 
     #[test]

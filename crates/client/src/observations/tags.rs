@@ -85,11 +85,24 @@ impl ObservedTags {
         {
             return false;
         }
+        if !selector.contains('*') {
+            return true;
+        }
         let pattern = WildMatchPattern::<'*', '\0'>::new(selector);
-        !selector.contains('*')
-            || (self.list_observations(file))
-                .filter(|(name, other)| other.end_time > start_time && pattern.matches(name))
-                .all(|(_, other)| agrees(other))
+        let matches: Vec<_> = (self.list_observations(file))
+            .filter(|(name, other)| other.end_time > start_time && pattern.matches(name))
+            .collect();
+        let get_tag_version = |name: &str, observation: &Observation| match observation.state {
+            TagState::AtLeast(seen) | TagState::Exactly(seen) if !name.contains('*') => Some(seen),
+            _ => None,
+        };
+        // A pattern selects its highest tag, so one that was seen at `version` hides all lower ones.
+        let is_tagged =
+            matches.iter().any(|(name, other)| get_tag_version(name, other) == Some(version));
+        matches.iter().all(|(name, other)| {
+            agrees(other)
+                || (is_tagged && get_tag_version(name, other).is_some_and(|seen| seen < version))
+        })
     }
 
     pub(crate) fn record_state(
@@ -160,7 +173,7 @@ impl ObservedTags {
 
 #[cfg(test)]
 mod tests {
-    use super::TagState::{Absent, AtLeast};
+    use super::TagState::{Absent, AtLeast, Exactly};
     use super::*;
 
     /// Returns the versions from 1 to 4 that `selector` may select after `history`.
@@ -182,6 +195,14 @@ mod tests {
         assert_eq!(list_permitted(&history, "step-*"), [3, 4]);
         assert_eq!(list_permitted(&history, "step-1"), [1, 2, 3, 4]);
         assert_eq!(list_permitted(&history, "run-*"), [1, 2, 3, 4]);
+    }
+
+    #[test]
+    fn a_pattern_may_select_the_highest_of_several_replaced_tags() {
+        let history = [("step-1", Exactly(Version(1))), ("step-2", Exactly(Version(2)))];
+        assert_eq!(list_permitted(&history, "step-*"), [2]);
+        let history = [("step-1*", AtLeast(Version(3))), ("step-1", Exactly(Version(1)))];
+        assert!(!list_permitted(&history, "step-*").contains(&3));
     }
 
     #[test]
