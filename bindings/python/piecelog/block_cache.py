@@ -1,8 +1,9 @@
 """The persistent cache of a reader under `blockcache::`.
 
 fsspec keeps one cache file and one list of its blocks per path, and merges the lists of different
-versions. This cache ignores that list. It stores each block with a digest that also covers the
-version, so readers of any versions, in any processes, can share the file.
+versions. This cache ignores that list. It verifies each block by a digest that also covers the
+version, so readers of any versions, in any processes, can share the file. The digests are in a
+second file, because `simplecache::` and `filecache::` return the first one as it is.
 """
 
 from __future__ import annotations
@@ -31,14 +32,15 @@ class VerifiedBlockCache(BaseCache):
     ) -> None:
         super().__init__(blocksize, fetcher, size)
         # fsspec could not map an empty cache file for a later version.
-        location = location if size else os.devnull
-        self._file = io.FileIO(os.open(location, os.O_RDWR | os.O_CREAT, 0o666), "r+")
+        self._file = _open_cache_file(location if size else os.devnull)
+        self._digest_file = _open_cache_file(f"{location}.digests" if size else os.devnull)
         self._content_id = content_id
         # The last block of the previous read, which a sequence of small reads verifies only once.
         self._last_block: dict[int, bytes] = {}
 
     def close(self) -> None:
         self._file.close()
+        self._digest_file.close()
 
     def _fetch(self, start: int, end: int) -> bytes:
         end = min(end, self.size)
@@ -60,9 +62,9 @@ class VerifiedBlockCache(BaseCache):
 
     def _load_block(self, index: int) -> bytes:
         """Return no bytes unless the file holds this version's block."""
-        slot_bytes = _DIGEST_BYTES + min(self.blocksize, self.size - index * self.blocksize)
-        slot = os.pread(self._file.fileno(), slot_bytes, self._get_slot_offset(index))
-        digest, block = slot[:_DIGEST_BYTES], slot[_DIGEST_BYTES:]
+        offset = index * int(self.blocksize)
+        block = os.pread(self._file.fileno(), min(self.blocksize, self.size - offset), offset)
+        digest = os.pread(self._digest_file.fileno(), _DIGEST_BYTES, index * _DIGEST_BYTES)
         return block if any(digest) and digest == self._compute_digest(index, block) else b""
 
     def _download_blocks(self, indexes: list[int]) -> dict[int, bytes]:
@@ -71,16 +73,18 @@ class VerifiedBlockCache(BaseCache):
         data = io.BytesIO(self.fetcher(start, end))
         blocks = {index: data.read(self.blocksize) for index in indexes}
         for index, block in blocks.items():
-            slot = [self._compute_digest(index, block), block]
-            os.pwritev(self._file.fileno(), slot, self._get_slot_offset(index))
+            digest = self._compute_digest(index, block)
+            os.pwrite(self._file.fileno(), block, index * int(self.blocksize))
+            os.pwrite(self._digest_file.fileno(), digest, index * _DIGEST_BYTES)
         self.miss_count += len(blocks)
         self.total_requested_bytes += data.tell()
         return blocks
-
-    def _get_slot_offset(self, index: int) -> int:
-        return index * (_DIGEST_BYTES + int(self.blocksize))
 
     def _compute_digest(self, index: int, block: bytes) -> bytes:
         digest = hashlib.sha256(repr((self._content_id, self.blocksize, index)).encode())
         digest.update(block)
         return digest.digest()
+
+
+def _open_cache_file(path: str) -> io.FileIO:
+    return io.FileIO(os.open(path, os.O_RDWR | os.O_CREAT, 0o666), "r+")

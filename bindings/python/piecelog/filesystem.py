@@ -22,6 +22,8 @@ from fsspec.spec import AbstractBufferedFile
 import piecelog
 from piecelog._native import is_temporary_name
 from piecelog.bulk_operations import BulkOperations
+from piecelog.compression import install_compression_hooks
+from piecelog.pending_copy import PendingCopy
 from piecelog.reader import ContentId, SnapshotReader, describe_file, find_commit_time
 from piecelog.writer import EncodingWriter, TextWriter, TransactionWriter
 from piecelog.xarray_tokens import install_token_hook
@@ -157,14 +159,15 @@ class PiecelogFileSystem(BulkOperations):
             return
         if source == target:
             raise piecelog.InvalidArgumentError(f"source and target are the same file {source!r}")
-        with self._pin_path(source) as snapshot:
-            # A transaction could not undo a clone.
-            if not self._intrans:
-                with suppress(FileExistsError):
-                    snapshot.file.clone(target, snapshot.version)
-                    return
-            with self.open(target, "wb") as writer:
-                writer.writelines(snapshot.scan())
+        # An error at the end of a transaction would stop its commit halfway.
+        if self._intrans:
+            with suppress(FileNotFoundError):
+                self.client.open(target)
+        copy = PendingCopy(self, self._pin_path(source), target)
+        if self._intrans:
+            self.transaction.files.append(copy)
+        else:
+            copy.commit()
 
     def cat_ranges(
         self,
@@ -242,6 +245,7 @@ class PiecelogFileSystem(BulkOperations):
     def _open(self, path: str, mode: str = "rb", **options: Any) -> AbstractBufferedFile:
         if mode == "rb":
             return SnapshotReader(self, self._pin_path(path), **options)
+        install_compression_hooks()
         return TransactionWriter(self, path, mode, **options)
 
     def _pin_path(self, path: str) -> piecelog.Snapshot:

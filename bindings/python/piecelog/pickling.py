@@ -7,7 +7,9 @@ from piecelog._native import Client, File, connect
 from piecelog.errors import InvalidArgumentError
 
 
-def restore_client(config: Path, timeout: float, cluster_id: int) -> Client:
+@cache
+def _get_shared_client(config: Path, timeout: float, cluster_id: int) -> Client:
+    """Unpickled objects share this client. It is never handed out, so nothing closes it."""
     client = connect(config, timeout)
     if client._cluster_id != cluster_id:
         raise InvalidArgumentError(
@@ -17,8 +19,8 @@ def restore_client(config: Path, timeout: float, cluster_id: int) -> Client:
     return client
 
 
-# Unpickled files share a client. It is never handed out, so nothing closes it.
-_get_shared_client = cache(restore_client)
+def restore_client(config: Path, timeout: float, cluster_id: int) -> Client:
+    return _get_shared_client(config, timeout, cluster_id)._open_session()
 
 
 def restore_file(connection_arguments: tuple[Path, float, int], path: str, state: bytes) -> File:

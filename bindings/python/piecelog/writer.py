@@ -9,7 +9,7 @@ import traceback
 import warnings
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
-from typing import TYPE_CHECKING, Any, Self
+from typing import TYPE_CHECKING, Any, Self, cast
 
 from fsspec.core import OpenFile, OpenFiles
 from fsspec.spec import AbstractBufferedFile
@@ -46,6 +46,8 @@ class TransactionWriter(AbstractBufferedFile):
         self._is_discarded = False
         self._ignores_next_close = False
         self._is_entered = False
+        # The exception that was already being handled when the `with` block began.
+        self._outer_exception: BaseException | None = None
         self._content = PendingVersion(fs.client, path, mode)
         super().__init__(fs, path, mode, **options)
         self.loc = self.size = self._content.start_offset
@@ -115,7 +117,7 @@ class TransactionWriter(AbstractBufferedFile):
             self._ignores_next_close = False
             return
         # A wrapper's `__exit__` closes its file before this writer's `__exit__` sees the exception.
-        if self._is_entered and sys.exception() is not None:
+        if self._is_entered and sys.exception() not in (None, self._outer_exception):
             return
         if not self.closed and _is_leaving_failed_open_file():
             self.discard()
@@ -178,11 +180,11 @@ class TransactionWriter(AbstractBufferedFile):
             raise type(error)(message) from error
 
     def __enter__(self) -> Self:
-        self._is_entered = True
+        self._is_entered, self._outer_exception = True, sys.exception()
         return self
 
     def __exit__(self, exception_type: type[BaseException] | None, *details: object) -> None:
-        self._is_entered = False
+        self._is_entered, self._outer_exception = False, None
         if exception_type is not None:
             self.discard()
         self.close()
@@ -221,10 +223,18 @@ class EncodingWriter:
     def __init__(self, stream: Any, writer: TransactionWriter) -> None:
         self._stream = stream
         self._writer = writer
+        self._ignores_next_close = False
 
     def close(self) -> None:
+        if self._ignores_next_close:
+            self._ignores_next_close = False
+            return
         with self._writer:
             self._stream.close()
+
+    def _dealloc_warn(self, wrapper: object) -> None:
+        """See `TransactionWriter._dealloc_warn`."""
+        self._ignores_next_close = True
 
     def __getattr__(self, name: str) -> Any:
         return getattr(self._stream, name)
@@ -232,7 +242,7 @@ class EncodingWriter:
     @property  # type: ignore[misc]
     def __class__(self) -> type:
         """Libraries tell text from binary streams with `isinstance`."""
-        return type(self._stream)
+        return cast(type, self._stream.__class__)
 
     def __enter__(self) -> Self:
         return self

@@ -160,6 +160,12 @@ impl Client {
         Ok(())
     }
 
+    /// Return a client that shares this one's threads and sockets, but closes independently.
+    fn _open_session(&self, py: Python<'_>) -> PyResult<Self> {
+        let handle = run_detached(py, || self.handle.open_session())?;
+        Ok(Self { handle, config_path: self.config_path.clone(), timeout: self.timeout })
+    }
+
     /// Rebuild a pickled file.
     fn _attach_file(this: Py<Self>, py: Python<'_>, path: &str, state: &[u8]) -> PyResult<File> {
         let (key, fence_count, observations): FileState = decode(state).map_err(reject_pickle)?;

@@ -29,7 +29,7 @@ struct Shared {
 
 struct Connection {
     client: crate::Client,
-    executor: Executor,
+    executor: Arc<Executor>,
 }
 
 impl Connection {
@@ -46,7 +46,7 @@ impl Connection {
             options.name = describe_current_process();
         }
         let connect = crate::Client::connect(environment, access.clone(), options);
-        Ok(Self { client: executor.run_call(connect)?, executor })
+        Ok(Self { client: executor.run_call(connect)?, executor: Arc::new(executor) })
     }
 }
 
@@ -68,9 +68,30 @@ impl Client {
         options: ClientOptions,
         is_interrupted: InterruptCheck,
     ) -> Result<Self> {
-        let connection = ProcessLocal::new(Connection::open(&access, &options, is_interrupted)?);
-        let is_closed = AtomicBool::new(false);
-        Ok(Self(Arc::new(Shared { access, options, is_interrupted, connection, is_closed })))
+        let connection = Connection::open(&access, &options, is_interrupted)?;
+        Ok(Self::from_connection(access, options, is_interrupted, connection))
+    }
+
+    /// Returns a client with its own leases and observations, which shares the threads and sockets
+    /// of `self`. It follows changes of the configuration only while `self` exists.
+    pub fn open_session(&self) -> Result<Self> {
+        let Shared { access, options, is_interrupted, .. } = &*self.0;
+        let Connection { client, executor } = self.get_connection()?;
+        let session_options = ClientOptions { config_path: None, ..client.options().clone() };
+        let open = async { crate::Client::from_router(client.router().clone(), session_options) };
+        let connection =
+            Connection { client: executor.run_call(open)?, executor: executor.clone() };
+        Ok(Self::from_connection(access.clone(), options.clone(), *is_interrupted, connection))
+    }
+
+    fn from_connection(
+        access: ClusterAccess,
+        options: ClientOptions,
+        is_interrupted: InterruptCheck,
+        connection: Connection,
+    ) -> Self {
+        let (connection, is_closed) = (ProcessLocal::new(connection), AtomicBool::new(false));
+        Self(Arc::new(Shared { access, options, is_interrupted, connection, is_closed }))
     }
 
     pub fn get_cluster_id(&self) -> ClusterId {

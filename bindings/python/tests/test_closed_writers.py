@@ -1,0 +1,74 @@
+"""fsspec publishes what a program has closed or copied."""
+
+import gc
+import gzip
+
+import fsspec
+import pytest
+
+
+def open_compressed(cluster, file, mode, compression="gzip"):
+    url = f"piecelog://{file.path}"
+    return fsspec.open(url, mode, compression=compression, config=str(cluster.config))
+
+
+def test_close_commits_in_a_block_inside_an_exception_handler(fs, file):
+    try:
+        raise KeyError
+    except KeyError:
+        with fs.open(file.path, "wb") as writer:
+            writer.write(b"data")
+            writer.close()
+            assert file.read() == (1, b"data")
+
+
+@pytest.mark.parametrize("compression", ["gzip", "bz2", "xz", "zip"])
+@pytest.mark.parametrize(("mode", "data"), [("wb", b"data"), ("w", "data")])
+def test_closing_a_compressor_commits(cluster, fs, file, mode, data, compression):
+    with open_compressed(cluster, file, mode, compression).open() as stream:
+        stream.write(data)
+    assert file.stat().version == 1
+    with fs.open(file.path, compression=compression) as stream:
+        assert stream.read() == b"data"
+
+
+def test_closing_a_compressor_under_blockcache_commits(fs, file):
+    with fsspec.filesystem("blockcache", fs=fs).open(file.path, "wb", compression="gzip") as stream:
+        stream.write(b"data")
+    assert gzip.decompress(file.read().data) == b"data"
+
+
+@pytest.mark.parametrize(("mode", "data"), [("wb", b"half"), ("w", "half")])
+def test_failed_or_unclosed_compressor_commits_nothing(cluster, file, mode, data):
+    def write_without_close():
+        open_compressed(cluster, file, mode).open().write(data)
+        gc.collect()
+
+    with pytest.raises(KeyError), open_compressed(cluster, file, mode) as stream:
+        stream.write(data)
+        raise KeyError
+    with pytest.warns(RuntimeWarning, match="never closed"):
+        write_without_close()
+    assert file.stat().version == 0
+
+
+def test_copy_in_a_transaction_clones_instead_of_writing(fs, file, directory, monkeypatch):
+    file.write(0, b"old")
+    monkeypatch.delattr("piecelog.pending_version.PendingVersion.write")
+    with fs.transaction:
+        fs.copy(file.path, f"{directory}/copy")
+        file.write(0, b"new")
+        assert not fs.exists(f"{directory}/copy")
+    assert fs.cat(f"{directory}/copy") == b"old"
+
+
+def test_copy_in_a_transaction_outlives_its_source_and_keeps_its_order(client, fs, file, directory):
+    file.write(0, b"source")
+    targets = [f"{directory}/written", f"{directory}/new"]
+    with fs.transaction:
+        fs.pipe(targets[0], b"earlier")
+        fs.copy([file.path] * 2, targets)
+        with pytest.raises(IsADirectoryError):
+            fs.cp_file(file.path, directory)
+        client.remove(file.path)
+    assert fs.cat(targets) == dict.fromkeys(targets, b"source")
