@@ -50,6 +50,8 @@ pub enum NodeChange {
     DeclareLost,
     /// Like `Drain`, but the node is active again once it has new disks. Needs format version 3.
     DrainFailedDisks,
+    /// Cancels `DrainFailedDisks`, but not an operator's drain. It needs format version 3.
+    ActivateRecoveredDisks,
 }
 
 /// Makes the recipient, a log node, the only voter of each Raft group whose other voters are all

@@ -7,8 +7,8 @@ use std::io;
 use std::path::Path;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -59,6 +59,8 @@ pub(crate) struct DiskHealth {
     /// Whether the pieces of a failed disk are being replaced on another one.
     is_evacuating: AtomicBool,
     probe_requests: Notify,
+    /// The operations that completed after more than a second, which no cached read takes.
+    slow_completion_count: AtomicU64,
     /// Notified when a container becomes unrecoverable.
     pub container_losses: Notify,
 }
@@ -90,21 +92,28 @@ impl DiskHealth {
         let get_timeout_seconds = || {
             if self.has_failed() { FAILED_DISK_READ_TIMEOUT_SECONDS } else { READ_TIMEOUT_SECONDS }
         };
-        limit_operation(read, get_timeout_seconds).await?
+        limit_operation(self, read, get_timeout_seconds).await?
     }
 }
 
 /// It counts single seconds, so that a pause of the process does not look like a disk that hangs.
+/// The count restarts whenever another slow operation completes, because the disk is then only busy.
 async fn limit_operation<T>(
+    health: &DiskHealth,
     operation: impl Future<Output = T>,
     get_timeout_seconds: impl Fn() -> u32,
 ) -> io::Result<T> {
     let (mut operation, mut seconds) = (pin!(operation), 0);
     loop {
+        let completion_count = health.slow_completion_count.load(Relaxed);
         if let Ok(output) = timeout(Duration::from_secs(1), &mut operation).await {
+            if seconds > 0 {
+                health.slow_completion_count.fetch_add(1, Relaxed);
+            }
             return Ok(output);
         }
-        seconds += 1;
+        let is_busy = health.slow_completion_count.load(Relaxed) != completion_count;
+        seconds = if is_busy { 1 } else { seconds + 1 };
         if seconds >= get_timeout_seconds() {
             let message = format!("an operation has not completed within {seconds} s");
             return Err(io::Error::new(io::ErrorKind::TimedOut, message));
@@ -138,7 +147,7 @@ pub(crate) async fn monitor_disk(
         let mut probe = pin!(probe_disk(&disk));
         // Another probe of a disk that hangs would only block another thread.
         let result = loop {
-            match limit_operation(&mut probe, || PROBE_TIMEOUT_SECONDS).await {
+            match limit_operation(&disk.health, &mut probe, || PROBE_TIMEOUT_SECONDS).await {
                 Ok(result) => break result,
                 Err(error) => record_failure(error, &mut marking_task),
             }
@@ -196,5 +205,24 @@ pub(crate) async fn mark_pieces(
             true => sleep(RETRY_INTERVAL).await,
             false => tokio::task::yield_now().await,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reads_in_a_long_queue_do_not_time_out() {
+        piecelog_sim_platform::Simulation::run(1, async |_| {
+            let health = DiskHealth::default();
+            let reads = (1..30).map(|index| {
+                health.limit_read(async move {
+                    sleep(Duration::from_secs(3 * index)).await;
+                    Ok(())
+                })
+            });
+            futures::future::try_join_all(reads).await.unwrap();
+        });
     }
 }

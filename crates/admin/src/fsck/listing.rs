@@ -10,6 +10,8 @@ pub async fn list_files(client: &Client, path: &str) -> Result<Vec<(String, File
     if !client.router().get_map().has_format_version(3) {
         return walk_directories(client, path).await;
     }
+    // This refuses a file whose path has a final slash.
+    client.lookup(path).await?;
     let (mut request, mut files) =
         (ListFiles { path: StorePath::parse(path)?, start_after: None }, Vec::new());
     loop {

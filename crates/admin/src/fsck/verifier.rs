@@ -11,6 +11,7 @@ use futures::future::join_all;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use piecelog_proto::cluster::{ClusterMap, Endpoint, StorageGroup};
+use piecelog_proto::membership::GetMapUpdate;
 use piecelog_proto::plan::PieceLocation;
 use piecelog_proto::reclamation::{GetPieceStates, ListLiveChunks, ListLivePieces, PieceState};
 use piecelog_proto::repair::{CopyStatus, MAX_PIECES_PER_READ, VerifyParts, VerifyPieces};
@@ -26,6 +27,7 @@ const MAX_REMEMBERED_PIECE_COUNT: usize = 1 << 20;
 /// The released chunks of at most this many pieces are compared with one listing of the live ones.
 const MAX_PARTIAL_PIECE_COUNT: usize = 1 << 17;
 const NODE_TIMEOUT: Duration = Duration::from_secs(10);
+const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// After a timeout, a node is not asked for this long.
 const RETRY_DELAY: Duration = Duration::from_secs(30);
 
@@ -64,7 +66,7 @@ pub struct Verifier {
 }
 
 impl Verifier {
-    /// `timeout` applies to each request to a log group.
+    /// `timeout` applies to each request to a log group, and to each verification.
     pub fn new(router: ClusterRouter, timeout: Duration) -> Self {
         Self { router, timeout, start_time: Instant::now(), unreachable_nodes: Mutex::default() }
     }
@@ -221,9 +223,9 @@ impl Verifier {
     ) -> Option<Vec<(CopyStatus, ChunkRanges)>> {
         if self.router.get_map().has_format_version(3) {
             let max_metadata_age_ms = self.start_time.elapsed().as_millis() as u32;
-            return self.call_node(node, &VerifyParts { pieces, max_metadata_age_ms }).await;
+            return self.call_busy_node(node, &VerifyParts { pieces, max_metadata_age_ms }).await;
         }
-        let statuses = self.call_node(node, &VerifyPieces { pieces }).await?;
+        let statuses = self.call_busy_node(node, &VerifyPieces { pieces }).await?;
         Some(statuses.into_iter().map(|status| (status, ChunkRanges::default())).collect())
     }
 
@@ -264,9 +266,33 @@ impl Verifier {
         self.router.get_endpoint(node).filter(|_| retry_time.is_none_or(is_due))
     }
 
+    /// Lets `request` wait for a slow disk, as long as the node answers other requests.
+    async fn call_busy_node<R: Request>(&self, node: NodeId, request: &R) -> Option<R::Response> {
+        let wait_until_unreachable = async {
+            loop {
+                tokio::time::sleep(PROBE_INTERVAL).await;
+                self.call_node(node, &GetMapUpdate { known_version: u64::MAX }).await?;
+            }
+        };
+        tokio::select! {
+            biased;
+            response = self.call_with_timeout(node, request, self.timeout.max(NODE_TIMEOUT)) => response,
+            response = wait_until_unreachable => response,
+        }
+    }
+
     async fn call_node<R: Request>(&self, node: NodeId, request: &R) -> Option<R::Response> {
+        self.call_with_timeout(node, request, NODE_TIMEOUT).await
+    }
+
+    async fn call_with_timeout<R: Request>(
+        &self,
+        node: NodeId,
+        request: &R,
+        timeout: Duration,
+    ) -> Option<R::Response> {
         let endpoint = self.get_reachable_endpoint(node)?;
-        let deadline = Instant::now() + NODE_TIMEOUT;
+        let deadline = Instant::now() + timeout;
         let result = self.router.call_node(&endpoint, request, deadline).await;
         if result.is_err() {
             let delay = if Instant::now() < deadline { Duration::ZERO } else { RETRY_DELAY };

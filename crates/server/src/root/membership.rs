@@ -223,7 +223,10 @@ impl Membership {
             return Ok(());
         }
         let state = match change {
-            NodeChange::Activate => NodeState::Active,
+            NodeChange::ActivateRecoveredDisks if !self.departed_nodes.contains_key(&node) => {
+                return Ok(());
+            }
+            NodeChange::Activate | NodeChange::ActivateRecoveredDisks => NodeState::Active,
             NodeChange::DrainFailedDisks if self.map.nodes[&node].state != NodeState::Active => {
                 return Ok(());
             }

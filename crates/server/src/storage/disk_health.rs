@@ -9,6 +9,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use piecelog_proto::membership::{ChangeNode, NodeChange};
 use piecelog_proto::{GroupId, RpcError};
+use piecelog_rpc::CallError;
 use tokio::time::Instant;
 
 use super::node::{QUERY_TIMEOUT, StorageNode};
@@ -40,24 +41,35 @@ impl PutOutcomes {
 
 pub async fn drain_on_disk_failure(node: Arc<StorageNode>) {
     loop {
-        tokio::select! {
+        let has_failed_probes = tokio::select! {
             biased;
-            () = wait_for_disk_failure(&node) => {}
-            () = wait_for_failed_probes(&node) => {}
-        }
+            () = wait_for_disk_failure(&node) => false,
+            () = wait_for_failed_probes(&node) => true,
+        };
         let change = match node.cluster_router.get_map().has_format_version(3) {
             true => NodeChange::DrainFailedDisks,
             false => NodeChange::Drain,
         };
-        let request = ChangeNode { node: node.id, change };
-        let deadline = Instant::now() + QUERY_TIMEOUT;
-        let result = node.cluster_router.call_group(GroupId::ROOT, &request, deadline).await;
+        let result = send_change(&node, change).await;
         let duration = node.options.disk_failure_timeout;
-        match result {
+        match &result {
             Ok(()) => tracing::error!(?duration, "every disk has failed, so the node drains"),
             Err(error) => tracing::error!(?duration, %error, "cannot drain after a disk failure"),
         }
+        if has_failed_probes && result.is_ok() && change == NodeChange::DrainFailedDisks {
+            while node.store.get_failure_time().is_some()
+                || send_change(&node, NodeChange::ActivateRecoveredDisks).await.is_err()
+            {
+                tokio::time::sleep(node.options.comparison_interval).await;
+            }
+        }
     }
+}
+
+async fn send_change(node: &StorageNode, change: NodeChange) -> Result<(), CallError> {
+    let (request, deadline) =
+        (ChangeNode { node: node.id, change }, Instant::now() + QUERY_TIMEOUT);
+    node.cluster_router.call_group(GroupId::ROOT, &request, deadline).await
 }
 
 /// The puts of a disk that hangs have no outcome, and those of one that only fails reads succeed.

@@ -258,3 +258,27 @@ fn a_drain_ends_although_every_copy_of_a_piece_is_corrupt() {
         wait_until_resolved(async || is_holder().then(|| "the drain has not ended".into())).await;
     });
 }
+
+#[test]
+fn a_node_is_active_again_when_its_disk_stops_hanging() {
+    run_with_file(4, async |cluster, _, _| {
+        let node = cluster.get_node_id(FIRST_STORAGE_INDEX);
+        let disk = cluster.machines[FIRST_STORAGE_INDEX].disk();
+        disk.set_directory_fault(Some(("/data".into(), DirectoryFault::HungWrites)));
+        sleep(Duration::from_secs(120)).await;
+        cluster.wait_for_map(|map| map.count_groups(node) == 0).await;
+        disk.set_directory_fault(None);
+        cluster.wait_for_map(|map| map.count_groups(node) > 0).await;
+    });
+}
+
+#[test]
+fn fsck_waits_for_slow_disks() {
+    run_with_file(3, async |cluster, client, _| {
+        for machine in &cluster.machines[FIRST_STORAGE_INDEX..] {
+            machine.disk().update_faults(|faults| faults.max_latency = Duration::from_secs(4));
+        }
+        let report = verify_path(client, "/", drop).await.unwrap();
+        assert!(report.is_success() && report.unreachable_nodes.is_empty(), "{report}");
+    });
+}

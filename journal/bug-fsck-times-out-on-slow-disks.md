@@ -1,0 +1,13 @@
+# `fsck` timed out on slow disks
+
+**Found by** an independent test of the fixes to storage.
+
+**Symptom.** At 150 reads per second, it reported intact files as damaged.
+
+**Cause.** A regression of K70's fix: reading the device exceeded the 10 s of a request.
+
+**Fix.** A verification has the command's timeout while its node answers probes.
+
+**Tests.** `fsck_waits_for_slow_disks`.
+
+**Cost.** A node that stops answering is given up after 11 s instead of 10.
