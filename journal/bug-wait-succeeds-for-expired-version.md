@@ -1,12 +1,13 @@
-# A wait succeeded for an expired version
+# A wait succeeds for an expired version (not a bug)
 
-**Found by** an independent test, as a lead. The manual says that such a selector gives `VersionExpiredError`.
+**Found by** an independent test, as a lead. The manual says that the selector of an expired version gives `VersionExpiredError`.
 
-**Cause.** `find_reached_version` compared the number only with the latest version, which a comment in the protocol stated as intended.
+**Cause.** `find_reached_version` compares the number only with the latest version, which the protocol states as intended.
 
-**Fix.** It fails unless the version is retained.
+**Failed attempt.** The wait was changed to fail unless the version is retained. That broke two Python tests that wait for progress on a
+file without retention, and they were rewritten to use `watch`. A review undid both: the manual promises the version or
+`WaitTimeoutError`, and users' programs would have broken like those tests.
 
-**Test.** `wait_for_an_expired_version_fails` fails without the fix.
+**Result.** The behavior is unchanged, and docs/versions.md now describes it.
 
-**Cost.** A program that waits for progress on a file without retention must use `watch` with a minimum version. Two Python tests did so
-with `wait_for_version`, and now use `watch`.
+**Test.** `wait_for_an_expired_version_returns_its_number`.

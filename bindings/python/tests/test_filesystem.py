@@ -193,7 +193,7 @@ def test_dask_workers_read_one_version_during_overwrites(cluster, file):
                 chunks={"level": 1},
                 storage_options={"config": str(cluster.config)},
             )
-            next(file.watch(min_version=int(dataset.step) + 3))
+            file.wait_for_version(dataset.step + 3, timeout=60)
             values = dataset.temperature.compute(scheduler=scheduler)
         finally:
             stop_event.set()

@@ -44,7 +44,7 @@ def overwritten_contents(file, tmp_path):
 
 
 def wait_for_overwrite(file):
-    next(file.watch(min_version=file.stat().version + 1))
+    file.wait_for_version(file.stat().version + 1, timeout=60)
 
 
 @pytest.mark.usefixtures("overwritten_contents")

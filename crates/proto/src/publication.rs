@@ -156,7 +156,7 @@ pub struct UntaggedFile {
 pub struct CloseTags(pub UntaggedFile);
 
 /// A long poll that returns once `selector` selects a version of at least `min_version`, or `None`
-/// after `poll_timeout`. The number of an expired version gives `VersionExpired`.
+/// after `poll_timeout`. A version number is reached even if that version has expired.
 ///
 /// To watch a file, select `Latest` or a tag pattern, with the version after the last one seen.
 #[derive(Clone, Debug, Serialize, Deserialize)]

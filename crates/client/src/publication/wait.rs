@@ -20,7 +20,7 @@ pub type Watch = BoxStream<'static, Result<ReachedVersion>>;
 
 impl File {
     /// Waits until `selector` selects a version, or fails with `WaitTimeout` after `timeout`.
-    /// An outage gives `Unavailable` only then. An expired version gives `VersionExpired`.
+    /// An outage gives `Unavailable` only then. A version number is reached even if it has expired.
     pub async fn wait_for_version(
         &self,
         selector: VersionSelector,

@@ -68,7 +68,6 @@ impl LogState {
         };
         let reached =
             version.filter(|version| (request.min_version..=status.version).contains(version));
-        reached.map(|version| file.versions.get_info(version)).transpose()?;
         Ok(reached.map(|version| ReachedVersion { version, status }))
     }
 

@@ -1,4 +1,4 @@
-//! Handles, paths and version numbers that have become outdated give no result.
+//! Handles, paths and version numbers that have become outdated.
 
 use std::time::Duration;
 
@@ -26,12 +26,14 @@ fn fenced_handle_removes_no_tag_and_changes_no_retention() {
 }
 
 #[test]
-fn wait_for_an_expired_version_fails() {
+fn wait_for_an_expired_version_returns_its_number() {
     run_cluster(3, async |_, client| {
         let file = client.open("/sentinel").await.unwrap();
         file.set_retention(Some(Duration::ZERO), Some(0)).await.unwrap();
         sleep(Duration::from_secs(1)).await;
-        let result = file.wait_for_version(VersionSelector::Number(Version(0)), None).await;
+        let selector = VersionSelector::Number(Version(0));
+        assert_eq!(file.wait_for_version(selector.clone(), None).await, Ok(Version(0)));
+        let result = file.pin(selector).await.map(drop);
         assert_eq!(result.map_err(|error| error.kind), Err(ErrorKind::VersionExpired));
     });
 }
@@ -55,8 +57,10 @@ fn path_selects_no_version_that_its_file_got_after_a_replacement() {
             client.rename("/new", "/file", true).await.unwrap();
             old_file.truncate(7).await.unwrap();
         };
-        let (status, snapshot, ()) =
-            futures::join!(reader.stat("/file"), reader.pin("/file"), replace_file);
+        let path_status = piecelog_admin::get_path_status(&reader, "/file");
+        let (status, snapshot, path_status, ()) =
+            futures::join!(reader.stat("/file"), reader.pin("/file"), path_status, replace_file);
+        assert_eq!(path_status.unwrap().file.unwrap().latest_version, Version(0));
         assert_eq!(
             (status.unwrap().version, snapshot.unwrap().version()),
             (Version(0), Version(0))
