@@ -78,7 +78,7 @@ impl FileSummary {
 /// Describes a directory, a file or `PATH@SELECTOR`.
 pub async fn get_path_status(client: &Client, path: &str) -> Result<PathStatus> {
     let summarize = |key, selector| summarize_version(client, key, selector);
-    describe_path(path, client.run_on_version(path, false, summarize).await)
+    describe_path(path, client.run_on_confirmed_version(path, summarize).await)
 }
 
 /// Describes `path`, given the result of summarizing it as a file.

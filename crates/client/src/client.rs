@@ -160,11 +160,7 @@ impl Client {
     }
 
     pub async fn stat(&self, path: &str) -> Result<FileStatus> {
-        let stat = |key| async move {
-            let status = self.stat_key(key).await?;
-            self.confirm_path(path, key).await.map(|()| status)
-        };
-        self.run_on_path(path, false, stat).await
+        self.run_on_confirmed_path(path, |key| self.stat_key(key)).await
     }
 
     pub async fn stat_key(&self, key: FileKey) -> Result<FileStatus> {

@@ -54,7 +54,7 @@ impl Client {
 
     /// Like [`Self::run_on_version`], but repeats `operation` unless `path` still names the same
     /// file afterwards. A replaced file that has tags or is open may get further versions.
-    pub(crate) async fn run_on_confirmed_version<T, F: Future<Output = Result<T>>>(
+    pub async fn run_on_confirmed_version<T, F: Future<Output = Result<T>>>(
         &self,
         path: &str,
         operation: impl Fn(FileKey, VersionSelector) -> F,
@@ -68,8 +68,20 @@ impl Client {
         }
     }
 
+    /// Like [`Self::run_on_confirmed_version`], for a `path` without a selector.
+    pub async fn run_on_confirmed_path<T, F: Future<Output = Result<T>>>(
+        &self,
+        path: &str,
+        operation: impl Fn(FileKey) -> F,
+    ) -> Result<T> {
+        let run = move |key| {
+            operation(key).and_then(move |value| self.confirm_path(path, key).map_ok(|()| value))
+        };
+        self.run_on_path(path, false, run).await
+    }
+
     /// Fails with `NotFound` unless `path` names the file `key`.
-    pub(crate) async fn confirm_path(&self, path: &str, key: FileKey) -> Result<()> {
+    async fn confirm_path(&self, path: &str, key: FileKey) -> Result<()> {
         if get_file_key(path, self.lookup_entry(path, false).await?)? == key {
             return Ok(());
         }

@@ -116,14 +116,14 @@ impl FileRequest {
         self.run_on_file(client, |key| client.open_key(key)).await
     }
 
-    /// See [`Client::run_on_path`].
+    /// See [`Client::run_on_confirmed_path`].
     pub(crate) async fn run_on_file<T, F: Future<Output = Result<T>>>(
         &self,
         client: &Client,
         operation: impl Fn(FileKey) -> F,
     ) -> Result<T> {
         let Some(key) = self.key else {
-            return client.run_on_path(&self.path, false, operation).await;
+            return client.run_on_confirmed_path(&self.path, operation).await;
         };
         if !client.router().get_map().list_log_groups().any(|group| group == key.group) {
             return Err(format_error!(NotFound, "log group {} does not exist", key.group));

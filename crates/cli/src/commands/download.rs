@@ -37,7 +37,10 @@ impl SourceVersion {
         let open = |key, selector| async move {
             client.attach_file(key, 0).pin_if_possible(selector, self.allow_stale).await
         };
-        Ok(client.run_on_version(&self.path, self.allow_stale, open).await?)
+        if self.allow_stale {
+            return Ok(client.run_on_version(&self.path, true, open).await?);
+        }
+        Ok(client.run_on_confirmed_version(&self.path, open).await?)
     }
 }
 
