@@ -18,6 +18,8 @@ use crate::versions::VersionLog;
 
 /// Bounds the memory of a block. Beyond it, all ranges merge into one.
 const MAX_RANGE_COUNT: usize = 16_384;
+/// Beyond this many ranges for all holds together, each byte keeps only its highest hold.
+const MAX_RANGE_COUNT_BY_HOLD: usize = 256;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct PrunedWrites {
@@ -44,10 +46,6 @@ impl WritesByHold {
     fn add_ranges(&mut self, hold: Version, added: impl IntoIterator<Item = Range<u32>>) {
         let mut ranges = self.remove_hold(hold);
         ranges.extend(added);
-        if ranges.len() > MAX_RANGE_COUNT {
-            ranges =
-                ranges.into_iter().reduce(|all, next| all.start..next.end).into_iter().collect();
-        }
         self.range_count += ranges.len();
         self.ranges.insert(hold, ranges);
     }
@@ -102,6 +100,13 @@ impl PrunedWrites {
                 ranges.for_each(|range| self.raise_range(range.start, range.end, hold));
             }
             on_held(hold);
+        }
+        if let Some(writes) =
+            self.by_hold.take_if(|writes| writes.range_count > MAX_RANGE_COUNT_BY_HOLD)
+        {
+            for (&hold, ranges) in &writes.ranges {
+                ranges.iter().for_each(|range| self.raise_range(range.start, range.end, hold));
+            }
         }
         if self.holds.len() > MAX_RANGE_COUNT {
             let ranges = std::mem::take(&mut self.holds).into_iter();

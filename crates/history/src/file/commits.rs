@@ -51,7 +51,7 @@ impl File {
                 if context.has_feature_level(3) {
                     self.index.truncate_last_block(*size, previous_size, version, context);
                 }
-                self.index.begin_truncation(*size, version, context);
+                self.index.begin_truncation(*size, previous_size, version, context);
                 self.advance_copies(context);
                 (ChangeKind::Truncate, *size, None)
             }
@@ -59,7 +59,7 @@ impl File {
                 ByteRange::from_offset(0, *size)?;
                 let record = self.place_record(record, lease, 0, context)?;
                 if !record.needs_pending_copy {
-                    self.index.begin_truncation(0, version, context);
+                    self.index.begin_truncation(0, previous_size, version, context);
                     self.advance_copies(context);
                 }
                 (ChangeKind::Replace, *size, Some(record))

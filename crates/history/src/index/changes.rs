@@ -14,6 +14,8 @@ use crate::context::Context;
 
 /// Beyond this many archived entries, an image counts as a write of all of its bytes.
 const MAX_SCANNED_ENTRIES: usize = 1 << 17;
+/// Beyond this, a restore writes the whole block, because pruning stores a range for each row.
+const MAX_REVERTED_ROW_COUNT: u64 = 32;
 
 impl IndexView<'_> {
     /// Lists the bytes of a prefix of `range` that were written after `old` and up to `new`.
@@ -65,7 +67,8 @@ impl Interval<'_> {
 }
 
 impl BlockIndex {
-    /// Returns the rows of a block that a restore of `source` reverts, or `None` if one fills it.
+    /// Returns the rows of a block that a restore of `source` reverts, or `None` if one fills it
+    /// or they exceed [`MAX_REVERTED_ROW_COUNT`].
     pub(super) fn find_reverted_rows(
         &self,
         block_index: u64,
@@ -77,7 +80,9 @@ impl BlockIndex {
         // Each earlier restore has repeated the writes that it reverted.
         writes.sort_unstable_by_key(|rows| (rows.offset, rows.length, rows.stride, rows.count));
         writes.dedup();
-        writes.iter().all(|rows| rows.count_bytes() < block_bytes.into()).then_some(writes)
+        let row_count: u64 = writes.iter().map(|rows| u64::from(rows.count)).sum();
+        let is_partial = writes.iter().all(|rows| rows.count_bytes() < block_bytes.into());
+        (is_partial && row_count <= MAX_REVERTED_ROW_COUNT).then_some(writes)
     }
 }
 

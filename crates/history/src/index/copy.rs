@@ -42,12 +42,21 @@ impl BlockIndex {
     }
 
     /// Queues a copy that makes `version` read as zeros from `offset`.
-    pub fn begin_truncation(&mut self, offset: u64, version: Version, context: &mut Context) {
-        if offset >= self.data_end {
+    pub fn begin_truncation(
+        &mut self,
+        offset: u64,
+        previous_size: u64,
+        version: Version,
+        context: &mut Context,
+    ) {
+        // A restore of a smaller version leaves `data_end` above the size.
+        let max_end = if context.has_feature_level(3) { previous_size } else { u64::MAX };
+        let end = self.data_end.min(max_end);
+        if offset >= end {
             return;
         }
         let block_bytes = u64::from(context.options.block_bytes);
-        let blocks = offset / block_bytes + 1..self.data_end.div_ceil(block_bytes);
+        let blocks = offset / block_bytes + 1..end.div_ceil(block_bytes);
         self.apply_copies(blocks.start - 1, context);
         self.clear_block(blocks.start - 1, offset, version, context);
         if !blocks.is_empty() {
@@ -55,7 +64,9 @@ impl BlockIndex {
             copy.reserve_bytes(self.estimate_zeros_bytes(blocks.start), context);
             self.begin_copy(PendingCopy { blocks, ..copy }, 0, context);
         }
-        self.data_end = offset;
+        if end == self.data_end {
+            self.data_end = offset;
+        }
     }
 
     /// Truncates the block that contains `previous_size`, without a write beyond that offset.
@@ -69,11 +80,11 @@ impl BlockIndex {
         let block_bytes = u64::from(context.options.block_bytes);
         let (block_index, end) = (previous_size / block_bytes, previous_size % block_bytes);
         let start = size.saturating_sub(previous_size - end);
-        if size >= self.data_end || end == 0 || start >= block_bytes {
+        if size >= self.data_end.min(previous_size) || end == 0 {
             return;
         }
         self.apply_copies(block_index, context);
-        let writes = (start < end).then(|| ByteRange::new(start, end).into());
+        let writes = [ByteRange::new(start, end).into()];
         let zeros = Entry::from_zeros(ByteRange::new(start, block_bytes));
         self.update_block(block_index, context, |block, context| {
             block.replace_content(writes.as_slice(), [zeros], version, context);

@@ -98,3 +98,75 @@ fn compacted_write_of_many_rows_does_not_conflict_with_its_gaps() {
     harness.expire_history();
     assert!(!has_conflict(&mut harness, 1, 1), "false conflict");
 }
+
+const GRID_ROWS: StridedRange = StridedRange { offset: 0, length: 4, stride: 128, count: 8192 };
+
+#[test]
+fn restore_of_a_strided_write_adds_no_range_per_row() {
+    let mut harness = Harness::default();
+    harness.commit_change(FILE, Change::Truncate { size: BLOCK_BYTES }).unwrap();
+    harness.acquire_pin(FILE, Version(1)).unwrap();
+    write_rows(&mut harness, GRID_ROWS);
+    let initial_bytes = harness.state.get_status().charged_index_bytes;
+    for version in 3..13 {
+        restore_first_version(&mut harness);
+        harness.acquire_pin(FILE, Version(version)).unwrap();
+    }
+    harness.expire_history();
+    let charged_bytes = harness.state.get_status().charged_index_bytes;
+    assert!(charged_bytes < initial_bytes + 20_000, "{initial_bytes} to {charged_bytes}");
+    assert!(has_conflict(&mut harness, 128, 1));
+}
+
+#[test]
+fn pruned_rows_are_not_repeated_for_each_hold() {
+    let mut harness = Harness::default();
+    let charged_bytes = Vec::from_iter((1..=10).map(|version| {
+        write_rows(&mut harness, GRID_ROWS);
+        harness.acquire_pin(FILE, Version(version)).unwrap();
+        compact_version(&mut harness, version, GRID_ROWS.get_bounds().end);
+        harness.expire_history();
+        harness.state.get_status().charged_index_bytes
+    }));
+    assert!(charged_bytes[9] < charged_bytes[2] + 20_000, "{charged_bytes:?}");
+    assert_eq!(diff_versions(&harness, 2, 3, 0).len(), 8192);
+    assert!(has_conflict(&mut harness, 128, 9));
+    assert!(!has_conflict(&mut harness, 4, 1));
+}
+
+#[test]
+fn pending_truncation_writes_no_block_beyond_the_previous_size() {
+    let mut harness = Harness::default();
+    harness.write_range(0, 100);
+    write_rows(&mut harness, StridedRange { stride: BLOCK_BYTES, ..GRID_ROWS });
+    harness.advance_clock(0);
+    restore_first_version(&mut harness);
+    harness.advance_clock(0);
+    harness.commit_change(FILE, Change::Truncate { size: 50 }).unwrap();
+    assert!(!has_conflict(&mut harness, 8191 * BLOCK_BYTES, 3));
+    assert!(has_conflict(&mut harness, 99, 3));
+}
+
+/// A known bug: a restore that reverts more than 32 rows of a block writes the whole block.
+#[test]
+#[should_panic(expected = "false conflict")]
+fn restore_of_many_rows_does_not_conflict_with_their_gaps() {
+    let mut harness = Harness::default();
+    harness.write_range(0, BLOCK_BYTES);
+    write_rows(&mut harness, GRID_ROWS);
+    restore_first_version(&mut harness);
+    assert!(!has_conflict(&mut harness, 4, 2), "false conflict");
+}
+
+/// A known bug: beyond 256 pruned ranges in a block, a byte keeps only its highest pin or tag.
+#[test]
+#[should_panic(expected = "diff includes later writes")]
+fn diff_of_held_versions_with_many_rows_omits_later_writes() {
+    let mut harness = Harness::default();
+    _ = [BLOCK_BYTES, 10].map(|length| harness.write_range(0, length));
+    _ = [1, 2].map(|version| harness.acquire_pin(FILE, Version(version)).unwrap());
+    write_rows(&mut harness, GRID_ROWS);
+    compact_version(&mut harness, 3, BLOCK_BYTES);
+    harness.expire_history();
+    assert_eq!(diff_versions(&harness, 1, 2, 0).len(), 1, "diff includes later writes");
+}
