@@ -29,6 +29,13 @@ const MAX_CONCURRENT_FETCHES: usize = 256;
 const DIRECTED_REFRESH_INTERVAL: Duration = Duration::from_millis(10);
 /// The least time between requests to an arbitrary node.
 const REFRESH_INTERVAL: Duration = Duration::from_millis(250);
+const MAX_POLL_INTERVAL: Duration = Duration::from_secs(30);
+const MAX_LOWERING_DELAY: Duration = Duration::from_secs(300);
+
+/// Returns the time that clients get to poll a lease timeout that is lower than `old_timeout`.
+pub fn compute_lowering_delay(old_timeout: Duration) -> Duration {
+    old_timeout.saturating_mul(2).min(MAX_LOWERING_DELAY)
+}
 
 /// Clones share their state.
 #[derive(Clone)]
@@ -108,11 +115,11 @@ impl ClusterRouter {
     }
 
     /// Returns the lease timeout by which a client renews. Called regularly, it refreshes the map
-    /// twice per timeout, which is also how a writing client finds new storage groups.
+    /// at least twice per timeout, which is also how a writing client finds new storage groups.
     pub fn poll_lease_timeout(&self) -> Duration {
         let timeout = self.get_map().settings.lease_timeout;
         let mut last_poll_time = self.0.last_poll_time.lock();
-        if last_poll_time.elapsed() >= timeout / 2 {
+        if last_poll_time.elapsed() >= MAX_POLL_INTERVAL.min(timeout / 2) {
             *last_poll_time = Instant::now();
             let addresses = self.0.pool.list_connected_addresses();
             let address = addresses.get(self.choose_index(addresses.len())).cloned();
@@ -131,7 +138,7 @@ impl ClusterRouter {
 
     fn get_replaced_lease_timeout(&self) -> Duration {
         match *self.0.replaced_lease_timeout.lock() {
-            Some((timeout, time)) if time.elapsed() / 2 < timeout => timeout,
+            Some((timeout, time)) if time.elapsed() < compute_lowering_delay(timeout) => timeout,
             _ => Duration::ZERO,
         }
     }

@@ -28,7 +28,7 @@ mod tls;
 
 pub use authentication::{Authenticator, Grant, Peer};
 pub use backoff::compute_backoff;
-pub use cluster_router::ClusterRouter;
+pub use cluster_router::{ClusterRouter, compute_lowering_delay};
 pub use connection::{Call, ConnectionState};
 pub use credentials::{CertificateAuthority, ClusterAccess, NodeCertificate, Secret};
 pub use first_ready::poll_first_ready;

@@ -1,11 +1,12 @@
 //! Replicates the timeout of a group's leases or holds.
 //!
 //! Clients renew at a rate that suits the last value of the setting that they have polled. A lower
-//! value therefore applies only after the group has had a leader for twice the previous one.
+//! value therefore applies only after the group has had a leader for [`compute_lowering_delay`].
 
 use std::time::Duration;
 
 use piecelog_raft::Replica;
+use piecelog_rpc::compute_lowering_delay;
 
 use crate::NodeContext;
 use crate::feature_level::FeatureLevels;
@@ -40,7 +41,8 @@ pub(crate) async fn replicate_lease_timeout<S: LeaseTimeouts>(
         setting_age = if current == setting { setting_age + TICK } else { Duration::ZERO };
         setting = current;
         let replicated = replica.read_state().get_replicated_timeout().unwrap_or_default();
-        if (setting > replicated || (setting < replicated && setting_age / 2 >= replicated))
+        if (setting > replicated
+            || (setting < replicated && setting_age >= compute_lowering_delay(replicated)))
             && replica.read_state().get_level() >= 3
         {
             let _ = replica.execute_in_term(term, S::build_timeout_command(setting)).await;

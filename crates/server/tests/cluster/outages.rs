@@ -176,6 +176,20 @@ fn restart_does_not_shorten_the_delay_of_a_lower_lease_timeout() {
 }
 
 #[test]
+fn very_long_lease_timeout_is_lowered_within_minutes() {
+    run_cluster(3, async |cluster, client| {
+        set_lease_timeout(cluster, 30 * 86_400).await;
+        let file = cluster.connect_client().await.open("/sentinel").await.unwrap();
+        let file = file.bind_lease().await.unwrap();
+        let abandoned_lease = open_lease(client, &file).await;
+        set_lease_timeout(cluster, 10).await;
+        sleep(Duration::from_secs(320)).await;
+        assert!(renew_lease(client, &file, abandoned_lease).await.is_err());
+        assert_eq!(file.confirm_lease().await, Ok(()));
+    });
+}
+
+#[test]
 fn client_without_a_lease_adopts_a_lower_lease_timeout() {
     run_cluster(3, async |cluster, _| {
         set_lease_timeout(cluster, 16).await;
