@@ -68,7 +68,7 @@ def match_pattern(
     if literal_brackets or not separator or "/" in selector:
         return matches
     file_paths = match_pattern(fs, file_pattern, maxdepth, literal_brackets) or {}
-    version_paths = (f"{file_path}@{selector}" for file_path in file_paths)
+    version_paths = (f"{file_path}@{selector}" for file_path in file_paths.keys() - matches)
     versions = {name: fs.info(name) for name in version_paths if fs.exists(name)}
     return dict(sorted((matches | versions).items()))
 

@@ -61,3 +61,10 @@ def test_literal_name_does_not_hide_the_versions_that_a_pattern_matches(fs, file
     assert fs.glob(f"{directory}/*@step-3") == [f"{directory}/copy@step-3", f"{file.path}@step-3"]
     fs.rm(f"{directory}/*@step-3")
     assert fs.find(directory) == [file.path]
+
+
+def test_pattern_adds_no_selector_to_a_name_that_it_matches(fs, file, directory):
+    name = f"{directory}/wind@0"
+    fs.touch(name)
+    assert fs.glob(f"{directory}/w*@0") == fs.glob(f"{directory}/*[@]0") == [name]
+    assert fs.glob(f"{directory}/*@0") == [f"{file.path}@0", name]
