@@ -10,4 +10,4 @@ unresponsive file system did not exit.
 **Fix.** Each reload runs in a detached thread. If none can be started, the client keeps its configuration and tries again after 5
 s. The first call of a forked child still reads the file itself, so it waits for that file system.
 
-**Test.** `test_reload_at_the_thread_limit_does_not_abort`. The unresponsive file system has no test in the project.
+**Test.** `test_reload_at_the_thread_limit_does_not_panic`. The unresponsive file system has no test in the project.

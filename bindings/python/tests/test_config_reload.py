@@ -20,6 +20,20 @@ def is_permitted(client):
     return True
 
 
+def connect_and_change_configs(cluster, directory, changes, token_prefix=""):
+    """Return one client per substitution in `changes`, which has reloaded the changed file."""
+    clients, text = [], cluster.config.read_text()
+    for index, (pattern, replacement) in enumerate(changes):
+        config = directory / f"{index}.toml"
+        config.write_text(text)
+        clients.append(piecelog.connect(config))
+        changed_text = re.sub(pattern, replacement, text)
+        assert changed_text != text
+        config.write_text(changed_text.replace('token = "', f'token = "{token_prefix}'))
+    time.sleep(RELOAD_INTERVAL_SECONDS + 1)
+    return clients
+
+
 def test_client_and_forked_child_adopt_new_seeds_and_ca(private_cluster, monkeypatch):
     monkeypatch.chdir(private_cluster.directory)
     with piecelog.connect("client.toml") as client:
@@ -45,29 +59,24 @@ def test_open_connections_adopt_a_new_token(private_cluster):
 
 def test_invalid_change_is_ignored_as_a_whole(cluster, tmp_path):
     changes = [("(?s)BEGIN.*", ""), ("CERTIFICATE", "X"), ("cluster_id = .*", "cluster_id = 1")]
-    clients, text = [], cluster.config.read_text()
-    for index, (pattern, replacement) in enumerate(changes):
-        config = tmp_path / f"{index}.toml"
-        config.write_text(text)
-        clients.append(piecelog.connect(config))
-        config.write_text(re.sub(pattern, replacement, text).replace('token = "', 'token = "x'))
-    time.sleep(RELOAD_INTERVAL_SECONDS + 1)
+    clients = connect_and_change_configs(cluster, tmp_path, changes, token_prefix="x")
     assert all(map(is_permitted, clients))
 
 
-def test_reload_ignores_an_empty_token_or_seed_list(cluster, tmp_path):
-    clients, text = [], cluster.config.read_text()
-    for pattern, replacement in [('token = ".*"', 'token = ""'), (r"seeds = \[[^]]*", "seeds = [")]:
-        config = tmp_path / f"{len(clients)}.toml"
-        config.write_text(text)
-        clients.append(piecelog.connect(config))
-        config.write_text(re.sub(pattern, replacement, text))
+def test_client_and_forked_child_ignore_unusable_values(cluster, tmp_path):
+    changes = [
+        ('token = ".*"', 'token = ""'),
+        ('(token = ".*).."', r'\1"'),
+        (r"seeds = \[[^]]*", "seeds = ["),
+        ("CERTIFICATE", "X"),
+    ]
+    clients = connect_and_change_configs(cluster, tmp_path, changes)
     for client in clients:
-        # A child reloads at its first call, with the checks of the periodic reload.
+        assert is_permitted(client)
         run_forked(client.list)
 
 
-def test_reload_at_the_thread_limit_does_not_abort(cluster):
+def test_reload_at_the_thread_limit_does_not_panic(cluster, capfd):
     script = f"""
         import os, resource, time, piecelog
 
@@ -79,3 +88,4 @@ def test_reload_at_the_thread_limit_does_not_abort(cluster):
             client.list("/")
     """
     run_script(cluster, script)
+    assert "panicked" not in capfd.readouterr().err

@@ -4,10 +4,11 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{env, fs};
 
-use piecelog_proto::{Result, format_error};
-use piecelog_rpc::{ClusterAccess, ConnectionPool, parse_private_toml};
+use piecelog_proto::{ErrorKind, Result, format_error};
+use piecelog_rpc::{ClusterAccess, ClusterRouter, ConnectionPool, parse_private_toml};
 use piecelog_runtime::library_threads::spawn_thread;
 use tokio::sync::oneshot;
+use tokio::time::Instant;
 
 /// The name of the client configuration in the directory of a cluster.
 pub const CONFIG_FILE_NAME: &str = "client.toml";
@@ -68,14 +69,27 @@ pub(crate) async fn watch_config(pool: ConnectionPool, path: PathBuf) {
     let mut last_message = None;
     loop {
         tokio::time::sleep(RELOAD_INTERVAL).await;
-        let access = load_config_in_thread(path.clone()).await;
-        let result = access.and_then(|access| pool.set_access(access));
+        let result = apply_config(&pool, &path).await;
         let message = result.err().map(|error| error.message);
         if let Some(text) = message.as_ref().filter(|_| message != last_message) {
             tracing::warn!("keeping the current configuration: {text}");
         }
         last_message = message;
     }
+}
+
+/// A new token closes the working connections, so one that the cluster rejects is not applied.
+async fn apply_config(pool: &ConnectionPool, path: &Path) -> Result<()> {
+    let access = load_config_in_thread(path.to_owned()).await?;
+    if access.token != pool.get_access().token {
+        let probe = ConnectionPool::new(pool.environment().clone(), &access, Default::default())?;
+        let deadline = Instant::now() + RELOAD_INTERVAL;
+        match ClusterRouter::new(probe).fetch_first_map(deadline).await {
+            Err(error) if error.kind == ErrorKind::PermissionDenied => return Err(error),
+            _ => {}
+        }
+    }
+    pool.set_access(access)
 }
 
 /// Avoids Tokio's blocking pool, which panics if the process cannot create a thread, and whose

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use piecelog_proto::{ClusterId, format_error};
+use piecelog_proto::ErrorKind::{InvalidArgument, PermissionDenied};
+use piecelog_proto::{ClusterId, Error, format_error};
 
 use super::executor::{Executor, InterruptCheck};
 use super::process_local::ProcessLocal;
@@ -181,8 +182,13 @@ impl Client {
             let current = (options.config_path.as_deref())
                 .and_then(|path| load_config_again(path).ok())
                 .filter(|current| current.cluster_id == access.cluster_id);
-            let connection =
-                Connection::open(current.as_ref().unwrap_or(access), options, *is_interrupted)?;
+            let open = |access| Connection::open(access, options, *is_interrupted);
+            let connection = match current.as_ref().map(open) {
+                None | Some(Err(Error { kind: InvalidArgument | PermissionDenied, .. })) => {
+                    open(access)?
+                }
+                Some(result) => result?,
+            };
             connection.client.set_observations(observations);
             if is_closed.load(Ordering::Relaxed) {
                 connection.executor.run_to_completion(connection.client.close());
