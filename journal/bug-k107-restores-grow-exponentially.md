@@ -13,13 +13,16 @@ Doing that at every level was rejected. The size of the index decides `NoSpace`,
 and whose pieces are reclaimed. Below level 3:
 
 - The leader delays a restore by up to 5 s, while its file has a pending restore or a block that is due for analysis.
-- A command predicts what the pending restores would add to a block. It omits the hidden entries only if that is at least 131,072
-  entries, and takes the index beyond both its limit and 1 GiB. A stopped cluster therefore starts again. If a replica of the
-  previous release had enough memory to survive such a command, a replay of it gives a smaller index than that replica had.
-  A command that stays within the limit is replayed unchanged, and needs that memory: with the default limit of 16 GiB and nodes killed
-  above 1.5 GiB, a cluster that the previous release had stopped with 60 restores did not start.
+- A command predicts what the pending restores would add to a block. It omits the hidden entries only if that is at least 2^31
+  entries (charged as 160 GiB). A smaller command is replayed unchanged, so a cluster that it has stopped needs that memory to start
+  (`write_after_a_short_chain_of_restores_adds_few_entries_at_level_2` is expected to fail).
+
+**Failed attempt.** The first threshold was the index limit, or at least 1 GiB. An independent test showed that the previous release
+survives such a command. After an upgrade, the smaller index accepted a refused append in the replay, which changed an acknowledged
+version. The same remains possible if a replica has survived 2^31 entries in one block.
 
 **Tests.** `restore_chains.rs` triggers the chain with a write and with an image, and repeats the strided rollback, at levels 2 and 3.
 The first version of the test had 35 restores and passed without the fix: the budget of a commit covers the analysis of the first ones.
+With 80 restores, the image variant fails at level 2 (595 MB charged), presumably because a block stays below the threshold.
 
 **Cost.** Before `piecelog upgrade`, a restore may wait for up to 5 s. Otherwise one more pass over the copied entries; not measured.

@@ -10,7 +10,7 @@ use piecelog_proto::{ByteRange, FileId, StridedRange, Version};
 use triomphe::Arc;
 
 use super::changes::Interval;
-use super::hidden_copies::{is_excessive_copy, remove_hidden_entries};
+use super::hidden_copies::{MIN_EXCESSIVE_ENTRY_COUNT, remove_hidden_entries};
 use super::{
     BlockIndex, CopySource, ENTRY_UNITS, IndexView, PendingCopy, PlacedRecord, VISIT_UNITS,
 };
@@ -219,7 +219,7 @@ impl BlockIndex {
         for copy_index in 0..self.pending_copies.len() {
             if is_excessive.is_none() && context.budget.is_exhausted() {
                 let entry_count = self.estimate_restored_entries(block_index);
-                is_excessive = Some(is_excessive_copy(entry_count, context));
+                is_excessive = Some(entry_count >= MIN_EXCESSIVE_ENTRY_COUNT);
             }
             self.apply_copy(copy_index, block_index, is_excessive == Some(true), context);
         }
@@ -289,10 +289,7 @@ impl BlockIndex {
             if source != CopySource::Zeros {
                 let view = IndexView { index: self, sources: &context.clone_sources };
                 copies = view.list_visible(block_index, version, |_| true);
-                if context.has_feature_level(3)
-                    || is_in_excessive_chain
-                    || is_excessive_copy(copies.len() as u64, context)
-                {
+                if context.has_feature_level(3) || is_in_excessive_chain {
                     remove_hidden_entries(&mut copies, context.options.block_bytes);
                 }
             }

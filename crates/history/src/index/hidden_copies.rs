@@ -2,22 +2,14 @@
 //!
 //! Below feature level 3 it copies those that overlap analysis has not archived, so a chain of
 //! restores grows exponentially. A replay must do the same, except where the result would be so
-//! far beyond the limit of the index that the command must be assumed to have stopped its replicas.
+//! large that the command must be assumed to have stopped its replicas.
 
 use super::{BlockIndex, CopySource};
 use crate::block::Entry;
-use crate::context::{Context, ENTRY_BYTES};
 
-/// A replay copies fewer entries into one block unchanged, whatever the size of the index.
-const MIN_EXCESSIVE_ENTRY_COUNT: u64 = 1 << 17;
-/// A replay builds an index of this size unchanged, whatever its limit.
-const MIN_EXCESSIVE_INDEX_BYTES: u64 = 1 << 30;
-
-pub(super) fn is_excessive_copy(entry_count: u64, context: &Context) -> bool {
-    let max_bytes = context.get_max_index_bytes().max(MIN_EXCESSIVE_INDEX_BYTES);
-    entry_count >= MIN_EXCESSIVE_ENTRY_COUNT
-        && entry_count > max_bytes.saturating_sub(context.count_charged_index_bytes()) / ENTRY_BYTES
-}
+/// A replay copies fewer entries into one block unchanged. A replica may have survived them, also
+/// beyond `max_index_bytes`, and the size of its index has then decided later commands.
+pub(super) const MIN_EXCESSIVE_ENTRY_COUNT: u64 = 1 << 31;
 
 /// `entries` are in the order in which they apply.
 pub(super) fn remove_hidden_entries(entries: &mut Vec<Entry>, block_bytes: u32) {

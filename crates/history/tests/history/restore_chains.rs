@@ -10,7 +10,7 @@ use crate::harness::*;
 const BLOCK_COUNT: u32 = 30_000;
 const LAST_OFFSET: u64 = (BLOCK_COUNT as u64 - 1) * BLOCK_BYTES;
 const LAST_BYTE: ByteRange = ByteRange { start: LAST_OFFSET, end: LAST_OFFSET + 1 };
-/// With their hidden entries, these restores would add over 1 GiB to one block.
+/// With their hidden entries, these restores would add over 2^31 entries to one block.
 const RESTORE_COUNT: usize = 70;
 
 fn write_rows(harness: &mut Harness, rows: StridedRange) -> Version {
@@ -24,7 +24,7 @@ fn restore_version(harness: &mut Harness, version: Version) -> Version {
 }
 
 /// Returns the latest version. No restore has reached the last block.
-fn create_pending_chain(level: u32) -> (Harness, Version) {
+fn create_pending_chain(level: u32, restore_count: usize) -> (Harness, Version) {
     let options = HistoryOptions { max_index_bytes: 1 << 30, ..Default::default() };
     let mut harness = Harness::at_first_feature_level(options);
     harness.apply(Command::RaiseFeatureLevel { level }).unwrap();
@@ -32,7 +32,7 @@ fn create_pending_chain(level: u32) -> (Harness, Version) {
     write_rows(&mut harness, rows);
     let mut latest = write_rows(&mut harness, rows);
     harness.advance_clock(0);
-    for _ in 0..RESTORE_COUNT {
+    for _ in 0..restore_count {
         latest = restore_version(&mut harness, Version(latest.0 - 1));
     }
     (harness, latest)
@@ -40,7 +40,7 @@ fn create_pending_chain(level: u32) -> (Harness, Version) {
 
 fn check_chain_after_change(change_last_block: impl Fn(&mut Harness, Version)) {
     for level in [2, MAX_FEATURE_LEVEL] {
-        let (mut harness, latest) = create_pending_chain(level);
+        let (mut harness, latest) = create_pending_chain(level, RESTORE_COUNT);
         let initial_bytes = harness.state.get_status().charged_index_bytes;
         change_last_block(&mut harness, latest);
         let charged_bytes = harness.state.get_status().charged_index_bytes;
@@ -87,4 +87,18 @@ fn rollbacks_of_strided_writes_add_a_constant_number_of_entries() {
             assert!(charged_bytes < 8192 * round, "{charged_bytes} bytes in round {round}");
         }
     }
+}
+
+/// A known bug: below feature level 3, a replay must build the index of the previous release.
+#[test]
+#[should_panic(expected = "exponential growth")]
+fn write_after_a_short_chain_of_restores_adds_few_entries_at_level_2() {
+    let (mut harness, _) = create_pending_chain(2, 48);
+    let initial_bytes = harness.state.get_status().charged_index_bytes;
+    harness.write_range(LAST_OFFSET, 1);
+    let charged_bytes = harness.state.get_status().charged_index_bytes;
+    assert!(
+        charged_bytes < initial_bytes + (1 << 20),
+        "exponential growth from {initial_bytes} to {charged_bytes}"
+    );
 }
