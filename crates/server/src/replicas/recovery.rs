@@ -26,6 +26,10 @@ impl ReplicaManager {
         let mut lost_nodes = BTreeSet::from_iter(request.lost_nodes);
         let recorded = map.nodes.iter().filter(|(_, info)| info.state == NodeState::Lost);
         lost_nodes.extend(recorded.map(|(&node, _)| node));
+        // An outdated replica may list voters that have left the cluster.
+        let voters =
+            self.host.list_replica_statuses().into_iter().flat_map(|replica| replica.voters);
+        lost_nodes.extend(voters.filter(|voter| !map.nodes.contains_key(voter)));
 
         let (mut recovered_groups, assigned_groups) = (Vec::new(), self.list_assigned_groups(&map));
         for replica in self.host.list_replica_statuses() {

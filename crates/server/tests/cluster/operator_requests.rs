@@ -153,3 +153,28 @@ fn a_recovery_finds_a_survivor_that_the_only_running_seed_does_not_know() {
         assert_eq!(cluster.connect_client().await.stat("/file").await.map(drop), Ok(()));
     });
 }
+
+#[test]
+fn a_recovery_does_not_count_on_a_voter_that_was_removed() {
+    let mut spec = create_spec(6);
+    for (index, node) in spec.nodes.iter_mut().enumerate() {
+        node.roles = NodeRoles { log: index < 3, storage: index >= 3 };
+    }
+    run_unstarted(1, spec, async |cluster| {
+        cluster.start_nodes(0..6).await;
+        let client = cluster.connect_client().await;
+        client.create("/file", false).await.unwrap();
+        cluster.wait_until_ready().await;
+        cluster.cut_power(0);
+        let added_index = cluster.add_node().await;
+        cluster.wait_for_map(|map| map.nodes.len() == 7).await;
+        change_node(&client, cluster.get_node_id(1), NodeChange::Remove).await.unwrap();
+        cluster.wait_for_failure(1).await;
+        [2, added_index].into_iter().for_each(|index| cluster.wipe_node(index));
+        cluster.start_nodes([0]).await;
+        let names = [2, added_index].map(|index| cluster.configs.nodes[index].name.clone());
+        let client = cluster.connect_client().await;
+        recover_groups(&client, &names).await.unwrap();
+        client.stat("/file").await.unwrap();
+    });
+}

@@ -186,3 +186,18 @@ fn the_estimate_of_dead_data_includes_the_copies_of_a_down_node() {
         assert_eq!(collect_cluster_status(client).await.space.awaiting_reclamation_bytes, expected);
     });
 }
+
+#[test]
+#[should_panic(expected = "a node is ready beside a member without a working disk")]
+fn no_node_is_ready_while_the_only_disk_of_a_member_hangs() {
+    run_with_separate_roles(3, async |cluster, _| {
+        let fault = ("/data".into(), DirectoryFault::HungWrites);
+        cluster.machines[3].disk().set_directory_fault(Some(fault));
+        sleep(Duration::from_secs(30)).await;
+        let page = fetch_page(cluster, 4, "/health/ready").await;
+        assert!(
+            page.starts_with("HTTP/1.1 503"),
+            "a node is ready beside a member without a working disk"
+        );
+    });
+}

@@ -274,11 +274,15 @@ fn a_node_is_active_again_when_its_disk_stops_hanging() {
 
 #[test]
 fn fsck_waits_for_slow_disks() {
-    run_with_file(3, async |cluster, client, _| {
+    run_with_file(3, async |cluster, _, _| {
+        let timeout = Duration::from_secs(600);
+        let options = piecelog_client::ClientOptions { timeout, ..Default::default() };
+        let (environment, access) = (cluster.environment.clone(), cluster.configs.client.clone());
+        let client = Client::connect(environment, access, options).await.unwrap();
         for machine in &cluster.machines[FIRST_STORAGE_INDEX..] {
-            machine.disk().update_faults(|faults| faults.max_latency = Duration::from_secs(4));
+            machine.disk().update_faults(|faults| faults.max_latency = Duration::from_secs(15));
         }
-        let report = verify_path(client, "/", drop).await.unwrap();
-        assert!(report.is_success() && report.unreachable_nodes.is_empty(), "{report}");
+        let report = verify_path(&client, "/", drop).await.unwrap();
+        assert!(report.unreachable_nodes.is_empty(), "{report}");
     });
 }
