@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use piecelog_proto::RpcError;
 use piecelog_proto::consensus::VerifyRaftFiles;
+use piecelog_runtime::is_out_of_resources;
 
 use crate::context::HostContext;
 use crate::driver::Event;
@@ -59,6 +60,7 @@ async fn verify_files(host: &HostContext, depth: VerificationDepth) -> Vec<PathB
         };
         let Some(driver) = find_snapshot() else { continue };
         if let Err(error) = host.snapshots.verify_snapshot(group, depth).await
+            && !is_out_of_resources(&error)
             && find_snapshot().is_some_and(|current| Arc::ptr_eq(&current, &driver))
         {
             tracing::warn!(%group, %error, "replacing a damaged snapshot");

@@ -144,3 +144,8 @@ pub trait File: Send + Sync {
         self.set_length(length).await
     }
 }
+
+/// Returns whether the process lacks file descriptors or memory, which says nothing about the disk.
+pub fn is_out_of_resources(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::ResourceBusy | io::ErrorKind::OutOfMemory)
+}

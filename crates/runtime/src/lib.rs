@@ -18,7 +18,9 @@ pub mod watch;
 
 pub use environment::{Environment, Platform};
 pub use file_range::{DataSource, FileRange};
-pub use file_system::{DiskSpace, File, FileMetadata, FileSystem, OpenMode, Writeback};
+pub use file_system::{
+    DiskSpace, File, FileMetadata, FileSystem, OpenMode, Writeback, is_out_of_resources,
+};
 pub use network::{Listener, Network, Stream};
 pub use system::file_read::DiskReadLimit;
 pub use system::network::{poll_send_file, set_read_threshold};

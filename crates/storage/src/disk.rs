@@ -9,6 +9,7 @@ use std::{fmt, io};
 
 use parking_lot::Mutex;
 use piecelog_proto::disks::{DiskStatus, VolumeCounters, WriteCause};
+pub(crate) use piecelog_runtime::is_out_of_resources;
 use piecelog_runtime::{DiskReadLimit, DiskSpace, Environment, File, OpenMode};
 use piecelog_segment::SegmentDirectory;
 use rustc_hash::FxHashMap;
@@ -66,11 +67,6 @@ pub(crate) struct Disk {
 
 pub(crate) fn is_out_of_space(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
-}
-
-/// Returns whether the process lacks file descriptors or memory, which says nothing about the disk.
-pub(crate) fn is_out_of_resources(error: &io::Error) -> bool {
-    matches!(error.kind(), io::ErrorKind::ResourceBusy | io::ErrorKind::OutOfMemory)
 }
 
 impl Disk {

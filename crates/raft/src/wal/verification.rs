@@ -22,6 +22,7 @@ impl WriteAheadLog {
         let end_offsets = self.retention.lock().end_offsets.clone();
         for (sequence, end_offset) in end_offsets {
             if let Err(error) = self.verify_segment(sequence, end_offset, depth).await
+                && !piecelog_runtime::is_out_of_resources(&error)
                 && self.retention.lock().record_damage(sequence)
             {
                 tracing::warn!(%error, sequence, "replacing a segment of the write-ahead log");
