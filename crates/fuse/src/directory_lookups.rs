@@ -8,7 +8,7 @@ use piecelog_proto::namespace::ExpectedEntry;
 use rustc_hash::FxHashMap;
 
 use crate::error::Result;
-use crate::nodes::Node;
+use crate::nodes::{Node, apply_rename};
 use crate::system_call::is_renaming;
 
 /// Threads exit without notice, so the table is cleared at this size.
@@ -33,6 +33,11 @@ impl DirectoryLookups {
         };
         let is_moved = previous.is_some_and(|(other_id, path)| other_id == id && path != node.path);
         if is_moved && is_renaming(thread_id).await { Err(Errno::ESTALE) } else { Ok(()) }
+    }
+
+    /// Must follow each rename on this mount. A needless `ESTALE` detaches the mounts below `target`.
+    pub(crate) fn record_rename(&self, source: &str, target: &str) {
+        self.0.lock().values_mut().for_each(|(_, path)| apply_rename(path, source, target));
     }
 
     /// Returns what the kernel takes `path` for in the current call of `thread_id`.

@@ -3,6 +3,7 @@
 //! HDF5 reads all files with one number through one descriptor, and tar stores them as links. Each
 //! selected version therefore has its own number. The plain name keeps that of its file, which `cp`
 //! compares with `stat`, unless the process already reads another version under that number.
+//! A tag pattern likewise keeps one number.
 
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::atomic::Ordering::SeqCst;
@@ -33,12 +34,25 @@ impl Node {
         let EntryKind::File(key) = self.entry.kind else {
             return get_directory_number(self.directory_id.unwrap_or_default());
         };
-        let Some(selector) = &self.selector else {
-            return self.open_file.upgrade().map_or(get_file_number(key), |file| file.inode_number);
+        let hasher = BuildHasherDefault::<DefaultHasher>::new();
+        let hash = match (&self.selector, self.open_file.upgrade()) {
+            (_, Some(file)) if self.shares_number_across_versions() => return file.inode_number,
+            (None, _) => return get_file_number(key),
+            (Some(VersionSelector::Tag(pattern)), _) if self.shares_number_across_versions() => {
+                hasher.hash_one((key.id, pattern))
+            }
+            (Some(selector), _) => {
+                hasher.hash_one((key.id, (*selector != VersionSelector::Latest).then_some(version)))
+            }
         };
-        let version = (*selector != VersionSelector::Latest).then_some(version);
-        let hash = BuildHasherDefault::<DefaultHasher>::new().hash_one((key.id, version));
         INodeNo(VERSION_PREFIX | hash >> 2)
+    }
+
+    /// Returns whether the name is plain or has a tag pattern, whose version changes in ordinary use.
+    pub(crate) fn shares_number_across_versions(&self) -> bool {
+        self.selector.as_ref().is_none_or(
+            |selector| matches!(selector, VersionSelector::Tag(name) if name.contains('*')),
+        )
     }
 }
 

@@ -1,6 +1,7 @@
 //! Maps `fcntl` and `flock` locks to the cluster's locks.
 
 use std::future;
+use std::time::Duration;
 
 use fuser::asynchronous::{LockResponse, RequestContext};
 use fuser::{Errno, FileHandle, INodeNo, LockOwner, LockType};
@@ -16,6 +17,7 @@ use crate::system_call::{find_lock_distance_from_end, is_setting_ofd_lock};
 pub(crate) const WHOLE_FILE: ByteRange = ByteRange { start: 0, end: 1 << 63 };
 /// Mounts of earlier releases take the shared `flock` of a snapshot beyond `WHOLE_FILE`.
 pub(crate) const ALL_RANGES: ByteRange = ByteRange { start: 0, end: u64::MAX };
+const CYCLE_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) struct LockRequest {
@@ -125,24 +127,35 @@ impl Mount {
             let unlock = LockRequest { lock_type: LockType::Unlock, ..request };
             self.locks.send_request(open_file, unlock, future::ready(())).await?;
         }
-        let is_tracked = is_blocking && request.kind == LockKind::Fcntl;
+        // An open file description is no thread, so a cycle of its waits need not be a deadlock.
+        let is_tracked = is_blocking
+            && request.kind == LockKind::Fcntl
+            && !is_setting_ofd_lock(context.pid()).await;
         let _wait =
             is_tracked.then(|| self.locks.begin_wait(open_file.file.key(), request)).transpose()?;
-        let mut is_interrupted = false;
-        let cancellation = async {
-            if is_blocking {
-                let _ = context.interruptible(future::pending::<()>()).await;
-                is_interrupted = true;
-            } else if request.kind == LockKind::Flock || is_setting_ofd_lock(context.pid()).await {
-                tokio::time::sleep(RELEASE_DELAY).await;
+        loop {
+            let mut is_interrupted = false;
+            let cancellation = async {
+                if is_blocking {
+                    let _ = context.interruptible(future::pending::<()>()).await;
+                    is_interrupted = true;
+                } else if request.kind == LockKind::Flock
+                    || is_setting_ofd_lock(context.pid()).await
+                {
+                    tokio::time::sleep(RELEASE_DELAY).await;
+                }
+            };
+            match self.locks.send_request(open_file, request, cancellation).await? {
+                true => return Ok(()),
+                false if is_interrupted => return Err(Errno::EINTR),
+                false if !is_blocking => return Err(Errno::EAGAIN),
+                // The log group has ended the wait.
+                false if is_tracked => return Err(Errno::EDEADLK),
+                false => {
+                    let delay = tokio::time::sleep(CYCLE_RETRY_INTERVAL);
+                    context.interruptible(delay).await.map_err(|_| Errno::EINTR)?;
+                }
             }
-        };
-        match self.locks.send_request(open_file, request, cancellation).await? {
-            true => Ok(()),
-            false if is_interrupted => Err(Errno::EINTR),
-            // The log group has ended the wait.
-            false if is_blocking => Err(Errno::EDEADLK),
-            false => Err(Errno::EAGAIN),
         }
     }
 

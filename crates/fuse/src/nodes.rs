@@ -164,11 +164,16 @@ impl NodeTable {
 
     pub(crate) fn record_rename(&mut self, source: &str, target: &str) {
         for (node, _) in self.nodes.values_mut() {
-            if let Some(suffix) = node.path.strip_prefix(source)
-                && (suffix.is_empty() || suffix.starts_with('/'))
-            {
-                node.path = format!("{target}{suffix}");
-            }
+            apply_rename(&mut node.path, source, target);
         }
+    }
+}
+
+/// Updates `path` if it is `source` or below it.
+pub(crate) fn apply_rename(path: &mut String, source: &str, target: &str) {
+    if let Some(suffix) = path.strip_prefix(source)
+        && (suffix.is_empty() || suffix.starts_with('/'))
+    {
+        *path = format!("{target}{suffix}");
     }
 }

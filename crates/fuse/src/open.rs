@@ -43,7 +43,13 @@ impl Mount {
             && node.reported_status.is_some_and(|status| status.size == 0)
         {
             // The truncation creates no version, but `: > stamp` must still set the time.
-            self.store_attributes(number, None, None, Some(TimeOrNow::Now)).await?;
+            match self.store_attributes(number, None, None, Some(TimeOrNow::Now)).await {
+                // Another machine has moved the file, and a reopen has no path to resolve again.
+                Err(Errno::ESTALE) if node.is_pinned.is_some() => {
+                    self.confirm_locks(node.get_file_key()?).await?;
+                }
+                result => drop(result?),
+            }
         }
         let result = self.open_node(thread_id, &mut node, flags).await;
         if matches!(result, Err(Errno::ESTALE)) && node.open_file.strong_count() > 0 {
@@ -156,7 +162,8 @@ impl Mount {
             _hold: hold,
             _first_open: first_open.clone(),
         };
-        let may_be_ambiguous = is_snapshot && node.selector.is_none() && first_open.is_none();
+        let may_be_ambiguous =
+            is_snapshot && node.shares_number_across_versions() && first_open.is_none();
         let is_ambiguous = may_be_ambiguous && self.has_ambiguous_descriptor(&file).await;
         // Until the file is in the table, a concurrent open would not find it.
         let mut private_numbers = self.private_numbers.lock();

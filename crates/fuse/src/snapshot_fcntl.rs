@@ -1,7 +1,7 @@
 //! Makes the reads under a shared `fcntl` lock reflect every write that was completed before it.
 //!
 //! Such a lock belongs to the process, and SQLite reads through all of its descriptors under one lock.
-//! The lock therefore advances each pinned version with that `st_ino` that the process has opened,
+//! The lock therefore advances each pinned version of the file that the process has opened,
 //! unless it has passed it on to another reader.
 
 use std::sync::atomic::Ordering::SeqCst;
@@ -52,7 +52,8 @@ impl Mount {
         process_id: u32,
     ) -> Result<()> {
         let opens = self.files.list_items(|other| {
-            other.inode_number == open_file.inode_number
+            other.file.key() == open_file.file.key()
+                && !other.has_selected_version
                 && (other.number.get() == Some(&number) || other.process_id == Some(process_id))
         });
         let advances = opens.iter().map(|other| self.advance_for_lock(other, number, process_id));
@@ -73,18 +74,21 @@ impl Mount {
         else {
             return Ok(true);
         };
-        if number != locked_number {
-            let has_node = |id| self.has_open_node(Some(id), &["fd", "map_files"], vec![number]);
-            if open_file.has_closed_descriptor.load(SeqCst)
-                && !has_node(process_id).await.unwrap_or(true)
-            {
-                return Ok(true);
-            }
-            let (has_read, unlocked_readers) = {
-                let readers = pinned.readers.lock();
-                let unlocked_readers = &readers.process_ids - &readers.locking_process_ids;
-                (readers.process_ids.contains(&process_id), unlocked_readers)
-            };
+        let is_locked = number == locked_number;
+        let has_node = |id| self.has_open_node(Some(id), &["fd", "map_files"], vec![number]);
+        if !is_locked
+            && open_file.has_closed_descriptor.load(SeqCst)
+            && !has_node(process_id).await.unwrap_or(true)
+        {
+            return Ok(true);
+        }
+        let (has_read, unlocked_readers) = {
+            let readers = pinned.readers.lock();
+            let unlocked_readers = &readers.process_ids - &readers.locking_process_ids;
+            (readers.process_ids.contains(&process_id), unlocked_readers)
+        };
+        // A worker that reads an inherited descriptor only under its locks needs the latest version.
+        if !is_locked || unlocked_readers.contains(&process_id) {
             for id in unlocked_readers.into_iter().filter(|&id| id != process_id) {
                 if has_node(id).await.unwrap_or_else(|_| find_process_id(id).is_some()) {
                     // If both read it, one needs the old version and the other the new one.

@@ -1,16 +1,22 @@
 //! `flock` on a pinned version. Its holder reads what earlier holders have written.
 
+use std::time::{Duration, Instant};
+
 use fuser::asynchronous::RequestContext;
 use fuser::{Errno, INodeNo, LockType};
 use futures::future::try_join_all;
 
+use crate::attributes::build_attributes;
 use crate::error::{Result, convert_error};
-use crate::handles::Access;
+use crate::handles::{Access, OpenFile};
 use crate::locks::{ALL_RANGES, LockRequest};
 use crate::mount::Mount;
 use crate::pinned_version::{PinnedVersion, Usage};
 
 const HDF5_SIGNATURE: &[u8] = b"\x89HDF\r\n\x1a\n";
+/// The time that HDF5 gets between the `open` that creates or truncates a file and its exclusive lock.
+const CREATION_TIMEOUT: Duration = Duration::from_secs(1);
+const CREATION_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 impl Mount {
     /// Like [`Self::set_lock`], for a `flock` on the node `number`.
@@ -29,6 +35,13 @@ impl Mount {
             self.set_lock(context, LockRequest { range, lock_type, ..request }, is_blocking)
         };
         let (file, has_selector) = (&open_file.file, open_file.has_selected_version);
+        if request.lock_type == LockType::Read
+            && !is_blocking
+            && !has_selector
+            && !self.locks.holds_first_byte(file.key(), &request)
+        {
+            self.wait_for_creation(number, &open_file, pinned).await?;
+        }
         match request.lock_type {
             // HDF5 takes a non-blocking lock only to keep its file from changing, as the pin does.
             LockType::Read if !has_selector && (is_blocking || !is_hdf5_file(pinned).await?) => {
@@ -53,6 +66,28 @@ impl Mount {
                 if is_current? || was_held { Ok(()) } else { Err(Errno::ESTALE) }
             }
         }
+    }
+
+    /// Waits while `pinned` is empty and newer than `CREATION_TIMEOUT`, and advances it if it is unread.
+    /// It may be an HDF5 file without its signature, whose creation would fail at a reader's lock.
+    async fn wait_for_creation(
+        &self,
+        number: INodeNo,
+        open_file: &OpenFile,
+        pinned: &PinnedVersion,
+    ) -> Result<()> {
+        let deadline = Instant::now() + CREATION_TIMEOUT;
+        while pinned.get_status().size == 0
+            && Instant::now() < deadline
+            && self.advance_pin(number, open_file, pinned, Usage::Unread).await?
+        {
+            let modified = build_attributes(&self.get_node(number)?, pinned.get_status()).mtime;
+            if modified.elapsed().is_ok_and(|age| age >= CREATION_TIMEOUT) {
+                break;
+            }
+            tokio::time::sleep(CREATION_POLL_INTERVAL).await;
+        }
+        Ok(())
     }
 }
 

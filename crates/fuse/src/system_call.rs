@@ -241,10 +241,11 @@ pub(crate) async fn is_renaming(thread_id: u32) -> bool {
     read_arguments(thread_id).await.is_ok_and(|(number, _)| RENAME_CALLS.contains(&number))
 }
 
-/// Returns whether `thread_id` is known to request a non-blocking lock for an open file description.
+/// Returns whether `thread_id` is known to request a lock for an open file description.
 pub(crate) async fn is_setting_ofd_lock(thread_id: u32) -> bool {
     read_arguments(thread_id).await.is_ok_and(|(number, [_, command, ..])| {
-        number == libc::SYS_fcntl && command as i32 == libc::F_OFD_SETLK
+        number == libc::SYS_fcntl
+            && matches!(command as i32, libc::F_OFD_SETLK | libc::F_OFD_SETLKW)
     })
 }
 

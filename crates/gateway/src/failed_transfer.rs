@@ -9,7 +9,9 @@ use axum::http::Method;
 use axum::http::header::{ACCEPT_ENCODING, RANGE, USER_AGENT};
 use axum::middleware::Next;
 use axum::response::Response;
+use futures::{StreamExt, future, stream};
 use headers::{Connection, ContentLength, HeaderMapExt};
+use tokio::task::yield_now;
 
 use crate::signature::SignedUrl;
 
@@ -22,7 +24,9 @@ pub(crate) async fn fail_error_transfer(request: Request, next: Next) -> Respons
     let length = response.body().size_hint().lower() + 1;
     response.headers_mut().typed_insert(ContentLength(length));
     response.headers_mut().typed_insert(Connection::close());
-    response.map(|body| Body::from_stream(body.into_data_stream()))
+    // hyper discards its write buffer when a body ends early, and flushes it while a body is pending.
+    let flush = stream::once(yield_now()).filter_map(|()| future::ready(None));
+    response.map(|body| Body::from_stream(body.into_data_stream().chain(flush)))
 }
 
 /// netCDF-C can use only signed URLs, and sends `Range` without `Accept-Encoding` and `User-Agent`.

@@ -1,0 +1,118 @@
+"""The checks of the mount refuse no valid call."""
+
+import fcntl
+import json
+import os
+import struct
+import subprocess
+import sys
+from concurrent.futures import FIRST_COMPLETED, ThreadPoolExecutor, wait
+
+import pytest
+from cluster_fixtures import Cluster, wait_until
+
+REQUIRES_ROOT = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
+
+
+def test_tag_pattern_keeps_its_inode_unless_another_version_is_open(path, file):
+    pattern_path = path.with_name("grid@step-*")
+    file.write(0, b"0")
+    file.add_tag("step-0")
+    inode = pattern_path.stat().st_ino
+    with pattern_path.open("rb") as old:
+        file.write(0, b"1")
+        file.add_tag("step-1")
+        with pattern_path.open("rb") as new:
+            assert os.fstat(new.fileno()).st_ino != os.fstat(old.fileno()).st_ino == inode
+            assert (old.read(), new.read()) == (b"0", b"1")
+    with pattern_path.open("rb") as new:
+        assert os.fstat(new.fileno()).st_ino == inode
+
+
+def test_empty_file_reopens_with_o_trunc_after_another_mount_moves_it(paths):
+    with paths[0].open("wb") as log:
+        directory = paths[1].parent.rename(paths[1].parent.with_suffix(".running"))
+        with open(f"/proc/self/fd/{log.fileno()}", "wb") as stream:
+            stream.write(b"result")
+    assert (directory / "grid").read_bytes() == b"result"
+
+
+@REQUIRES_ROOT
+def test_submount_survives_two_renames_by_one_thread(path):
+    (path.with_name("job") / "scratch").mkdir(parents=True)
+    source = """import os, subprocess
+subprocess.run(["mount", "-t", "tmpfs", "none", "job/scratch"], check=True)
+os.mkdir("job/scratch/result")
+os.rename("job", "running")
+os.rename("running", "done")
+print(*os.listdir("done/scratch"))"""
+    command = ["unshare", "--mount", sys.executable, "-c", source]
+    assert subprocess.check_output(command, cwd=path.parent) == b"result\n"
+
+
+@pytest.mark.parametrize(
+    ("mount_index", "second_command"),
+    [
+        (0, fcntl.F_OFD_SETLKW),
+        (1, fcntl.F_OFD_SETLKW),
+        pytest.param(
+            1,
+            fcntl.F_SETLKW,
+            marks=pytest.mark.xfail(strict=True, raises=OSError, reason="nodes know no OFD locks"),
+        ),
+    ],
+)
+def test_cycle_with_an_ofd_lock_is_no_deadlock(paths, mount_index, second_command):
+    def set_lock(stream, offset, lock_type=fcntl.F_WRLCK):
+        command = fcntl.F_OFD_SETLKW if stream is first else second_command
+        fcntl.fcntl(stream, command, struct.pack("hhqqi4x", lock_type, 0, offset, 1, 0))
+
+    with (
+        paths[0].open("r+b") as first,
+        paths[mount_index].open("r+b") as second,
+        ThreadPoolExecutor() as executor,
+    ):
+        # No interface shows that a request has reached its log group, so the delay increases.
+        for delay in [0.2, 1] if second_command == fcntl.F_OFD_SETLKW else [0.2, 1, 5, 30]:
+            set_lock(first, 0)
+            set_lock(second, 1)
+            requests = []
+            for stream, offset in [(first, 1), (second, 0)]:
+                requests.append(executor.submit(set_lock, stream, offset))
+                wait(requests, delay, FIRST_COMPLETED)
+            set_lock(first, 0, fcntl.F_UNLCK)
+            set_lock(second, 1, fcntl.F_UNLCK)
+            for request in requests:
+                request.result()
+            set_lock(first, 1, fcntl.F_UNLCK)
+            set_lock(second, 0, fcntl.F_UNLCK)
+
+
+@pytest.fixture
+def five_node_cluster(tmp_path):
+    cluster = Cluster(tmp_path / "cluster", "--nodes", "5")
+    yield cluster
+    cluster.stop()
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="unlink reads the tags")
+def test_unlink_works_without_the_log_group(five_node_cluster, start_mount):
+    def run_query(*arguments):
+        return json.loads(cluster.run_command(*arguments, "--json"))
+
+    cluster = five_node_cluster
+    wait_until(lambda: run_query("status")["health"] == "healthy")
+    mount = start_mount("--timeout", "5s", cluster=cluster)
+    members = {group["id"]: set(group["members"]) for group in run_query("status")["raft_groups"]}
+    for index in range(200):
+        cluster.run_command("create", f"/{index}")
+        log_members = members[run_query("stat", f"/{index}")["log_group"]]
+        if log_members != members[0]:
+            break
+    names = sorted(node["name"] for node in run_query("status")["nodes"])
+    for name in sorted(log_members, key=lambda name: name in members[0])[:2]:
+        cluster.kill_node(names.index(name))
+    try:
+        (mount.path / str(index)).unlink()
+    except OSError as error:
+        pytest.fail(f"unlink failed: {error}")
