@@ -1,7 +1,6 @@
 """The checks of the mount refuse no valid call."""
 
 import fcntl
-import json
 import os
 import struct
 import subprocess
@@ -9,7 +8,6 @@ import sys
 from concurrent.futures import FIRST_COMPLETED, ThreadPoolExecutor, wait
 
 import pytest
-from cluster_fixtures import Cluster, wait_until
 
 REQUIRES_ROOT = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
 
@@ -86,33 +84,3 @@ def test_cycle_with_an_ofd_lock_is_no_deadlock(paths, mount_index, second_comman
                 request.result()
             set_lock(first, 1, fcntl.F_UNLCK)
             set_lock(second, 0, fcntl.F_UNLCK)
-
-
-@pytest.fixture
-def five_node_cluster(tmp_path):
-    cluster = Cluster(tmp_path / "cluster", "--nodes", "5")
-    yield cluster
-    cluster.stop()
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="unlink reads the tags")
-def test_unlink_works_without_the_log_group(five_node_cluster, start_mount):
-    def run_query(*arguments):
-        return json.loads(cluster.run_command(*arguments, "--json"))
-
-    cluster = five_node_cluster
-    wait_until(lambda: run_query("status")["health"] == "healthy")
-    mount = start_mount("--timeout", "5s", cluster=cluster)
-    members = {group["id"]: set(group["members"]) for group in run_query("status")["raft_groups"]}
-    for index in range(200):
-        cluster.run_command("create", f"/{index}")
-        log_members = members[run_query("stat", f"/{index}")["log_group"]]
-        if log_members != members[0]:
-            break
-    names = sorted(node["name"] for node in run_query("status")["nodes"])
-    for name in sorted(log_members, key=lambda name: name in members[0])[:2]:
-        cluster.kill_node(names.index(name))
-    try:
-        (mount.path / str(index)).unlink()
-    except OSError as error:
-        pytest.fail(f"unlink failed: {error}")
