@@ -516,3 +516,16 @@ have not excluded garbage that is never reclaimed. The earlier run had no failur
 A later run of `promises_hold_when_disks_fail` found a violation of P3: a client listed version 19, and its next stale
 read returned 17. Listing versions, listing tags and removing a tag did not record the versions that they returned,
 also in df28858. All three now do. The check on VMs was not repeated after this fix.
+
+## An independent check at 216dbbd
+
+A load and checker that were written without the project's own ran on real processes on one machine. Loss of unsynced writes,
+full or hung disks, `node recover`, mounts and gateways were not covered. The later fixes to the mount, the gateway and the
+verification of Raft files had no such check.
+
+| Run | Calls | Faults | Violations |
+|---|---|---|---|
+| 11 nodes, coded | 423,581 | 31 | 0 |
+| 9 nodes, coded | 304,138 | 38 | 0 |
+| 7 nodes, coded, replacement timeout 4 s | 303,385 | 19 | 0 |
+| Three rolling upgrades from b3dce38 | 313,792 | 17 | 28, all of them known stale reads by clients of b3dce38 |
