@@ -3,9 +3,10 @@
 //! The Rust runtime opens `/dev/null` in place of a closed stream, so `put - PATH <&-` would empty
 //! the file. This opens it first, in the direction that cannot be used, which gives `EBADF`.
 
-use std::os::fd::{AsRawFd, IntoRawFd};
+use std::os::fd::{AsFd, AsRawFd, IntoRawFd};
+use std::path::Path;
 
-use rustix::fs::{Mode, OFlags};
+use rustix::fs::{Mode, OFlags, Stat, fcntl_getfl, fstat, stat};
 
 #[used]
 #[unsafe(link_section = ".init_array")]
@@ -20,4 +21,17 @@ extern "C" fn reserve_closed_streams() {
             let _ = descriptor.into_raw_fd();
         }
     }
+}
+
+pub fn is_same_file(path: &Path, stream: impl AsFd) -> bool {
+    let get_identity = |status: Stat| (status.st_dev, status.st_ino);
+    stat(path).is_ok_and(|status| fstat(stream).map(get_identity) == Ok(get_identity(status)))
+}
+
+/// A link such as `/dev/stdin` would open the `/dev/null` of a closed input again, for reading.
+pub fn is_link_to_closed_input(path: &Path) -> bool {
+    let stdin = std::io::stdin();
+    fcntl_getfl(&stdin).is_ok_and(|flags| flags.contains(OFlags::WRONLY))
+        && path.is_symlink()
+        && is_same_file(path, stdin)
 }

@@ -1,9 +1,9 @@
 //! `read` and `get`. Each returns the bytes of exactly one version.
 
-use std::fs::{File, Permissions, create_dir_all};
+use std::fs::{File, Metadata, Permissions, create_dir_all};
 use std::io::{self, IsTerminal, Seek, Write};
 use std::os::fd::AsFd;
-use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
@@ -18,6 +18,7 @@ use crate::arguments::{GlobalOptions, get_file_name, parse_size};
 use crate::output::{convert_stdout_error, print_message};
 use crate::process::listen_for_termination;
 use crate::progress::create_progress_bar;
+use crate::standard_streams::is_same_file;
 
 /// The number of chunks that may wait for the thread that writes them.
 const WRITE_QUEUE_CHUNK_COUNT: usize = 2;
@@ -86,7 +87,8 @@ pub struct GetCommand {
 impl GetCommand {
     pub async fn run(self, client: &Client, options: &GlobalOptions) -> Result<()> {
         let Self { source, mut local } = self;
-        if local == Path::new("-") || is_standard_output(&local).unwrap_or(false) {
+        // The report would follow the data in an output such as `/dev/stdout`.
+        if local == Path::new("-") || is_same_file(&local, io::stdout()) {
             return ReadCommand { source, offset: 0, length: None }.run(client, options).await;
         }
         let snapshot = source.open_snapshot(client).await?;
@@ -109,36 +111,46 @@ impl GetCommand {
     }
 }
 
-/// The report would follow the data in such an output, for example in `/dev/stdout`.
-fn is_standard_output(path: &Path) -> io::Result<bool> {
-    let stdout = File::from(io::stdout().as_fd().try_clone_to_owned()?).metadata()?;
-    path.metadata().map(|file| (file.dev(), file.ino()) == (stdout.dev(), stdout.ino()))
-}
-
 async fn download_snapshot(snapshot: &Snapshot, path: &Path) -> Result<()> {
-    let (path, permissions) = match path.metadata() {
+    let (path, replaced) = match path.metadata() {
         // A device or a named pipe cannot be replaced.
         Ok(metadata) if !metadata.is_file() => {
             let output = File::create(path)?;
             return Ok(copy_range(snapshot, 0, snapshot.size(), output, File::write_all).await??);
         }
-        Ok(metadata) => (path.canonicalize()?, Some(metadata.permissions())),
+        Ok(metadata) => (path.canonicalize()?, Some(metadata)),
         Err(_) => (std::path::absolute(path)?, None),
     };
     let directory = path.parent().context("the path has no parent directory")?;
     let mut builder = tempfile::Builder::new();
     let temporary = builder
         .prefix(".piecelog-")
-        .permissions(permissions.clone().unwrap_or(Permissions::from_mode(0o666)))
+        .permissions(
+            replaced.as_ref().map_or(Permissions::from_mode(0o666), get_access_permissions),
+        )
         .tempfile_in(directory)?;
     let output = temporary.as_file().try_clone()?;
-    // The umask applies only to a new file.
-    permissions.map(|permissions| output.set_permissions(permissions)).transpose()?;
+    if let Some(replaced) = &replaced {
+        copy_owner_and_permissions(replaced, &output);
+    }
     output.set_len(snapshot.size())?;
     copy_range(snapshot, 0, snapshot.size(), output, write_sparse).await??;
     temporary.as_file().sync_data()?;
     temporary.persist(&path).map_err(io::Error::from)?;
     Ok(File::open(directory)?.sync_all()?)
+}
+
+/// Omits the setuid and setgid bits, which were granted to the former content.
+fn get_access_permissions(metadata: &Metadata) -> Permissions {
+    Permissions::from_mode(metadata.mode() & 0o777)
+}
+
+/// Copies as much as the user's privileges and the file system permit. `output` was created with
+/// the same permissions, minus the umask.
+fn copy_owner_and_permissions(replaced: &Metadata, output: &File) {
+    let _ = fchown(output, None, Some(replaced.gid()));
+    let _ = output.set_permissions(get_access_permissions(replaced));
+    let _ = fchown(output, Some(replaced.uid()), None);
 }
 
 /// Leaves a hole instead of a chunk of zeros.

@@ -12,6 +12,7 @@ mod file_commands;
 mod large_files;
 mod large_namespace;
 mod local_cluster;
+mod local_files;
 mod log_resources;
 mod operations;
 mod operator_commands;

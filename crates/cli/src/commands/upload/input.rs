@@ -13,6 +13,8 @@ use rustix::fs::{SeekFrom, seek};
 use rustix::io::Errno;
 use tokio::sync::mpsc;
 
+use crate::standard_streams::is_link_to_closed_input;
+
 /// The number of chunks that are read ahead of the upload.
 const READ_AHEAD_CHUNK_COUNT: usize = 2;
 const BLOCK_BYTES: usize = 4096;
@@ -42,6 +44,7 @@ impl Input {
 
     /// The chunks omit blocks of zeros.
     pub(super) fn open_path(path: &Path) -> Result<Self> {
+        ensure!(!is_link_to_closed_input(path), "cannot read {path:?}: standard input is closed");
         let file = File::open(path).with_context(|| format!("cannot open {path:?}"))?;
         Self::new(format!("{path:?}"), file, true)
     }

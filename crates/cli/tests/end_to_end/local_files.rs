@@ -1,0 +1,58 @@
+//! The local side of `put` and `get`.
+
+use std::fs::{self, Permissions};
+use std::os::unix::fs::{MetadataExt, PermissionsExt, chown};
+
+use assert_cmd::Command;
+use assert_cmd::assert::Assert;
+use predicates::str::contains;
+
+use crate::support::{TestCluster, get_binary_path};
+
+/// Runs `script` in the cluster's directory, with the `piecelog` binary as `$0`.
+fn run_script(cluster: &TestCluster, script: &str) -> Assert {
+    let mut shell = Command::new("sh");
+    shell.args(["-c", script]).arg(get_binary_path()).current_dir(cluster.directory());
+    shell.env("PIECELOG_CONFIG", cluster.get_client_config_path()).assert()
+}
+
+#[test]
+fn put_refuses_a_link_to_a_closed_standard_input() {
+    let cluster = TestCluster::start();
+    run_script(&cluster, "printf saved | \"$0\" put /dev/stdin /file").success();
+    for path in ["/dev/stdin", "/dev/fd/0", "/proc/self/fd/0"] {
+        let assertion = run_script(&cluster, &format!("\"$0\" put {path} /file <&-"));
+        assertion.code(1).stderr(contains("standard input is closed"));
+    }
+    assert_eq!(cluster.cli.read_bytes("read /file"), b"saved");
+    run_script(&cluster, "\"$0\" put /dev/null /file <&-").success();
+    assert_eq!(cluster.cli.read_bytes("read /file"), b"");
+}
+
+#[test]
+fn get_keeps_the_owner_and_clears_setuid_and_setgid() {
+    let cluster = TestCluster::start();
+    cluster.cli.run_with_input("put - /file", "new");
+    let path = cluster.get_local_path("program");
+    fs::write(&path, "old").unwrap();
+    if rustix::process::geteuid().is_root() {
+        chown(&path, Some(1234), Some(5678)).unwrap();
+    }
+    fs::set_permissions(&path, Permissions::from_mode(0o6775)).unwrap();
+    let old = fs::metadata(&path).unwrap();
+    cluster.cli.run(&format!("get /file {path}"));
+    let new = fs::metadata(&path).unwrap();
+    assert_eq!((new.uid(), new.gid(), new.mode() & 0o7777), (old.uid(), old.gid(), 0o775));
+}
+
+#[test]
+fn get_replaces_a_file_although_fchmod_fails() {
+    let cluster = TestCluster::start();
+    cluster.cli.run_with_input("put - /file", "new");
+    let source =
+        "#include <errno.h>\nint fchmod(int fd, unsigned mode) { errno = EPERM; return -1; }";
+    fs::write(cluster.get_local_path("fchmod.c"), source).unwrap();
+    run_script(&cluster, "cc -shared -fPIC fchmod.c -o fchmod.so && echo old > copy").success();
+    run_script(&cluster, "LD_PRELOAD=./fchmod.so \"$0\" get /file copy").success().stderr("");
+    assert_eq!(fs::read(cluster.get_local_path("copy")).unwrap(), b"new");
+}
