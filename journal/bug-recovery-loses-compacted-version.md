@@ -13,6 +13,10 @@ the recovery, 117 of 128 ranges of a tag that the survivor knew were unreadable.
   that are still being written.
 - The image cannot be found again, because only the lost commit says which ranges its piece holds.
 
+No design can be complete. The survivor's state names every byte that was live when it stopped, and clients may overwrite all of them while it
+is down. A cluster that is over half full cannot hold both contents, yet must keep accepting those writes, since one failed node is within the
+fault model. The loss of two log disks is outside it.
+
 Replacing a failed log node promptly keeps the exposure short, and `fsck` names the affected files.
 
 **Test.** `a_survivor_keeps_a_tag_that_was_compacted_in_its_absence` is expected to fail.

@@ -5,7 +5,7 @@ mod tests;
 
 use std::collections::BTreeSet;
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use bytesize::ByteSize;
 use piecelog_proto::cluster::{
@@ -41,6 +41,10 @@ pub struct NodeConfig {
     /// One directory per disk. The first also holds the Raft logs.
     pub data_directories: Vec<PathBuf>,
     pub roles: NodeRoles,
+    /// The first seed forms a cluster only before this time. Later, or without one, seeds with empty
+    /// disks wait for a member of the existing cluster.
+    #[serde(default, with = "humantime_serde", skip_serializing_if = "Option::is_none")]
+    pub formation_deadline: Option<SystemTime>,
     /// The token is the cluster's node token, which also signs all other tokens.
     pub cluster: ClusterAccess,
     /// Required unless `cluster.ca_certificate` is `none`.
@@ -176,6 +180,7 @@ impl NodeConfig {
             failure_domain: None,
             data_directories: vec![data_directory.into()],
             roles: NodeRoles { storage: true, log: true },
+            formation_deadline: None,
             cluster: ClusterAccess::default(),
             tls: None,
             limits: Limits::default(),

@@ -36,7 +36,8 @@ pub enum NodeError {
     Replaced { address: Arc<str> },
     #[error(
         "the node at {address} belongs to an earlier cluster that was formed from the same files; \
-         stop that cluster, or empty this node's data directories to join it"
+         empty this node's data directories to join it, or stop that cluster and delete the file \
+         `earlier-cluster` in them"
     )]
     SecondFormation { address: Arc<str> },
 }

@@ -5,19 +5,22 @@
 //! starts a second cluster: it waits for a seed that has the record, and joins under a new ID.
 //!
 //! If all seeds are wiped, only the other members know of the cluster. The coordinator therefore
-//! waits for their announcement first, and a second cluster stops if one arrives later.
+//! forms none after the deadline in its configuration. Before that, it waits for their announcement
+//! first, and a second cluster stops for good if one arrives later.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use piecelog_proto::cluster::{ClusterMap, Endpoint, NodeInfo};
 use piecelog_proto::{NodeId, Result, RpcError};
 use piecelog_rpc::Router;
+use piecelog_runtime::control_file::ControlValue;
 use rand::seq::{IndexedRandom, IteratorRandom};
+use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, SetOnce};
 use tokio::time::Instant;
 
@@ -34,6 +37,23 @@ const MAX_POLL_INTERVAL: Duration = Duration::from_secs(1);
 const REPORT_INTERVAL: Duration = Duration::from_secs(5);
 /// How many random seeds, and how many random members, a node asks at a time.
 const SAMPLE_COUNT: usize = 2;
+const CONFLICT_FILE: &str = "earlier-cluster";
+
+/// The address of a member of an earlier formation.
+#[derive(Serialize, Deserialize)]
+struct ConflictRecord(Arc<str>);
+
+impl ControlValue for ConflictRecord {
+    const MAGIC: [u8; 8] = *b"PLGEARLY";
+}
+
+/// Fails if an earlier formation has stopped this node, so that a restart cannot revive its cluster.
+pub(crate) async fn check_conflict_record(directories: &DataDirectories) -> Result<(), NodeError> {
+    match directories.read_value(CONFLICT_FILE).await? {
+        Some(ConflictRecord(address)) => Err(NodeError::SecondFormation { address }),
+        None => Ok(()),
+    }
+}
 
 pub(crate) struct Formation {
     context: NodeContext,
@@ -110,7 +130,12 @@ impl Formation {
     }
 
     pub(crate) async fn wait_for_conflict(&self) -> NodeError {
-        NodeError::SecondFormation { address: self.earlier_member.wait().await.clone() }
+        let address = self.earlier_member.wait().await.clone();
+        let record = ConflictRecord(address.clone());
+        if let Err(error) = self.directories.write_value(CONFLICT_FILE, &record).await {
+            tracing::warn!(%error, "cannot store the address of the earlier cluster");
+        }
+        NodeError::SecondFormation { address }
     }
 
     /// Returns the founding record once it is durable on this node.
@@ -170,6 +195,16 @@ impl Formation {
         }
     }
 
+    fn check_deadline(&self) -> Result<(), String> {
+        let now = Duration::from_millis(self.context.environment.get_unix_ms());
+        match self.config.formation_deadline {
+            Some(deadline) if SystemTime::UNIX_EPOCH + now < deadline => Ok(()),
+            _ => Err("formation_deadline has passed or is absent; if the cluster does not exist \
+                      yet, start this node once with --new-cluster"
+                .into()),
+        }
+    }
+
     fn is_coordinator(&self) -> bool {
         self.config.address == self.config.cluster.seeds[0]
     }
@@ -183,6 +218,7 @@ impl Formation {
             .map(|endpoint| self.context.call_node(&endpoint, &request))
             .collect();
         let (mut nodes, mut errors) = (BTreeMap::new(), Vec::from_iter(self.check_unused().err()));
+        errors.extend(self.check_deadline().err().filter(|_| self.is_coordinator()));
         while let Some(result) = calls.next().await {
             match result {
                 Ok(FormationState::Formed(founding)) => return PollResult::Formed(founding),

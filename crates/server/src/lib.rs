@@ -30,6 +30,7 @@ pub use context::NodeContext;
 pub use error::NodeError;
 pub use node::{Node, NodeOptions};
 pub use provisioning::{
-    ClusterConfigs, ClusterSpec, generate_cluster_configs, generate_node_config,
+    ClusterConfigs, ClusterSpec, compute_formation_deadline, generate_cluster_configs,
+    generate_node_config,
 };
 pub use root::RootOptions;

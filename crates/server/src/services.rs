@@ -15,7 +15,7 @@ use crate::authentication::TokenAuthenticator;
 use crate::compaction::run_compaction;
 use crate::context::create_cluster_router;
 use crate::data_directories::DataDirectories;
-use crate::formation::Formation;
+use crate::formation::{Formation, check_conflict_record};
 use crate::map_service::MapService;
 use crate::protocol::{AnnounceMember, Standing};
 use crate::replicas::ReplicaManager;
@@ -43,6 +43,7 @@ impl Services {
         options: &NodeOptions,
     ) -> Result<Arc<Self>, NodeError> {
         let directories = Arc::new(DataDirectories::open(environment.clone(), config).await?);
+        check_conflict_record(&directories).await?;
         let identity = directories.load_identity().await?;
         let context = NodeContext {
             environment: environment.clone(),

@@ -45,6 +45,23 @@ fn initialized_cluster_runs_grows_and_shrinks() {
 }
 
 #[test]
+fn new_cluster_flag_overrides_a_past_formation_deadline() {
+    let temporary = TempDir::new().unwrap();
+    let directory = temporary.path().display();
+    let cli = Cli::new(temporary.path().join("client.toml"));
+    let mut ports = PortAllocator::default();
+    let nodes = ["a", "b", "c"].map(|name| {
+        let address = ports.allocate_address().unwrap();
+        format!("--node {address},name={name},data={directory}/{name}")
+    });
+    cli.run(&format!("init --dir {directory} --log-groups 1 {}", nodes.join(" ")));
+    let options = "--new-cluster --set formation_deadline=2020-01-01T00:00:00Z";
+    let _nodes = ["a", "b", "c"]
+        .map(|name| cli.spawn(&format!("node run {directory}/nodes/{name}.toml {options}")));
+    assert_eq!(cli.run_with_input("put - /file", "saved"), "1");
+}
+
+#[test]
 fn flags_and_variables_override_the_node_configuration() {
     let cluster = TestCluster::start();
     let command_line = format!("node run {}", cluster.nodes()[0].config_file.display());

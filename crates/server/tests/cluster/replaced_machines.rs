@@ -1,6 +1,6 @@
 //! Machines that were replaced, copied or wiped return to the cluster.
 
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use piecelog_proto::cluster::NodeState;
 use piecelog_proto::membership::NodeChange;
@@ -120,15 +120,28 @@ fn drained_seeds_with_new_disks_join_the_running_cluster() {
     });
 }
 
-#[test]
-#[should_panic(expected = "the seeds formed a second cluster")]
-fn drained_seeds_with_new_disks_form_no_cluster_during_a_partition() {
-    run_cluster(3, async |cluster, _| {
+fn check_wipe_during_partition(convert_deadline: fn(SystemTime) -> Option<SystemTime>) {
+    run_cluster(3, async move |cluster, _| {
+        for config in &mut cluster.configs.nodes {
+            config.formation_deadline = convert_deadline(config.formation_deadline.unwrap());
+        }
         wipe_drained_seeds(cluster, true).await;
         set_partition(cluster, false);
         sleep(Duration::from_secs(30)).await;
         assert_one_formation(cluster);
     });
+}
+
+#[test]
+fn drained_seeds_with_new_disks_form_no_cluster_during_a_partition() {
+    check_wipe_during_partition(|deadline| Some(deadline - Duration::from_secs(24 * 3600)));
+    check_wipe_during_partition(|_| None);
+}
+
+#[test]
+#[should_panic(expected = "the seeds formed a second cluster")]
+fn drained_seeds_with_new_disks_form_no_cluster_before_the_formation_deadline() {
+    check_wipe_during_partition(Some);
 }
 
 #[test]
@@ -138,6 +151,8 @@ fn a_second_cluster_stops_when_the_first_reaches_it() {
         set_partition(cluster, false);
         for index in 0..3 {
             let error = cluster.wait_for_failure(index).await;
+            assert!(matches!(error, NodeError::SecondFormation { .. }), "{error}");
+            let error = cluster.try_start_node(index).await.expect_err("the node started again");
             assert!(matches!(error, NodeError::SecondFormation { .. }), "{error}");
             cluster.wipe_node(index);
         }

@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use clap::Args;
 use piecelog_launcher::config_files::read_node_config;
 use piecelog_runtime::{Environment, run_node_runtime};
-use piecelog_server::{Node, NodeConfig, NodeError, NodeOptions};
+use piecelog_server::{Node, NodeConfig, NodeError, NodeOptions, compute_formation_deadline};
 use rustix::process::{Resource, getrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -36,7 +36,7 @@ pub struct RunCommand {
     /// Number of threads that run requests [default: one per core]
     #[arg(long = "threads", value_name = "N", env = "PIECELOG_NODE_THREADS")]
     thread_count: Option<NonZero<u8>>,
-    /// State that no cluster was formed from these files yet, so that it forms without a delay
+    /// State that no cluster was formed from these files yet, so that it forms at once, also after formation_deadline
     #[arg(long, env = "PIECELOG_NODE_NEW_CLUSTER")]
     new_cluster: bool,
     /// Override any key of the file, such as failure_domain=rack-2 or roles.log=false
@@ -70,13 +70,14 @@ impl RunCommand {
     /// Returns the reason for which the node stopped, unless that was a signal.
     async fn run_node(&self, environment: Environment, path: &Path) -> Result<Option<NodeError>> {
         let mut hangup = signal(SignalKind::hangup())?;
-        let config = self.load_config(path)?;
+        let mut config = self.load_config(path)?;
         let mut options = NodeOptions::default();
         if let Some(limit) = getrlimit(Resource::Nofile).current {
             options.apply_descriptor_limit(limit as usize, config.data_directories.len());
         }
         if self.new_cluster {
             options.root.formation_delay = Duration::ZERO;
+            config.formation_deadline = Some(compute_formation_deadline(&environment));
         }
         let mut node = match Node::start(environment, config, options).await {
             Ok(node) => node,
