@@ -11,5 +11,7 @@ refused `NAME@SELECTOR` beyond 255 bytes, and `fs.open(compression="infer")` too
 
 **Test.** `bindings/python/tests/test_path_metadata.py`.
 
-**Still open.** `fsspec.open` infers the compression from the text before it calls the file system, and returns the stored bytes.
-`test_fsspec_open_infers_the_compression_despite_a_selector` is expected to fail.
+**`fsspec.open`** infers the compression from the text before it calls the file system, and returned the stored bytes of `a.gz@1`.
+fsspec has no hook there, but it always creates the file system first. The package therefore wraps `OpenFile.__init__`, for reads of
+its own paths only. The test is `test_fsspec_open_infers_the_compression_despite_a_selector`. A library that infers the
+compression by itself, such as pandas, still sees the selector as part of the suffix.

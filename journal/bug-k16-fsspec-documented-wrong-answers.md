@@ -17,6 +17,6 @@ of the same path would open the file that is about to be moved.
 
 **Test.** `test_completely_cached_file_is_never_outdated` and `bindings/python/tests/test_unfinished_writes.py`.
 
-**Still open.** `ValueError` once a file has outgrown its cache file. `CachingFileSystem._open` maps the old file before the
-reader learns its location. Removing that file at every open would race with other threads' opens, and was not built.
-`test_blockcache_reads_a_file_that_has_grown` is expected to fail.
+**`ValueError` once a file had outgrown its cache file.** `CachingFileSystem._open` maps the old file before the reader learns its
+location. Removing that file at every open would race with other threads' opens. The package instead wraps `MMapCache._makefile`, and
+extends the file for its own readers. The test is `test_blockcache_reads_a_file_that_has_grown`.

@@ -9,3 +9,7 @@
 **Fix.** Inside its `with` block, a writer leaves a `close` during an exception to its `__exit__`.
 
 **Test.** `test_wrapper_that_closes_the_writer_after_an_exception_commits_nothing`.
+
+**That fix was incomplete,** as a later test of the connectors found: `with fsspec.open(...)` never calls the writer's `__enter__`, and
+a text or compressing stream began a new block in its `close`. A writer now looks for `OpenFile.__enter__` on the stack when it is
+created, and those streams follow the same rule. The test is `test_every_block_decides_for_a_wrapper_that_closes_its_file`.

@@ -23,6 +23,7 @@ import piecelog
 from piecelog._native import is_temporary_name
 from piecelog.bulk_operations import BulkOperations
 from piecelog.compression import install_compression_hooks
+from piecelog.fsspec_hooks import install_fsspec_hooks
 from piecelog.pending_copy import PendingCopy
 from piecelog.reader import ContentId, SnapshotReader, describe_file, find_commit_time
 from piecelog.writer import EncodingWriter, TextWriter, TransactionWriter
@@ -44,6 +45,7 @@ class PiecelogFileSystem(BulkOperations):
 
     def __init__(self, config: str | None = None, timeout: float = 60.0, **options: Any) -> None:
         super().__init__(**options)
+        install_fsspec_hooks()
         self._config = config
         self._timeout = timeout
         self._client: piecelog.Client | None = None
@@ -227,8 +229,7 @@ class PiecelogFileSystem(BulkOperations):
         **options: Any,
     ) -> Any:
         if "r" in mode and compression == "infer":
-            name = self._strip_selector(self._strip_protocol(path))
-            compression = get_compression(name, compression)
+            compression = self._infer_compression(path)
         if "r" in mode or ("b" in mode and compression is None):
             return super().open(path, mode, block_size, cache_options, compression, **options)
         compress = compr[get_compression(self._strip_protocol(path), compression)]
@@ -240,6 +241,7 @@ class PiecelogFileSystem(BulkOperations):
             if "b" not in mode:
                 stream = io.TextIOWrapper(stream, **text_options)
             layers.pop_all()
+        writer._leave_block()
         return (EncodingWriter if "b" in mode else TextWriter)(stream, writer)
 
     def _open(self, path: str, mode: str = "rb", **options: Any) -> AbstractBufferedFile:
@@ -260,6 +262,9 @@ class PiecelogFileSystem(BulkOperations):
         except piecelog.InvalidArgumentError:
             # The text after an `@` is not a valid selector, so it is part of the name.
             return self.client.open(path).pin()
+
+    def _infer_compression(self, path: str) -> Any:
+        return get_compression(self._strip_selector(self._strip_protocol(path)), "infer")
 
     def _strip_selector(self, path: str) -> str:
         """Return `path` without its `@SELECTOR`, unless that is part of a file's name."""

@@ -7,7 +7,7 @@ import os
 import sys
 import traceback
 import warnings
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from typing import TYPE_CHECKING, Any, Self, cast
 
@@ -46,8 +46,12 @@ class TransactionWriter(AbstractBufferedFile):
         self._is_discarded = False
         self._ignores_next_close = False
         self._is_entered = False
+        # `with fsspec.open(...)` does not call `__enter__`. `OpenFile.open` begins no block.
+        self._is_in_open_file = _is_called_by(OpenFile.__enter__) and not _is_called_by(
+            OpenFile.open
+        )
         # The exception that was already being handled when the `with` block began.
-        self._outer_exception: BaseException | None = None
+        self._outer_exception = sys.exception() if self._is_in_open_file else None
         self._content = PendingVersion(fs.client, path, mode)
         super().__init__(fs, path, mode, **options)
         self.loc = self.size = self._content.start_offset
@@ -116,8 +120,7 @@ class TransactionWriter(AbstractBufferedFile):
         if self._ignores_next_close:
             self._ignores_next_close = False
             return
-        # A wrapper's `__exit__` closes its file before this writer's `__exit__` sees the exception.
-        if self._is_entered and sys.exception() not in (None, self._outer_exception):
+        if self._should_postpone_close():
             return
         if not self.closed and _is_leaving_failed_open_file():
             self.discard()
@@ -147,6 +150,15 @@ class TransactionWriter(AbstractBufferedFile):
     def _dealloc_warn(self, wrapper: object) -> None:
         """An `io` wrapper that is collected while open calls this, flushes, and calls `close`."""
         self._ignores_next_close = True
+
+    def _should_postpone_close(self) -> bool:
+        """A wrapper's `__exit__` closes its file before the writer's block sees the exception."""
+        if sys.exception() in (None, self._outer_exception):
+            return False
+        return self._is_entered or (self._is_in_open_file and not _is_called_by(OpenFile.close))
+
+    def _leave_block(self) -> None:
+        self._is_entered, self._is_in_open_file, self._outer_exception = False, False, None
 
     def _is_inherited(self) -> bool:
         return os.getpid() != self._process_id
@@ -184,7 +196,7 @@ class TransactionWriter(AbstractBufferedFile):
         return self
 
     def __exit__(self, exception_type: type[BaseException] | None, *details: object) -> None:
-        self._is_entered, self._outer_exception = False, None
+        self._leave_block()
         if exception_type is not None:
             self.discard()
         self.close()
@@ -200,6 +212,11 @@ class TransactionWriter(AbstractBufferedFile):
 
     def __hash__(self) -> int:
         return id(self)
+
+
+def _is_called_by(function: Callable[..., object]) -> bool:
+    frames = traceback.walk_stack(sys._getframe())
+    return any(frame.f_code is function.__code__ for frame, _ in frames)
 
 
 def _is_leaving_failed_open_file() -> bool:
@@ -229,8 +246,9 @@ class EncodingWriter:
         if self._ignores_next_close:
             self._ignores_next_close = False
             return
-        with self._writer:
-            self._stream.close()
+        if not self._writer._should_postpone_close():
+            with self._writer:
+                self._stream.close()
 
     def _dealloc_warn(self, wrapper: object) -> None:
         """See `TransactionWriter._dealloc_warn`."""
@@ -245,9 +263,11 @@ class EncodingWriter:
         return cast(type, self._stream.__class__)
 
     def __enter__(self) -> Self:
+        self._writer.__enter__()
         return self
 
     def __exit__(self, exception_type: type[BaseException] | None, *details: object) -> None:
+        self._writer._leave_block()
         if exception_type is None:
             self.close()
             return

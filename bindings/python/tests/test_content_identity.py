@@ -68,7 +68,6 @@ def test_completely_cached_file_is_never_outdated(cached_fs, file):
         assert [read_cached(cached_fs, file.path) for _ in range(2)] == [content] * 2
 
 
-@pytest.mark.xfail(strict=True, raises=ValueError, reason="fsspec maps its old, shorter cache file")
 def test_blockcache_reads_a_file_that_has_grown(cached_fs, file):
     for content in (b"a" * 16, b"b" * 4096):
         file.write(0, content)

@@ -3,7 +3,6 @@
 import gzip
 
 import fsspec
-import pytest
 from cluster_fixtures import wait_until
 
 import piecelog.filesystem
@@ -37,12 +36,14 @@ def test_selector_is_not_part_of_the_name(fs, directory):
         assert reader.read() == b"data"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="fsspec examines only the URL's text")
 def test_fsspec_open_infers_the_compression_despite_a_selector(cluster, fs, directory):
     fs.pipe_file(f"{directory}/table.gz", gzip.compress(b"data"))
     url = f"piecelog://{directory}/table.gz@1"
     with fsspec.open(url, compression="infer", config=str(cluster.config)) as reader:
         assert reader.read() == b"data"
+    options = {"compression": "infer", "piecelog": {"config": str(cluster.config)}}
+    with fsspec.open(f"simplecache::{url}", "r", **options) as reader:
+        assert reader.read() == "data"
 
 
 def test_directory_has_a_modification_time(fs, file, directory):

@@ -3,7 +3,8 @@
 import gc
 import io
 import json
-from contextlib import suppress
+from contextlib import closing, suppress
+from functools import partial
 
 import fsspec
 import pytest
@@ -82,3 +83,37 @@ def test_wrapper_that_closes_the_writer_after_an_exception_commits_nothing(fs, f
         text.write("half")
         raise KeyError
     assert file.stat().version == 0
+
+
+@pytest.mark.parametrize("compression", [None, "gzip"])
+@pytest.mark.parametrize(("mode", "data"), [("wb", b"data"), ("w", "data")])
+@pytest.mark.parametrize("uses_open_file", [False, True])
+def test_every_block_decides_for_a_wrapper_that_closes_its_file(
+    fs, file, uses_open_file, mode, data, compression
+):
+    open_path = partial(fsspec.core.OpenFile, fs) if uses_open_file else fs.open
+    try:
+        with open_path(file.path, mode, compression=compression) as stream, closing(stream):
+            stream.write(data[:2])
+            raise KeyError
+    except KeyError:
+        assert file.stat().version == 0
+        with open_path(file.path, mode, compression=compression) as stream:
+            with closing(stream):
+                stream.write(data)
+            assert file.stat().version == 1
+    with fs.open(file.path, compression=compression) as reader:
+        assert reader.read() == b"data"
+
+
+@pytest.mark.parametrize("compression", [None, "gzip"])
+def test_close_without_a_block_commits_in_an_exception_handler(fs, file, compression):
+    open_file = fsspec.core.OpenFile(fs, file.path, "w", compression)
+    streams = [open_file.open(), fs.open(file.path, "w", compression=compression)]
+    try:
+        raise KeyError
+    except KeyError:
+        for stream in streams:
+            stream.write("data")
+            stream.close()
+    assert file.stat().version == 2
