@@ -23,3 +23,6 @@ With gfortran 12 at `-O0` and `-O2`, the two descriptors are equal in every memb
 **Still open.** An expression whose last dimension alone is empty at run time, and the section `x(i:i-2)` of K30, which has the
 descriptor of `x(*)`. Both get `PIECELOG_STATUS_INVALID_ARGUMENT`, which stops a program without `stat=`. `test_ambiguous_argument`
 is expected to fail for both.
+
+A second probe passed these expressions and `x(0:*)` to five kinds of dummy argument. `type(*)` with an assumed rank gives them equal descriptors, also
+with `bind(c)`. `class(*)` tells them apart, but passes `cells%level` with the address and size of the whole element, which would store wrong data.

@@ -39,7 +39,9 @@ bool piecelog_is_empty_expression_(const struct gfortran_descriptor *array) {
  * type only as the span. A pointer to a derived-type component has the same descriptor. */
 bool piecelog_has_known_element_size_(const struct gfortran_descriptor *array) {
     if (!IS_GFORTRAN) return true;
-    enum { BT_INTEGER = 1, BT_COMPLEX = 4, BT_CHARACTER = 6 };
+    enum { BT_INTEGER = 1, BT_COMPLEX = 4, BT_CHARACTER = 6, BT_VOID = 10 };
+    /* A `class(*)` pointer to a component arrives as a copy with the descriptor of `c_ptr x(0:n)`. */
+    if (array->type == BT_VOID && array->dimensions[0].lower_bound == 0) return false;
     const bool is_intrinsic =
         (array->type >= BT_INTEGER && array->type <= BT_COMPLEX) || array->type == BT_CHARACTER;
     const ptrdiff_t element_bytes = array->element_bytes;

@@ -63,7 +63,7 @@ contains
     else if (size(array, kind=c_size_t) > 0) then
       if (piecelog_has_known_element_size(array)) return
       problem = "the compiler does not pass the element size of data; pass a polymorphic array &
-        &under `type is`, and a derived-type component as a%b instead of through a pointer"
+        &under `type is`, and a component as a%b instead of through a pointer"
     end if
   end subroutine
 

@@ -57,6 +57,11 @@ def test_zero_based_assumed_size_array_is_rejected(run_program, tmp_path, direct
     assert append_argument(run_program, tmp_path, directory, "values") == "3 0"
 
 
+@pytest.mark.parametrize("argument", ["levels", "levels(2:3)"])
+def test_polymorphic_pointer_to_a_component_is_rejected(run_program, tmp_path, directory, argument):
+    assert append_argument(run_program, tmp_path, directory, argument) == "3 0"
+
+
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="gfortran 12 describes it like another argument"
 )
@@ -65,7 +70,6 @@ def test_zero_based_assumed_size_array_is_rejected(run_program, tmp_path, direct
     [
         ("values(3:command_argument_count() + 1)", ["0 0"]),
         ("pack(values(0:2), values(0:2) > 3)", ["0 0"]),
-        ("levels", ["3 0", "0 12"]),
     ],
 )
 def test_ambiguous_argument(run_program, tmp_path, directory, argument, expected_outputs):
