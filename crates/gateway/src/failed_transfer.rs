@@ -30,11 +30,11 @@ pub(crate) async fn fail_error_transfer(request: Request, next: Next) -> Respons
 }
 
 /// netCDF-C can use only signed URLs, and sends `Range` without `Accept-Encoding` and `User-Agent`.
-/// A proxy may remove the first or add the last.
+/// A proxy may change one of the three.
 fn may_come_from_netcdf(request: &Request) -> bool {
     let has_header = |name| request.headers().contains_key(name);
+    let differences = [!has_header(RANGE), has_header(ACCEPT_ENCODING), has_header(USER_AGENT)];
     request.method() == Method::GET
-        && !has_header(ACCEPT_ENCODING)
-        && (has_header(RANGE) || !has_header(USER_AGENT))
+        && differences.into_iter().filter(|&differs| differs).count() <= 1
         && SignedUrl::parse(request.uri()).is_some()
 }

@@ -42,9 +42,16 @@ pub(crate) async fn admit_request(
     let is_only_version = record_served_version(client, &record).await? == Some(current);
     let mut is_admitted = !could_mix || is_only_version;
     // This is either an admitted range, or a whole file that such ranges may have preceded.
-    if is_from_fsspec(request) && is_unconditional_get(request) && could_mix == is_only_version {
+    let custom_agent = find_custom_fsspec_agent(request);
+    if (is_from_fsspec(request) || custom_agent.is_some())
+        && is_unconditional_get(request)
+        && could_mix == is_only_version
+    {
         let version = if could_mix { current } else { NO_VERSION };
-        let url_digest = compute_digest(&(url, "fsspec"));
+        let url_digest = match custom_agent {
+            Some(agent) => compute_digest(&(url, "fsspec", agent)),
+            None => compute_digest(&(url, "fsspec")),
+        };
         let record = RecordServedVersion { url_digest, version, only_if_first: true };
         let served = record_served_version(client, &record).await?;
         is_admitted = served == Some(version) || served == Some(current);
@@ -81,6 +88,18 @@ fn is_from_fsspec(request: &Parts) -> bool {
         .headers
         .typed_get::<UserAgent>()
         .is_some_and(|agent| agent.as_str().contains("aiohttp/"))
+}
+
+/// Returns a `User-Agent` other than aiohttp's, if the remaining headers are those of an fsspec
+/// file. requests, httpx, wget and browsers differ by `Connection: keep-alive`.
+fn find_custom_fsspec_agent(request: &Parts) -> Option<&[u8]> {
+    let get_value = |name| request.headers.get(name).map(|value| value.as_bytes());
+    let encoding = if get_value(header::RANGE).is_some() { "identity" } else { "gzip, deflate" };
+    let is_match = get_value(header::ACCEPT_ENCODING)?.starts_with(encoding.as_bytes())
+        && get_value(header::ACCEPT)? == b"*/*"
+        && !get_value(header::CONNECTION)
+            .is_some_and(|value| value.eq_ignore_ascii_case(b"keep-alive"));
+    get_value(header::USER_AGENT).filter(|_| is_match && !is_from_fsspec(request))
 }
 
 fn is_unconditional_get(request: &Parts) -> bool {

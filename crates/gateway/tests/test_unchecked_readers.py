@@ -2,7 +2,9 @@
 
 import re
 import threading
+from contextlib import suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from types import SimpleNamespace
 
 import aiohttp
 import fsspec
@@ -11,13 +13,18 @@ import numpy
 import pytest
 import requests
 from cluster_fixtures import wait_until
+from urllib3.util import SKIP_HEADER
 
 
-def test_netcdf3_reader_gets_no_error_body_as_values(cluster, gateway, file, path, tmp_path):
+def write_netcdf3_indexes(file, tmp_path):
     with netCDF4.Dataset(tmp_path / "local.nc", "w", format="NETCDF3_64BIT_DATA") as dataset:
         dimension = dataset.createDimension("x", 300_000)
         dataset.createVariable("index", "f4", [dimension])[:] = numpy.arange(dimension.size)
     file.write(0, (tmp_path / "local.nc").read_bytes())
+
+
+def test_netcdf3_reader_gets_no_error_body_as_values(cluster, gateway, file, path, tmp_path):
+    write_netcdf3_indexes(file, tmp_path)
     token = cluster.run_command("token", "create", "netcdf", "--role", "reader")
     signed = gateway.send_request(f"/api/sign{path}", {"Authorization": f"Bearer {token}"}).json()
     with netCDF4.Dataset(signed["url"] + "#mode=bytes") as dataset:
@@ -26,11 +33,15 @@ def test_netcdf3_reader_gets_no_error_body_as_values(cluster, gateway, file, pat
         wait_until(lambda: not requests.get(signed["url"], headers={"Range": "bytes=0-0"}).ok)
         with pytest.raises(RuntimeError, match="NetCDF"):
             dataset["index"][200_000]
+    # A proxy has added Accept-Encoding.
+    with pytest.raises(requests.exceptions.ChunkedEncodingError):
+        requests.get(signed["url"], headers={"Range": "bytes=0-0", "User-Agent": SKIP_HEADER})
 
 
-def test_fsspec_read_of_the_whole_file_mixes_no_versions(gateway, file, path):
+@pytest.mark.parametrize("headers", [{}, {"User-Agent": "forecast/1"}])
+def test_fsspec_read_of_the_whole_file_mixes_no_versions(gateway, file, path, headers):
     file_system, url = (
-        fsspec.filesystem("http", headers=gateway.headers),
+        fsspec.filesystem("http", headers=gateway.headers | headers),
         f"{gateway.url}/files{path}",
     )
     file.write(0, b"old content")
@@ -45,8 +56,9 @@ def test_fsspec_read_of_the_whole_file_mixes_no_versions(gateway, file, path):
     assert gateway.send_request(f"/files{path}").text == "NEW CONTENT"
 
 
-def test_fsspec_gets_each_whole_version_if_it_got_no_range(gateway, file, path):
-    file_system = fsspec.filesystem("http", headers=gateway.headers)
+@pytest.mark.parametrize("headers", [{}, {"User-Agent": "forecast/1"}])
+def test_fsspec_gets_each_whole_version_if_it_got_no_range(gateway, file, path, headers):
+    file_system = fsspec.filesystem("http", headers=gateway.headers | headers)
     for content in [b"1", b"2", b"3"]:
         file.write(0, content)
         assert file_system.cat_file(f"{gateway.url}/files{path}") == content
@@ -104,3 +116,17 @@ def test_other_client_mixes_no_versions_behind_a_caching_proxy(gateway, proxy_ur
     read_range("0-3").raise_for_status()
     file.write(0, b"NEW CONTENT")
     assert read_range("4-10").text != "CONTENT"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="netCDF-C ignores the HTTP status")
+def test_netcdf3_reader_gets_no_error_page_of_a_proxy_as_values(
+    gateway, proxy_url, file, path, tmp_path, monkeypatch
+):
+    write_netcdf3_indexes(file, tmp_path)
+    signed_url = gateway.get_json(f"/api/sign{path}")["url"].replace(gateway.url, proxy_url)
+    with netCDF4.Dataset(signed_url + "#mode=bytes") as dataset:
+        dataset.set_auto_mask(False)
+        error_page = SimpleNamespace(status_code=502, content=b"Bad Gateway", headers={})
+        monkeypatch.setattr(gateway, "send_request", lambda *_, **__: error_page)
+        with suppress(RuntimeError):
+            assert list(dataset["index"][200_000:200_100]) == list(range(200_000, 200_100))
