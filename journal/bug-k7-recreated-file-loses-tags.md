@@ -16,3 +16,8 @@ handles for up to 10 s.
 
 **Not changed.** A removal and a creation by different threads, or through the other clients, delete the tags. So does a rename over a
 tagged file in a cluster that still has format version 1, whose replicas cannot record a backup.
+
+**A failure between the creation and `LinkBackup`** left an empty file and no backup, as a review of the fix noticed. So did another client's
+rename of the new file at that moment, without an error. The mount now links the backup first, and remembers the removed file until that has
+succeeded, so a repeated creation tries again. `a_removed_file_becomes_a_backup_before_its_successor_exists` covers the root group's part. The
+failure itself was not produced on a real mount.

@@ -15,3 +15,16 @@ absent, replaced or lowered. Speed was not measured.
 
 **Test.** `bindings/python/tests/test_stale_reads.py`, in which the only running node has missed the changes, and the unit tests
 in `crates/client/src/observations/tags.rs`.
+
+## Two gaps in that fix
+
+A later test of the core found both, with a lagging replica.
+
+**A pattern selected a tag that the client had moved and removed.** The client rejected only the tag's last version. It now rejects every
+version up to the highest that the tag had, and all versions if it knows that the tag was moved, unless it has seen another matching tag at
+the selected version. The test is `a_pattern_selects_no_former_version_of_a_moved_and_removed_tag`.
+
+**A tag name went back behind a pattern.** After `release-*` had selected version 2, `release-a` selected version 1. The client does not learn
+which tag a pattern selects. Refusing every lower version would have refused `step-3` after each read of `step-*`. The client instead has one replica
+apply the name and the pattern to the same state, and checks both. That costs one request per such pattern, and needs a majority below
+format version 3. The test is `a_stale_read_by_tag_name_respects_what_a_pattern_has_selected`.

@@ -16,5 +16,21 @@ leader gets no answer from the log group.
 
 **Test.** `a_stale_read_returns_no_version_from_before_the_rename_of_its_file`.
 
-**Still open.** A rename whose query timed out, and the rename of a directory. That would need a position in every log group, in each
-directory entry and each stale request, which was not tried. The test of the same name that ends in `directory` is expected to fail.
+## Directories, and renames whose query timed out
+
+Both stayed open at first. A later test of the core showed the second on real processes.
+
+**Fix.** Such a rename first gives its inode a numbered *barrier*. The root leader then asks every log group for its applied index, and
+records it with the barrier's number. It asks a group that did not answer again in the background. A stale lookup returns the index for the
+highest barrier on its path, and only a replica that has applied it may answer. While the index is missing, the open needs a majority.
+
+**Rejected, and not built.** Recording the version of each file below a directory makes a rename's cost grow with its subtree. The renaming
+client knows only the versions that it has written itself. One barrier for the whole namespace would refuse stale reads of all files
+of a group once any directory is renamed during its outage.
+
+**Cost.** The rename of a directory takes one root commit for the barrier, and then one query and one root command per log group, in parallel.
+It takes 1 s longer while a log group does not answer. Each group has only its latest index, so a lagging replica also refuses files in
+directories that were renamed long ago, if it has missed commits from before a later rename. Nothing was timed. Below feature level 3, neither fix applies.
+
+**Tests.** `a_stale_read_returns_no_version_from_before_the_rename_of_its_directory` and
+`a_path_that_was_renamed_during_a_partition_allows_stale_reads_after_it`.

@@ -2,9 +2,11 @@
 
 use futures::future::try_join_all;
 use piecelog_client::{Client, classify_failed_change};
-use piecelog_proto::log::pins::{ListPins, MAX_LISTED_PINS, PinSummary, ReleasePins};
+use piecelog_proto::log::pins::{
+    ListPins, MAX_LISTED_PINS, PinSummary, ReleasePins, ReleaseSelectedPins, SelectPins,
+};
 use piecelog_proto::namespace::MAX_FIND_FILES;
-use piecelog_proto::{FileId, FileKey, GroupId, LeaseId, Result, Version};
+use piecelog_proto::{FileId, FileKey, GroupId, LeaseId, Result, Version, format_error};
 use serde::Serialize;
 use tokio::time::Instant;
 
@@ -78,7 +80,35 @@ pub async fn release_pins(
     let groups = map.list_log_groups().filter(|&other| group.is_none_or(|group| group == other));
     let calls = groups.map(async |group| {
         let request = ReleasePins { file: FileKey { group, id }, version };
+        if map.has_format_version(3) {
+            return select_and_release_pins(client, SelectPins(request), deadline).await;
+        }
         client.router().call_group(group, &request, deadline).await.map_err(classify_failed_change)
     });
     Ok(try_join_all(calls).await?.into_iter().sum())
+}
+
+async fn select_and_release_pins(
+    client: &Client,
+    selection: SelectPins,
+    deadline: Instant,
+) -> Result<u64> {
+    let (router, file, mut released_count) = (client.router(), selection.0.file, 0);
+    loop {
+        let pins = match router.call_group(file.group, &selection, deadline).await {
+            Err(failure) if released_count > 0 => {
+                return Err(format_error!(
+                    OutcomeUnknown,
+                    "{released_count} pins were released, and others may remain: {failure}"
+                ));
+            }
+            pins => pins?,
+        };
+        let (pin_count, request) = (pins.len(), ReleaseSelectedPins { file, pins });
+        router.call_group(file.group, &request, deadline).await.map_err(classify_failed_change)?;
+        released_count += pin_count as u64;
+        if pin_count < MAX_LISTED_PINS {
+            return Ok(released_count);
+        }
+    }
 }

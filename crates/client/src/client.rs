@@ -4,11 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::{MappedMutexGuard, MutexGuard};
-use piecelog_proto::log::{FileStatus, VersionSelector};
+use piecelog_proto::log::{FileStatus, GetFileStatus, VersionSelector};
 use piecelog_proto::namespace::{
     ChangeNamespace, ChangeNamespaceIf, ChangeOptions, DirectoryPage, Entry, EntryKind,
     ExpectedEntry, GetNamespaceRevision, Inode, ListDirectory, ListDirectoryIf, LookupChild,
-    LookupInode, LookupPath, NamespaceChange, Precondition,
+    LookupInode, LookupPath, LookupStalePath, NamespaceChange, Precondition, StaleEntry,
 };
 use piecelog_proto::path::StorePath;
 use piecelog_proto::{Error, ErrorKind, FileKey, GroupId, Request, Result, format_error};
@@ -151,8 +151,7 @@ impl Client {
 
     /// Pins `PATH@SELECTOR`, or the latest version of `PATH`.
     pub async fn pin(&self, path: &str) -> Result<Snapshot> {
-        let pin = |key, selector| async move { self.open_key(key).await?.pin(selector).await };
-        self.run_on_confirmed_version(path, pin).await
+        Ok(self.pin_with_selector(path).await?.0)
     }
 
     pub async fn lookup(&self, path: &str) -> Result<EntryKind> {
@@ -254,10 +253,10 @@ impl Client {
     /// Like [`Self::lookup`], but also returns the mode and the modification time.
     pub async fn lookup_entry(&self, path: &str, allow_stale: bool) -> Result<Entry> {
         let mut request = LookupPath { path: StorePath::parse(path)?, allow_stale };
-        let entry = loop {
+        let StaleEntry { entry, required_consistency } = loop {
             let start_time = self.lock_observed_paths().begin_call();
-            let result = self.session.query_group(GroupId::ROOT, &request).await;
-            let kind = result.as_ref().map(|entry| entry.kind);
+            let result = self.send_lookup(&request).await;
+            let kind = result.as_ref().map(|response| response.entry.kind);
             let mut observed = self.lock_observed_paths();
             let may_be_outdated = |kind| !observed.permits_answer(&request.path, kind);
             if request.allow_stale && kind.is_ok_and(may_be_outdated) {
@@ -270,6 +269,16 @@ impl Client {
         if allow_stale && let EntryKind::File(key) = entry.kind {
             // An earlier version may precede the rename that gave the file this path.
             self.session.observe_version(key, entry.modified.version);
+            if let Some(consistency) = required_consistency {
+                let request = GetFileStatus { file: key, consistency };
+                match Box::pin(self.session.query_group(key.group, &request)).await {
+                    // The path may name another file by now.
+                    Err(error) if error.kind == ErrorKind::NotFound => {
+                        return Box::pin(self.lookup_entry(path, false)).await;
+                    }
+                    status => self.session.observe_version(key, status?.version),
+                }
+            }
         }
         if path.ends_with('/') && entry.kind != EntryKind::Directory {
             return Err(format_error!(NotADirectory, "{path:?} is not a directory"));
@@ -291,6 +300,15 @@ impl Client {
     pub async fn lookup_child(&self, directory_id: u64, name: &str) -> Result<Inode> {
         let request = LookupChild { directory_id, name: name.into() };
         self.session.query_group(GroupId::ROOT, &request).await
+    }
+
+    async fn send_lookup(&self, request: &LookupPath) -> Result<StaleEntry> {
+        if request.allow_stale && self.router().get_map().has_format_version(3) {
+            let request = LookupStalePath { path: request.path.clone() };
+            return Box::pin(self.session.query_group(GroupId::ROOT, &request)).await;
+        }
+        let entry = self.session.query_group(GroupId::ROOT, request).await?;
+        Ok(StaleEntry { entry, required_consistency: None })
     }
 
     /// Applies `change`, or fails with `NotADirectory` if `directory` is the path of a file.

@@ -17,6 +17,7 @@ mod observations;
 mod observed_versions;
 mod options;
 mod path_resolution;
+mod path_versions;
 mod peers;
 mod placement;
 mod publication;

@@ -21,7 +21,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use piecelog_proto::limits::MAX_FILE_BYTES;
 use piecelog_proto::log::{
-    Consistency, GetFileStatus, PinnedVersion, ResolveRead, VersionSelector,
+    Consistency, GetFileStatus, PinnedVersion, ResolveRead, SelectStaleVersions, VersionSelector,
 };
 use piecelog_proto::{ByteRange, Error, ErrorKind, Result, Version, format_error};
 use tokio::time::Instant;
@@ -183,7 +183,10 @@ impl File {
             let call = self.session.router.call_group(self.key.group, &request, deadline);
             let result = call.await.map_err(Error::from);
             let version = result.as_ref().map(|plan| plan.version);
-            if version.is_ok_and(|version| self.may_be_outdated(&request, version)) {
+            if let (Ok(version), VersionSelector::Tag(name)) = (version, &request.selector)
+                && request.consistency != Consistency::Linearizable
+                && Box::pin(self.may_be_outdated(name, version, deadline)).await
+            {
                 request.consistency = Consistency::Linearizable;
                 continue;
             }
@@ -207,10 +210,27 @@ impl File {
     }
 
     /// Returns whether a replica may have selected `version` by older tags than the client has seen.
-    fn may_be_outdated(&self, request: &ResolveRead, version: Version) -> bool {
-        let VersionSelector::Tag(name) = &request.selector else { return false };
-        request.consistency != Consistency::Linearizable
-            && !self.session.observations.lock().tags.permits_answer(self.key.id, name, version)
+    async fn may_be_outdated(&self, name: &str, version: Version, deadline: Instant) -> bool {
+        let (router, observations, file) =
+            (&self.session.router, &self.session.observations, self.key);
+        let permits_answer = |selector: &str, version| {
+            observations.lock().tags.permits_answer(file.id, selector, version)
+        };
+        let patterns = observations.lock().tags.list_differing_patterns(file.id, name, version);
+        if !permits_answer(name, version)
+            || !(patterns.is_empty() || router.get_map().has_format_version(3))
+        {
+            return true;
+        }
+        for pattern in patterns {
+            let selectors = [name, &pattern].map(|text| VersionSelector::Tag(text.into()));
+            let request = SelectStaleVersions { file, selectors };
+            let result = router.call_group(file.group, &request, deadline).await;
+            if !result.is_ok_and(|[own, other]| own == version && permits_answer(&pattern, other)) {
+                return true;
+            }
+        }
+        false
     }
 
     /// Fetches the data of `resolution`. After a failure it resolves the version again, because

@@ -129,12 +129,9 @@ impl AsyncFilesystem for Dispatcher {
         if flags.acc_mode() == OpenAccMode::O_RDWR {
             self.0.require_read_guard()?;
         }
-        let removed_file = self.0.removed_files.take_file(context.pid(), &path.path);
+        self.0.link_backup(context.pid(), &path).await?;
         let (mut node, is_new) =
             self.0.create_file(&self.0.get_node(parent)?, path, mode, creator, exist_ok).await?;
-        if let Some(file) = removed_file {
-            self.0.link_backup(&file).await?;
-        }
         if is_new {
             // Others may have written to the file since its creation.
             flags.0 &= !libc::O_TRUNC;

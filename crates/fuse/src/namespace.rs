@@ -23,7 +23,7 @@ const SETGID_BIT: u16 = libc::S_ISGID as u16;
 
 /// The path of a name in a directory, which is valid only while `parent` holds.
 pub(crate) struct ChildPath {
-    parent: Precondition,
+    pub(crate) parent: Precondition,
     pub(crate) path: StorePath,
 }
 

@@ -17,6 +17,7 @@ use tokio::time::{Instant, sleep};
 use crate::error::{Result, convert_error};
 use crate::holds::Hold;
 use crate::mount::Mount;
+use crate::namespace::ChildPath;
 use crate::thread_status::find_process_id;
 
 /// The longest time between a removal and the start of the creation.
@@ -46,10 +47,6 @@ impl RemovedFiles {
             drop(file);
         });
     }
-
-    pub(crate) fn take_file(&self, thread_id: u32, path: &StorePath) -> Option<Arc<RemovedFile>> {
-        self.0.lock().remove(&(thread_id, path.clone()))?.upgrade()
-    }
 }
 
 impl Mount {
@@ -78,11 +75,17 @@ impl Mount {
         Ok(Some(RemovedFile { backup, _hold: self.held_files.hold_file(key).await? }))
     }
 
-    pub(crate) async fn link_backup(&self, file: &RemovedFile) -> Result<()> {
-        match self.apply_change(file.backup.clone(), Vec::new(), None).await {
-            // Another client has moved one of both files.
-            Err(Errno::ENOENT) => Ok(()),
-            result => result.map(drop),
-        }
+    /// Precedes the creation of `child`, so that no failure leaves a new file without the backup.
+    pub(crate) async fn link_backup(&self, thread_id: u32, child: &ChildPath) -> Result<()> {
+        let key = (thread_id, child.path.clone());
+        let Some(file) = self.removed_files.0.lock().get(&key).and_then(Weak::upgrade) else {
+            return Ok(());
+        };
+        match self.apply_change(file.backup.clone(), vec![child.parent.clone()], None).await {
+            // An earlier attempt has linked the file, or its hold has expired.
+            Ok(_) | Err(Errno::ENOENT) => self.removed_files.0.lock().remove(&key),
+            Err(error) => return Err(error),
+        };
+        Ok(())
     }
 }

@@ -7,6 +7,7 @@ use piecelog_proto::cluster::RetentionPolicy;
 use piecelog_proto::gateway::AddTimedPin;
 use piecelog_proto::log::inline::{CommitInline, StorePack};
 use piecelog_proto::log::locks::SetLock;
+use piecelog_proto::log::pins::PinId;
 use piecelog_proto::log::{
     AcquirePin, Commit, CommitImage, CommitResult, LeaseHandle, LeaseSecret, PinnedVersion,
     RequestHeader, SettledSequences,
@@ -17,7 +18,7 @@ use piecelog_proto::publication::{
 use piecelog_proto::{FileId, LeaseId, Version};
 use serde::{Deserialize, Serialize};
 
-use crate::{CommitStep, PinId};
+use crate::CommitStep;
 
 /// The highest feature level that this build supports. Commands that were logged at one level must
 /// have the same effect in every later build, because replicas and restarts replay them.

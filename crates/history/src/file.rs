@@ -24,7 +24,6 @@ pub(crate) use self::locks::describe_lock_conflict;
 pub use self::steps::CommitStep;
 use self::tags::TagTable;
 pub(crate) use self::tags::{CLOSED_TAG_REVISION, TAG_REMOVAL_UNITS};
-pub(crate) use self::timed_pins::TimedPin;
 use crate::context::Context;
 use crate::index::{BlockIndex, CopySource, PendingCopy, PlacedRecord, PruningScope};
 use crate::versions::VersionLog;

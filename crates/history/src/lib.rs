@@ -31,4 +31,4 @@ pub use command::{Command, MAX_FEATURE_LEVEL, Output};
 pub use dead_chunks::{DeadChunkFinder, IndexSnapshot};
 pub use file::CommitStep;
 pub use options::HistoryOptions;
-pub use state::{FileStatistics, ImageInputs, ImageKey, ImageVersion, LogState, PinId, PinScanner};
+pub use state::{FileStatistics, ImageInputs, ImageKey, ImageVersion, LogState, PinScanner};

@@ -28,7 +28,7 @@ use triomphe::Arc;
 
 pub use self::image_inputs::{ImageInputs, ImageKey, ImageVersion};
 use self::maintenance::Timer;
-pub use self::pins::{PinId, PinScanner};
+pub use self::pins::PinScanner;
 use self::statistics::BusyFiles;
 pub use self::statistics::FileStatistics;
 use crate::context::{Budget, Clock, Context};

@@ -38,6 +38,8 @@ define_methods! {
     309, Node: CreateHistory => ();
     310, Node: DeleteHistories => ();
     311, Node: CloneHistory => ();
+    317, Node: GetAppliedIndex => u64;
+    318, Reader: SelectStaleVersions => [Version; 2];
     312, Node: CreateHistoryWithRetention => ();
     319, Reader: OpenProtectedLease => LeaseId;
 }
@@ -187,6 +189,21 @@ pub enum Consistency {
     Linearizable,
     /// Any replica whose latest version of the file is at least `min_version` may answer.
     Stale { min_version: Version },
+    /// Any replica that has applied the Raft log up to `min_index` may answer. Needs format version 3.
+    Applied { min_index: u64 },
+}
+
+/// Applies both `selectors` to one state of any replica. Needs format version 3.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SelectStaleVersions {
+    pub file: FileKey,
+    pub selectors: [VersionSelector; 2],
+}
+
+/// Returns a Raft log index that covers every commit acknowledged before the request began.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetAppliedIndex {
+    pub group: GroupId,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

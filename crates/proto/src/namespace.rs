@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::log::Consistency;
 use crate::path::StorePath;
 use crate::{ByteRange, FileId, FileKey, Version, define_methods};
 
@@ -18,6 +19,7 @@ define_methods! {
     209, Writer: ChangeNamespaceIf => Entry;
     212, Reader: LookupDetails => (Inode, InodeDetails);
     213, Reader: ListChildren => ChildrenPage;
+    217, Reader: LookupStalePath => StaleEntry;
 }
 
 /// The most files in one [`HoldFiles`] request.
@@ -73,6 +75,19 @@ pub struct LookupPath {
     pub path: StorePath,
     /// Lets any root replica answer if it has the path.
     pub allow_stale: bool,
+}
+
+/// Like a [`LookupPath`] with `allow_stale`. Needs format version 3.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LookupStalePath {
+    pub path: StorePath,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StaleEntry {
+    pub entry: Entry,
+    /// If set, only a query with this consistency selects a version that the file had at this path.
+    pub required_consistency: Option<Consistency>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -224,8 +239,9 @@ pub enum NamespaceChange {
         path: StorePath,
         owner: Owner,
     },
-    /// Treats the file of `entry` as replaced by the one at `path`, so that it becomes a backup if it
-    /// has tags. Fails with `NotFound` unless only a hold keeps that file. Needs format version 3.
+    /// Treats the file of `entry` as replaced at `path`, which need not exist, so that it becomes a
+    /// backup if it has tags. Fails with `NotFound` unless only a hold keeps that file. Needs format
+    /// version 3.
     LinkBackup {
         path: StorePath,
         entry: Entry,

@@ -23,7 +23,9 @@ use piecelog_proto::log::inline::CommitInline;
 use piecelog_proto::log::{
     AcquirePin, CloseLease, Commit, GetFileStatus, OpenLease, OpenProtectedLease, RenewLease,
 };
-use piecelog_proto::namespace::{LookupChild, LookupDetails, LookupInode, LookupPath};
+use piecelog_proto::namespace::{
+    LookupChild, LookupDetails, LookupInode, LookupPath, LookupStalePath,
+};
 use piecelog_proto::publication::MAX_POLL_TIMEOUT;
 use piecelog_proto::storage::GetStorageStatus;
 use piecelog_proto::{NodeId, Request, RpcError};
@@ -65,6 +67,7 @@ macro_rules! define_relayed_requests {
 
 define_relayed_requests!(
     LookupPath,
+    LookupStalePath,
     LookupInode,
     LookupChild,
     LookupDetails,

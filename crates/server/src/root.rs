@@ -135,6 +135,7 @@ impl RootService {
                 },
                 intents::drive_intents(&service.context, replica),
                 service.remove_untagged_backups(),
+                service.retry_barrier_indexes(),
                 service.remove_abandoned_files()
             );
         });

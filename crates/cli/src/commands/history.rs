@@ -22,8 +22,8 @@ pub struct LogCommand {
 
 impl LogCommand {
     pub async fn run(self, client: &Client, options: &GlobalOptions) -> Result<()> {
-        let (file, selector) = client.open_versioned(&self.path, false).await?;
-        let newest = file.open_unpinned(selector, false).await?.version();
+        let (snapshot, _) = client.select_version(&self.path).await?;
+        let (file, newest) = (snapshot.file(), snapshot.version());
         let mut versions =
             file.list_versions(Some(newest.next()), self.count.saturating_add(1)).await?;
         let next_version = versions.get(self.count).map(|summary| summary.version);
@@ -60,17 +60,29 @@ pub struct DiffCommand {
 
 impl DiffCommand {
     pub async fn run(self, client: &Client, options: &GlobalOptions) -> Result<()> {
-        let (file, old_selector) = client.open_versioned(&self.old, false).await?;
-        let mut new_selector = VersionSelector::Latest;
-        if let Some(new) = &self.new {
-            let (new_file, selector) = client.open_versioned(new, false).await?;
+        let new_path = self.new.as_deref();
+        let pin_versions = |key, selector| async move {
+            let file = client.attach_file(key, 0);
+            let old = file.pin(selector).await?;
+            let new = match new_path {
+                Some(path) => client.pin(path).await?,
+                None => file.pin(VersionSelector::Latest).await?,
+            };
+            Ok((old, new))
+        };
+        let (old, new) = client.run_on_confirmed_version(&self.old, pin_versions).await?;
+        if let Some(new_path) = new_path {
             ensure!(
-                new_file.key() == file.key(),
-                UsageError(format!("{:?} and {new:?} are versions of different files", self.old))
+                new.file().key() == old.file().key(),
+                UsageError(format!(
+                    "{:?} and {new_path:?} are versions of different files",
+                    self.old
+                ))
             );
-            new_selector = selector;
         }
-        let ranges = file.diff(old_selector, new_selector).await?;
+        let [old_selector, new_selector] =
+            [old.version(), new.version()].map(VersionSelector::Number);
+        let ranges = old.file().diff(old_selector, new_selector).await?;
         let ranges = ranges.iter().map(|range| (range.start, range.end - range.start));
         let report =
             ranges.clone().map(|(offset, length)| json!({ "offset": offset, "length": length }));
@@ -120,12 +132,17 @@ pub struct RestoreCommand {
 impl RestoreCommand {
     pub async fn run(self, client: &Client, options: &GlobalOptions) -> Result<()> {
         let Self { path, fence } = self;
-        let (file, selector) = client.open_versioned(&path, false).await?;
+        let (source, selector) = client.pin_with_selector(&path).await?;
         ensure!(
             selector != VersionSelector::Latest || fence,
             UsageError(format!("{path:?} names no version; expected PATH@SELECTOR"))
         );
-        let version = file.restore(selector, fence).await?;
+        let selector = match selector {
+            // A version number would revert the writes since the pin.
+            VersionSelector::Latest => selector,
+            _ => VersionSelector::Number(source.version()),
+        };
+        let version = source.file().restore(selector, fence).await?;
         options.print_change(&json!({ "path": path, "version": version }), version);
         Ok(())
     }

@@ -61,12 +61,10 @@ impl ReleaseCommand {
             return Ok(release_pins(client, None, FileId(id), None).await?);
         }
         let path = self.path.expect("the parser requires a path or --file-id");
-        let (file, selector) = client.open_versioned(&path, false).await?;
-        let version = match selector {
-            VersionSelector::Latest => None,
-            selector => Some(file.open_unpinned(selector, false).await?.version()),
-        };
-        Ok(release_pins(client, Some(file.key().group), file.key().id, version).await?)
+        let (snapshot, selector) = client.select_version(&path).await?;
+        let version = (selector != VersionSelector::Latest).then(|| snapshot.version());
+        let key = snapshot.file().key();
+        Ok(release_pins(client, Some(key.group), key.id, version).await?)
     }
 }
 

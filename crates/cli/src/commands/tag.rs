@@ -73,17 +73,17 @@ impl TagCommand {
 
 impl AddCommand {
     async fn run(self, client: &Client, options: &GlobalOptions) -> Result<()> {
-        let (file, selector) = client.open_versioned(&self.path, false).await?;
         let tag = NewTag { name: self.name.clone(), ttl: self.ttl, replace: self.replace };
         let version = match self.rank.zip(self.rank_count) {
             Some((rank, rank_count)) => {
+                let (file, selector) = client.open_versioned(&self.path, false).await?;
                 ensure!(
                     selector == VersionSelector::Latest,
                     UsageError(format!("--rank tags the latest version, not {:?}", self.path))
                 );
                 file.add_collective_tag(tag, rank, rank_count, options.timeout).await?
             }
-            None => file.add_tag(tag, selector).await?,
+            None => client.add_tag(&self.path, tag).await?,
         };
         options.print_change(&json!({ "name": self.name, "version": version }), version);
         Ok(())

@@ -24,6 +24,15 @@ pub(crate) enum TagState {
 impl TagState {
     pub(crate) const ABSENT: Self = Self::Absent { former_version: None };
 
+    /// Returns the highest version that the tag had before, as far as this state tells.
+    fn get_max_version(self) -> Option<Version> {
+        match self {
+            Self::AtLeast(version) => Some(version),
+            Self::Absent { former_version } => former_version,
+            Self::Exactly(_) | Self::Unknown => Some(Version(u64::MAX)),
+        }
+    }
+
     fn apply_later_state(self, later: Self) -> Self {
         match (self, later) {
             (Self::AtLeast(old), Self::AtLeast(new)) if old <= new => later,
@@ -51,9 +60,23 @@ impl TagState {
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Observation {
     state: TagState,
+    /// The highest result of [`TagState::get_max_version`] so far.
+    max_version: Option<Version>,
     /// The latest start and end of the calls that saw the name or pattern.
     start_time: LogicalTime,
     end_time: LogicalTime,
+}
+
+impl Observation {
+    fn permits_version(&self, version: Version) -> bool {
+        match self.state {
+            TagState::AtLeast(min_version) => version >= min_version,
+            TagState::Exactly(expected) => version == expected,
+            // A replica may have the removed tag at any of its former versions.
+            TagState::Absent { .. } => Some(version) > self.max_version,
+            TagState::Unknown => false,
+        }
+    }
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -72,12 +95,7 @@ impl ObservedTags {
 
     /// Returns whether a stale answer agrees with everything that was recorded.
     pub(crate) fn permits_answer(&self, file: FileId, selector: &str, version: Version) -> bool {
-        let agrees = |observation: &Observation| match observation.state {
-            TagState::AtLeast(min_version) => version >= min_version,
-            TagState::Exactly(expected) => version == expected,
-            TagState::Absent { former_version } => former_version != Some(version),
-            TagState::Unknown => false,
-        };
+        let agrees = |observation: &Observation| observation.permits_version(version);
         let own = self.by_file.get(&file).and_then(|tags| tags.get(selector));
         let start_time = own.map(|own| own.start_time).unwrap_or_default();
         if own.is_some_and(|own| matches!(own.state, TagState::Absent { .. }) || !agrees(own))
@@ -97,12 +115,32 @@ impl ObservedTags {
             _ => None,
         };
         // A pattern selects its highest tag, so one that was seen at `version` hides all lower ones.
-        let is_tagged =
-            matches.iter().any(|(name, other)| get_tag_version(name, other) == Some(version));
+        let is_tagged = self.list_observations(file).any(|(name, other)| {
+            get_tag_version(name, other) == Some(version) && pattern.matches(name)
+        });
         matches.iter().all(|(name, other)| {
-            agrees(other)
-                || (is_tagged && get_tag_version(name, other).is_some_and(|seen| seen < version))
+            let is_hidden = get_tag_version(name, other).is_some_and(|seen| seen < version)
+                || (matches!(other.state, TagState::Absent { .. }) && !name.contains('*'));
+            agrees(other) || (is_tagged && is_hidden)
         })
+    }
+
+    /// Returns the wider patterns that have selected another version since `selector` was seen.
+    /// They may have done so through the tag that `selector` selects.
+    pub(crate) fn list_differing_patterns(
+        &self,
+        file: FileId,
+        selector: &str,
+        version: Version,
+    ) -> Vec<String> {
+        let own = self.by_file.get(&file).and_then(|tags| tags.get(selector));
+        let patterns = self.list_observations(file).filter(|&(pattern, other)| {
+            own.is_none_or(|own| other.end_time > own.start_time)
+                && !other.permits_version(version)
+                && pattern.contains('*')
+                && WildMatchPattern::<'*', '\0'>::new(pattern).matches(selector)
+        });
+        patterns.map(|(pattern, _)| pattern.to_owned()).collect()
     }
 
     pub(crate) fn record_state(
@@ -115,13 +153,13 @@ impl ObservedTags {
         if self.byte_count > MAX_TABLE_BYTES {
             self.discard_entries();
         }
-        let end_time = self.clock.advance();
+        let (end_time, max_version) = (self.clock.advance(), state.get_max_version());
         let tags = self.by_file.entry(file).or_insert_with(|| {
             self.byte_count += 2 * ENTRY_BYTES;
             FxHashMap::default()
         });
         let Some(previous) = tags.get_mut(selector) else {
-            tags.insert(selector.into(), Observation { state, start_time, end_time });
+            tags.insert(selector.into(), Observation { state, max_version, start_time, end_time });
             self.byte_count += ENTRY_BYTES + selector.len();
             return;
         };
@@ -131,7 +169,8 @@ impl ObservedTags {
             previous.state.apply_later_state(state)
         };
         let start_time = previous.start_time.max(start_time);
-        *previous = Observation { state, start_time, end_time };
+        let max_version = previous.max_version.max(max_version);
+        *previous = Observation { state, max_version, start_time, end_time };
     }
 
     /// Records all of the file's `tags`, which are ordered by name.
@@ -206,10 +245,18 @@ mod tests {
     }
 
     #[test]
+    fn a_pattern_selects_no_former_version_of_a_moved_and_removed_tag() {
+        let mut history = vec![("step-2", Exactly(Version(2))), ("step-2", TagState::ABSENT)];
+        assert_eq!(list_permitted(&history, "step-*"), [0; 0]);
+        history.insert(0, ("step-1", AtLeast(Version(1))));
+        assert_eq!(list_permitted(&history, "step-*"), [1]);
+    }
+
+    #[test]
     fn a_removed_or_lowered_tag_does_not_return() {
         let removal = ("step-2", Absent { former_version: Some(Version(3)) });
         assert_eq!(list_permitted(&[removal], "step-2"), [0; 0]);
-        assert_eq!(list_permitted(&[removal], "step-*"), [1, 2, 4]);
+        assert_eq!(list_permitted(&[removal], "step-*"), [4]);
         let history = [("step-*", AtLeast(Version(3))), removal, ("step-*", AtLeast(Version(2)))];
         assert_eq!(list_permitted(&history, "step-*"), [2]);
     }

@@ -4,26 +4,11 @@ use std::time::Duration;
 
 use piecelog_proto::gateway::{AddTimedPin, MAX_PIN_DURATION, MAX_TIMED_PINS_PER_FILE};
 use piecelog_proto::log::PinnedVersion;
+use piecelog_proto::log::pins::TimedPin;
 use piecelog_proto::{Result, Version, format_error};
-use serde::{Deserialize, Serialize};
 
 use super::{File, Timer};
 use crate::context::compute_deadline;
-
-/// The fields of a [`Timer::Pin`], with its deadline.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct TimedPin {
-    pub(crate) version: Version,
-    pending_duration: Option<Duration>,
-    deadline_ms: u64,
-}
-
-impl TimedPin {
-    pub(crate) fn get_remaining_time(self, now_ms: u64) -> Duration {
-        let remaining_ms = self.deadline_ms.saturating_sub(now_ms);
-        self.pending_duration.unwrap_or(Duration::from_millis(remaining_ms))
-    }
-}
 
 impl File {
     pub fn iter_timed_pins(&self) -> impl Iterator<Item = TimedPin> {

@@ -6,23 +6,16 @@ use std::time::Duration;
 
 use imbl::OrdMap;
 use piecelog_proto::gateway::HasTimedPin;
-use piecelog_proto::log::pins::{ListPins, MAX_LISTED_PINS, PinKey, PinSummary, ReleasePins};
+use piecelog_proto::log::pins::{
+    ListPins, MAX_LISTED_PINS, PinId, PinKey, PinSummary, ReleasePins,
+};
 use piecelog_proto::{FileId, LeaseId, Sequence};
-use serde::{Deserialize, Serialize};
 use triomphe::Arc;
 
 use super::LogState;
 use crate::Output;
-use crate::file::{File, TimedPin};
+use crate::file::File;
 use crate::leases::{LeaseTable, Resource, StoredResult};
-
-/// Identifies one pin of a file.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub enum PinId {
-    Leased(LeaseId, Sequence),
-    /// It changes once, when the duration of the pin starts.
-    Timed(TimedPin),
-}
 
 /// A copy-on-write clone of the state that contains pins. Any thread may scan it.
 pub struct PinScanner {

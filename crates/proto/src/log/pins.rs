@@ -4,14 +4,16 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{FileId, FileKey, GroupId, LeaseId, Version, define_methods};
+use crate::{FileId, FileKey, GroupId, LeaseId, Sequence, Version, define_methods};
 
 define_methods! {
     340, Admin: ListPins => Vec<PinSummary>;
     341, Admin: ReleasePins => u64;
+    342, Admin: SelectPins => Vec<PinId>;
+    343, Admin: ReleaseSelectedPins => ();
 }
 
-/// The most items in the response to [`ListPins`]. A shorter page is the last.
+/// The most items in the response to [`ListPins`] or [`SelectPins`]. A shorter page is the last.
 pub const MAX_LISTED_PINS: usize = 65_536;
 
 /// Lists pins in the order of their keys.
@@ -49,4 +51,44 @@ pub struct ReleasePins {
     pub file: FileKey,
     /// `None` selects all versions.
     pub version: Option<Version>,
+}
+
+/// Returns the pins that the request would end. Needs format version 3.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SelectPins(pub ReleasePins);
+
+/// Ends the result of [`SelectPins`]. A repeated or delayed request ends no later pin.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReleaseSelectedPins {
+    pub file: FileKey,
+    pub pins: Vec<PinId>,
+}
+
+/// Identifies one pin of a file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum PinId {
+    Leased(LeaseId, Sequence),
+    /// It changes once, when the duration of the pin starts.
+    Timed(TimedPin),
+}
+
+impl PinId {
+    /// Returns whether the ID will still change. A later pin may then get the same one.
+    pub fn is_pending(&self) -> bool {
+        matches!(self, Self::Timed(pin) if pin.pending_duration.is_some())
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct TimedPin {
+    pub version: Version,
+    pub pending_duration: Option<Duration>,
+    pub deadline_ms: u64,
+}
+
+impl TimedPin {
+    pub fn get_remaining_time(self, now_ms: u64) -> Duration {
+        let remaining_ms = self.deadline_ms.saturating_sub(now_ms);
+        self.pending_duration.unwrap_or(Duration::from_millis(remaining_ms))
+    }
 }

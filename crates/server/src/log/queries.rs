@@ -6,10 +6,12 @@ use piecelog_history::LogState;
 use piecelog_proto::checksum::CHUNK_BYTES;
 use piecelog_proto::compaction::TakeCompactionTasks;
 use piecelog_proto::log::space::{GetSpaceReport, SpaceReport};
-use piecelog_proto::log::{Consistency, GetFileStatus, ResolveRead, VersionSelector};
+use piecelog_proto::log::{
+    Consistency, GetAppliedIndex, GetFileStatus, ResolveRead, SelectStaleVersions, VersionSelector,
+};
 use piecelog_proto::publication::{DiffVersions, GetRetention, ListVersions};
 use piecelog_proto::reclamation::{GetPieceStates, ListDeadPieces, ListLiveChunks, PieceState};
-use piecelog_proto::{FileId, GroupId, Request, Result, Role, RpcError};
+use piecelog_proto::{FileId, GroupId, Request, Result, Role, RpcError, Version};
 use piecelog_rpc::Responder;
 
 use super::index_changes::list_dead_chunks;
@@ -57,6 +59,7 @@ impl GroupRoutes<'_> {
     pub(super) fn add_queries(&mut self) {
         self.add_handler(get_file_status, |request| request.file.group);
         self.add_handler(resolve_read, |request| request.file.group);
+        self.add_handler(select_stale_versions, |request| request.file.group);
         self.add_linearizable(LogState::list_tags, |request| request.file.group);
         self.add_linearizable(LogState::find_untagged_files, |request| request.group);
         self.add_handler(list_versions, |request| request.file.group);
@@ -67,6 +70,7 @@ impl GroupRoutes<'_> {
         );
         self.add_linearizable(LogState::list_live_pieces, |request| request.group);
         self.add_linearizable(LogState::find_lock_conflict, |request| request.file.group);
+        self.add_async_handler(get_applied_index, |request| request.group);
         self.add_async_handler(get_space_report, |request| request.group);
         self.add_async_handler(get_piece_states, |request| request.group);
         self.add_handler(take_compaction_tasks, |request| request.group);
@@ -158,10 +162,22 @@ impl LogGroup {
     }
 
     fn permits_stale_answer(&self, file: FileId, consistency: Consistency) -> bool {
-        let Consistency::Stale { min_version } = consistency else { return false };
-        let status = self.replica.read_state().get_file_status(file);
-        status.is_ok_and(|status| status.version >= min_version)
+        match consistency {
+            Consistency::Linearizable => false,
+            Consistency::Stale { min_version } => {
+                let status = self.replica.read_state().get_file_status(file);
+                status.is_ok_and(|status| status.version >= min_version)
+            }
+            Consistency::Applied { min_index } => {
+                *self.replica.watch_applied_index().borrow() >= min_index
+            }
+        }
     }
+}
+
+async fn get_applied_index(group: Arc<LogGroup>, _: GetAppliedIndex) -> Result<u64, RpcError> {
+    group.replica.wait_for_read_barrier().await?;
+    Ok(*group.replica.watch_applied_index().borrow())
 }
 
 fn get_file_status(
@@ -195,6 +211,27 @@ fn resolve_read(group: Arc<LogGroup>, request: ResolveRead, responder: Responder
         },
     };
     group.answer_locally_if(is_sufficient, request, query, responder);
+}
+
+fn select_stale_versions(
+    group: Arc<LogGroup>,
+    request: SelectStaleVersions,
+    responder: Responder<SelectStaleVersions>,
+) {
+    let query = Query::<SelectStaleVersions> {
+        find_costly_file: |state, SelectStaleVersions { file, selectors }| {
+            let estimate = |selector| state.estimate_selector_units(file.id, selector, Version(0));
+            selectors
+                .iter()
+                .any(|selector| estimate(selector) > MAX_LOCKED_QUERY_UNITS)
+                .then_some(file.id)
+        },
+        ..Query::from_cheap(|state, SelectStaleVersions { file, selectors: [first, second] }| {
+            let resolve = |selector| state.resolve_read(file.id, selector, &[]);
+            Ok([resolve(first)?.version, resolve(second)?.version])
+        })
+    };
+    group.answer_locally_if(true, request, query, responder);
 }
 
 fn list_versions(group: Arc<LogGroup>, request: ListVersions, responder: Responder<ListVersions>) {

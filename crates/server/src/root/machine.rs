@@ -16,7 +16,9 @@ use serde::{Deserialize, Serialize};
 
 use super::RootOptions;
 use super::membership::{Membership, MembershipCommand};
-use super::namespace::{ChangeProgress, EntryKey, Namespace, NamespaceCommand, UndecidedFile};
+use super::namespace::{
+    BarrierIndexes, ChangeProgress, EntryKey, Namespace, NamespaceCommand, UndecidedFile,
+};
 use super::served_urls::ServedUrls;
 use super::tokens::TokenRegistry;
 use crate::feature_level::FeatureLevels;
@@ -97,6 +99,8 @@ enum SnapshotChunk {
     TokenKeyDigest(u64),
     LeaseTimeout(Duration),
     RetiredTokens(Vec<(u64, TokenRegistry)>),
+    Barriers(Vec<(u64, u64)>),
+    BarrierIndexes(BarrierIndexes),
 }
 
 fn split_map<M: Clone + IntoIterator>(
@@ -231,6 +235,7 @@ impl StateMachine for RootMachine {
 
     fn create_snapshot(&mut self) -> SnapshotChunks {
         let state = SnapshotChunk::State(Box::new(self.clone()));
+        let indexes = self.namespace.barrier_indexes.clone();
         let chunks = std::iter::once(state)
             .chain(
                 (self.feature_level > 0).then_some(SnapshotChunk::FeatureLevel(self.feature_level)),
@@ -240,6 +245,8 @@ impl StateMachine for RootMachine {
             .chain(self.lease_timeout.map(SnapshotChunk::LeaseTimeout))
             .chain(split_map(&self.namespace.tree.inodes, SnapshotChunk::Inodes))
             .chain(split_map(&self.namespace.tree.details, SnapshotChunk::InodeDetails))
+            .chain(split_map(&self.namespace.tree.barriers, SnapshotChunk::Barriers))
+            .chain((indexes.last_barrier > 0).then_some(SnapshotChunk::BarrierIndexes(indexes)))
             .chain(split_map(
                 &self.namespace.replaced_files.undecided,
                 SnapshotChunk::UndecidedFiles,
@@ -255,6 +262,8 @@ impl StateMachine for RootMachine {
             SnapshotChunk::State(state) => *self = *state,
             SnapshotChunk::Inodes(inodes) => self.namespace.tree.store_inodes(inodes),
             SnapshotChunk::InodeDetails(details) => self.namespace.tree.details.extend(details),
+            SnapshotChunk::Barriers(barriers) => self.namespace.tree.barriers.extend(barriers),
+            SnapshotChunk::BarrierIndexes(indexes) => self.namespace.barrier_indexes = indexes,
             SnapshotChunk::UndecidedFiles(files) => {
                 self.namespace.replaced_files.undecided.extend(files)
             }
@@ -328,11 +337,15 @@ mod tests {
             let owner = Owner { user_id, group_id: 3 };
             let creation = NamespaceChange::CreateOwned { path: new(), is_directory: true, owner };
             count_details(&mut machine, creation);
+            machine
+                .apply(RootCommand::Namespace(NamespaceCommand::AddBarrier { path: new() }))
+                .unwrap();
             assert_eq!(count_details(&mut machine, rename.clone()), 1);
         }
         machine.create_snapshot().for_each(|chunk| restored.restore_chunk(&chunk).unwrap());
         assert!(restored == machine);
         assert_eq!(count_details(&mut restored, NamespaceChange::Remove { path: old() }), 0);
+        assert!(restored.namespace.tree.barriers.is_empty());
     }
 
     #[test]

@@ -8,6 +8,7 @@
 
 mod holds;
 mod preconditions;
+mod rename_barriers;
 mod replaced_files;
 mod results;
 #[cfg(test)]
@@ -29,6 +30,7 @@ use piecelog_proto::{FileId, FileKey, GroupId, Result, RpcError, Version};
 use serde::{Deserialize, Serialize};
 
 use self::holds::Holds;
+pub(crate) use self::rename_barriers::BarrierIndexes;
 use self::replaced_files::ReplacedFiles;
 pub(crate) use self::replaced_files::UndecidedFile;
 use self::results::RecentResults;
@@ -83,6 +85,16 @@ pub(crate) enum NamespaceCommand {
         file: FileKey,
         modified: ModificationTime,
     },
+    /// Precedes a rename that has no `RecordCommit`. Needs feature level 3.
+    AddBarrier {
+        path: StorePath,
+    },
+    /// Records an applied index that `group` reported after `barrier` was added.
+    RecordBarrierIndex {
+        group: GroupId,
+        barrier: u64,
+        applied_index: u64,
+    },
 }
 
 /// How far a [`ChangeNamespace`] request has got.
@@ -133,6 +145,8 @@ pub(crate) struct Namespace {
     /// A snapshot stores these separately, in chunks.
     #[serde(skip)]
     pub(crate) replaced_files: ReplacedFiles,
+    #[serde(skip)]
+    pub(crate) barrier_indexes: BarrierIndexes,
     #[serde(deserialize_with = "piecelog_proto::codec::deserialize_map")]
     intents: OrdMap<FileKey, Intent>,
     /// The paths of the creations in `intents`.
@@ -149,6 +163,7 @@ impl Namespace {
             results: RecentResults::new(max_result_count),
             holds: Holds::default(),
             replaced_files: ReplacedFiles::default(),
+            barrier_indexes: BarrierIndexes::default(),
             intents: OrdMap::new(),
             pending_paths: OrdMap::new(),
             allocated_file_counts: BTreeMap::new(),
@@ -212,6 +227,10 @@ impl Namespace {
                 }) {
                     self.tree.set_attributes(&path, None, Some(modified))?;
                 }
+            }
+            NamespaceCommand::AddBarrier { path } => self.add_barrier(&path),
+            NamespaceCommand::RecordBarrierIndex { group, barrier, applied_index } => {
+                self.barrier_indexes.record_index(group, barrier, applied_index);
             }
             NamespaceCommand::HoldFiles(request) => {
                 self.holds.check_capacity(&request)?;

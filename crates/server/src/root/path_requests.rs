@@ -8,7 +8,8 @@ use piecelog_proto::namespace::{
     ChangeNamespace, ChangeNamespaceIf, ChangeOptions, ChildrenPage, DirectoryPage, Entry,
     EntryKind, FindPaths, GetNamespaceRevision, HoldFiles, Inode, InodeDetails, ListChildren,
     ListDirectory, ListDirectoryIf, LookupChild, LookupDetails, LookupInode, LookupPath,
-    MAX_FIND_FILES, MAX_HELD_FILES, MAX_PRECONDITIONS, NamespaceChange, Precondition,
+    LookupStalePath, MAX_FIND_FILES, MAX_HELD_FILES, MAX_PRECONDITIONS, NamespaceChange,
+    Precondition, StaleEntry,
 };
 use piecelog_proto::path::StorePath;
 use piecelog_proto::{FileKey, Result, RpcError};
@@ -26,6 +27,7 @@ const INTENT_TIMEOUT: Duration = Duration::from_secs(2);
 impl RootService {
     pub(super) fn register_path_requests(self: &Arc<Self>, router: &mut Router) {
         router.add_async_handler(self, Self::look_up_path);
+        router.add_async_handler(self, Self::look_up_stale_path);
         router.add_async_handler(self, Self::look_up_inode);
         router.add_async_handler(self, Self::look_up_child);
         router.add_async_handler(self, |service, request| service.list_directory(request, None));
@@ -44,13 +46,23 @@ impl RootService {
     }
 
     async fn look_up_path(self: Arc<Self>, request: LookupPath) -> Result<Entry, RpcError> {
-        if request.allow_stale
-            && let Ok(entry) =
-                self.read_namespace(|namespace| namespace.tree.get_entry(&request.path))?
-        {
-            return Ok(entry);
+        if request.allow_stale {
+            return Ok(self
+                .look_up_stale_path(LookupStalePath { path: request.path })
+                .await?
+                .entry);
         }
         Ok(self.query_latest(|state| state.namespace.tree.get_entry(&request.path)).await??)
+    }
+
+    async fn look_up_stale_path(
+        self: Arc<Self>,
+        LookupStalePath { path }: LookupStalePath,
+    ) -> Result<StaleEntry, RpcError> {
+        if let Ok(entry) = self.read_namespace(|namespace| namespace.get_stale_entry(&path))? {
+            return Ok(entry);
+        }
+        Ok(self.query_latest(|state| state.namespace.get_stale_entry(&path)).await??)
     }
 
     async fn look_up_inode(self: Arc<Self>, request: LookupInode) -> Result<Inode, RpcError> {

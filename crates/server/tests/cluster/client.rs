@@ -387,7 +387,6 @@ fn a_stale_read_returns_no_version_from_before_the_rename_of_its_file() {
 }
 
 #[test]
-#[should_panic(expected = "the path never had this version")]
 fn a_stale_read_returns_no_version_from_before_the_rename_of_its_directory() {
     read_published_file_without_majority(true);
 }

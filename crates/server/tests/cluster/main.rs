@@ -21,6 +21,7 @@ mod operator_requests;
 mod outages;
 mod outdated_handles;
 mod partial_recovery;
+mod path_races;
 mod permissions;
 mod raft_files;
 mod recovery;

@@ -15,7 +15,7 @@ use piecelog_proto::publication::UntaggedFile;
 use piecelog_proto::{FileKey, Result, format_error};
 use serde::{Deserialize, Serialize};
 
-use super::tree::{Location, describe_unexpected_directory, validate_mode};
+use super::tree::{describe_unexpected_directory, validate_mode};
 use super::{EntryKey, Intent, Namespace};
 
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -61,8 +61,8 @@ impl Namespace {
         owner: Option<Owner>,
     ) -> Result<Option<FileKey>> {
         validate_mode(Some(entry.mode))?;
-        let Location { key, inode } = self.tree.get_location(path)?;
-        if inode.is_directory() {
+        let key = self.tree.resolve_key(path)?;
+        if self.tree.inodes.get(&key).is_some_and(|inode| inode.is_directory()) {
             return Err(describe_unexpected_directory(path));
         }
         if !matches!(entry.kind, EntryKind::File(file) if self.holds.take_unlinked_file(file)) {
@@ -100,11 +100,11 @@ impl Namespace {
         let undecided = self.replaced_files.undecided.remove(&file);
         if is_closed {
             if let Some(key) = self.replaced_files.backups.remove(&file) {
-                self.tree.details.remove(&self.tree.inodes[&key].id);
+                self.tree.remove_metadata(self.tree.inodes[&key].id);
                 self.tree.unlink_inode(&key, unix_ms);
             }
             if let Some(undecided) = undecided {
-                self.tree.details.remove(&undecided.inode.id);
+                self.tree.remove_metadata(undecided.inode.id);
             }
             self.release_file(file);
         } else if let Some(UndecidedFile { key, inode, .. }) = undecided {

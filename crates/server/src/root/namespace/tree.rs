@@ -43,6 +43,9 @@ pub(crate) struct DirectoryTree {
     /// By inode ID, unless they are the default. A snapshot stores these separately too.
     #[serde(skip)]
     pub(crate) details: OrdMap<u64, InodeDetails>,
+    /// The last rename barrier of each inode that has one, by ID. It is stored like `details`.
+    #[serde(skip)]
+    pub(crate) barriers: OrdMap<u64, u64>,
     /// The key of each directory in `inodes`, by inode ID.
     #[serde(skip)]
     directory_keys: OrdMap<u64, EntryKey>,
@@ -55,6 +58,7 @@ impl DirectoryTree {
         Self {
             inodes: OrdMap::unit(EntryKey::default(), root),
             details: OrdMap::new(),
+            barriers: OrdMap::new(),
             directory_keys: OrdMap::unit(root.id, EntryKey::default()),
             last_inode_id: root.id,
         }
@@ -170,7 +174,7 @@ impl DirectoryTree {
         // A replaced file may become a backup.
         if let Some(directory) = replaced.as_ref().filter(|replaced| replaced.inode.is_directory())
         {
-            self.details.remove(&directory.inode.id);
+            self.remove_metadata(directory.inode.id);
         }
         Ok((moved.inode.entry, replaced))
     }
@@ -194,7 +198,7 @@ impl DirectoryTree {
         require!(location.key != EntryKey::default(), "cannot remove the root directory");
         self.check_empty(location.inode, path)?;
         self.unlink_inode(&location.key, unix_ms);
-        self.details.remove(&location.inode.id);
+        self.remove_metadata(location.inode.id);
         Ok(location.inode.entry)
     }
 
@@ -210,6 +214,28 @@ impl DirectoryTree {
         entry.mode = mode.unwrap_or(entry.mode);
         entry.modified = modified.unwrap_or(entry.modified);
         Ok(*entry)
+    }
+
+    pub(super) fn remove_metadata(&mut self, inode_id: u64) {
+        self.details.remove(&inode_id);
+        self.barriers.remove(&inode_id);
+    }
+
+    /// Returns the highest barrier of the inode at `location` and of its ancestors.
+    pub(super) fn find_last_barrier(&self, location: &Location) -> Option<u64> {
+        let keys = successors(Some(&location.key), |key| self.directory_keys.get(&key.0));
+        let inode_ids = keys.take(MAX_PATH_BYTES).map(|key| key.0).chain([location.inode.id]);
+        inode_ids.filter_map(|id| self.barriers.get(&id).copied()).max()
+    }
+
+    /// Returns the key of `path`, of which only the parent directory must exist.
+    pub(super) fn resolve_key(&self, path: &StorePath) -> Result<EntryKey> {
+        path.components().try_fold(EntryKey::default(), |key, name| {
+            let parent = self.inodes.get(&key).filter(|inode| inode.is_directory());
+            parent.map(|parent| EntryKey(parent.id, name.into())).ok_or_else(|| {
+                format_error!(NotFound, "{:?} has no parent directory", path.as_str())
+            })
+        })
     }
 
     /// Returns the files whose key and name satisfy `is_match`, unless their path is too long.

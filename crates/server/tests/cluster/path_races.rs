@@ -1,0 +1,178 @@
+//! Calls by path that overlap a rename, an outage or their own repetition.
+
+use std::time::Duration;
+
+use piecelog_admin::{list_pins, release_pins};
+use piecelog_client::Client;
+use piecelog_proto::log::{Consistency, VersionSelector};
+use piecelog_proto::namespace::{HoldFiles, LookupStalePath, NamespaceChange};
+use piecelog_proto::path::StorePath;
+use piecelog_proto::publication::NewTag;
+use piecelog_proto::{ErrorKind, GroupId, Version};
+use piecelog_sim_platform::Machine;
+use tokio::time::sleep;
+
+use crate::fixture::{TestCluster, call_root, run_cluster};
+use crate::log_service::create_tag;
+
+/// Connects a client whose messages take 1 s in each direction.
+async fn connect_slow_client(cluster: &mut TestCluster, path: &str) -> (Client, Machine) {
+    let machine = cluster.simulation.add_machine("slow");
+    let environment = std::mem::replace(&mut cluster.environment, machine.start_process());
+    let client = cluster.connect_client().await;
+    cluster.environment = environment;
+    client.pin(path).await.unwrap();
+    sleep(Duration::from_secs(3)).await;
+    cluster.simulation.network.set_added_latency(machine.host(), Duration::from_secs(1));
+    (client, machine)
+}
+
+#[test]
+fn path_tags_no_version_that_its_file_got_after_a_replacement() {
+    // The replacement follows each of the requests in turn.
+    for delay_ms in [1500, 3500, 5500, 7500] {
+        run_cluster(3, async move |cluster, client| {
+            let old_file = client.create("/file", false).await.unwrap();
+            old_file.add_tag(create_tag("old"), VersionSelector::Latest).await.unwrap();
+            client.create("/new", false).await.unwrap();
+            let (slow_client, _machine) = connect_slow_client(cluster, "/file").await;
+            let replace_file = async {
+                sleep(Duration::from_millis(delay_ms)).await;
+                client.rename("/new", "/file", true).await.unwrap();
+                old_file.truncate(7).await.unwrap();
+            };
+            let (tagged, selected, ()) = futures::join!(
+                slow_client.add_tag("/file", create_tag("new")),
+                slow_client.select_version("/file"),
+                replace_file
+            );
+            assert_eq!([tagged.unwrap(), selected.unwrap().0.version()], [Version(0); 2]);
+            let tags = old_file.list_tags().await.unwrap();
+            assert!(tags.iter().all(|tag| tag.version == Version(0)), "{tags:?}");
+        });
+    }
+}
+
+#[test]
+fn a_repeated_release_request_keeps_later_pins() {
+    run_cluster(3, async |cluster, client| {
+        let file = client.create("/file", false).await.unwrap();
+        let (admin, machine) = connect_slow_client(cluster, "/file").await;
+        let add_pins = async || {
+            file.pin_for(VersionSelector::Latest, Duration::from_secs(600)).await.unwrap();
+            file.pin(VersionSelector::Latest).await.unwrap()
+        };
+        let (key, _old_pin) = (file.key(), add_pins().await);
+        let count_pins = async || list_pins(client, Some(key)).await.unwrap().len();
+        let lose_response = async {
+            while count_pins().await > 0 {
+                sleep(Duration::from_millis(50)).await;
+            }
+            let new_pin = add_pins().await;
+            cluster.simulation.network.reset_connections(machine.host());
+            cluster.simulation.network.set_added_latency(machine.host(), Duration::ZERO);
+            new_pin
+        };
+        let (released_count, _new_pin) =
+            futures::join!(release_pins(&admin, Some(key.group), key.id, None), lose_response);
+        assert_eq!((released_count, count_pins().await), (Ok(2), 2));
+        // The duration of this pin has not started yet.
+        file.pin_for(VersionSelector::Latest, Duration::from_secs(900)).await.unwrap();
+        assert_eq!(release_pins(client, None, key.id, None).await, Ok(3));
+        assert_eq!(count_pins().await, 0);
+    });
+}
+
+#[test]
+fn a_removed_file_becomes_a_backup_before_its_successor_exists() {
+    run_cluster(3, async |_, client| {
+        let file = client.create("/run/file", false).await.unwrap();
+        file.add_tag(create_tag("step"), VersionSelector::Latest).await.unwrap();
+        let entry = client.lookup_entry("/run/file", false).await.unwrap();
+        let hold = HoldFiles { holder: 1, revision: 1, files: vec![file.key()] };
+        call_root(client, hold).await.unwrap();
+        client.remove("/run/file").await.unwrap();
+        let path = StorePath::parse("/run/file").unwrap();
+        let change = NamespaceChange::LinkBackup { path, entry, owner: None };
+        client.change_namespace(change).await.unwrap();
+        assert_eq!(client.pin("/run/file.~1~@step").await.unwrap().file().key(), file.key());
+    });
+}
+
+#[test]
+fn a_path_that_was_renamed_during_a_partition_allows_stale_reads_after_it() {
+    for (source, target) in [("/draft", "/final"), ("/draft/run/grid", "/final/run/grid")] {
+        run_cluster(3, async move |cluster, client| {
+            sleep(Duration::from_secs(30)).await;
+            let find_leader_index = |group| {
+                let leader = client.router().get_presumed_leader(group);
+                (0..3).find(|&index| Some(cluster.get_node_id(index)) == leader).unwrap()
+            };
+            let (log_index, root_index) = loop {
+                let file = client.create("/draft/run/grid", false).await.unwrap();
+                file.truncate(7).await.unwrap();
+                let indexes = [file.key().group, GroupId::ROOT].map(find_leader_index);
+                if indexes[0] != indexes[1] {
+                    break indexes.into();
+                }
+                client.remove("/draft/run/grid").await.unwrap();
+            };
+            let lookup = LookupStalePath { path: StorePath::parse("/final/run/grid").unwrap() };
+            let get_consistency =
+                async || call_root(client, lookup.clone()).await.unwrap().required_consistency;
+            let [log_host, root_host] =
+                [log_index, root_index].map(|index: usize| cluster.machines[index].host());
+            cluster.simulation.network.set_link_blocked(log_host, root_host, true);
+            client.rename(source, target, false).await.unwrap();
+            assert_eq!(get_consistency().await, Some(Consistency::Linearizable));
+            cluster.simulation.network.set_link_blocked(log_host, root_host, false);
+            sleep(Duration::from_secs(20)).await;
+
+            let reader = cluster.connect_client().await;
+            (1..3).for_each(|index| cluster.cut_power(index));
+            let file = reader.open_stale("/final/run/grid").await.unwrap();
+            assert_eq!(file.read_stale(0, 100).await.unwrap().version, Version(1));
+            cluster.start_nodes(1..3).await;
+        });
+    }
+}
+
+#[test]
+fn a_stale_read_by_tag_name_respects_what_a_pattern_has_selected() {
+    run_cluster(3, async |cluster, client| {
+        let select_tag = |name: &str| VersionSelector::Tag(name.into());
+        let file = client.create("/file", false).await.unwrap();
+        for name in ["step-1", "step-2", "release-a"] {
+            file.truncate(0).await.unwrap();
+            file.add_tag(create_tag(name), VersionSelector::Latest).await.unwrap();
+        }
+        file.truncate(0).await.unwrap();
+        sleep(Duration::from_secs(2)).await;
+        let set_partition = |cluster: &TestCluster, is_blocked| {
+            for machine in &cluster.machines[1..] {
+                let (network, host) = (&cluster.simulation.network, cluster.machines[0].host());
+                network.set_link_blocked(machine.host(), host, is_blocked);
+                network.set_link_blocked(host, machine.host(), is_blocked);
+            }
+        };
+        set_partition(cluster, true);
+        let moved_tag = NewTag { replace: true, ..create_tag("release-a") };
+        file.add_tag(moved_tag, VersionSelector::Latest).await.unwrap();
+        let reader = cluster.connect_client().await.open("/file").await.unwrap();
+        for pattern in ["step-*", "release-*"] {
+            reader.open_unpinned(select_tag(pattern), false).await.unwrap();
+        }
+        (1..3).for_each(|index| cluster.cut_power(index));
+        for (name, expected) in
+            [("step-1", Ok(Version(1))), ("release-a", Err(ErrorKind::Unavailable))]
+        {
+            let result = reader.open_unpinned(select_tag(name), true).await;
+            assert_eq!(
+                result.map(|snapshot| snapshot.version()).map_err(|error| error.kind),
+                expected
+            );
+        }
+        set_partition(cluster, false);
+        cluster.start_nodes(1..3).await;
+    });
+}
