@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use piecelog_proto::cluster::{ClusterMap, Endpoint, MapUpdate, NodeInfo};
 use piecelog_proto::{GroupId, NodeId, define_methods};
@@ -21,6 +22,20 @@ define_methods! {
     158, Node: GetRootFeatureLevel => u32;
     164, Node: ExchangeAddresses => Vec<Endpoint>;
     165, Node: ReportUsage => ();
+    168, Node: ReportLogDiskFault => ();
+}
+
+/// A log node sends it to the root leader about once a second while the fault lasts.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct ReportLogDiskFault {
+    pub(crate) node: NodeId,
+    pub(crate) fault: LogDiskFault,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum LogDiskFault {
+    Full,
+    Hung { duration: Duration },
 }
 
 /// Each storage node sends it to the root leader about once a second, from format version 2.

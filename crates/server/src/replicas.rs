@@ -4,13 +4,14 @@
 //! not a host, because a restarted node's map can be older than its replicas. The group itself must
 //! confirm that too, because a root group that was recovered from one member can be outdated.
 
+mod disk_faults;
 mod leader;
 mod recovery;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -43,6 +44,7 @@ const REMOVAL_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 pub(crate) struct ReplicaManager {
     context: NodeContext,
     options: NodeOptions,
+    directory: PathBuf,
     pub(crate) host: RaftHost,
     /// Has connections that only Raft uses, so that bulk data never delays its messages.
     pub(crate) raft_router: ClusterRouter,
@@ -99,6 +101,7 @@ impl ReplicaManager {
             log_service: LogService::new(context.clone(), options.scheduler.clone()),
             context: context.clone(),
             options: options.clone(),
+            directory: directory.to_owned(),
             host,
             node_name: config.name.clone(),
             witness,
@@ -151,6 +154,7 @@ impl ReplicaManager {
         tokio::select! {
             biased;
             error = self.host.wait_for_failure() => Err(error),
+            never = self.report_disk_faults() => Ok(never),
             result = self.forward_maps() => result,
             result = self.follow_map(formation, founding) => result,
         }

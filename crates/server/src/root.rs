@@ -18,6 +18,7 @@ mod served_urls;
 mod temporary_files;
 mod tokens;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -26,6 +27,7 @@ use piecelog_proto::cluster::ClusterMap;
 use piecelog_proto::{NodeId, RpcError};
 use piecelog_raft::{RaftHost, Replica};
 use piecelog_rpc::{Router, Secret};
+use tokio::time::Instant;
 
 use self::controller::{Controller, announce_leader};
 use self::idle_timers::IdleTimers;
@@ -34,7 +36,7 @@ use self::machine::{RootCommand, RootOutput};
 pub(crate) use self::placement::place_initial_groups;
 use crate::NodeContext;
 use crate::feature_level::{FeatureLevels, raise_feature_level};
-use crate::protocol::GetRootFeatureLevel;
+use crate::protocol::{GetRootFeatureLevel, LogDiskFault};
 use crate::replicas::run_while_leading;
 use crate::storage::ClusterUsage;
 
@@ -77,6 +79,8 @@ pub(crate) struct RootService {
     node_timers: IdleTimers<NodeId>,
     holder_timers: IdleTimers<u64>,
     usage: Mutex<ClusterUsage>,
+    /// The latest report of each log node, and its arrival time.
+    log_disk_faults: Mutex<BTreeMap<NodeId, (LogDiskFault, Instant)>>,
     /// Locked from the comparison of an `AdminRevision` until its change is applied.
     admin_change_count: tokio::sync::Mutex<u64>,
 }
@@ -97,6 +101,7 @@ impl RootService {
             node_timers: IdleTimers::default(),
             holder_timers: IdleTimers::default(),
             usage: Mutex::default(),
+            log_disk_faults: Mutex::default(),
             admin_change_count: Default::default(),
         })
     }

@@ -12,6 +12,7 @@ use piecelog_proto::membership::{
 use piecelog_proto::repair::ChangeStorageGroups;
 use piecelog_proto::{Epoch, FORMAT_VERSION, Request, RpcError};
 use piecelog_rpc::Router;
+use tokio::time::Instant;
 
 use super::RootService;
 use super::machine::{RootCommand, RootMachine, RootOutput};
@@ -19,8 +20,8 @@ use super::membership::MembershipCommand;
 use crate::config::require;
 use crate::feature_level::FeatureLevels;
 use crate::protocol::{
-    AnnounceMember, FinishVoterChange, GetGroupAssignment, GroupAssignment, Heartbeat, ReportUsage,
-    Standing,
+    AnnounceMember, FinishVoterChange, GetGroupAssignment, GroupAssignment, Heartbeat,
+    ReportLogDiskFault, ReportUsage, Standing,
 };
 use crate::token::compute_key_digest;
 
@@ -30,6 +31,11 @@ impl RootService {
         router.add_handler(self, |service, ReportUsage { node, usage }, _, responder| {
             let record_usage = |_| drop(service.usage.lock().insert(node, usage));
             responder.respond(service.get_leading_replica().map(record_usage));
+        });
+        router.add_handler(self, |service, ReportLogDiskFault { node, fault }, _, responder| {
+            responder.respond(service.get_leading_replica().map(|_| {
+                service.log_disk_faults.lock().insert(node, (fault, Instant::now()));
+            }));
         });
         router.add_async_handler(self, |service, request: ListFiles| async move {
             let tree = service.query_latest(|state| state.namespace.tree.clone()).await?;

@@ -17,7 +17,7 @@ use super::placement::plan_raft_commands;
 use super::{RootMachine, RootService};
 use crate::NodeContext;
 use crate::log::lease_timeout::{get_enforced_lease_timeout, replicate_lease_timeout};
-use crate::protocol::AnnounceMember;
+use crate::protocol::{AnnounceMember, LogDiskFault};
 use crate::storage::plan_storage_commands;
 
 const TICK: Duration = Duration::from_millis(100);
@@ -27,6 +27,8 @@ const PLAN_INTERVAL: Duration = Duration::from_secs(1);
 const PLAN_INTERVAL_PER_NODE: Duration = Duration::from_millis(5);
 /// Must be far below [`super::RootOptions::formation_delay`].
 const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(500);
+/// A fault of a log disk has ended if it is not reported again within this time.
+const FAULT_REPORT_TTL: Duration = Duration::from_secs(5);
 
 pub(super) struct Controller<'a> {
     service: &'a RootService,
@@ -46,6 +48,7 @@ impl<'a> Controller<'a> {
         service.node_timers.clear();
         service.holder_timers.clear();
         service.usage.lock().clear();
+        service.log_disk_faults.lock().clear();
         let (planned_inputs, next_plan_time) = (Default::default(), Instant::now());
         Self { service, replica, term, planned_inputs, next_plan_time }
     }
@@ -106,7 +109,7 @@ impl<'a> Controller<'a> {
             return Ok(());
         }
         let membership = self.replica.read_state().membership.clone();
-        for command in plan_raft_commands(&membership, &inputs.1) {
+        for command in plan_raft_commands(&membership, &inputs.1, &self.list_disk_faults()) {
             tracing::info!(?command, "changing the membership");
             self.execute_command(RootCommand::Membership(command)).await?;
         }
@@ -123,6 +126,12 @@ impl<'a> Controller<'a> {
             + PLAN_INTERVAL
             + PLAN_INTERVAL_PER_NODE * membership.map.nodes.len() as u32;
         Ok(())
+    }
+
+    fn list_disk_faults(&self) -> BTreeMap<NodeId, LogDiskFault> {
+        let mut reports = self.service.log_disk_faults.lock();
+        reports.retain(|_, (_, time)| time.elapsed() < FAULT_REPORT_TTL);
+        reports.iter().map(|(&node, &(fault, _))| (node, fault)).collect()
     }
 
     async fn drop_departed_nodes(&self) -> Result<(), RpcError> {

@@ -13,6 +13,7 @@ use piecelog_proto::cluster::{ClusterMap, NodeState, REPLICA_COUNT};
 use piecelog_proto::{GroupId, NodeId};
 
 use super::membership::{Membership, MembershipCommand};
+use crate::protocol::LogDiskFault;
 
 /// Returns the first voters of the root group and of `log_group_count` log groups.
 pub(crate) fn place_initial_groups(
@@ -36,18 +37,30 @@ pub(crate) fn place_initial_groups(
 }
 
 /// Returns the next step toward the best placement. `expired_nodes` have been down for longer than
-/// the replacement timeout.
+/// the replacement timeout. A node with one of `disk_faults` gets no further group.
 pub(super) fn plan_raft_commands(
     membership: &Membership,
     expired_nodes: &BTreeSet<NodeId>,
+    disk_faults: &BTreeMap<NodeId, LogDiskFault>,
 ) -> Vec<MembershipCommand> {
     let map = &*membership.map;
     let mut groups = map.raft_groups.clone();
     let changes = membership.voter_changes.iter();
     groups.extend(changes.map(|(&group, change)| (group, change.voters.clone())));
     let mut placement = Placement::new(map, groups);
-    let commands = placement.replace_voters(|node| {
-        expired_nodes.contains(&node) || map.nodes[&node].state != NodeState::Active
+    placement.faulty_nodes.extend(disk_faults.keys());
+    let commands = placement.replace_voters(|group, node| {
+        let has_unusable_disk = match disk_faults.get(&node) {
+            // A full node keeps its groups, but refuses those that a pending change adds.
+            Some(LogDiskFault::Full) => {
+                map.raft_groups[&group].iter().skip(REPLICA_COUNT).any(|&host| host == node)
+            }
+            Some(LogDiskFault::Hung { duration }) => *duration > map.settings.replacement_timeout,
+            None => false,
+        };
+        has_unusable_disk
+            || expired_nodes.contains(&node)
+            || map.nodes[&node].state != NodeState::Active
     });
     // A move for balance costs a snapshot transfer, so only one runs at a time.
     if commands.is_empty() && membership.voter_changes.is_empty() {
@@ -70,11 +83,17 @@ struct Placement<'a> {
     /// The voters of each group once its pending change is complete, preferred leader first.
     groups: BTreeMap<GroupId, Vec<NodeId>>,
     loads: BTreeMap<NodeId, Load>,
+    faulty_nodes: BTreeSet<NodeId>,
 }
 
 impl<'a> Placement<'a> {
     fn new(map: &'a ClusterMap, groups: BTreeMap<GroupId, Vec<NodeId>>) -> Self {
-        let mut placement = Self { map, groups: BTreeMap::new(), loads: BTreeMap::new() };
+        let mut placement = Self {
+            map,
+            groups: BTreeMap::new(),
+            loads: BTreeMap::new(),
+            faulty_nodes: BTreeSet::new(),
+        };
         groups.into_iter().for_each(|(group, voters)| placement.add_group(group, voters));
         placement
     }
@@ -103,7 +122,7 @@ impl<'a> Placement<'a> {
     fn list_candidates(&self, excluded: &[NodeId]) -> impl Iterator<Item = NodeId> {
         let nodes = self.map.nodes.iter().filter(move |(node, info)| {
             let is_usable = info.roles.log && info.is_up && info.state == NodeState::Active;
-            is_usable && !excluded.contains(node)
+            is_usable && !excluded.contains(node) && !self.faulty_nodes.contains(node)
         });
         nodes.map(|(&node, _)| node)
     }
@@ -139,10 +158,13 @@ impl<'a> Placement<'a> {
         Some((peers, gain))
     }
 
-    fn replace_voters(&mut self, is_unusable: impl Fn(NodeId) -> bool) -> Vec<MembershipCommand> {
+    fn replace_voters(
+        &mut self,
+        is_unusable: impl Fn(GroupId, NodeId) -> bool,
+    ) -> Vec<MembershipCommand> {
         let mut commands = Vec::new();
         for (group, voters) in self.groups.clone() {
-            if let Some(index) = voters.iter().position(|&voter| is_unusable(voter))
+            if let Some(index) = voters.iter().position(|&voter| is_unusable(group, voter))
                 && let Some((voters, _)) = self.find_substitution(&voters, index)
             {
                 self.add_group(group, voters.clone());

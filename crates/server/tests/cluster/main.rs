@@ -11,6 +11,7 @@ mod formation;
 mod former_members;
 mod inline_writes;
 mod intents;
+mod log_disks;
 mod log_service;
 mod long_waits;
 mod membership;

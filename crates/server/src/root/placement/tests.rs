@@ -33,7 +33,11 @@ pub(in crate::root) fn run_plans(membership: &mut Membership, expired_nodes: &[N
             let finish = FinishVoterChange { group, map_version: change.map_version };
             membership.apply(MembershipCommand::FinishVoterChange(finish)).unwrap();
         }
-        let commands = plan_raft_commands(membership, &expired_nodes.iter().copied().collect());
+        let commands = plan_raft_commands(
+            membership,
+            &expired_nodes.iter().copied().collect(),
+            &BTreeMap::new(),
+        );
         if commands.is_empty() {
             return command_count;
         }

@@ -1,0 +1,93 @@
+//! The placement of Raft groups avoids log nodes whose disks are full or hang.
+
+use std::time::Duration;
+
+use piecelog_proto::NodeId;
+use piecelog_proto::cluster::{ClusterMap, NodeRoles};
+use piecelog_sim_platform::DirectoryFault;
+use tokio::time::sleep;
+
+use crate::fixture::{TestCluster, create_spec, run_unstarted};
+
+const STORAGE_NODE_COUNT: usize = 3;
+const REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// The scenario gets the indexes of the log nodes, in ascending order of their number of replicas.
+fn run_with_log_nodes(
+    log_node_count: usize,
+    scenario: impl AsyncFnOnce(&mut TestCluster, Vec<usize>),
+) {
+    let node_count = log_node_count + STORAGE_NODE_COUNT;
+    let mut spec = create_spec(node_count);
+    (spec.settings.log_group_count, spec.settings.replacement_timeout) = (1, REPLACEMENT_TIMEOUT);
+    for (index, node) in spec.nodes.iter_mut().enumerate() {
+        node.roles = NodeRoles { log: index < log_node_count, storage: index >= log_node_count };
+    }
+    run_unstarted(1, spec, async |cluster| {
+        cluster.start_nodes(0..node_count).await;
+        cluster.wait_until_ready().await;
+        let mut indexes = Vec::from_iter(0..log_node_count);
+        indexes.sort_by_key(|&index| cluster.get_map().count_groups(cluster.get_node_id(index)));
+        scenario(cluster, indexes).await;
+    });
+}
+
+fn set_disk_hung(cluster: &TestCluster, index: usize, is_hung: bool) {
+    let fault = is_hung.then(|| ("/data".into(), DirectoryFault::HungWrites));
+    cluster.machines[index].disk().set_directory_fault(fault);
+}
+
+fn assert_replaced(map: &ClusterMap, node: NodeId) {
+    assert_eq!(map.count_groups(node), 0, "node {node} was not replaced: {:?}", map.raft_groups);
+}
+
+#[test]
+fn a_dead_voter_is_replaced_although_the_least_loaded_node_is_full() {
+    run_with_log_nodes(7, async |cluster, indexes| {
+        cluster.machines[indexes[0]].disk().update_faults(|faults| faults.capacity_bytes = 0);
+        let dead_node = cluster.get_node_id(indexes[6]);
+        cluster.cut_power(indexes[6]);
+        sleep(2 * REPLACEMENT_TIMEOUT).await;
+        assert_replaced(&cluster.get_map(), dead_node);
+    });
+}
+
+#[test]
+fn a_substitute_whose_disk_fills_up_is_substituted_in_turn() {
+    run_with_log_nodes(7, async |cluster, indexes| {
+        let [substitute, dead_node] = [0, 6].map(|rank| cluster.get_node_id(indexes[rank]));
+        let mut maps = cluster.get_node(indexes[0]).context().cluster_router.subscribe_map();
+        cluster.cut_power(indexes[6]);
+        maps.wait_for(|map| map.count_groups(substitute) > 0).await.unwrap();
+        cluster.machines[indexes[0]].disk().update_faults(|faults| faults.capacity_bytes = 0);
+        sleep(REPLACEMENT_TIMEOUT).await;
+        assert_replaced(&cluster.get_map(), dead_node);
+        assert_replaced(&cluster.get_map(), substitute);
+    });
+}
+
+#[test]
+fn a_log_node_loses_its_groups_while_its_disk_hangs() {
+    run_with_log_nodes(4, async |cluster, indexes| {
+        let node = cluster.get_node_id(indexes[3]);
+        set_disk_hung(cluster, indexes[3], true);
+        sleep(3 * REPLACEMENT_TIMEOUT).await;
+        assert_replaced(&cluster.get_map(), node);
+        set_disk_hung(cluster, indexes[3], false);
+        cluster.wait_for_map(|map| map.count_groups(node) > 0).await;
+        cluster.wait_until_ready().await;
+    });
+}
+
+#[test]
+fn a_stall_of_all_log_disks_moves_no_group() {
+    run_with_log_nodes(4, async |cluster, indexes| {
+        sleep(REPLACEMENT_TIMEOUT).await;
+        let groups = cluster.get_map().raft_groups.clone();
+        for is_hung in [true, false] {
+            indexes.iter().for_each(|&index| set_disk_hung(cluster, index, is_hung));
+            sleep(5 * REPLACEMENT_TIMEOUT).await;
+        }
+        assert_eq!(cluster.get_map().raft_groups, groups);
+    });
+}
