@@ -17,3 +17,15 @@ its selector too, because a number would revert the writes since the pin. A coll
 `path_tags_no_version_that_its_file_got_after_a_replacement` covers the client calls of those commands.
 
 **Cost.** One more round trip to the root group for each call, and two for `PATH@SELECTOR`; not measured.
+
+## Two regressions of the confirmation
+
+A later test of the connectors found both.
+
+**A path was reported as absent** if a replacement was undone during the call. The confirmation reported `NotFound`, and a third lookup found the
+first file again. One loop now does both. The test is `a_path_is_not_absent_while_a_replacement_is_undone`.
+
+**A distant client never finished** while a publisher replaced the path 10 times a second, because four requests had to fit between two
+renames, and the loop had no deadline. It now ends at the timeout, and `pin` sends two of its requests concurrently. A call without a tag needs no
+confirmation if the file still has the version that its rename recorded in the entry, as a published file does. The test is
+`a_call_on_a_continually_replaced_path_succeeds_or_times_out`.

@@ -10,6 +10,8 @@
 **Fix.** Empty values are refused. The periodic reload tries a new token on a separate connection, and keeps the old one if the cluster
 rejects it. A child whose file is invalid or rejected uses the values with which its parent first connected.
 
-**Not changed.** A wrong token is still adopted at SIGHUP, or if no node answers within 5 s, until the file is corrected.
+**During an outage,** a wrong token was still adopted for good, even one that the cluster had rejected. A later test of the connectors
+showed that. The reload now remembers a rejection. It keeps testing a token that it adopted without an answer, or at SIGHUP, and returns to the last
+valid one if it is rejected. Adopting only verified tokens would never update a client whose seeds are all outdated.
 
-**Test.** `test_client_and_forked_child_ignore_unusable_values`.
+**Test.** `test_client_and_forked_child_ignore_unusable_values` and `test_wrong_token_from_an_outage_is_reverted`.

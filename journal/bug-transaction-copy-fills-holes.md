@@ -6,7 +6,8 @@
 
 **Cause.** A transaction cannot undo a clone, so the copy used a writer.
 
-**Fix.** The copy pins its source, and clones it when the transaction commits. A copy onto an existing file still writes all data,
-now during that commit.
+**Fix.** The copy pins its source, and clones it when the transaction commits. A copy onto an existing file writes its data
+during that commit. A later test of the connectors showed that this still stored holes, as did a writer that had read its data back.
+Both now omit the chunks of a scan that have only zeros.
 
-**Test.** `test_copy_in_a_transaction_*`.
+**Test.** `test_copy_in_a_transaction_*` and `test_copy_onto_an_existing_file_keeps_large_holes`.

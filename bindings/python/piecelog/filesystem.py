@@ -9,6 +9,7 @@ from __future__ import annotations
 import io
 import os
 import posixpath
+import time
 from contextlib import ExitStack, suppress
 from datetime import UTC, datetime
 from functools import cache
@@ -65,6 +66,7 @@ class PiecelogFileSystem(BulkOperations):
 
     def info(self, path: str, **options: Any) -> dict[str, Any]:
         path = self._strip_protocol(path)
+        deadline = time.monotonic() + self._timeout
         while True:
             try:
                 source: piecelog.File | piecelog.Snapshot = self.client.open(path)
@@ -84,6 +86,10 @@ class PiecelogFileSystem(BulkOperations):
                     file, commit_time = source.file, find_commit_time(source)
                 content_id = ContentId(file._cluster_id, file.id, source.version)
                 return describe_file(path, content_id, source.size, commit_time)
+            if time.monotonic() >= deadline:
+                raise piecelog.UnavailableError(
+                    f"{path!r} was replaced during every attempt until the timeout"
+                )
 
     # The base versions of the next four methods report a failure, such as an unreachable cluster
     # or a revoked token, as absence.

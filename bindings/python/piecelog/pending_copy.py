@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from fsspec.spec import AbstractFileSystem
 
 import piecelog
+from piecelog.pending_version import scan_data
 
 
 @dataclass
@@ -23,7 +24,9 @@ class PendingCopy:
                 snapshot.file.clone(self.target, snapshot.version)
                 return
             with self.fs.open(self.target, "wb", autocommit=True) as writer:
-                writer.writelines(snapshot.scan())
+                for offset, chunk in scan_data(snapshot):
+                    writer.seek(offset)
+                    writer.write(chunk)
 
     def discard(self) -> None:
         self.snapshot.close()

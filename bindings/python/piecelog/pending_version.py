@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import posixpath
 import uuid
+from collections.abc import Iterator
 from contextlib import suppress
 from typing import TYPE_CHECKING, Literal
 
@@ -74,10 +75,8 @@ class PendingVersion:
             # Another writer has created the path meanwhile. Its versions and tags must stay.
             target = self._client.create(self._path, exist_ok=True)
         with file.pin() as snapshot, target.begin_transaction(self._mode) as transaction:
-            offset = 0
-            for chunk in snapshot.scan():
+            for offset, chunk in scan_data(snapshot):
                 transaction.write(offset, chunk)
-                offset += len(chunk)
             return transaction.commit()
 
     def discard(self) -> None:
@@ -122,3 +121,14 @@ class PendingVersion:
     def _generate_temporary_path(self) -> str:
         directory = posixpath.dirname(self._path)
         return posixpath.join(directory, f"{TEMPORARY_NAME_PREFIX}{uuid.uuid4()}")
+
+
+def scan_data(snapshot: piecelog.Snapshot) -> Iterator[tuple[int, bytes]]:
+    """Yield the offset and bytes of each chunk that is not all zeros, and always the last byte."""
+    offset = 0
+    for chunk in snapshot.scan():
+        if chunk != bytes(len(chunk)):
+            yield offset, chunk
+        elif offset + len(chunk) == snapshot.size:
+            yield snapshot.size - 1, b"\0"
+        offset += len(chunk)

@@ -72,3 +72,14 @@ def test_copy_in_a_transaction_outlives_its_source_and_keeps_its_order(client, f
             fs.cp_file(file.path, directory)
         client.remove(file.path)
     assert fs.cat(targets) == dict.fromkeys(targets, b"source")
+
+
+@pytest.mark.parametrize("size", [0, 64 << 20])
+def test_copy_onto_an_existing_file_keeps_large_holes(client, fs, file, directory, size):
+    target = client.create(f"{directory}/copy")
+    target.write(32 << 20, b"old")
+    file.write(0, b"data")
+    file.truncate(size)
+    fs.copy(file.path, target.path)
+    assert target.list_versions(1)[0].written_bytes <= size // 2
+    assert target.read() == (2, file.read().data)

@@ -3,6 +3,8 @@
 import multiprocessing
 import re
 import time
+import tomllib
+from contextlib import suppress
 
 from cluster_fixtures import wait_until
 from process_helpers import run_forked, run_script
@@ -89,3 +91,19 @@ def test_reload_at_the_thread_limit_does_not_panic(cluster, capfd):
     """
     run_script(cluster, script)
     assert "panicked" not in capfd.readouterr().err
+
+
+def test_wrong_token_from_an_outage_is_reverted(private_cluster, tmp_path):
+    def can_write():
+        with suppress(piecelog.PermissionDeniedError):
+            return file.write(0, b"data")
+
+    config, text = tmp_path / "copy.toml", private_cluster.config.read_text()
+    config.write_text(text)
+    file = piecelog.connect(config).create("/grid")
+    private_cluster.stop()
+    config.write_text(text.replace(tomllib.loads(text)["token"], "mistyped"))
+    # One reload and its probe take 10 s. If they are late, the token is never adopted.
+    time.sleep(10.5)
+    private_cluster.start()
+    wait_until(can_write)

@@ -159,7 +159,7 @@ impl Client {
     }
 
     pub async fn stat(&self, path: &str) -> Result<FileStatus> {
-        self.run_on_confirmed_path(path, |key| self.stat_key(key)).await
+        self.run_on_confirmed_path(path, &VersionSelector::Latest, |key| self.stat_key(key)).await
     }
 
     pub async fn stat_key(&self, key: FileKey) -> Result<FileStatus> {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use std::{env, fs};
 
 use piecelog_proto::{ErrorKind, Result, format_error};
-use piecelog_rpc::{ClusterAccess, ClusterRouter, ConnectionPool, parse_private_toml};
+use piecelog_rpc::{ClusterAccess, ClusterRouter, ConnectionPool, Secret, parse_private_toml};
 use piecelog_runtime::library_threads::spawn_thread;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
@@ -66,10 +66,15 @@ pub(crate) fn load_config_again(path: &Path) -> Result<ClusterAccess> {
 
 /// Applies every change of the file at `path` to `pool`, and logs each new error once.
 pub(crate) async fn watch_config(pool: ConnectionPool, path: PathBuf) {
+    let mut history =
+        AccessHistory { accepted: ClusterAccess::clone(&pool.get_access()), rejected_token: None };
     let mut last_message = None;
     loop {
         tokio::time::sleep(RELOAD_INTERVAL).await;
-        let result = apply_config(&pool, &path).await;
+        let result = match load_config_in_thread(path.clone()).await {
+            Ok(access) => apply_config(&pool, access, &mut history).await,
+            Err(error) => Err(error),
+        };
         let message = result.err().map(|error| error.message);
         if let Some(text) = message.as_ref().filter(|_| message != last_message) {
             tracing::warn!("keeping the current configuration: {text}");
@@ -78,18 +83,37 @@ pub(crate) async fn watch_config(pool: ConnectionPool, path: PathBuf) {
     }
 }
 
+struct AccessHistory {
+    /// The last configuration whose token is known to have been valid.
+    accepted: ClusterAccess,
+    rejected_token: Option<Secret>,
+}
+
 /// A new token closes the working connections, so one that the cluster rejects is not applied.
-async fn apply_config(pool: &ConnectionPool, path: &Path) -> Result<()> {
-    let access = load_config_in_thread(path.to_owned()).await?;
-    if access.token != pool.get_access().token {
+/// If no seed answers, it applies until the cluster rejects it.
+async fn apply_config(
+    pool: &ConnectionPool,
+    access: ClusterAccess,
+    history: &mut AccessHistory,
+) -> Result<()> {
+    if access.token != history.accepted.token {
         let probe = ConnectionPool::new(pool.environment().clone(), &access, Default::default())?;
         let deadline = Instant::now() + RELOAD_INTERVAL;
         match ClusterRouter::new(probe).fetch_first_map(deadline).await {
-            Err(error) if error.kind == ErrorKind::PermissionDenied => return Err(error),
-            _ => {}
+            Err(error) if error.kind == ErrorKind::PermissionDenied => {
+                history.rejected_token = Some(access.token);
+                return pool.set_access(history.accepted.clone()).and(Err(error));
+            }
+            Err(error) if history.rejected_token.as_ref() == Some(&access.token) => {
+                return Err(error);
+            }
+            Err(_) => return pool.set_access(access),
+            Ok(_) => {}
         }
     }
-    pool.set_access(access)
+    pool.set_access(access.clone())?;
+    history.accepted = access;
+    Ok(())
 }
 
 /// Avoids Tokio's blocking pool, which panics if the process cannot create a thread, and whose

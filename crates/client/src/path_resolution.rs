@@ -3,11 +3,9 @@
 //! The root group resolves the path, and a log group serves the operation. If the file is removed
 //! between both, `NotFound` says nothing about the path, which may have existed throughout.
 
-use std::future::ready;
-
-use futures::TryFutureExt;
 use piecelog_proto::log::VersionSelector;
 use piecelog_proto::{ErrorKind, FileKey, Result, format_error};
+use tokio::time::Instant;
 
 use crate::client::get_file_key;
 use crate::{Client, parse_selector};
@@ -32,60 +30,55 @@ impl Client {
         allow_stale: bool,
         operation: impl Fn(FileKey, VersionSelector) -> F,
     ) -> Result<T> {
-        let parts = path.rsplit_once('@').filter(|(_, selector)| !selector.contains('/'));
-        let run_on_latest = |key| operation(key, VersionSelector::Latest);
-        match (self.run_on_path(path, allow_stale, run_on_latest).await, parts) {
-            (Err(error), Some((path, selector)))
-                if matches!(error.kind, ErrorKind::NotFound | ErrorKind::InvalidArgument) =>
-            {
-                let selector = parse_selector(selector).map_err(|error| {
-                    format_error!(InvalidArgument, "{:?}: {error}", format!("{path}@{selector}"))
-                })?;
-                let run_on_selected = |key| operation(key, selector.clone());
-                match self.run_on_path(path, allow_stale, run_on_selected).await {
-                    // A directory has no versions, so the `@` is part of a missing name.
-                    Err(failure) if failure.kind == ErrorKind::IsADirectory => Err(error),
-                    result => result,
-                }
-            }
-            (result, _) => result,
-        }
+        let operation = &operation;
+        run_with_selector(path, |path, selector| {
+            self.run_on_path(path, allow_stale, move |key| operation(key, selector.clone()))
+        })
+        .await
     }
 
-    /// Like [`Self::run_on_version`], but repeats `operation` unless `path` still names the same
-    /// file afterwards. A replaced file that has tags or is open may get further versions.
+    /// Like [`Self::run_on_version`], but repeats `operation` if it may have seen a version from
+    /// after a rename. A replaced file that has tags or is open may get further versions.
     pub async fn run_on_confirmed_version<T, F: Future<Output = Result<T>>>(
         &self,
         path: &str,
         operation: impl Fn(FileKey, VersionSelector) -> F,
     ) -> Result<T> {
-        loop {
-            let run = |key, selector| operation(key, selector).map_ok(move |value| (key, value));
-            let (key, value) = self.run_on_version(path, false, run).await?;
-            if self.run_on_version(path, false, |key, _| ready(Ok(key))).await? == key {
-                return Ok(value);
-            }
-        }
+        let operation = &operation;
+        run_with_selector(path, |path, selector| async move {
+            self.run_on_confirmed_path(path, &selector, |key| operation(key, selector.clone()))
+                .await
+        })
+        .await
     }
 
-    /// Like [`Self::run_on_confirmed_version`], for a `path` without a selector.
+    /// Like [`Self::run_on_confirmed_version`], for an `operation` that applies `selector` itself.
     pub async fn run_on_confirmed_path<T, F: Future<Output = Result<T>>>(
         &self,
         path: &str,
+        selector: &VersionSelector,
         operation: impl Fn(FileKey) -> F,
     ) -> Result<T> {
-        let run = move |key| {
-            operation(key).and_then(move |value| self.confirm_path(path, key).map_ok(|()| value))
-        };
-        self.run_on_path(path, false, run).await
-    }
-
-    /// Fails with `NotFound` unless `path` names the file `key`.
-    async fn confirm_path(&self, path: &str, key: FileKey) -> Result<()> {
-        if get_file_key(path, self.lookup_entry(path, false).await?)? == key {
-            return Ok(());
+        let deadline = self.session.compute_deadline();
+        let mut entry = self.lookup_entry(path, false).await?;
+        loop {
+            let key = get_file_key(path, entry)?;
+            let result = match operation(key).await {
+                Err(error) if error.kind != ErrorKind::NotFound => return Err(error),
+                result => result,
+            };
+            // The file had the version of its entry at the lookup, but a tag may be newer.
+            let seen_version = self.session.observations.lock().versions.get_min_version(key.id);
+            let is_tag = matches!(selector, VersionSelector::Tag(_));
+            if result.is_ok() && !is_tag && seen_version == entry.modified.version {
+                return result;
+            }
+            entry = self.lookup_entry(path, false).await?;
+            if get_file_key(path, entry)? == key {
+                return result;
+            }
+            check_deadline(path, deadline)?;
         }
-        Err(format_error!(NotFound, "the file of {path:?} was replaced"))
     }
 
     /// Like [`Self::run_on_path`], for a `path` that was already resolved to `key`.
@@ -95,6 +88,7 @@ impl Client {
         mut key: FileKey,
         operation: impl Fn(FileKey) -> F,
     ) -> Result<T> {
+        let deadline = self.session.compute_deadline();
         loop {
             let error = match operation(key).await {
                 Err(error) if error.kind == ErrorKind::NotFound => error,
@@ -104,6 +98,36 @@ impl Client {
             if std::mem::replace(&mut key, current_key) == current_key {
                 return Err(error);
             }
+            check_deadline(path, deadline)?;
         }
+    }
+}
+
+fn check_deadline(path: &str, deadline: Instant) -> Result<()> {
+    if Instant::now() < deadline {
+        return Ok(());
+    }
+    Err(format_error!(Unavailable, "{path:?} was replaced during every attempt until the timeout"))
+}
+
+/// Runs `operation` on `path` or, if no file has that name, on the parts of `PATH@SELECTOR`.
+async fn run_with_selector<'a, T, F: Future<Output = Result<T>>>(
+    path: &'a str,
+    operation: impl Fn(&'a str, VersionSelector) -> F,
+) -> Result<T> {
+    let parts = path.rsplit_once('@').filter(|(_, selector)| !selector.contains('/'));
+    match (operation(path, VersionSelector::Latest).await, parts) {
+        (Err(error), Some((file_path, selector)))
+            if matches!(error.kind, ErrorKind::NotFound | ErrorKind::InvalidArgument) =>
+        {
+            let selector = parse_selector(selector)
+                .map_err(|error| format_error!(InvalidArgument, "{path:?}: {error}"))?;
+            match operation(file_path, selector).await {
+                // A directory has no versions, so the `@` is part of a missing name.
+                Err(failure) if failure.kind == ErrorKind::IsADirectory => Err(error),
+                result => result,
+            }
+        }
+        (result, _) => result,
     }
 }

@@ -10,7 +10,7 @@ use piecelog_proto::path::StorePath;
 use piecelog_proto::publication::NewTag;
 use piecelog_proto::{ErrorKind, GroupId, Version};
 use piecelog_sim_platform::Machine;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::fixture::{TestCluster, call_root, run_cluster};
 use crate::log_service::create_tag;
@@ -175,4 +175,47 @@ fn a_stale_read_by_tag_name_respects_what_a_pattern_has_selected() {
         set_partition(cluster, false);
         cluster.start_nodes(1..3).await;
     });
+}
+
+#[test]
+fn a_path_is_not_absent_while_a_replacement_is_undone() {
+    run_cluster(3, async |cluster, client| {
+        let file = client.create("/file", false).await.unwrap();
+        file.truncate(7).await.unwrap();
+        file.add_tag(create_tag("old"), VersionSelector::Latest).await.unwrap();
+        client.create("/new", false).await.unwrap();
+        let (reader, _machine) = connect_slow_client(cluster, "/file").await;
+        // The reader's lookups arrive after 1 s and 5 s.
+        let swap_files = async {
+            for (source, delay_ms) in [("/new", 4000), ("/file.~1~", 2000)] {
+                sleep(Duration::from_millis(delay_ms)).await;
+                client.rename(source, "/file", true).await.unwrap();
+            }
+        };
+        let (status, ()) = futures::join!(reader.stat("/file"), swap_files);
+        assert_eq!(status.unwrap().size, 7);
+    });
+}
+
+#[test]
+fn a_call_on_a_continually_replaced_path_succeeds_or_times_out() {
+    for (interval_ms, expected) in [(2900, Ok(7)), (500, Err(ErrorKind::Unavailable))] {
+        run_cluster(3, async move |cluster, client| {
+            client.create("/file", false).await.unwrap().truncate(7).await.unwrap();
+            let (reader, _machine) = connect_slow_client(cluster, "/file").await;
+            let publish_files = async {
+                loop {
+                    client.create("/new", false).await.unwrap().truncate(7).await.unwrap();
+                    client.rename("/new", "/file", true).await.unwrap();
+                    sleep(Duration::from_millis(interval_ms)).await;
+                }
+            };
+            let status = tokio::select! {
+                biased;
+                status = reader.stat("/file") => status,
+                _ = timeout(reader.options().timeout * 2, publish_files) => panic!("stat hangs"),
+            };
+            assert_eq!(status.map(|status| status.size).map_err(|error| error.kind), expected);
+        });
+    }
 }
