@@ -55,7 +55,7 @@ pub(crate) fn select_volumes_to_trim(
     let mut volumes = Vec::from_iter(iterate_sealed_volumes(containers));
     let live_bytes = volumes.iter().map(|(_, volume)| volume.live_bytes).sum::<u64>() as f64;
     let activity = (recent_put_bytes as f64 / options.volume_bytes as f64).min(1.0);
-    let ratio = (activity * options.max_garbage_ratio).max(options.min_garbage_ratio);
+    let ratio = activity * options.max_garbage_ratio;
     let max_slack_bytes = ((live_bytes * ratio) as u64 + recent_put_bytes / 4).min(free_bytes);
     let mut slack_bytes: u64 = volumes.iter().map(|(_, volume)| volume.count_slack_bytes()).sum();
     volumes.retain(|(_, volume)| is_worth_trimming(volume, options));

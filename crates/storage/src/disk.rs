@@ -81,8 +81,11 @@ impl Disk {
         let (volume_files, volumes) = VolumeFiles::open(environment.file_system(), path).await?;
         let space = environment.file_system().get_disk_space(path).await?;
         let max_container_bytes = compute_capacity(space, &options) / MIN_CONTAINERS_PER_DISK;
-        options.segment_bytes = options.segment_bytes.min(max_container_bytes);
-        options.volume_bytes = options.volume_bytes.min(max_container_bytes);
+        // A file system may report a capacity of 0, and a real one later.
+        if max_container_bytes > 0 {
+            options.segment_bytes = options.segment_bytes.min(max_container_bytes);
+            options.volume_bytes = options.volume_bytes.min(max_container_bytes);
+        }
         let disk = Self {
             environment: environment.clone(),
             read_limit: DiskReadLimit::new(options.max_disk_read_bytes),

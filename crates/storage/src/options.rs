@@ -31,7 +31,7 @@ pub struct StoreOptions {
     pub overflow_bytes: u64,
     /// The most dead bytes per live byte that the segments, or the volumes, of a disk keep.
     pub max_garbage_ratio: f64,
-    /// The dead bytes per live byte that segments keep on a full disk, and volumes without puts.
+    /// The dead bytes per live byte that segments keep on a full disk.
     pub min_garbage_ratio: f64,
     /// The puts within this time determine how much dead space is kept for reuse.
     pub reuse_window: Duration,
@@ -49,7 +49,7 @@ impl Default for StoreOptions {
             segment_bytes: 24 << 20,
             volume_bytes: 64 << 20,
             min_volume_piece_bytes: (4 << 10) + 1,
-            min_extent_bytes: 32 << 10,
+            min_extent_bytes: 20 << 10,
             min_reusable_share: 0.25,
             capacity_bytes: None,
             reserved_bytes: 1 << 30,

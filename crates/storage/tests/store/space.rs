@@ -32,14 +32,7 @@ async fn put_forecast_pieces(fixture: &mut Fixture, numbers: Range<u64>) {
 
 #[test]
 fn an_idle_store_returns_its_garbage() {
-    assert_garbage_returns(async |fixture| put_forecast_pieces(fixture, 0..3000).await);
-}
-
-/// Known issue: a piece in a volume is padded to whole blocks.
-#[test]
-#[should_panic(expected = "for piece_bytes")]
-fn an_idle_store_of_small_pieces_returns_its_garbage() {
-    assert_garbage_returns(async |fixture| assert_eq!(fixture.put_pieces(0..3000).await, []));
+    (1..=8).for_each(assert_garbage_returns);
 }
 
 /// Known issue: a piece in a segment of format version 1 stays whole.
@@ -56,9 +49,9 @@ fn a_large_piece_in_a_segment_returns_its_released_chunks() {
     });
 }
 
-fn assert_garbage_returns(put_pieces: impl AsyncFnOnce(&mut Fixture)) {
-    Setup::default().run(1, async |mut fixture| {
-        put_pieces(&mut fixture).await;
+fn assert_garbage_returns(seed: u64) {
+    Setup::default().run(seed, async |mut fixture| {
+        assert_eq!(fixture.put_pieces(0..3000).await, []);
         for divisor in [4, 2, 1] {
             fixture.delete_pieces(|number| number % divisor == 0);
             wait_for_cleaner().await;
@@ -194,6 +187,21 @@ fn a_file_system_that_grows_accepts_more_pieces() {
             assert_eq!(fixture.put_pieces(0..500).await, []);
         });
     }
+}
+
+#[test]
+fn a_file_system_that_reports_no_capacity_refuses_puts_until_it_grows() {
+    Setup::default().run(1, async |mut fixture| {
+        assert_eq!(fixture.put_pieces(0..100).await, []);
+        fixture.machine.disk().update_faults(|faults| faults.capacity_bytes = 0);
+        fixture.restart_process().await;
+        wait_for_cleaner().await;
+        assert_eq!(get_error_kind(fixture.put_piece(build_piece(100)).await), ErrorKind::NoSpace);
+        fixture.machine.disk().set_faults(DiskFaults::default());
+        wait_for_cleaner().await;
+        assert_eq!(fixture.put_pieces(100..200).await, []);
+        fixture.verify_pieces().await;
+    });
 }
 
 #[test]

@@ -35,16 +35,12 @@ async fn run_overwrite(fixture: &mut Fixture, number: u64, max_piece_count: usiz
     }
 }
 
-/// The peak of a single seed varies between 1.5 and 1.7 with the order of the disk's operations.
 #[test]
 fn overwrites_reuse_space_without_moving_any_piece() {
-    let peak_ratios = Vec::from_iter((1..=24).map(measure_peak_ratio));
-    let mean_ratio = peak_ratios.iter().sum::<f64>() / peak_ratios.len() as f64;
-    assert!(mean_ratio < 1.6, "peak_ratios {peak_ratios:?}");
+    (1..=24).for_each(assert_overwrites_reuse_space);
 }
 
-/// Returns the most space that the store takes per live byte.
-fn measure_peak_ratio(seed: u64) -> f64 {
+fn assert_overwrites_reuse_space(seed: u64) {
     Setup::default().run(seed, async |mut fixture| {
         let mut peak_ratio: f64 = 0.0;
         for number in 0..10_000 {
@@ -55,12 +51,12 @@ fn measure_peak_ratio(seed: u64) -> f64 {
                 peak_ratio = peak_ratio.max(used_bytes as f64 / piece_bytes as f64);
             }
         }
+        assert!(peak_ratio < 1.6, "peak_ratio {peak_ratio}");
         let statistics = fixture.store.get_statistics();
         assert_eq!(statistics.moved_bytes, 0);
         assert!(statistics.written_bytes < statistics.put_bytes * 13 / 10, "{statistics:?}");
         fixture.verify_pieces().await;
-        peak_ratio
-    })
+    });
 }
 
 /// Returns false if the scenario ended in fewer than `step` disk operations.
