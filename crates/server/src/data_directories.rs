@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use piecelog_proto::cluster::{ClusterMap, NodeRoles};
 use piecelog_proto::disks::DiskStatus;
-use piecelog_proto::{ClusterId, FIRST_FORMAT_VERSION, NodeId};
+use piecelog_proto::{ClusterId, FIRST_FORMAT_VERSION, FORMAT_VERSION, NodeId};
 use piecelog_runtime::control_file::{
     ControlValue, overwrite_control_file, read_control_file, write_control_file,
 };
@@ -44,9 +44,10 @@ struct Label {
 impl ControlValue for Label {
     const MAGIC: [u8; 8] = *b"PLGLABEL";
 
-    /// A node of format version 1 would ignore volumes, and take their pieces for absent.
+    /// An earlier release must not start on a storage node again. That of format version 1 would
+    /// ignore volumes, and take their pieces for absent.
     fn get_format_version(&self) -> u32 {
-        if self.roles.storage { 2 } else { FIRST_FORMAT_VERSION }
+        if self.roles.storage { FORMAT_VERSION } else { FIRST_FORMAT_VERSION }
     }
 }
 

@@ -180,6 +180,7 @@ fn a_label_of_format_version_1_is_raised_on_a_full_disk() {
         let file = open_label().await.unwrap();
         let length = file.get_metadata().await.unwrap().length as usize;
         let expected = file.read_at(0, length).await.unwrap();
+        assert_eq!(expected[8..12], FORMAT_VERSION.to_le_bytes(), "an earlier release accepts it");
         let mut content = expected[..length - 4].to_vec();
         content[8] = 1;
         content.extend(compute_checksum(&content).to_le_bytes());
