@@ -338,7 +338,7 @@ impl Block {
         }
         self.pruned_writes.record_writes(uncovered_writes, versions, context, &mut on_held);
         if let Some(hold) = released_hold {
-            self.pruned_writes.release_hold(hold, versions, &mut on_held);
+            self.pruned_writes.release_hold(hold, versions, context, &mut on_held);
         }
     }
 }

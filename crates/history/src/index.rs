@@ -189,13 +189,6 @@ impl BlockIndex {
         self.find_due_block(floor).is_some() || !self.released_holds.is_empty()
     }
 
-    /// Returns whether a restore is pending, or a block is due for overlap analysis.
-    pub fn has_unanalyzed_changes(&self) -> bool {
-        let mut sources = self.pending_copies.iter().map(|copy| copy.source);
-        self.find_due_block(Version(0)).is_some()
-            || sources.any(|source| matches!(source, CopySource::Restore(_)))
-    }
-
     /// Analyzes and prunes blocks until none in `scope` has work or the budget is exhausted. The two
     /// queues alternate, so neither starves.
     pub fn prune_blocks(

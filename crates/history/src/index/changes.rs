@@ -4,6 +4,8 @@
 //! content, like an image. The writes beneath it are then found in the archive and in the record of
 //! pruned writes.
 
+use std::ops::Range;
+
 use piecelog_proto::publication::DiffPage;
 use piecelog_proto::{ByteRange, StridedRange, Version};
 use rangemap::RangeSet;
@@ -14,8 +16,10 @@ use crate::context::Context;
 
 /// Beyond this many archived entries, an image counts as a write of all of its bytes.
 const MAX_SCANNED_ENTRIES: usize = 1 << 17;
-/// Beyond this, a restore writes the whole block, because pruning stores a range for each row.
-const MAX_REVERTED_ROW_COUNT: u64 = 32;
+/// Beyond this, a restore writes the whole block, because it adds an entry for each.
+const MAX_REVERTED_WRITE_COUNT: usize = 32;
+/// The most holds between its versions that a diff examines for one block.
+const MAX_SEARCHED_HOLD_COUNT: usize = 64;
 
 impl IndexView<'_> {
     /// Lists the bytes of a prefix of `range` that were written after `old` and up to `new`.
@@ -61,14 +65,15 @@ impl Interval<'_> {
         let block = index.blocks.get(block_index).filter(|block| block.last_version > old);
         let stored_rows = block
             .into_iter()
-            .flat_map(|block| iter_written_rows(block, [old, self.new], block_start));
+            .flat_map(|block| index.iter_written_rows(block_index, block, [old, self.new]))
+            .map(|rows| StridedRange { offset: block_start + rows.offset, ..rows });
         stored_rows.chain(pending.iter().map(|entry| entry.get_rows(block_start))).collect()
     }
 }
 
 impl BlockIndex {
     /// Returns the rows of a block that a restore of `source` reverts, or `None` if one fills it
-    /// or they exceed [`MAX_REVERTED_ROW_COUNT`].
+    /// or they exceed [`MAX_REVERTED_WRITE_COUNT`].
     pub(super) fn find_reverted_rows(
         &self,
         block_index: u64,
@@ -76,28 +81,47 @@ impl BlockIndex {
         block_bytes: u32,
     ) -> Option<Vec<StridedRange>> {
         let block = self.blocks.get(block_index)?;
-        let mut writes = Vec::from_iter(iter_written_rows(block, [source, block.last_version], 0));
+        let mut writes = Vec::from_iter(self.iter_written_rows(
+            block_index,
+            block,
+            [source, block.last_version],
+        ));
         // Each earlier restore has repeated the writes that it reverted.
         writes.sort_unstable_by_key(|rows| (rows.offset, rows.length, rows.stride, rows.count));
         writes.dedup();
-        let row_count: u64 = writes.iter().map(|rows| u64::from(rows.count)).sum();
         let is_partial = writes.iter().all(|rows| rows.count_bytes() < block_bytes.into());
-        (is_partial && row_count <= MAX_REVERTED_ROW_COUNT).then_some(writes)
+        (is_partial && writes.len() <= MAX_REVERTED_WRITE_COUNT).then_some(writes)
     }
-}
 
-fn iter_written_rows(
-    block: &Block,
-    [old, new]: [Version; 2],
-    block_start: u64,
-) -> impl Iterator<Item = StridedRange> {
-    let mut entries: Vec<_> = block.iter_visible(new).filter(|entry| entry.version > old).collect();
-    let has_only_writes = entries.iter().all(|entry| entry.is_write());
-    if !has_only_writes && block.count_hidden_after(old) <= MAX_SCANNED_ENTRIES {
-        let writes = block.iter_newer(old).filter(|entry| entry.is_write());
-        entries = writes.filter(|entry| entry.version <= new).collect();
+    /// The rows are relative to `block`.
+    fn iter_written_rows(
+        &self,
+        block_index: u64,
+        block: &Block,
+        [old, new]: [Version; 2],
+    ) -> impl Iterator<Item = StridedRange> {
+        let mut has_older_entry = false;
+        let visible =
+            block.iter_visible(new).inspect(|entry| has_older_entry |= entry.version <= old);
+        let mut entries = Vec::from_iter(visible.filter(|entry| entry.version > old));
+        let has_only_writes = entries.iter().all(|entry| entry.is_write());
+        if !has_only_writes && block.count_hidden_after(old) <= MAX_SCANNED_ENTRIES {
+            let writes = block.iter_newer(old).filter(|entry| entry.is_write());
+            entries = writes.filter(|entry| entry.version <= new).collect();
+        }
+        // Without a restating entry, only zeros with nothing beneath them can be missing.
+        let includes_replaced = block.pruned_writes.has_replacing_write(new)
+            && (!has_only_writes || (!has_older_entry && self.may_be_held(block_index, old..new)));
+        let pruned_rows = block.pruned_writes.iter_between(old, new, includes_replaced);
+        entries.into_iter().map(|entry| entry.get_rows(0)).chain(pruned_rows)
     }
-    let pruned_rows =
-        block.pruned_writes.iter_between(old, new, block_start).map(StridedRange::from);
-    entries.into_iter().map(move |entry| entry.get_rows(block_start)).chain(pruned_rows)
+
+    /// Returns false only if pruning has kept nothing in a block for any hold in `versions`.
+    fn may_be_held(&self, block_index: u64, versions: Range<Version>) -> bool {
+        let find_hold = |min_version| Some(self.held_blocks.get_next(&(min_version, 0))?.0);
+        let holds = std::iter::successors(find_hold(versions.start), |hold| find_hold(hold.next()));
+        holds.take_while(|hold| versions.contains(hold)).enumerate().any(|(count, hold)| {
+            count == MAX_SEARCHED_HOLD_COUNT || self.held_blocks.contains(&(hold, block_index))
+        })
+    }
 }

@@ -1,5 +1,6 @@
 //! Diffs and conditions report exactly the written bytes.
 
+use piecelog_history::{Command, HistoryOptions, MAX_FEATURE_LEVEL};
 use piecelog_proto::compaction::BLOCK_BYTES;
 use piecelog_proto::log::{Change, VersionSelector};
 use piecelog_proto::publication::DiffVersions;
@@ -86,9 +87,7 @@ fn truncation_writes_no_byte_beyond_the_previous_size() {
     assert!(!has_conflict(&mut harness, 100, 1));
 }
 
-/// A known bug: a block records at most 16,384 separate ranges for each pin or tag.
 #[test]
-#[should_panic(expected = "false conflict")]
 fn compacted_write_of_many_rows_does_not_conflict_with_its_gaps() {
     let mut harness = Harness::default();
     harness.write_range(0, 40_000);
@@ -147,9 +146,7 @@ fn pending_truncation_writes_no_block_beyond_the_previous_size() {
     assert!(has_conflict(&mut harness, 99, 3));
 }
 
-/// A known bug: a restore that reverts more than 32 rows of a block writes the whole block.
 #[test]
-#[should_panic(expected = "false conflict")]
 fn restore_of_many_rows_does_not_conflict_with_their_gaps() {
     let mut harness = Harness::default();
     harness.write_range(0, BLOCK_BYTES);
@@ -158,15 +155,169 @@ fn restore_of_many_rows_does_not_conflict_with_their_gaps() {
     assert!(!has_conflict(&mut harness, 4, 2), "false conflict");
 }
 
-/// A known bug: beyond 256 pruned ranges in a block, a byte keeps only its highest pin or tag.
 #[test]
-#[should_panic(expected = "diff includes later writes")]
 fn diff_of_held_versions_with_many_rows_omits_later_writes() {
     let mut harness = Harness::default();
     _ = [BLOCK_BYTES, 10].map(|length| harness.write_range(0, length));
     _ = [1, 2].map(|version| harness.acquire_pin(FILE, Version(version)).unwrap());
     write_rows(&mut harness, GRID_ROWS);
     compact_version(&mut harness, 3, BLOCK_BYTES);
+    harness.expire_history();
+    assert_eq!(diff_versions(&harness, 1, 2, 0).len(), 1, "diff includes later writes");
+}
+
+/// Writes `count` single bytes with gaps between them, as one version.
+fn write_separate_bytes(harness: &mut Harness, count: u64) {
+    let offsets = (0..count).map(|index| 4 * index);
+    let runs = Vec::from_iter(offsets.map(|offset| ByteRange::new(offset, offset + 1).into()));
+    let record = harness.create_record(&runs);
+    harness.commit_change(FILE, create_write(record)).unwrap();
+}
+
+/// Returns the harness after 300 columns of 50 rows, `spacing` bytes apart, have been compacted.
+fn compact_columns(spacing: u64, max_index_bytes: u64) -> Harness {
+    let mut harness = Harness::new(HistoryOptions { max_index_bytes, ..Default::default() });
+    harness.write_range(0, 30_000);
+    harness.acquire_pin(FILE, Version(1)).unwrap();
+    for offset in (0..300).map(|column| column * spacing) {
+        write_rows(
+            &mut harness,
+            StridedRange { offset, length: 1, stride: 300 * spacing, count: 50 },
+        );
+    }
+    compact_version(&mut harness, 301, 30_000);
+    harness.expire_history();
+    harness
+}
+
+#[test]
+fn pruning_stays_within_the_index_limit() {
+    for max_index_bytes in [100_000, 10_000_000] {
+        let mut harness = compact_columns(2, max_index_bytes);
+        assert!(harness.state.get_status().charged_index_bytes < max_index_bytes);
+        assert_eq!(diff_versions(&harness, 1, 301, 0).len(), 15_000);
+        assert!(has_conflict(&mut harness, 602, 1));
+        assert!(!has_conflict(&mut harness, 601, 1));
+    }
+}
+
+#[test]
+fn pruned_columns_without_gaps_merge_into_one_range() {
+    let harness = compact_columns(1, u64::MAX);
+    let charged_bytes = harness.state.get_status().charged_index_bytes;
+    assert!(charged_bytes < 1000, "charged_bytes {charged_bytes}");
+    assert_eq!(diff_versions(&harness, 1, 301, 0), [ByteRange::new(0, 15_000)]);
+}
+
+#[test]
+fn rows_that_are_written_after_each_of_many_holds_stay_exact_and_bounded() {
+    let mut harness = Harness::default();
+    let rows = StridedRange { count: 1000, ..GRID_ROWS };
+    let pins = Vec::from_iter((1..=600).map(|version| {
+        write_rows(&mut harness, rows);
+        let pin = harness.acquire_pin(FILE, Version(version)).unwrap();
+        compact_version(&mut harness, version, rows.get_bounds().end);
+        harness.expire_history();
+        pin
+    }));
+    // The versions 100, 101, 300 and 301 stay.
+    let released = pins.iter().zip(1..).filter(|(_, version)| ![50, 150].contains(&(version / 2)));
+    released.for_each(|(&pin, _)| harness.settle_sequence(pin));
+    harness.expire_history();
+    for (old, new) in [(100, 101), (101, 300), (300, 301), (301, 600)] {
+        assert_eq!(diff_versions(&harness, old, new, 0).len(), 1000, "{old} and {new}");
+    }
+    assert!(harness.state.get_status().charged_index_bytes < 10_000);
+    assert!(has_conflict(&mut harness, 128, 301));
+    assert!(!has_conflict(&mut harness, 4, 100));
+    harness.end_lease(harness.lease);
+    harness.delete_file(FILE.id);
+    harness.expire_history();
+    assert_eq!(harness.state.get_status().charged_index_bytes, 0);
+}
+
+/// Makes version 1 a pinned hole of 100 bytes.
+fn create_pinned_hole(level: u32) -> Harness {
+    let mut harness = Harness::at_first_feature_level(HistoryOptions::default());
+    harness.apply(Command::RaiseFeatureLevel { level }).unwrap();
+    harness.commit_change(FILE, Change::Truncate { size: 100 }).unwrap();
+    harness.acquire_pin(FILE, Version(1)).unwrap();
+    harness
+}
+
+#[test]
+fn diff_of_held_versions_omits_a_block_that_was_first_written_later() {
+    for level in [2, MAX_FEATURE_LEVEL] {
+        let mut harness = create_pinned_hole(level);
+        harness.write_range(BLOCK_BYTES, 1);
+        harness.acquire_pin(FILE, Version(2)).unwrap();
+        write_separate_bytes(&mut harness, 300);
+        compact_version(&mut harness, 3, BLOCK_BYTES);
+        harness.expire_history();
+        assert_eq!(diff_versions(&harness, 1, 2, 0), [ByteRange::new(100, BLOCK_BYTES + 1)]);
+    }
+}
+
+/// The writes are pruned at level 2, and a hold before them is released at `level`.
+fn assert_reverted_write_outlasts_its_hold(level: u32) {
+    let mut harness = create_pinned_hole(2);
+    harness.commit_change(FILE, Change::Truncate { size: 100 }).unwrap();
+    let pin = harness.acquire_pin(FILE, Version(2)).unwrap();
+    for version in [4, 6] {
+        write_separate_bytes(&mut harness, 300);
+        restore_first_version(&mut harness);
+        harness.acquire_pin(FILE, Version(version)).unwrap();
+        harness.expire_history();
+    }
+    harness.apply(Command::RaiseFeatureLevel { level }).unwrap();
+    harness.settle_sequence(pin);
+    harness.expire_history();
+    assert_ne!(diff_versions(&harness, 1, 4, 0), [], "the diff omits a write");
+}
+
+#[test]
+fn diff_has_a_reverted_write_after_a_hold_between_its_versions_is_released() {
+    assert_reverted_write_outlasts_its_hold(MAX_FEATURE_LEVEL);
+}
+
+/// A known bug: the snapshots of feature level 2 keep no trace of that write.
+#[test]
+#[should_panic(expected = "the diff omits a write")]
+fn diff_has_a_reverted_write_after_a_hold_is_released_at_level_2() {
+    assert_reverted_write_outlasts_its_hold(2);
+}
+
+/// A known bug: a block records at most 16,384 separate ranges.
+#[test]
+#[should_panic(expected = "false conflict")]
+fn many_compacted_writes_do_not_conflict_with_their_gaps() {
+    let mut harness = create_pinned_hole(MAX_FEATURE_LEVEL);
+    write_separate_bytes(&mut harness, 20_000);
+    compact_version(&mut harness, 2, 4 * 19_999 + 1);
+    harness.expire_history();
+    assert!(!has_conflict(&mut harness, 1, 1), "false conflict");
+}
+
+/// A known bug: a restore that reverts more than 32 writes of a block writes the whole block.
+#[test]
+#[should_panic(expected = "false conflict")]
+fn restore_of_many_writes_does_not_conflict_with_their_gaps() {
+    let mut harness = create_pinned_hole(MAX_FEATURE_LEVEL);
+    write_separate_bytes(&mut harness, 33);
+    restore_first_version(&mut harness);
+    assert!(!has_conflict(&mut harness, 1, 2), "false conflict");
+}
+
+/// A known bug: beyond 256 pruned writes in a block, a byte keeps only its highest pin or tag.
+#[test]
+#[should_panic(expected = "diff includes later writes")]
+fn diff_of_compacted_held_versions_omits_many_later_writes() {
+    let mut harness = create_pinned_hole(MAX_FEATURE_LEVEL);
+    harness.write_range(0, 10);
+    harness.acquire_pin(FILE, Version(2)).unwrap();
+    compact_version(&mut harness, 2, 100);
+    write_separate_bytes(&mut harness, 300);
+    compact_version(&mut harness, 3, 4 * 299 + 1);
     harness.expire_history();
     assert_eq!(diff_versions(&harness, 1, 2, 0).len(), 1, "diff includes later writes");
 }

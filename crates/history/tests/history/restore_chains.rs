@@ -79,7 +79,7 @@ fn rollbacks_of_strided_writes_add_a_constant_number_of_entries() {
         (0..16).for_each(|rank| _ = write_rows(&mut harness, create_rows(rank)));
         for round in 1..=30 {
             (0..2).for_each(|rank| _ = write_rows(&mut harness, create_rows(rank)));
-            while harness.state.must_delay_restore(FILE.id) {
+            while harness.state.must_delay_restore(FILE.id, &VersionSelector::Number(version)) {
                 harness.advance_clock_once(0);
             }
             version = restore_version(&mut harness, version);
@@ -87,6 +87,28 @@ fn rollbacks_of_strided_writes_add_a_constant_number_of_entries() {
             assert!(charged_bytes < 8192 * round, "{charged_bytes} bytes in round {round}");
         }
     }
+}
+
+#[test]
+fn write_that_waits_for_a_short_chain_of_restores_adds_few_entries_at_level_2() {
+    let (mut harness, _) = create_pending_chain(2, 48);
+    while harness.state.has_restore_chain(FILE.id) {
+        harness.advance_clock_once(0);
+    }
+    let initial_bytes = harness.state.get_status().charged_index_bytes;
+    assert!(initial_bytes < 1 << 30, "initial_bytes {initial_bytes}");
+    harness.write_range(LAST_OFFSET, 1);
+    let charged_bytes = harness.state.get_status().charged_index_bytes;
+    assert!(charged_bytes < initial_bytes + (1 << 20), "{initial_bytes} to {charged_bytes}");
+}
+
+#[test]
+fn only_a_restore_of_a_pending_restore_is_delayed() {
+    let (harness, latest) = create_pending_chain(2, 1);
+    let must_delay = |selector| harness.state.must_delay_restore(FILE.id, &selector);
+    assert!(must_delay(VersionSelector::Number(latest)));
+    assert!(!must_delay(VersionSelector::Number(Version(2))));
+    assert!(!must_delay(VersionSelector::Latest));
 }
 
 /// A known bug: below feature level 3, a replay must build the index of the previous release.

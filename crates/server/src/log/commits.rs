@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use piecelog_history::{Command, Output};
-use piecelog_proto::log::{Change, Commit};
+use piecelog_proto::log::{Change, Commit, VersionSelector};
 use piecelog_proto::{FileId, RpcError};
 use piecelog_rpc::Responder;
 use tokio::time::{Instant, timeout_at};
@@ -15,7 +15,7 @@ use tokio::time::{Instant, timeout_at};
 use super::LogGroup;
 use super::commands::FromOutput;
 
-/// The longest wait of a restore for maintenance, which other writers may keep busy.
+/// The longest wait of a restore for maintenance. It is then refused as overload.
 const MAX_RESTORE_DELAY: Duration = Duration::from_secs(5);
 /// No file has this ID.
 const NO_FILE: u64 = u64::MAX;
@@ -53,14 +53,22 @@ pub(super) fn handle_commit(group: Arc<LogGroup>, commit: Commit, responder: Res
 impl LogGroup {
     pub(super) fn check_reservation(&self, file: FileId) -> Result<(), RpcError> {
         let is_reserved = self.stepped_commits.reserved_file.load(Relaxed) == file.0;
-        if is_reserved { Err(RpcError::Overloaded) } else { Ok(()) }
+        if is_reserved { Err(RpcError::Overloaded) } else { self.check_restore_chain(file) }
+    }
+
+    /// Refuses a change of `file` while it has a chain of restores that an earlier release accepted.
+    pub(super) fn check_restore_chain(&self, file: FileId) -> Result<(), RpcError> {
+        // The map spares the commits of an upgraded cluster the state lock.
+        let has_chain = !self.context.cluster_router.get_map().has_format_version(3)
+            && self.replica.read_state().has_restore_chain(file);
+        if has_chain { Err(RpcError::Overloaded) } else { Ok(()) }
     }
 
     async fn execute_commit(&self, command: Command) -> Result<Output, RpcError> {
         let Command::Commit(commit) = &command else { unreachable!("{command:?} is no commit") };
         command.check_limits()?;
-        if matches!(commit.change, Change::Restore { .. }) {
-            self.wait_for_analysis(commit.file.id).await;
+        if let Change::Restore { selector, .. } = &commit.change {
+            self.wait_for_analysis(commit.file.id, selector).await?;
         }
         if !self.replica.read_state().needs_commit_steps(commit) {
             let _permit = self.admit_command(&command).await?;
@@ -81,13 +89,21 @@ impl LogGroup {
         result
     }
 
-    async fn wait_for_analysis(&self, file: FileId) {
+    async fn wait_for_analysis(
+        &self,
+        file: FileId,
+        source: &VersionSelector,
+    ) -> Result<(), RpcError> {
         let deadline = Instant::now() + MAX_RESTORE_DELAY;
         let mut applied_index = self.replica.watch_applied_index();
-        while self.replica.read_state().must_delay_restore(file)
+        while self.replica.read_state().must_delay_restore(file, source)
             && self.replica.get_leadership().is_leading
-            && let Ok(Ok(())) = timeout_at(deadline, applied_index.changed()).await
-        {}
+        {
+            let Ok(Ok(())) = timeout_at(deadline, applied_index.changed()).await else {
+                return Err(RpcError::Overloaded);
+            };
+        }
+        Ok(())
     }
 
     async fn execute_steps(&self, commit: Commit) -> Result<Output, RpcError> {

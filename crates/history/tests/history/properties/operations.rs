@@ -227,10 +227,8 @@ impl Scenario {
     /// Whether diffs and conditions between the versions must report exactly the written bytes.
     pub fn is_change_set_exact(&self, file: FileKey, old: Version, new: Version) -> bool {
         let later = &self.files[&file].versions[old.0 as usize + 1..=new.0 as usize];
-        // Below feature level 3, the record of pruned writes cannot exclude those after `new`.
-        let mut newer = self.files[&file].versions[new.0 as usize + 1..].iter();
         let has_all_writes = !self.has_first_level
-            || (self.profile == Profile::Exact && !newer.any(|version| version.has_cleared))
+            || self.profile == Profile::Exact
             || new >= self.harness.get_floor(file);
         has_all_writes && !later.iter().any(|version| version.has_cleared)
     }
