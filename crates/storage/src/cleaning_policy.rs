@@ -68,6 +68,15 @@ pub(crate) fn select_volumes_to_trim(
     victims.map(|&(id, _)| id).collect()
 }
 
+/// Returns the space that [`select_volumes_to_trim`] returns to a full file system.
+pub(crate) fn count_trimmable_bytes(containers: &Containers, options: &StoreOptions) -> u64 {
+    let volumes = iterate_sealed_volumes(containers).map(|(_, volume)| volume);
+    volumes
+        .filter(|volume| is_worth_trimming(volume, options))
+        .map(Container::count_slack_bytes)
+        .sum()
+}
+
 /// Trimming writes directories, so it must free clearly more than those.
 fn is_worth_trimming(volume: &Container, options: &StoreOptions) -> bool {
     volume.count_slack_bytes() > options.volume_bytes / 64

@@ -61,6 +61,8 @@ pub(crate) struct Disk {
     last_put_number: Arc<AtomicU64>,
     /// The space left for puts: the last measurement minus the puts admitted since.
     free_bytes: AtomicI64,
+    /// The dead space of volumes at that measurement, which trimming would add.
+    trimmable_bytes: AtomicU64,
     file_cache: Mutex<FileCache>,
     read_limit: DiskReadLimit,
 }
@@ -99,6 +101,7 @@ impl Disk {
             written_bytes: Default::default(),
             last_put_number,
             free_bytes: AtomicI64::new(0),
+            trimmable_bytes: AtomicU64::new(0),
             file_cache: Mutex::default(),
         };
         let mut names = Vec::new();
@@ -150,8 +153,21 @@ impl Disk {
 
     /// Images may take one volume more than other puts, so that compaction can free a full disk.
     pub fn has_space(&self, byte_count: u64, cause: PutCause) -> bool {
+        self.count_available_bytes(cause) >= byte_count as i64
+    }
+
+    pub fn has_space_after_trimming(&self, byte_count: u64, cause: PutCause) -> bool {
+        let trimmable_bytes = self.trimmable_bytes.load(Relaxed) as i64;
+        self.count_available_bytes(cause) + trimmable_bytes >= byte_count as i64
+    }
+
+    fn count_available_bytes(&self, cause: PutCause) -> i64 {
         let reserve_bytes = if cause == PutCause::Image { self.options.volume_bytes } else { 0 };
-        self.free_bytes.load(Relaxed) + reserve_bytes as i64 >= byte_count as i64
+        self.free_bytes.load(Relaxed) + reserve_bytes as i64
+    }
+
+    pub fn set_trimmable_bytes(&self, byte_count: u64) {
+        self.trimmable_bytes.store(byte_count, Relaxed);
     }
 
     pub fn consume_free_bytes(&self, byte_count: u64) {

@@ -12,7 +12,9 @@ use tokio::time::sleep;
 
 use crate::bad_sectors::{check_suspect_containers, retire_container, shrink_retired_files};
 use crate::catalog::{ContainerState, SharedCatalog, count_used_bytes, list_containers};
-use crate::cleaning_policy::{select_empty_containers, select_volumes_to_trim};
+use crate::cleaning_policy::{
+    count_trimmable_bytes, select_empty_containers, select_volumes_to_trim,
+};
 use crate::disk::{Disk, RESERVED_FILE_COUNT};
 use crate::index::ContainerId;
 use crate::volume::lifecycle::OwnedVolume;
@@ -102,7 +104,12 @@ impl SpaceManager {
                 Err(_) => container.is_allocation_stale = true,
             });
         }
-        self.disk.measure_free_space(count_used_bytes(&self.catalog, &self.disk)).await
+        let containers = list_containers(&self.catalog, &self.disk);
+        let trimmable_bytes = count_trimmable_bytes(&containers, &self.disk.options);
+        let result =
+            self.disk.measure_free_space(count_used_bytes(&self.catalog, &self.disk)).await;
+        self.disk.set_trimmable_bytes(trimmable_bytes);
+        result
     }
 
     async fn trim_volumes(&self) -> io::Result<()> {

@@ -259,6 +259,13 @@ fn select_queue<'a>(
     let has_failed = |queue: &Queue| queue.disk.health.has_failed();
     let selection =
         selection.filter(|(_, queue)| !has_failed(queue) || queues.iter().all(has_failed));
+    // A burst of puts can use up the free space before the dead space of volumes is trimmed.
+    let will_have_space = |queue: &Queue| {
+        !has_failed(queue) && queue.disk.has_space_after_trimming(stored_bytes, cause)
+    };
+    if selection.is_none() && queues.iter().any(will_have_space) {
+        return Err(RpcError::Overloaded);
+    }
     let (index, _) = selection.ok_or_else(|| {
         format_error!(NoSpace, "no disk of the storage node has space for {stored_bytes} bytes")
     })?;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use piecelog_proto::ErrorKind;
+use piecelog_proto::{ErrorKind, RpcError};
 use piecelog_sim_platform::DirectoryFault;
 use piecelog_storage::PieceError;
 use tokio::time::{sleep, timeout};
@@ -50,7 +50,13 @@ fn a_failed_disk_has_no_free_space() {
         assert!(fixture.store.get_statistics().free_bytes <= CAPACITY_BYTES);
         let mut result = Ok(());
         for number in 0..100 {
-            result = result.and(fixture.put_piece(build_piece_with_length(number, 100_000)).await);
+            let piece = build_piece_with_length(number, 100_000);
+            result = result.and(fixture.put_piece(piece.clone()).await);
+            if result == Err(RpcError::Overloaded) {
+                // The working disk has dead space to trim.
+                sleep(Duration::from_secs(1)).await;
+                result = fixture.put_piece(piece).await;
+            }
         }
         assert_eq!(get_error_kind(result), ErrorKind::NoSpace);
     });

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use piecelog_proto::ErrorKind;
+use piecelog_proto::{ErrorKind, RpcError};
 use piecelog_sim_platform::DiskFaults;
 use piecelog_storage::PutCause;
 
@@ -138,6 +138,26 @@ fn a_full_disk_refuses_puts_until_pieces_are_deleted() {
             fixture.verify_pieces().await;
         });
     }
+}
+
+#[test]
+fn a_burst_gets_no_space_only_after_the_dead_space_is_trimmed() {
+    let mut setup = Setup::default();
+    setup.options.capacity_bytes = Some(32 << 20);
+    setup.run(1, async |mut fixture| {
+        // A second piece does not fit in a volume, so 40% of each preallocated one is dead space.
+        let error = loop {
+            let piece = build_piece_with_length(fixture.expected.len() as u64, 600 << 10);
+            match fixture.put_piece(piece).await {
+                Ok(()) | Err(RpcError::Overloaded) => {}
+                error => break error,
+            }
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        };
+        assert_eq!(get_error_kind(error), ErrorKind::NoSpace);
+        let statistics = fixture.store.get_statistics();
+        assert!(statistics.piece_bytes > 28 << 20, "{statistics:?}");
+    });
 }
 
 #[test]
