@@ -6,7 +6,12 @@
 
 **Cause.** The child pins the version at its first use.
 
-**Options.** None was built. Pinning in a `fork` handler would make every child, even one that only calls `exec`, start threads and
-connect, and would still race with the parent. A timed pin by the parent would block each `fork` during an outage.
+**Failed attempt.** A prototype made the child pin in a `fork` handler, and the parent wait for that. With a debug build on a busy machine, a
+`fork` then took 18 to 28 ms with one snapshot instead of 3 to 5 ms, 3.1 to 3.6 s with 1,000 snapshots, and the client's whole timeout without a
+majority. Every child had three threads, and its pins outlasted its `_exit` until its lease ended. That harms each program that forks, to
+replace a clear error in a few.
+
+**Not built.** The parent could keep its pin until a pipe shows that the child has ended. The workers of a pool would then retain versions that they
+never read, and the pin would still end with the parent.
 
 **Test.** `test_inherited_snapshot_outlives_that_of_the_parent` is expected to fail.

@@ -20,3 +20,7 @@ of the same path would open the file that is about to be moved.
 **`ValueError` once a file had outgrown its cache file.** `CachingFileSystem._open` maps the old file before the reader learns its
 location. Removing that file at every open would race with other threads' opens. The package instead wraps `MMapCache._makefile`, and
 extends the file for its own readers. The test is `test_blockcache_reads_a_file_that_has_grown`.
+
+**A writer of `blockcache::` ignored the transaction of its target,** as a later test of the connectors noticed. fsspec considers only the
+transaction of the caching file system. The writer now joins the other one by itself. The test is
+`test_blockcache_writer_belongs_to_the_transaction_of_its_target`.

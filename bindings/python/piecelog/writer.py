@@ -12,6 +12,7 @@ from contextlib import contextmanager, suppress
 from typing import TYPE_CHECKING, Any, Self, cast
 
 from fsspec.core import OpenFile, OpenFiles
+from fsspec.implementations.cached import CachingFileSystem
 from fsspec.spec import AbstractBufferedFile
 
 import piecelog
@@ -42,6 +43,12 @@ class TransactionWriter(AbstractBufferedFile):
             )
         mode = mode.replace("+", "")
         self._process_id = os.getpid()
+        # `blockcache::` sets `autocommit` by its own transaction, and ignores that of `fs`.
+        joins_transaction = (
+            fs._intrans and options.get("autocommit") and _is_called_by(CachingFileSystem._open)
+        )
+        if joins_transaction:
+            options["autocommit"] = False
         self._is_deferred = not options.get("autocommit", True)
         self._is_discarded = False
         self._ignores_next_close = False
@@ -55,6 +62,8 @@ class TransactionWriter(AbstractBufferedFile):
         self._content = PendingVersion(fs.client, path, mode)
         super().__init__(fs, path, mode, **options)
         self.loc = self.size = self._content.start_offset
+        if joins_transaction:
+            fs.transaction.files.append(self)
 
     def write(self, data: Buffer) -> int:
         self._check_open()

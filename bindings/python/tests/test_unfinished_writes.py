@@ -117,3 +117,14 @@ def test_close_without_a_block_commits_in_an_exception_handler(fs, file, compres
             stream.write("data")
             stream.close()
     assert file.stat().version == 2
+
+
+def test_blockcache_writer_belongs_to_the_transaction_of_its_target(fs, file):
+    cached_fs = fsspec.filesystem("blockcache", fs=fs)
+    for data in [b"kept", b"discarded"]:
+        with suppress(KeyError), fs.transaction:
+            with cached_fs.open(file.path, "wb") as writer:
+                writer.write(data)
+            if data == b"discarded":
+                raise KeyError
+    assert file.read() == (1, b"kept")
