@@ -61,12 +61,9 @@ groups:
         annotations:
           summary: Raft group {{ $labels.group }} keeps changing its leader.
 
-      # A new node has a backlog for as long as it receives its share of the data, which is normal.
       - alert: PiecelogRepairBacklog
-        expr: >
-          piecelog_storage_repair_backlog > 0
-          and rate(piecelog_storage_repaired_bytes_total[5m]) < 1e6
+        expr: piecelog_storage_repair_backlog > 0
         for: 15m
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.instance }} lacks pieces, and repairs less than 1 MB/s."
+          summary: "{{ $labels.instance }} has lacked copies of pieces for 15 minutes."

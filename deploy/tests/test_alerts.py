@@ -53,7 +53,8 @@ CASES = {
     "slow commits": ({FAST_COMMITS: "0+90x30"}, "SlowWrites"),
     "elections": ({"piecelog_raft_term": "1+1x30"}, "FrequentElections"),
     "new node": ({BACKLOG: "_x20 9x10", REPAIRED_BYTES: "_x20 0x10"}, None),
-    "long rebalancing": ({BACKLOG: "9x30", REPAIRED_BYTES: "0+6000000000x30"}, None),
+    "short repair": ({BACKLOG: "9x13 0x16"}, None),
+    "long repair": ({BACKLOG: "9x30", REPAIRED_BYTES: "0+6000000000x30"}, "RepairBacklog"),
     "stalled repair": ({BACKLOG: "9x30"}, "RepairBacklog"),
 }
 

@@ -3,13 +3,8 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use bytes::Bytes;
 use piecelog_admin::collect_cluster_status;
-use piecelog_proto::checksum::compute_chunk_checksums;
-use piecelog_proto::storage::UploadPiece;
-use piecelog_proto::{GroupId, PieceId};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::time::Instant;
 
 use crate::fixture::{TestCluster, run_cluster, wait_until_resolved};
 
@@ -34,26 +29,14 @@ fn list_metric_names(text: &str) -> BTreeSet<&str> {
 #[test]
 fn metrics_count_uploads_and_cover_the_alert_rules() {
     run_cluster(3, async |cluster, client| {
+        let file = client.create("/file", false).await.unwrap();
         let count_uploaded_bytes = async || {
             let page = fetch_page(cluster, 0, "/metrics").await;
             let name = r#"piecelog_request_payload_bytes_total{method="UploadPiece"} "#;
             page.lines().find_map(|line| line.strip_prefix(name)?.parse::<u64>().ok()).unwrap()
         };
         let initial_bytes = count_uploaded_bytes().await;
-        // A write could send its piece twice, as a hedge.
-        let (map, data) = (cluster.get_map(), Bytes::from(vec![1; 5000]));
-        let (&storage_group, group) = map.storage_groups.first_key_value().unwrap();
-        let (piece, checksums) =
-            (PieceId { group: GroupId(1), ..PieceId::default() }, compute_chunk_checksums(&data));
-        let request = UploadPiece { piece, storage_group, epoch: group.current.epoch, checksums };
-        let endpoint = map.get_endpoint(cluster.get_node_id(0)).unwrap();
-        let deadline = Instant::now() + Duration::from_secs(10);
-        client
-            .router()
-            .pool()
-            .call_with_payload(&endpoint, &request, data, deadline)
-            .await
-            .unwrap();
+        file.write(0, vec![1; 5000].into()).await.unwrap();
         assert_eq!(count_uploaded_bytes().await, initial_bytes + 5000);
 
         let page = fetch_page(cluster, 0, "/metrics").await;
