@@ -35,6 +35,8 @@ fn metrics_count_uploads_and_cover_the_alert_rules() {
             let name = r#"piecelog_request_payload_bytes_total{method="UploadPiece"} "#;
             page.lines().find_map(|line| line.strip_prefix(name)?.parse::<u64>().ok()).unwrap()
         };
+        // The client connected before the nodes had rejoined. It would upload under a sealed epoch first.
+        client.router().install_map(cluster.get_map());
         let initial_bytes = count_uploaded_bytes().await;
         file.write(0, vec![1; 5000].into()).await.unwrap();
         assert_eq!(count_uploaded_bytes().await, initial_bytes + 5000);

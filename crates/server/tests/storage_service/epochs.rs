@@ -108,11 +108,20 @@ async fn assert_waits_for_the_valid_copy(piece_count: u64) {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_dead_member_is_replaced_without_its_help() {
     let mut fixture = Fixture::start(4).await;
-    // Node 1 stands for the second copy of each piece. If it ran, repair could read that copy.
+    let set_liveness = |fixture: &Fixture, is_up| {
+        fixture.mock.lock().change_map(|map| {
+            (1..=3).for_each(|number| map.nodes.get_mut(&NodeId(number)).unwrap().is_up = is_up);
+        });
+    };
+    // Repair reads from no node that is down in the map, so each piece keeps exactly two copies.
+    set_liveness(&fixture, false);
+    fixture.upload_pieces(0..10, &[1, 2]).await;
+    fixture.upload_pieces(10..20, &[1, 3]).await;
     fixture.stop_node(1);
-    fixture.upload_pieces(0..10, &[2]).await;
-    fixture.upload_pieces(10..20, &[3]).await;
+    assert_eq!(fixture.list_valid_pieces(2).await, Vec::from_iter(0..10));
+    assert_eq!(fixture.list_valid_pieces(3).await, Vec::from_iter(10..20));
     fixture.replace_member(1, 4);
+    set_liveness(&fixture, true);
     fixture.wait_for_completion().await;
     assert_eq!(fixture.list_valid_pieces(4).await.len(), 20);
 }

@@ -46,8 +46,10 @@ pub struct MockState {
     /// The number of entries that the death queue has discarded.
     pub death_queue_start: u64,
     pub death_query_count: usize,
-    /// How often reclamation has asked for the state of each piece.
+    /// How often the state of each piece has been asked for.
     pub query_counts: BTreeMap<u64, usize>,
+    /// Those of `query_counts` that came with death cursors, which repair does not send.
+    pub reclamation_query_counts: BTreeMap<u64, usize>,
     pub node_changes: Vec<(NodeId, NodeChange)>,
 }
 
@@ -63,9 +65,9 @@ impl MockState {
 
     fn get_piece_states(&mut self, request: GetPieceStates) -> Vec<PieceState> {
         let get_state = |(_, Sequence(sequence))| {
-            // The queries of repair have no cursors.
+            *self.query_counts.entry(sequence).or_default() += 1;
             if !request.min_cursors.is_empty() {
-                *self.query_counts.entry(sequence).or_default() += 1;
+                *self.reclamation_query_counts.entry(sequence).or_default() += 1;
             }
             self.piece_states.get(&sequence).copied().unwrap_or(PieceState::Unsettled)
         };

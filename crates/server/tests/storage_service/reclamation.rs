@@ -13,7 +13,7 @@ async fn start_with_live_pieces() -> Fixture {
     let fixture = Fixture::start(3).await;
     set_states(&fixture, 0..20, PieceState::Live);
     fixture.upload_pieces(0..20, &[1, 2, 3]).await;
-    wait_until(async || fixture.mock.lock().query_counts.get(&19) >= Some(&3)).await;
+    wait_until(async || fixture.mock.lock().reclamation_query_counts.get(&19) >= Some(&3)).await;
     fixture.wait_for_rounds().await;
     fixture.mock.lock().query_counts.clear();
     fixture
@@ -23,7 +23,7 @@ async fn start_with_live_pieces() -> Fixture {
 async fn an_orphan_stays_until_it_is_settled() {
     let fixture = Fixture::start(3).await;
     fixture.upload_pieces(0..2, &[1, 2, 3]).await;
-    wait_until(async || fixture.mock.lock().query_counts.get(&0) >= Some(&9)).await;
+    wait_until(async || fixture.mock.lock().reclamation_query_counts.get(&0) >= Some(&9)).await;
     assert_eq!(fixture.list_valid_pieces(1).await, [0, 1]);
     set_states(&fixture, [0], PieceState::Dead);
     fixture.wait_for_pieces(&[1, 2, 3], [1]).await;
