@@ -88,12 +88,7 @@ impl Placement {
         peers: &PeerTable,
         filter: GroupFilter<'_>,
     ) -> Option<StorageGroupId> {
-        if (map.version, self.get_period()) != self.ranking_inputs {
-            self.coded = self.rank_groups(map, true, &[]);
-            let coded_groups = &self.coded.groups[..self.coded.bounded_count];
-            self.replicated = self.rank_groups(map, false, coded_groups);
-            self.ranking_inputs = (map.version, self.get_period());
-        }
+        self.update_rankings(map);
         let count_unavailable_members = |id: &StorageGroupId| {
             count_members(&map.storage_groups[id], |node| {
                 peers.get_health(map, node).is_unavailable()
@@ -104,6 +99,28 @@ impl Placement {
             Some(id) if count_unavailable_members(&id) == 0 => Some(id),
             coded => (coded.into_iter().chain(self.choose_in_scheme(map, peers, filter, false)))
                 .min_by_key(count_unavailable_members),
+        }
+    }
+
+    /// Returns the members of the preferred and reserve groups.
+    pub(crate) fn list_bounded_members(&mut self, map: &ClusterMap) -> Vec<NodeId> {
+        self.update_rankings(map);
+        let groups =
+            [&self.coded, &self.replicated].map(|ranking| &ranking.groups[..ranking.bounded_count]);
+        groups
+            .into_iter()
+            .flatten()
+            .flat_map(|id| &map.storage_groups[id].current.members)
+            .copied()
+            .collect()
+    }
+
+    fn update_rankings(&mut self, map: &ClusterMap) {
+        if (map.version, self.get_period()) != self.ranking_inputs {
+            self.coded = self.rank_groups(map, true, &[]);
+            let coded_groups = &self.coded.groups[..self.coded.bounded_count];
+            self.replicated = self.rank_groups(map, false, coded_groups);
+            self.ranking_inputs = (map.version, self.get_period());
         }
     }
 

@@ -169,7 +169,7 @@ impl ConnectionPool {
     }
 
     /// Returns whether the connection to `address` has answered, also since the last keepalive.
-    pub(crate) fn is_responsive(&self, address: &str) -> bool {
+    pub fn is_responsive(&self, address: &str) -> bool {
         self.0
             .state
             .lock()
@@ -184,7 +184,7 @@ impl ConnectionPool {
         state.entries.get(address).is_some_and(|entry| entry.connection.is_unreachable(timeout))
     }
 
-    pub(crate) fn is_client(&self) -> bool {
+    pub fn is_client(&self) -> bool {
         self.0.options.sender.is_none()
     }
 

@@ -239,7 +239,12 @@ impl Upload<'_> {
         let is_connecting =
             |node| self.session.peers.lock().get_health(&map, node) == Health::Connecting;
         if self.attempts.iter().any(|attempt| attempt.state.depends_on(is_connecting)) {
-            return;
+            // The handshakes may be slow because a job is starting, so the hedge must need no more.
+            let pool = self.session.router.pool();
+            let members = self.session.placement.lock().list_bounded_members(&map);
+            excluded_nodes.extend(
+                members.into_iter().filter(|node| !pool.is_responsive(&map.nodes[node].address)),
+            );
         }
         // After a member has failed, another attempt is a retry, which needs no budget.
         if let Some(group) = self.choose_group(&map, &excluded_nodes, false)

@@ -22,10 +22,11 @@ const RELAYS_PER_GROUP: usize = 32;
 /// The delay after which another member is asked through the same relay.
 const PROBE_DELAY: Duration = Duration::from_millis(50);
 /// The same delay for a relay that needs a handshake first, perhaps with thousands of clients.
+/// It applies only if every other relay would need one too.
 const CONNECTING_PROBE_DELAY: Duration = Duration::from_millis(500);
-/// The first relay of a call has failed if it passes on no answer from two members.
+/// A relay has failed if it passes on no answer from two members.
 const MAX_SILENT_PROBE_COUNT: u32 = 2;
-/// The same limit for a later relay, which needs a handshake. Its probes stay frequent, because the
+/// The same limit for a later relay that needs a handshake. Its probes stay frequent, because the
 /// leader may have changed.
 const MAX_SUBSTITUTE_SILENT_PROBE_COUNT: u32 = 10;
 /// A relay that answers may still be unable to reach the leader.
@@ -44,6 +45,7 @@ pub(crate) struct RelayRoute {
     selection_time: Instant,
     tried_relay_count: u32,
     silent_probe_count: u32,
+    max_silent_probe_count: u32,
 }
 
 impl RelayRoute {
@@ -62,7 +64,8 @@ impl RelayRoute {
             return None;
         }
         let address = get_or_choose_relay(router, group, None)?;
-        let is_connected = router.pool().has_connection(&address);
+        let is_connected = router.pool().has_connection(&address)
+            || list_relays(router, group).iter().any(|other| router.pool().is_responsive(other));
         let probe_delay = if is_connected { PROBE_DELAY } else { CONNECTING_PROBE_DELAY };
         let now = Instant::now();
         Some(Self {
@@ -73,6 +76,7 @@ impl RelayRoute {
             selection_time: now,
             tried_relay_count: 1,
             silent_probe_count: 0,
+            max_silent_probe_count: MAX_SILENT_PROBE_COUNT,
         })
     }
 
@@ -84,22 +88,25 @@ impl RelayRoute {
     /// Counts one wait that ended without an answer, and returns whether to keep the route.
     pub(crate) fn record_wait(&mut self, router: &ClusterRouter, has_open_attempt: bool) -> bool {
         self.silent_probe_count += u32::from(has_open_attempt);
-        let max_silent_probe_count = match self.tried_relay_count {
-            1 => MAX_SILENT_PROBE_COUNT,
-            _ => MAX_SUBSTITUTE_SILENT_PROBE_COUNT,
-        };
-        self.silent_probe_count < max_silent_probe_count
+        self.silent_probe_count < self.max_silent_probe_count
             && router.pool().get_failure(&self.address).is_none()
             && Instant::now() < self.end_time.min(self.selection_time + MAX_DURATION_PER_RELAY)
     }
 
     /// Later calls use the next relay even if this one continues directly.
     pub(crate) fn select_next(self, router: &ClusterRouter) -> Option<Self> {
+        // The relay counts as unresponsive until it answers, so that no call returns to it at once.
+        router.pool().send_keepalive(&self.address);
         let address = get_or_choose_relay(router, self.group, Some(&self.address))?;
+        let (probe_delay, max_silent_probe_count) = match router.pool().is_responsive(&address) {
+            true => (PROBE_DELAY, MAX_SILENT_PROBE_COUNT),
+            false => (2 * PROBE_DELAY, MAX_SUBSTITUTE_SILENT_PROBE_COUNT),
+        };
         let now = Instant::now();
         (now < self.end_time && self.tried_relay_count < MAX_RELAYS_PER_CALL).then(|| Self {
             address,
-            probe_delay: 2 * PROBE_DELAY,
+            probe_delay,
+            max_silent_probe_count,
             selection_time: now,
             tried_relay_count: self.tried_relay_count + 1,
             silent_probe_count: 0,
@@ -108,7 +115,8 @@ impl RelayRoute {
     }
 }
 
-/// Concurrent calls that leave `rejected_address` all move to the same relay.
+/// Concurrent calls that leave `rejected_address` all move to the same relay, which needs no
+/// handshake if possible.
 fn get_or_choose_relay(
     router: &ClusterRouter,
     group: GroupId,
@@ -118,6 +126,18 @@ fn get_or_choose_relay(
     if let Some(address) = router.chosen_relays().read().get(&group).filter(is_acceptable) {
         return Some(address.clone());
     }
+    let relays = list_relays(router, group);
+    let mut addresses: Vec<_> = relays.iter().filter(is_acceptable).collect();
+    let is_responsive = |address: &&Arc<str>| router.pool().is_responsive(address);
+    if rejected_address.is_some() && addresses.iter().any(is_responsive) {
+        addresses.retain(is_responsive);
+    }
+    let address = Arc::clone(addresses.get(router.choose_index(addresses.len()))?);
+    router.chosen_relays().write().insert(group, address.clone());
+    Some(address)
+}
+
+fn list_relays(router: &ClusterRouter, group: GroupId) -> Vec<Arc<str>> {
     let map = router.get_map();
     let mut nodes: Vec<_> = map
         .nodes
@@ -128,9 +148,5 @@ fn get_or_choose_relay(
         let seed = node.0 ^ u64::from(group.0).reverse_bits();
         (info.roles.log, SmallRng::seed_from_u64(seed).next_u64())
     });
-    let addresses = nodes.iter().take(RELAYS_PER_GROUP).map(|(_, info)| &info.address);
-    let addresses: Vec<_> = addresses.filter(is_acceptable).collect();
-    let address = Arc::clone(addresses.get(router.choose_index(addresses.len()))?);
-    router.chosen_relays().write().insert(group, address.clone());
-    Some(address)
+    nodes.iter().take(RELAYS_PER_GROUP).map(|(_, info)| info.address.clone()).collect()
 }
