@@ -64,6 +64,12 @@ fn add_node_problems(problems: &mut Vec<String>, node: &NodeStatus, nodes: &[Nod
     if storage.corrupt_piece_count > 0 {
         let piece_count = storage.corrupt_piece_count;
         problems.push(format!("{name} has {piece_count} corrupt pieces that await repair."));
+        if node.state == NodeState::Draining {
+            problems.push(format!(
+                "The drain of {name} waits for each corrupt piece that no other node can supply. If \
+                 this persists, remove the files that `piecelog fsck` reports as unreadable."
+            ));
+        }
     }
     if storage.free_bytes < (storage.free_bytes + storage.used_bytes) / 100 * LOW_SPACE_PERCENT {
         problems.push(format!("{name} has less than {LOW_SPACE_PERCENT}% of its space free."));

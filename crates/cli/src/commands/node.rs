@@ -3,12 +3,15 @@
 mod recover;
 mod run;
 
+use std::collections::BTreeSet;
+use std::convert::Infallible;
+use std::io::{self, Write};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use clap::{Args, Subcommand};
 use indicatif::{ProgressBar, ProgressFinish};
-use piecelog_admin::{change_node, fetch_settings, find_node};
+use piecelog_admin::{change_node, collect_cluster_status, fetch_settings, find_node};
 use piecelog_client::Client;
 use piecelog_proto::cluster::NodeState;
 use piecelog_proto::membership::NodeChange;
@@ -17,6 +20,8 @@ use serde_json::json;
 
 use crate::arguments::GlobalOptions;
 
+/// A drain that completes no group for this long prints the problems of the cluster.
+const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 const SPINNER_INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(Subcommand)]
@@ -100,6 +105,36 @@ impl NodeCommand {
 async fn wait_until_drained(client: &Client, id: NodeId, is_removal: bool) -> Result<()> {
     let spinner = ProgressBar::new_spinner().with_finish(ProgressFinish::AndClear);
     spinner.enable_steady_tick(SPINNER_INTERVAL);
+    tokio::select! {
+        result = follow_drain(client, id, is_removal, &spinner) => result,
+        never = report_stalls(client, id, &spinner) => match never {},
+    }
+}
+
+/// Prints each problem once, even if the numbers in it change.
+async fn report_stalls(client: &Client, id: NodeId, spinner: &ProgressBar) -> Infallible {
+    let mut printed_problems = BTreeSet::new();
+    loop {
+        let group_count = client.router().get_map().count_groups(id);
+        tokio::time::sleep(STALL_TIMEOUT).await;
+        if client.router().get_map().count_groups(id) != group_count {
+            continue;
+        }
+        for problem in collect_cluster_status(client).await.problems {
+            let words = problem.split(' ').filter(|word| word.parse::<u64>().is_err());
+            if printed_problems.insert(String::from_iter(words)) {
+                let _ = spinner.suspend(|| writeln!(io::stderr(), "Still waiting: {problem}"));
+            }
+        }
+    }
+}
+
+async fn follow_drain(
+    client: &Client,
+    id: NodeId,
+    is_removal: bool,
+    spinner: &ProgressBar,
+) -> Result<()> {
     let mut map = client.router().get_map();
     let mut has_begun = false;
     while let Some(node) = map.nodes.get(&id) {

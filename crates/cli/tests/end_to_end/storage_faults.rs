@@ -8,7 +8,7 @@ use piecelog_client::{Bytes, ErrorKind};
 use piecelog_launcher::ClusterOptions;
 use serde_json::{Value, json};
 
-use crate::support::{TestCluster, assert_bytes_equal, generate_data, wait_until};
+use crate::support::{ChildGuard, TestCluster, assert_bytes_equal, generate_data, wait_until};
 
 /// Nodes 0 to 2 have the log role, and the following ones the storage role.
 pub fn start_with_storage_nodes(storage_node_count: usize) -> TestCluster {
@@ -83,6 +83,36 @@ fn a_piece_without_a_valid_copy_is_reported_and_never_returned() {
     (0..3).for_each(|index| corrupt_copy(&cluster, index, &data));
     assert_eq!(run_fsck(&cluster)["damaged_files"]["/file"]["unreadable_piece_count"], 1);
     cluster.cli.assert_failure("read /file --timeout 5s", 1, "corrupt");
+}
+
+#[test]
+fn a_drain_names_an_unreadable_piece_and_ends_when_its_file_is_removed() {
+    let cluster = start_with_storage_nodes(4);
+    let data = write_file(&cluster, "/file", 1, 100_000);
+    wait_for_three_copies(&cluster);
+    // The data is on a fourth node only if a hedge has left an orphan.
+    let list_holders = || {
+        let status = cluster.cli.read_json("status --json");
+        let nodes = status["nodes"].as_array().unwrap().iter();
+        let holders = nodes.filter(|node| node["storage"]["piece_count"].as_u64() > Some(0));
+        Vec::from_iter(holders.map(|node| node["name"].as_str().unwrap().to_owned()))
+    };
+    wait_until("three nodes have a piece", || list_holders().len() == 3);
+    let name = list_holders().remove(0);
+    (3..7).for_each(|index| _ = try_corrupt_data(&cluster, index, &data));
+    assert_eq!(run_fsck(&cluster)["damaged_files"]["/file"]["unreadable_piece_count"], 1);
+
+    let path = cluster.get_local_path("stderr");
+    let mut command = cluster.cli.build_process(&format!("node drain {name}"));
+    let mut drain = ChildGuard(command.stderr(fs::File::create(&path).unwrap()).spawn().unwrap());
+    wait_until("the drain names the cause", || {
+        fs::read_to_string(&path)
+            .unwrap()
+            .contains(&format!("The drain of {name} waits for each corrupt piece"))
+    });
+    cluster.cli.run("rm /file");
+    wait_until("the drain ends", || drain.0.try_wait().unwrap().is_some());
+    assert!(drain.0.wait().unwrap().success());
 }
 
 #[test]
