@@ -16,6 +16,16 @@ define_methods! {
     805, Node: FetchStoredParts => StoredParts;
     809, Reader: GetShardBytes => u64;
     810, Reader: VerifyParts => Vec<(CopyStatus, ChunkRanges)>;
+    811, Reader: RestoreChunks => ();
+}
+
+/// Asks a node whose part of `piece` has released some of `live_chunks` to obtain them from the other
+/// holders. Needs format version 3.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RestoreChunks {
+    pub piece: PieceId,
+    /// Chunks of the whole piece, also for a shard.
+    pub live_chunks: ChunkRanges,
 }
 
 /// The most pieces in one request that reads whole pieces.

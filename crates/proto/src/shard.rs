@@ -77,6 +77,13 @@ impl ChunkRanges {
         self.0.get(index).is_some_and(|range| range.start < chunks.end)
     }
 
+    /// Returns whether these chunks of a copy, or of `shard`, are needed for any of `piece_chunks`.
+    pub fn overlaps_piece_chunks(&self, shard: Option<Shard>, piece_chunks: &Self) -> bool {
+        let data_count = shard.map_or(1, |shard| u32::from(shard.data_count));
+        (piece_chunks.iter())
+            .any(|chunks| self.overlaps(chunks.start / data_count..chunks.end.div_ceil(data_count)))
+    }
+
     pub fn union(&self, other: &Self) -> Self {
         self.iter().chain(other.iter()).collect()
     }

@@ -189,9 +189,16 @@ impl Admission {
         catalog: &SharedCatalog,
     ) -> Result<Option<mpsc::UnboundedSender<Job>>, RpcError> {
         let id = info.id;
-        let (stored_info, is_corrupt) = {
+        let (stored_info, needs_replacement) = {
             let catalog = catalog.lock();
-            (catalog.index().get(id).map(|piece| piece.info), catalog.is_corrupt(id))
+            let stored = catalog.index().get(id);
+            // Only repair restores released chunks. A late upload would restore dead ones.
+            let restores_chunks =
+                stored.filter(|_| cause == PutCause::Repair).is_some_and(|stored| {
+                    let released = catalog.list_released(&stored, 0..stored.info.count_chunks());
+                    released != piece.released && released.union(&piece.released) == released
+                });
+            (stored.map(|piece| piece.info), catalog.is_corrupt(id) || restores_chunks)
         };
         let known_info = stored_info.or_else(|| Some(self.pending_pieces.get(&id)?.0));
         if known_info.is_some_and(|known_info| !known_info.accepts_replacement(&info)) {
@@ -206,7 +213,7 @@ impl Admission {
             // Two writers could complete the shards of two slots in either order.
             return Err(RpcError::Overloaded);
         }
-        if stored_info.as_ref().is_some_and(has_same_slot) && !is_corrupt {
+        if stored_info.as_ref().is_some_and(has_same_slot) && !needs_replacement {
             return Ok(None);
         }
         let stored_bytes = compute_stored_bytes(info.length);

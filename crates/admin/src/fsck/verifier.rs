@@ -14,7 +14,9 @@ use piecelog_proto::cluster::{ClusterMap, Endpoint, StorageGroup};
 use piecelog_proto::membership::GetMapUpdate;
 use piecelog_proto::plan::PieceLocation;
 use piecelog_proto::reclamation::{GetPieceStates, ListLiveChunks, ListLivePieces, PieceState};
-use piecelog_proto::repair::{CopyStatus, MAX_PIECES_PER_READ, VerifyParts, VerifyPieces};
+use piecelog_proto::repair::{
+    CopyStatus, MAX_PIECES_PER_READ, RestoreChunks, VerifyParts, VerifyPieces,
+};
 use piecelog_proto::shard::ChunkRanges;
 use piecelog_proto::storage::GetStorageStatus;
 use piecelog_proto::{FileKey, GroupId, NodeId, PieceId, Request, Result, StorageGroupId};
@@ -44,13 +46,11 @@ pub struct PieceCopies {
 impl PieceCopies {
     fn mark_incomplete_parts(&mut self, live_chunks: &ChunkRanges) {
         for ((_, status), released) in self.copies.iter_mut().zip(&self.released) {
-            let data_count = match status {
-                Some(CopyStatus::ValidShard(shard)) => u32::from(shard.data_count),
-                _ => 1,
+            let shard = match *status {
+                Some(CopyStatus::ValidShard(shard)) => Some(shard),
+                _ => None,
             };
-            if live_chunks.iter().any(|chunks| {
-                released.overlaps(chunks.start / data_count..chunks.end.div_ceil(data_count))
-            }) {
+            if released.overlaps_piece_chunks(shard, live_chunks) {
                 *status = Some(CopyStatus::Incomplete);
             }
         }
@@ -128,20 +128,31 @@ impl Verifier {
     }
 
     /// Death is permanent, so a chunk that is live after its verification was released wrongly.
+    /// Its node is asked to restore it.
     async fn check_released_chunks(
         &self,
         FileKey { group, id: file }: FileKey,
         pieces: &mut BTreeMap<PieceId, PieceCopies>,
     ) -> Result<()> {
+        let mut live_pieces = BTreeMap::<_, ChunkRanges>::new();
         let mut next_block_index = Some(0);
         while let Some(block_index) = next_block_index {
             let request = ListLiveChunks { group, file, block_index };
             let page =
                 self.router.call_group(group, &request, Instant::now() + self.timeout).await?;
-            for (id, chunks) in page.pieces {
-                pieces.entry(id).and_modify(|copies| copies.mark_incomplete_parts(&chunks));
+            for (id, chunks) in page.pieces.into_iter().filter(|(id, _)| pieces.contains_key(id)) {
+                let live_chunks = live_pieces.entry(id).or_default();
+                *live_chunks = live_chunks.union(&chunks);
             }
             next_block_index = page.next_block_index;
+        }
+        for (piece, live_chunks) in live_pieces {
+            let copies = pieces.get_mut(&piece).expect("the piece was verified");
+            copies.mark_incomplete_parts(&live_chunks);
+            let request = RestoreChunks { piece, live_chunks };
+            let holders =
+                copies.copies.iter().filter(|copy| copy.1 == Some(CopyStatus::Incomplete));
+            join_all(holders.map(|&(node, _)| self.call_busy_node(node, &request))).await;
         }
         Ok(())
     }

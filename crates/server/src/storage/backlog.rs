@@ -1,6 +1,6 @@
 //! The pieces of one origin that the node lacks in one group, which the listings of all peers feed.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,7 +14,7 @@ use tokio::sync::Notify;
 use super::node::StorageNode;
 use super::piece_repair::Part;
 use super::reclamation::query_piece_states;
-use super::repair::repair_pieces;
+use super::repair::{Deferral, repair_pieces};
 
 /// Unless the map changes, this limits the retries of deferred pieces to 100 a second.
 const RETRY_DELAY_PER_PIECE: Duration = Duration::from_millis(10);
@@ -29,7 +29,7 @@ pub struct Backlog {
     claimed_pieces: Mutex<FxHashSet<PieceId>>,
     claim_released: Notify,
     /// The pieces that need a holder that did not answer. They delay no other piece.
-    deferred_pieces: Mutex<BTreeSet<PieceId>>,
+    deferred_pieces: Mutex<BTreeMap<PieceId, Deferral>>,
     piece_deferred: Notify,
 }
 
@@ -52,8 +52,8 @@ impl Backlog {
         }
     }
 
-    pub fn count_deferred_pieces(&self) -> usize {
-        self.deferred_pieces.lock().len()
+    pub fn count_deferred_pieces(&self, deferral: Deferral) -> usize {
+        self.deferred_pieces.lock().values().filter(|&&other| other == deferral).count()
     }
 
     /// Returns once each of `pieces` is stored, dead, skipped, deferred or in another group.
@@ -91,13 +91,13 @@ impl Backlog {
     pub async fn retry_deferred_pieces(&self) {
         let mut maps = self.node.cluster_router.subscribe_map();
         loop {
-            while self.count_deferred_pieces() == 0 {
+            while self.deferred_pieces.lock().is_empty() {
                 self.piece_deferred.notified().await;
             }
             self.node.sleep_with_jitter(self.node.options.comparison_interval).await;
-            let delay = RETRY_DELAY_PER_PIECE * self.count_deferred_pieces() as u32;
+            let delay = RETRY_DELAY_PER_PIECE * self.deferred_pieces.lock().len() as u32;
             let _ = tokio::time::timeout(delay, maps.changed()).await;
-            let pieces = Vec::from_iter(self.deferred_pieces.lock().iter().copied());
+            let pieces = Vec::from_iter(self.deferred_pieces.lock().keys().copied());
             for page in pieces.chunks(self.node.options.page_piece_count) {
                 let repair = self.repair_missing_pieces(self.node.id, page.to_vec(), drop);
                 if let Err(error) = repair.await {
@@ -149,7 +149,7 @@ impl Backlog {
     }
 
     /// One critical section, so that a piece that stays deferred is never absent from the set (I8).
-    fn update_deferred_pieces(&self, attempted: &[PieceId], deferred: Vec<PieceId>) {
+    fn update_deferred_pieces(&self, attempted: &[PieceId], deferred: Vec<(PieceId, Deferral)>) {
         let mut deferred_pieces = self.deferred_pieces.lock();
         attempted.iter().for_each(|piece| _ = deferred_pieces.remove(piece));
         deferred_pieces.extend(deferred);

@@ -112,6 +112,13 @@ impl<'a> PieceRepair<'a> {
         }
     }
 
+    /// Returns whether the holders that did not answer could complete the returned shards.
+    pub fn may_be_recoverable(&self) -> bool {
+        let silent_count =
+            self.answers.values().filter(|&&answer| answer == Answer::default()).count();
+        self.list_shards().next().is_some() && silent_count >= self.count_missing_shards().max(1)
+    }
+
     /// After a failure to decode, no shard counts as intact, because the wrong one is unknown.
     fn is_absence_proven(&self) -> bool {
         is_covered(self.group.list_memberships(), |node| {
@@ -218,6 +225,17 @@ mod tests {
                 assert_eq!(record_absence(repair, 5, listing), expected);
             });
         }
+    }
+
+    #[test]
+    fn three_shards_may_be_recoverable_until_every_holder_has_answered() {
+        run_repair(|repair| {
+            record_three_shards(repair);
+            (4..=5).for_each(|number| drop(record_absence(repair, number, INTACT)));
+            assert!(repair.may_be_recoverable());
+            record_absence(repair, 0, INTACT);
+            assert!(!repair.may_be_recoverable());
+        });
     }
 
     #[test]

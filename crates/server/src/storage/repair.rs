@@ -4,9 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering::Relaxed;
 
 use futures::future::join_all;
+use piecelog_proto::checksum::CHUNK_BYTES;
 use piecelog_proto::cluster::{ClusterMap, StorageGroup};
-use piecelog_proto::repair::FetchStoredParts;
-use piecelog_proto::{NodeId, PieceId, RpcError, StorageGroupId};
+use piecelog_proto::repair::{FetchStoredParts, RestoreChunks};
+use piecelog_proto::shard::ChunkRanges;
+use piecelog_proto::{Epoch, NodeId, PieceId, RpcError, StorageGroupId};
 use piecelog_storage::{Piece, PieceError, PutCause};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout};
@@ -21,6 +23,15 @@ use super::transfer::fetch_from_holder;
 /// What the random read and the index updates of one piece count toward the repair rate.
 const PIECE_COST_BYTES: usize = 8 << 10;
 
+/// Why a piece waits for a holder that did not answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Deferral {
+    /// The piece may have been acknowledged, so no change completes without it (I8).
+    Required,
+    /// The piece was not acknowledged, but that holder may have the shard that makes it recoverable.
+    Optional,
+}
+
 /// Durably stores the node's part of each of `pieces` that can be recovered, at the repair rate.
 /// Returns the deferred pieces, which need a holder that did not answer. `pieces` is not empty, and
 /// all were uploaded to `origin` and are in one of its successors.
@@ -29,7 +40,7 @@ pub async fn repair_pieces(
     origin: StorageGroupId,
     first_source: NodeId,
     pieces: &[PieceId],
-) -> Result<Vec<PieceId>, RpcError> {
+) -> Result<Vec<(PieceId, Deferral)>, RpcError> {
     let map = node.cluster_router.get_map();
     let storage_group = map.locate_piece(origin, pieces[0]);
     if pieces.iter().any(|&piece| map.locate_piece(origin, piece) != storage_group) {
@@ -46,16 +57,7 @@ pub async fn repair_pieces(
         let byte_count = batch.run_round(node).await;
         let results = Vec::from_iter(batch.recovered.drain(..).map(|piece| {
             assert_eq!(Part::from(piece.shard), target, "a node stores only its own slot (I8)");
-            let (sender, receiver) = oneshot::channel();
-            let completion = |result| drop(sender.send(result));
-            node.store_piece(
-                piece,
-                storage_group,
-                group.current.epoch,
-                PutCause::Repair,
-                completion,
-            );
-            receiver
+            submit_part(node, piece, storage_group, group.current.epoch)
         }));
         let cost_bytes = byte_count + results.len() * PIECE_COST_BYTES;
         node.repair_throttle.consume_bytes(start_time, cost_bytes).await;
@@ -65,6 +67,18 @@ pub async fn repair_pieces(
         node.repaired_bytes.fetch_add(byte_count as u64, Relaxed);
     }
     Ok(batch.deferred)
+}
+
+fn submit_part(
+    node: &StorageNode,
+    part: Piece,
+    storage_group: StorageGroupId,
+    epoch: Epoch,
+) -> oneshot::Receiver<Result<(), RpcError>> {
+    let (sender, receiver) = oneshot::channel();
+    let completion = |result| drop(sender.send(result));
+    node.store_piece(part, storage_group, epoch, PutCause::Repair, completion);
+    receiver
 }
 
 /// Fails if the put may be queued for a disk that hangs, so that its repetition takes another disk.
@@ -92,11 +106,53 @@ pub async fn recover_copy(
     let map = node.cluster_router.get_map();
     let group = map.storage_groups.get(&map.locate_piece(origin, piece))?;
     let holders = group.list_holders();
-    let mut batch = Batch::new(&map, origin, group, Part::Copy, &holders, &[piece]);
-    while !batch.pending.is_empty() {
-        batch.run_round(node).await;
+    let batch = Batch::new(&map, origin, group, Part::Copy, &holders, &[piece]);
+    batch.recover_part(node).await
+}
+
+/// Replaces the node's part if it has released some of `live_chunks`, and other holders have them.
+/// The new part has every chunk of the old one, so a wrong request loses nothing.
+pub async fn restore_chunks(
+    node: &StorageNode,
+    RestoreChunks { piece: id, live_chunks }: RestoreChunks,
+) -> Result<(), RpcError> {
+    let Ok(old_part) = node.store.read_piece(id).await else { return Ok(()) };
+    if !old_part.released.overlaps_piece_chunks(old_part.shard, &live_chunks) {
+        return Ok(());
     }
-    batch.recovered.pop()
+    let (map, origin, start_time) =
+        (node.cluster_router.get_map(), old_part.storage_group, Instant::now());
+    let (storage_group, target) = (map.locate_piece(origin, id), Part::from(old_part.shard));
+    let group = (map.storage_groups.get(&storage_group))
+        .filter(|group| Part::find_expected(group, node.id) == Some(target))
+        .ok_or(RpcError::StaleMap)?;
+    let holders = group.list_holders();
+    let batch = Batch { live_chunks, ..Batch::new(&map, origin, group, target, &holders, &[id]) };
+    let Some(source) = batch.recover_part(node).await else { return Ok(()) };
+    node.repair_throttle.consume_bytes(start_time, source.data.len() + PIECE_COST_BYTES).await;
+    let part = merge_parts(old_part, &source);
+    wait_for_put(node, submit_part(node, part, storage_group, group.current.epoch)).await
+}
+
+/// Fills the released chunks of `part` from `source`, which is the same copy or shard.
+fn merge_parts(mut part: Piece, source: &Piece) -> Piece {
+    let (mut data, mut released) = (part.data.to_vec(), Vec::new());
+    let chunks = data.chunks_mut(CHUNK_BYTES).zip(source.data.chunks(CHUNK_BYTES));
+    for (index, (chunk, source_chunk)) in
+        (0..).zip(chunks).filter(|(index, _)| part.released.contains(*index))
+    {
+        if source.released.contains(index) {
+            released.push(index..index + 1);
+            continue;
+        }
+        let index = index as usize;
+        chunk.copy_from_slice(source_chunk);
+        part.checksums[index] = source.checksums[index];
+        if part.shard.is_some() {
+            part.stripe_checksums[index] = source.stripe_checksums[index];
+        }
+    }
+    Piece { data: data.into(), released: released.into(), ..part }
 }
 
 struct Batch<'a> {
@@ -106,8 +162,10 @@ struct Batch<'a> {
     pending: BTreeMap<PieceId, PendingPiece<'a>>,
     /// The holders that are not asked again.
     failed_holders: BTreeSet<NodeId>,
+    /// A part that has released one of these chunks counts as corrupt.
+    live_chunks: ChunkRanges,
     recovered: Vec<Piece>,
-    deferred: Vec<PieceId>,
+    deferred: Vec<(PieceId, Deferral)>,
 }
 
 struct PendingPiece<'a> {
@@ -128,8 +186,25 @@ impl<'a> Batch<'a> {
             let repair = PieceRepair::new(group, target, holders);
             (id, PendingPiece { repair, parts: BTreeMap::new() })
         });
-        let (failed_holders, recovered, deferred) = Default::default();
-        Self { map, origin, group, pending: pending.collect(), failed_holders, recovered, deferred }
+        let (failed_holders, live_chunks, recovered, deferred) = Default::default();
+        Self {
+            map,
+            origin,
+            group,
+            pending: pending.collect(),
+            failed_holders,
+            live_chunks,
+            recovered,
+            deferred,
+        }
+    }
+
+    /// Runs a batch of one piece to its end.
+    async fn recover_part(mut self, node: &StorageNode) -> Option<Piece> {
+        while !self.pending.is_empty() {
+            self.run_round(node).await;
+        }
+        self.recovered.pop()
     }
 
     /// Returns the number of fetched bytes. Each holder returns a bounded prefix of the same order,
@@ -148,6 +223,11 @@ impl<'a> Batch<'a> {
                     byte_count += transfer.byte_count;
                     for (id, result) in pieces.iter().zip(transfer.results) {
                         let pending = self.pending.get_mut(id).expect("the piece was requested");
+                        let result = result.and_then(|part| {
+                            let is_incomplete =
+                                part.released.overlaps_piece_chunks(part.shard, &self.live_chunks);
+                            if is_incomplete { Err(PieceError::Corrupt) } else { Ok(part) }
+                        });
                         pending.record_result(holder, transfer.listing, result);
                     }
                 }
@@ -194,8 +274,9 @@ impl<'a> Batch<'a> {
                         return true;
                     }
                 },
+                Step::Skip if repair.may_be_recoverable() => self.deferred.push((id, Deferral::Optional)),
                 Step::Skip => {}
-                Step::Defer => self.deferred.push(id),
+                Step::Defer => self.deferred.push((id, Deferral::Required)),
             }
             false
         });

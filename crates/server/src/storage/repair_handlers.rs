@@ -13,6 +13,7 @@ use piecelog_rpc::Router;
 
 use super::handlers::add_payload_handler;
 use super::node::StorageNode;
+use super::repair::restore_chunks;
 use super::transfer::{serve_copies, serve_stored_parts};
 use super::verification::{verify_parts, verify_pieces};
 
@@ -21,6 +22,13 @@ pub fn register_handlers(node: &Arc<StorageNode>, router: &mut Router) {
     add_payload_handler(router, node, serve_stored_parts);
     router.add_async_handler(node, verify_pieces);
     router.add_async_handler(node, verify_parts);
+    router.add_async_handler(node, async |node, request| {
+        // The next verification shows the result. An error would make the node count as unreachable.
+        if let Err(error) = restore_chunks(&node, request).await {
+            tracing::warn!(%error, "cannot restore the released chunks of a piece");
+        }
+        Ok(())
+    });
     router.add_handler(node, |node, GetShardBytes, _, responder| {
         responder.respond(Ok(estimate_shard_bytes(node)));
     });

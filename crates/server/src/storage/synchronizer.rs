@@ -23,15 +23,19 @@ use super::membership::submit_command;
 use super::node::{StorageNode, TRANSFER_TIMEOUT};
 use super::piece_repair::Part;
 use super::placement::is_lost;
+use super::repair::Deferral;
 
 /// A lack of space is reported after this time, within which reclamation often ends it.
 const NO_SPACE_TIMEOUT: Duration = Duration::from_secs(4);
+/// Pieces with a [`Deferral::Optional`] delay a change for at most this long after its start.
+const OPTIONAL_DEFERRAL_TIMEOUT: Duration = Duration::from_secs(60);
 const FIRST_RETRY_DELAY: Duration = Duration::from_millis(50);
 
 pub struct Synchronizer {
     node: Arc<StorageNode>,
     storage_group: StorageGroupId,
     membership: StorageMembership,
+    start_time: Instant,
     peers: BTreeMap<NodeId, Mutex<PeerState>>,
     /// One for each origin. The first is that of the group itself, which alone receives uploads.
     backlogs: Vec<Backlog>,
@@ -82,6 +86,7 @@ impl Synchronizer {
             node: node.clone(),
             storage_group,
             membership: group.current.clone(),
+            start_time: Instant::now(),
             peers: peers.clone().map(|peer| (peer, Mutex::default())).collect(),
             backlogs: (map.list_origins(storage_group).into_iter())
                 .map(|origin| Backlog::new(node.clone(), storage_group, origin, target))
@@ -104,7 +109,9 @@ impl Synchronizer {
         // A listing defers its pieces before it counts, so the listings must be read first.
         epoch == self.membership.epoch
             && is_covered(&group.previous, |peer| self.get_listing(&map, peer))
-            && self.count_deferred_pieces() == 0
+            && self.count_deferred_pieces(Deferral::Required) == 0
+            && (self.start_time.elapsed() >= OPTIONAL_DEFERRAL_TIMEOUT
+                || self.count_deferred_pieces(Deferral::Optional) == 0)
     }
 
     pub fn is_out_of_space(&self) -> bool {
@@ -112,13 +119,13 @@ impl Synchronizer {
         times.any(|time| time.elapsed() >= NO_SPACE_TIMEOUT)
     }
 
-    fn count_deferred_pieces(&self) -> usize {
-        self.backlogs.iter().map(Backlog::count_deferred_pieces).sum()
+    fn count_deferred_pieces(&self, deferral: Deferral) -> usize {
+        self.backlogs.iter().map(|backlog| backlog.count_deferred_pieces(deferral)).sum()
     }
 
     pub fn count_missing_pieces(&self) -> usize {
         let counts = self.peers.values().map(|state| state.lock().missing_count);
-        counts.fold(self.count_deferred_pieces(), usize::max)
+        counts.fold(self.count_deferred_pieces(Deferral::Required), usize::max)
     }
 
     pub fn list_awaited_nodes(&self) -> impl Iterator<Item = NodeId> {
@@ -140,7 +147,7 @@ impl Synchronizer {
             listing => listing,
         };
         let group = map.storage_groups.get(&self.storage_group);
-        self.count_deferred_pieces() > 0
+        self.count_deferred_pieces(Deferral::Required) > 0
             || group.is_some_and(|group| !is_covered(&group.previous, predict_listing))
     }
 

@@ -155,6 +155,44 @@ fn fsck_names_a_file_whose_live_chunks_are_released() {
 }
 
 #[test]
+fn released_live_chunks_are_restored_from_an_intact_copy() {
+    check_restoration_of_chunks(3);
+}
+
+#[test]
+fn released_live_chunks_are_restored_from_other_shards() {
+    check_restoration_of_chunks(6);
+}
+
+fn check_restoration_of_chunks(storage_node_count: usize) {
+    run_with_file(storage_node_count, async |cluster, _, file| {
+        // All nodes but two storage nodes return to a time before the overwrite.
+        let indexes = (0..FIRST_STORAGE_INDEX).chain(5..cluster.machines.len());
+        let images = Vec::from_iter(
+            indexes.clone().map(|index| cluster.machines[index].disk().copy_files()),
+        );
+        file.write(0, vec![0; FILE_BYTES / 4].into()).await.unwrap();
+        sleep(Duration::from_secs(20)).await;
+        for (index, image) in indexes.clone().zip(images) {
+            cluster.cut_power(index);
+            cluster.machines[index].disk().restore_files(image);
+        }
+        cluster.start_nodes(indexes).await;
+        sleep(Duration::from_secs(20)).await;
+        let client = cluster.connect_client().await;
+        let report = verify_path(&client, "/", drop).await.unwrap();
+        assert!(report.to_string().contains("incomplete on"), "{report}");
+        wait_for_all_copies(&client).await;
+
+        (FIRST_STORAGE_INDEX..cluster.machines.len().min(7))
+            .for_each(|index| cluster.cut_power(index));
+        cluster.start_nodes(FIRST_STORAGE_INDEX..5).await;
+        let file = client.open("/grid").await.unwrap();
+        assert!(file.read(0, FILE_BYTES as u64).await.unwrap().data == create_content());
+    });
+}
+
+#[test]
 fn the_scrubber_reaches_old_data_beside_a_writer_that_is_faster() {
     run_with_file(3, async |cluster, client, _| {
         let disk = cluster.machines[FIRST_STORAGE_INDEX].disk().clone();

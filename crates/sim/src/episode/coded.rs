@@ -12,6 +12,8 @@ use tokio::time::sleep;
 use super::{FAULT_DURATION, STORAGE_ROLE, Script};
 use crate::node::SimulatedNode;
 
+const MAX_UPLOAD_ATTEMPT_COUNT: usize = 3;
+
 impl Script<'_> {
     /// Returns the storage nodes in random order, but with two that have no log role first.
     async fn prepare_storage_nodes(&self) -> Result<Vec<Rc<SimulatedNode>>> {
@@ -60,10 +62,15 @@ impl Script<'_> {
     pub(super) async fn upload_incomplete_pieces(&self) -> Result<()> {
         let Self { cluster, inspector, .. } = self;
         let nodes = self.prepare_storage_nodes().await?;
+        let mut attempt_count = 0;
         let pieces = loop {
+            attempt_count += 1;
             match inspector.upload_incomplete_pieces(cluster).await {
                 // Rebalancing may begin an epoch at any time.
-                Err(error) if error.downcast_ref() == Some(&RpcError::StaleMap) => {
+                Err(error)
+                    if attempt_count < MAX_UPLOAD_ATTEMPT_COUNT
+                        && error.downcast_ref() == Some(&RpcError::StaleMap) =>
+                {
                     inspector.wait_until_healthy(cluster).await?;
                 }
                 result => break result?,

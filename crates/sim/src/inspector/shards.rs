@@ -99,8 +99,8 @@ impl Inspector {
         Ok(pieces)
     }
 
-    /// Waits until each of `pieces` that reached a quorum is complete, and then lets all of them die.
-    /// Repair may skip the others (I8), but must not store a wrong shard of them.
+    /// Waits until repair has completed the recoverable `pieces`, and then lets all of them die.
+    /// No member may store a wrong shard of the others.
     pub(crate) async fn check_incomplete_pieces(&self, pieces: &[IncompletePiece]) -> Result<()> {
         wait_until("the incomplete pieces are rebuilt", async || {
             for piece in pieces {
@@ -110,7 +110,7 @@ impl Inspector {
                         Some(stored) if stored.shard == expected.shard => {
                             stored == expected || Some(slot) == piece.wrong_slot
                         }
-                        _ => piece.uploaded_count < CODED.quorum_count(),
+                        _ => piece.uploaded_count < CODED.data_count.into(),
                     };
                     ensure!(is_expected, "slot {slot} has a wrong shard of {}, or none", piece.id);
                 }
