@@ -92,7 +92,7 @@ fn a_drain_names_an_unreadable_piece_and_ends_when_its_file_is_removed() {
     wait_for_three_copies(&cluster);
     // The data is on a fourth node only if a hedge has left an orphan.
     let list_holders = || {
-        let status = cluster.cli.read_json("status --json");
+        let status = cluster.cli.read_json("status");
         let nodes = status["nodes"].as_array().unwrap().iter();
         let holders = nodes.filter(|node| node["storage"]["piece_count"].as_u64() > Some(0));
         Vec::from_iter(holders.map(|node| node["name"].as_str().unwrap().to_owned()))

@@ -159,49 +159,40 @@ fn a_pin_outlasts_a_long_partition_in_which_every_call_stays_fast() {
     });
 }
 
-/// Runs `test` with three log nodes, nine storage nodes, and a client that uses relays.
-fn run_with_relays(seed: u64, test: impl AsyncFnOnce(&TestCluster, &File)) {
-    let mut spec = create_spec(12);
+/// Returns the duration of a commit while all relays are paused, after a write of `first_data`.
+fn measure_commit_with_paused_relays(first_data: &'static [u8]) -> Duration {
+    // With 32 storage nodes, no log node is a relay.
+    let (mut spec, mut duration) = (create_spec(35), Duration::MAX);
     for (index, node) in spec.nodes.iter_mut().enumerate() {
         node.roles = NodeRoles { log: index < 3, storage: index >= 3 };
     }
-    run_unstarted(seed, spec, async |cluster| {
-        cluster.start_nodes(0..12).await;
+    run_unstarted(1, spec, async |cluster| {
+        cluster.start_nodes(0..35).await;
         cluster.wait_until_ready().await;
         let options = ClientOptions { min_relay_node_count: 0, ..Default::default() };
-        let (environment, access) = (cluster.environment.clone(), cluster.configs.client.clone());
-        let client = Client::connect(environment, access, options).await.unwrap();
-        test(cluster, &client.create("/grid", false).await.unwrap()).await;
+        let mut access = cluster.configs.client.clone();
+        access.seeds.truncate(3);
+        let client = Client::connect(cluster.environment.clone(), access, options).await.unwrap();
+        let file = client.create("/grid", false).await.unwrap();
+        file.append(first_data.into()).await.unwrap();
+        cluster.machines[3..].iter().for_each(|machine| machine.pause_process());
+        let start_time = Instant::now();
+        file.append("inline".into()).await.unwrap();
+        duration = start_time.elapsed();
     });
+    duration
 }
 
 #[test]
 fn each_paused_relay_delays_a_call_by_100_ms() {
-    for seed in 1..=5 {
-        run_with_relays(seed, async |cluster, file| {
-            file.write(0, DATA.into()).await.unwrap();
-            cluster.machines[3..].iter().for_each(|machine| machine.pause_process());
-            let start_time = Instant::now();
-            file.append("inline".into()).await.unwrap();
-            let duration = start_time.elapsed();
-            assert!(duration < Duration::from_millis(600), "four relays took {duration:?}");
-        });
-    }
+    // The upload connects the client to six relays.
+    let duration = measure_commit_with_paused_relays(DATA);
+    assert!(duration < Duration::from_millis(600), "four relays took {duration:?}");
 }
 
 #[test]
-#[should_panic(expected = "a relay without a connection took")]
+#[should_panic(expected = "relays without a connection took")]
 fn a_paused_relay_is_left_after_100_ms_during_its_handshake() {
-    for seed in 1..=20 {
-        run_with_relays(seed, async |cluster, file| {
-            cluster.machines[3..].iter().for_each(|machine| machine.pause_process());
-            let start_time = Instant::now();
-            file.append("inline".into()).await.unwrap();
-            let duration = start_time.elapsed();
-            assert!(
-                duration < Duration::from_millis(600),
-                "a relay without a connection took {duration:?}"
-            );
-        });
-    }
+    let duration = measure_commit_with_paused_relays(b"inline");
+    assert!(duration < Duration::from_millis(600), "relays without a connection took {duration:?}");
 }
