@@ -33,6 +33,11 @@ pub(crate) fn require_feature_level<S: FeatureLevels>(
     if replica.read_state().get_level() >= level {
         return Ok(());
     }
+    // A follower may be empty or behind.
+    let leadership = replica.get_leadership();
+    if !leadership.is_leading {
+        return Err(RpcError::NotLeader { leader: leadership.leader });
+    }
     let name = match replica.get_group() {
         GroupId::ROOT => "the root group".into(),
         group => format!("log group {group}"),

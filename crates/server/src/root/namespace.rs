@@ -19,7 +19,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use imbl::OrdMap;
-use piecelog_proto::cluster::{ClusterMap, QUORUM_COUNT};
+use piecelog_proto::cluster::{ClusterMap, QUORUM_COUNT, REPLICA_COUNT};
 use piecelog_proto::namespace::{
     ChangeNamespace, ChangeOptions, Entry, EntryKind, HoldFiles, ModificationTime, NamespaceChange,
     Owner,
@@ -412,8 +412,11 @@ impl Namespace {
     /// Rotates through the groups that have a majority, because the files that are created
     /// together tend to be busy together.
     fn choose_group(&mut self, map: &ClusterMap) -> GroupId {
+        // The further hosts of a pending change do not vote yet. Earlier releases count them.
+        let host_count = if map.has_format_version(3) { REPLICA_COUNT } else { usize::MAX };
         let next_group = map.list_log_groups().min_by_key(|&group| {
-            let up_hosts = map.raft_groups[&group].iter().filter(|&&host| map.is_node_up(host));
+            let hosts = map.raft_groups[&group].iter().take(host_count);
+            let up_hosts = hosts.filter(|&&host| map.is_node_up(host));
             (up_hosts.count() < QUORUM_COUNT, group <= self.last_chosen_group)
         });
         self.last_chosen_group = next_group.expect("a cluster has a log group");

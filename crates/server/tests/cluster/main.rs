@@ -32,4 +32,5 @@ mod root_partition;
 mod scale;
 mod security;
 mod status;
+mod unavailable_group;
 mod verification;
