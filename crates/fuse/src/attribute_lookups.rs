@@ -3,10 +3,8 @@
 //! A notification cannot lower a size. It also waits for locked pages while it holds `/dev/fuse`, so a
 //! mount that is killed during one never exits.
 
-use std::ffi::OsStr;
-use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::{Duration, SystemTime};
 
 use fuser::asynchronous::EntryResponse;
@@ -14,14 +12,14 @@ use fuser::{Errno, FileAttr, Generation, INodeNo};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use rustix::fs::{CWD, Mode, OFlags, SeekFrom, open, seek};
+use tokio::sync::SetOnce;
 
 use crate::attributes::{VersionStatus, build_attributes};
 use crate::error::Result;
 use crate::helper_threads::start_helper_thread;
 use crate::mount::{Mount, read_cached_status};
+use crate::mount_root::MountRoot;
 
-/// It is not UTF-8, so no file has it.
-const RESERVED_NAME: &[u8] = b"\xff";
 const MAX_LOOKUP_COUNT: usize = 16;
 /// The kernel ignores the response to each seek that overlaps with the event of a read.
 const MAX_SEEK_COUNT: usize = 10_000;
@@ -29,15 +27,31 @@ const MAX_SEEK_COUNT: usize = 10_000;
 pub(crate) type Update = (INodeNo, VersionStatus);
 
 pub(crate) struct AttributeLookups {
-    path: PathBuf,
+    mount_directory: PathBuf,
+    device: Arc<SetOnce<u64>>,
+    root: Mutex<Weak<MountRoot>>,
     /// The response that each thread of this process is waiting for.
     pending_updates: Mutex<FxHashMap<u32, Update>>,
 }
 
 impl AttributeLookups {
-    pub(crate) fn new(mount_directory: &Path) -> Self {
-        let path = mount_directory.join(OsStr::from_bytes(RESERVED_NAME));
-        Self { path, pending_updates: Mutex::default() }
+    pub(crate) fn new(mount_directory: &Path, device: Arc<SetOnce<u64>>) -> Self {
+        Self {
+            mount_directory: mount_directory.to_owned(),
+            device,
+            root: Mutex::default(),
+            pending_updates: Mutex::default(),
+        }
+    }
+
+    pub(crate) async fn acquire_root(&self) -> Arc<MountRoot> {
+        let device = *self.device.wait().await;
+        let mut current = self.root.lock();
+        let root = current
+            .upgrade()
+            .unwrap_or_else(|| MountRoot::open(&self.mount_directory, device).into());
+        *current = Arc::downgrade(&root);
+        root
     }
 
     pub(crate) async fn send_attributes(self: &Arc<Self>, updates: Vec<Update>) -> Result<()> {
@@ -52,12 +66,13 @@ impl AttributeLookups {
     async fn run_updates(
         self: &Arc<Self>,
         updates: Vec<Update>,
-        apply_update: fn(&Self, VersionStatus) -> rustix::io::Result<()>,
+        apply_update: fn(&Path, VersionStatus) -> rustix::io::Result<()>,
     ) -> Result<()> {
-        let lookups = self.clone();
+        let root = self.acquire_root().await;
+        let (lookups, path) = (self.clone(), root.build_reserved_path());
         let apply_updates = move || {
             let result = updates.into_iter().try_for_each(|update| {
-                match lookups.run_on_node(update, |_| apply_update(&lookups, update.1)) {
+                match lookups.run_on_node(update, || apply_update(&path, update.1)) {
                     // The node has been closed meanwhile, or the mount is stopping.
                     Err(rustix::io::Errno::BADF) => Ok(()),
                     result => result,
@@ -71,19 +86,19 @@ impl AttributeLookups {
         })
     }
 
-    /// Runs `action` with a path that names the node of `update` for this helper thread.
-    pub(crate) fn run_on_node<T>(&self, update: Update, action: impl FnOnce(&Path) -> T) -> T {
+    /// Runs `action` while the reserved path names the node of `update` for this helper thread.
+    pub(crate) fn run_on_node<T>(&self, update: Update, action: impl FnOnce() -> T) -> T {
         let thread_id = rustix::thread::gettid().as_raw_pid() as u32;
         self.pending_updates.lock().insert(thread_id, update);
-        let result = action(&self.path);
+        let result = action();
         self.pending_updates.lock().remove(&thread_id);
         result
     }
 
     /// The kernel ignores the response if a write through the node has completed since the request.
-    fn look_up_until_applied(&self, status: VersionStatus) -> rustix::io::Result<()> {
+    fn look_up_until_applied(path: &Path, status: VersionStatus) -> rustix::io::Result<()> {
         for _ in 0..MAX_LOOKUP_COUNT {
-            let cached = read_cached_status(CWD, &self.path)?;
+            let cached = read_cached_status(CWD, path)?;
             let time = Duration::new(cached.stx_mtime.tv_sec as u64, cached.stx_mtime.tv_nsec);
             if time == status.compute_unique_time() && cached.stx_size >= status.size {
                 return Ok(());
@@ -96,8 +111,8 @@ impl AttributeLookups {
     }
 
     /// A seek holds the inode lock, so no other seek or truncation is in progress when the size changes.
-    fn seek_until_applied(&self, status: VersionStatus) -> rustix::io::Result<()> {
-        let descriptor = open(&self.path, OFlags::RDONLY, Mode::empty())?;
+    fn seek_until_applied(path: &Path, status: VersionStatus) -> rustix::io::Result<()> {
+        let descriptor = open(path, OFlags::RDONLY, Mode::empty())?;
         for _ in 0..MAX_SEEK_COUNT {
             if seek(&descriptor, SeekFrom::End(0))? == status.size {
                 return Ok(());

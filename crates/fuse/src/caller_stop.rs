@@ -69,19 +69,18 @@ impl CallerStop {
         Ok(Self { thread_id, debugger: None })
     }
 
-    /// Replaces a result below `expected_count` with `EIO`, after `undo_call` with the number and the
-    /// result of the call.
+    /// Replaces a result below `expected_count` with `EIO`, after `undo_call` with that result.
     #[cfg(target_arch = "x86_64")]
     pub(crate) fn fail_short_call(
         self,
         expected_count: u64,
-        undo_call: impl FnOnce(libc::c_long, u64) -> io::Result<()>,
+        undo_call: impl FnOnce(u64) -> io::Result<()>,
     ) -> io::Result<()> {
         let thread = Pid::from_raw(self.thread_id as i32);
         self.run_after_call(|| {
             let mut registers = ptrace::getregs(thread)?;
             if registers.rax < expected_count {
-                undo_call(registers.orig_rax as libc::c_long, registers.rax)?;
+                undo_call(registers.rax)?;
                 registers.rax = -libc::EIO as u64;
                 ptrace::setregs(thread, registers)?;
             }
@@ -93,7 +92,7 @@ impl CallerStop {
     pub(crate) fn fail_short_call(
         self,
         _: u64,
-        _: impl FnOnce(libc::c_long, u64) -> io::Result<()>,
+        _: impl FnOnce(u64) -> io::Result<()>,
     ) -> io::Result<()> {
         Err(io::Error::other("the mount can change a result only on x86-64"))
     }

@@ -411,10 +411,11 @@ impl AsyncFilesystem for Dispatcher {
         let result = open_file.commit_batch().await;
         self.0.release_locks(open_file.file.key(), |request| request.handle == handle).await;
         self.0.kernel_cache.remove_open(open_file.file.key(), handle);
+        let root = open_file.root.clone();
         if Arc::into_inner(open_file).is_some_and(|file| file.is_snapshot()) {
             self.0.free_page_cache(number);
         }
-        tokio::spawn(self.0.clone().remove_marks(number));
+        tokio::spawn(self.0.clone().remove_marks(number, root));
         result
     }
 

@@ -11,14 +11,14 @@ use crate::caller_stop::CallerStop;
 use crate::helper_threads::{duplicate_descriptor, start_helper_thread};
 use crate::mount::Mount;
 use crate::process_files::find_node_number;
-use crate::system_call::{find_activity, find_blocked_read};
+use crate::system_call::{ReadCall, find_activity, find_read_call};
 
 /// An `execve` waits for the caller, with a lock that `ptrace` needs.
 const ATTACH_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl Mount {
     /// Must precede an error response to `thread_id` for the pages of the node `number`, whose file has
-    /// `size` bytes. Returns `None` unless the caller is in a `read` or `pread` and can be traced.
+    /// `size` bytes. Returns `None` unless the caller is in a synchronous read and can be traced.
     pub(crate) async fn fail_whole_read(
         &self,
         thread_id: u32,
@@ -27,7 +27,7 @@ impl Mount {
     ) -> Option<()> {
         // This waits until the caller has blocked.
         find_activity(thread_id).await;
-        let (descriptor, range) = find_blocked_read(thread_id, 0)?;
+        let ReadCall { descriptor, range, moves_position } = find_read_call(thread_id).await?;
         let link = format!("/proc/{thread_id}/fd/{descriptor}");
         find_node_number(link.as_ref(), *self.device.get()?)
             .ok()?
@@ -38,8 +38,8 @@ impl Mount {
         };
         let replace_result = move |(file, stop): (_, CallerStop)| {
             // This fails only if the caller or its file is gone.
-            let _ = stop.fail_short_call(expected_count, move |call_number, byte_count| {
-                if call_number == libc::SYS_read && tell(&file)? == range.start + byte_count {
+            let _ = stop.fail_short_call(expected_count, move |byte_count| {
+                if moves_position && tell(&file)? == range.start + byte_count {
                     seek(&file, SeekFrom::Start(range.start))?;
                 }
                 Ok(())

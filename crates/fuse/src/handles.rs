@@ -18,6 +18,7 @@ use crate::caller::Caller;
 use crate::error::{Result, convert_error};
 use crate::holds::Hold;
 use crate::mount::Mount;
+use crate::mount_root::MountRoot;
 use crate::parallel_readahead::ParallelReadahead;
 use crate::pinned_version::PinnedVersion;
 use crate::shutdown::Shutdown;
@@ -73,6 +74,7 @@ pub(crate) struct OpenFile {
     pub(crate) has_selected_version: bool,
     pub(crate) access: Access,
     pub(crate) readahead: ParallelReadahead,
+    pub(crate) root: Arc<MountRoot>,
     pub(crate) _hold: Hold,
     /// An earlier open of the same node, which must continue to determine its attributes.
     pub(crate) _first_open: Option<Arc<OpenFile>>,
@@ -144,7 +146,9 @@ impl OpenFile {
             }
             // In some kernels, splicing ignores `FOPEN_DIRECT_IO`, and would return these pages
             // again after they are overwritten. `EINVAL` makes callers fall back to `read`.
-            Access::Latest(_) if find_activity(caller.thread_id).await == Activity::Splice => {
+            Access::Latest(_)
+                if matches!(find_activity(caller.thread_id).await, Activity::Splice { .. }) =>
+            {
                 Err(Errno::EINVAL)
             }
             Access::Latest(_) => {

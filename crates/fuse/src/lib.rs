@@ -35,6 +35,7 @@ mod locks;
 mod lookup_retries;
 mod mount;
 mod mount_point;
+mod mount_root;
 mod namespace;
 mod nodes;
 mod open;

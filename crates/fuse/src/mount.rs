@@ -66,7 +66,7 @@ pub(crate) struct Mount {
     pub(crate) options: MountOptions,
     pub(crate) notifier: OnceLock<Notifier>,
     /// The `st_dev` of all files.
-    pub(crate) device: SetOnce<u64>,
+    pub(crate) device: Arc<SetOnce<u64>>,
     pub(crate) shutdown: Shutdown,
     pub(crate) nodes: Mutex<NodeTable>,
     pub(crate) files: HandleTable<OpenFile>,
@@ -84,18 +84,19 @@ pub(crate) struct Mount {
 
 impl Mount {
     pub(crate) fn new(client: Client, directory: &Path, options: MountOptions) -> Self {
+        let device = Arc::new(SetOnce::new());
         Self {
             held_files: Arc::new(HeldFiles::new(client.clone())),
             client,
             options,
             notifier: OnceLock::new(),
-            device: SetOnce::new(),
+            device: device.clone(),
             shutdown: Shutdown::default(),
             nodes: Mutex::new(NodeTable::new()),
             files: HandleTable::new(),
             private_numbers: Mutex::default(),
             listings: HandleTable::new(),
-            kernel_cache: KernelCache::new(AttributeLookups::new(directory)),
+            kernel_cache: KernelCache::new(AttributeLookups::new(directory, device)),
             read_guard: ReadGuard::default(),
             locks: LockTable::default(),
             directory_lookups: DirectoryLookups::default(),

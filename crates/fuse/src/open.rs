@@ -159,6 +159,7 @@ impl Mount {
             has_selected_version: is_snapshot && node.selector.is_some(),
             access,
             readahead: ParallelReadahead::default(),
+            root: self.kernel_cache.lookups.acquire_root().await,
             _hold: hold,
             _first_open: first_open.clone(),
         };

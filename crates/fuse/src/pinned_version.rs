@@ -107,9 +107,11 @@ impl Mount {
         if file.stat().await.map_err(convert_error)?.version == pinned.get_status().version {
             return Ok(true);
         }
-        if max_usage >= Usage::Read && pinned.state.lock().usage <= max_usage {
-            self.wait_for_reads(number, open_file, pinned).await?;
-        }
+        let _barrier = if max_usage >= Usage::Read && pinned.state.lock().usage <= max_usage {
+            Some(self.wait_for_reads(number, open_file, pinned).await?)
+        } else {
+            None
+        };
         let snapshot = file.pin(VersionSelector::Latest).await.map_err(convert_error)?;
         let latest = PinnedVersion::new(snapshot).await?.state.into_inner();
         let previous = match &mut *pinned.state.lock() {

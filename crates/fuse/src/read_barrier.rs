@@ -2,8 +2,10 @@
 //!
 //! The kernel serves such reads from its cache, and reports no end. But while the attributes of a node
 //! are invalid, each read begins with a `getattr`. The mount delays those until the version has
-//! advanced, and first waits for the reads in progress.
+//! advanced, and first waits for the reads in progress. `sendfile`, `splice` and `copy_file_range` send
+//! no `getattr`, so it delays them in their fanotify events, which it enables for that time.
 
+use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 use fuser::{Errno, INodeNo};
@@ -15,11 +17,40 @@ use crate::mount::Mount;
 use crate::pinned_version::PinnedVersion;
 use crate::process_files::find_node_number;
 use crate::system_call::{Activity, find_activity};
-use crate::thread_status::list_threads;
+use crate::thread_status::{is_waiting_for_position, list_threads};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
 
+/// Delays the fanotify events of a pinned version until it is dropped.
+pub(crate) struct ReadBarrier<'a> {
+    mount: &'a Mount,
+    number: INodeNo,
+}
+
+impl Drop for ReadBarrier<'_> {
+    fn drop(&mut self) {
+        self.mount.read_guard.delayed_events.lock().remove(&self.number);
+    }
+}
+
 impl Mount {
+    /// Returns `None` unless the node `number` has a barrier, whose end disconnects the receiver.
+    pub(crate) fn delay_event(
+        &self,
+        number: INodeNo,
+        thread_id: u32,
+    ) -> Option<mpsc::Receiver<()>> {
+        let (sender, receiver) = mpsc::channel();
+        self.read_guard.delayed_events.lock().get_mut(&number)?.insert(thread_id, sender);
+        Some(receiver)
+    }
+
+    fn is_delayed(&self, number: INodeNo, pinned: &PinnedVersion, thread_id: u32) -> bool {
+        let has_event = (self.read_guard.delayed_events.lock().get(&number))
+            .is_some_and(|events| events.contains_key(&thread_id));
+        has_event || pinned.readers.lock().delayed_threads.contains(&thread_id)
+    }
+
     /// Must precede each read of `pinned`, an open of the node `number`, by `thread_id`.
     pub(crate) async fn pass_read_barrier(
         &self,
@@ -41,9 +72,12 @@ impl Mount {
         number: INodeNo,
         open_file: &OpenFile,
         pinned: &PinnedVersion,
-    ) -> Result<()> {
+    ) -> Result<ReadBarrier<'_>> {
         let (key, device) = (open_file.file.key(), *self.device.wait().await);
         let deadline = Instant::now() + self.client.options().timeout;
+        self.read_guard.delayed_events.lock().insert(number, Default::default());
+        let barrier = ReadBarrier { mount: self, number };
+        self.enable_events((number, pinned.get_status())).await;
         // A new time makes the kernel drop the pages, and the attributes stay invalid.
         let mut status = pinned.get_status().increment_time();
         let mut use_count = pinned.get_use_count();
@@ -57,10 +91,11 @@ impl Mount {
             let has_requests = pinned.get_use_count() != use_count;
             let (mut activities, mut has_blocked_read) = (activities.into_iter(), false);
             thread_ids.retain(|id| match activities.next() {
-                Some(Activity::Read { descriptor }) => {
+                Some(Activity::Read { descriptor } | Activity::Splice { descriptor }) => {
                     let link = format!("/proc/{id}/fd/{descriptor}");
-                    let is_reading = !pinned.readers.lock().delayed_threads.contains(id)
-                        && find_node_number(link.as_ref(), device).ok() == Some(Some(number));
+                    let is_reading = !self.is_delayed(number, pinned, *id)
+                        && find_node_number(link.as_ref(), device).ok() == Some(Some(number))
+                        && !is_waiting_for_position(*id);
                     has_blocked_read |= is_reading;
                     is_reading
                 }
@@ -68,7 +103,7 @@ impl Mount {
                 _ => false,
             });
             if thread_ids.is_empty() {
-                return Ok(());
+                return Ok(barrier);
             }
             if Instant::now() >= deadline {
                 tracing::warn!(

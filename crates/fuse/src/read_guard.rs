@@ -16,7 +16,7 @@ use nix::sys::fanotify::{
     EventFFlags, Fanotify, FanotifyEvent, FanotifyResponse, InitFlags, MarkFlags, MaskFlags,
     Response,
 };
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use rustix::fs::{CWD, SeekFrom, seek};
 use tokio::runtime::{Builder, Runtime};
@@ -41,7 +41,13 @@ pub(crate) struct ReadGuard {
     is_running: SetOnce<bool>,
     /// For each listening thread, the nodes of the events that it is receiving, in their order.
     event_nodes: Mutex<FxHashMap<u32, Vec<INodeNo>>>,
-    pub(crate) mark_removals: OnceLock<tokio::sync::Mutex<mpsc::Sender<MarkRemoval>>>,
+    pub(crate) mark_removals: OnceLock<mpsc::Sender<MarkRemoval>>,
+    /// Limits the closed nodes in `mark_removals` to one, so that they delay no lock.
+    pub(crate) removal_lock: tokio::sync::Mutex<()>,
+    /// A listener holds it from its check of `delayed_events` until it has added the marks.
+    pub(crate) addition_lock: RwLock<()>,
+    /// For each node with a read barrier, the threads whose events wait for its end.
+    pub(crate) delayed_events: Mutex<FxHashMap<INodeNo, FxHashMap<u32, mpsc::Sender<()>>>>,
 }
 
 /// Returns the index of the group that receives the later events of the node `number`.
@@ -152,10 +158,19 @@ struct PendingRead {
 
 impl PendingRead {
     fn check_call(self, kind: io::Result<ReadKind>) {
-        let (options, thread_id) = (self.listener.mount.options, self.event.pid() as u32);
+        let mount = self.listener.mount.clone();
+        let (options, thread_id) = (mount.options, self.event.pid() as u32);
+        let guard = mount.read_guard.addition_lock.read();
+        if let Some(barrier_end) = mount.delay_event(self.number, thread_id) {
+            return drop(thread::Builder::new().spawn(move || {
+                let _ = barrier_end.recv();
+                self.allow_after_barrier(thread_id, kind);
+            }));
+        }
         let is_pinned = self.update_node(|node| node.is_pinned == Some(true));
         // A failure costs only time.
         let _ = self.move_later_events(is_pinned);
+        drop(guard);
         match if is_pinned { Ok(ReadKind::Direct) } else { kind } {
             Ok(ReadKind::Direct) => self.allow_call(),
             Ok(_) if self.get_file().as_raw_fd() > MAX_EVENT_DESCRIPTOR => {
@@ -170,6 +185,16 @@ impl PendingRead {
                 self.allow_call();
             }
             Err(_) => {}
+        }
+    }
+
+    fn allow_after_barrier(&self, thread_id: u32, kind: io::Result<ReadKind>) {
+        if !matches!(kind, Ok(ReadKind::Copy { .. })) {
+            return self.allow_call();
+        }
+        // The kernel has clamped the copy to the size of the previous version.
+        if let Err(error) = restart_call(thread_id, || self.send_response(Response::FAN_DENY)) {
+            tracing::warn!(thread_id, %error, "refusing a copy whose version a lock has advanced");
         }
     }
 

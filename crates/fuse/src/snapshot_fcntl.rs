@@ -87,14 +87,16 @@ impl Mount {
             let unlocked_readers = &readers.process_ids - &readers.locking_process_ids;
             (readers.process_ids.contains(&process_id), unlocked_readers)
         };
-        // A worker that reads an inherited descriptor only under its locks needs the latest version.
-        if !is_locked || unlocked_readers.contains(&process_id) {
-            for id in unlocked_readers.into_iter().filter(|&id| id != process_id) {
-                if has_node(id).await.unwrap_or_else(|_| find_process_id(id).is_some()) {
-                    // If both read it, one needs the old version and the other the new one.
-                    let status = open_file.file.stat().await.map_err(convert_error)?;
-                    return Ok(!has_read || status.version == pinned.get_status().version);
+        for id in unlocked_readers.into_iter().filter(|&id| id != process_id) {
+            if has_node(id).await.unwrap_or_else(|_| find_process_id(id).is_some()) {
+                if !is_locked && !has_read {
+                    return Ok(true);
                 }
+                // That process needs the pinned version, and this one the latest.
+                let status = open_file.file.stat().await.map_err(convert_error)?;
+                let is_current = status.version == pinned.get_status().version;
+                pinned.readers.lock().locking_process_ids.extend(is_current.then_some(process_id));
+                return Ok(is_current);
             }
         }
         pinned.readers.lock().locking_process_ids.insert(process_id);

@@ -201,8 +201,10 @@ pub(crate) enum Activity {
     Read {
         descriptor: RawFd,
     },
-    /// `sendfile`, `splice` or `copy_file_range`.
-    Splice,
+    /// `sendfile`, `splice` or `copy_file_range` from `descriptor`.
+    Splice {
+        descriptor: RawFd,
+    },
     /// The thread runs without blocking, inside or outside of system calls.
     Computation,
     /// It is blocked elsewhere, or cannot be inspected.
@@ -221,7 +223,10 @@ pub(crate) async fn find_activity(thread_id: u32) -> Activity {
     tokio::select! {
         biased;
         result = read_arguments(thread_id) => match result {
-            Ok((number, _)) if SPLICE_CALLS.contains(&number) => Activity::Splice,
+            Ok((number, arguments)) if SPLICE_CALLS.contains(&number) => {
+                let source_index = usize::from(number == libc::SYS_sendfile);
+                Activity::Splice { descriptor: arguments[source_index] as RawFd }
+            }
             Ok((number, [descriptor, ..])) if READ_CALLS.contains(&number) => {
                 Activity::Read { descriptor: descriptor as RawFd }
             }
@@ -268,6 +273,31 @@ pub(crate) fn find_blocked_read(thread_id: u32, min_bytes: u64) -> Option<(RawFd
     let offset = if number == libc::SYS_read { position } else { offset };
     let range = ByteRange::from_offset(offset, clamp_call_length(length)).ok()?;
     (flags as i32 & libc::O_ACCMODE == libc::O_RDONLY).then_some((descriptor as RawFd, range))
+}
+
+/// A call of `READ_CALLS`.
+pub(crate) struct ReadCall {
+    pub(crate) descriptor: RawFd,
+    pub(crate) range: ByteRange,
+    pub(crate) moves_position: bool,
+}
+
+/// Returns the read in which `thread_id` is right now blocked.
+pub(crate) async fn find_read_call(thread_id: u32) -> Option<ReadCall> {
+    let (number, [descriptor, address, count, offset, ..]) =
+        parse_arguments(&read_call_line(thread_id).ok()?)?;
+    let length = match number {
+        libc::SYS_read | libc::SYS_pread64 => count,
+        libc::SYS_readv | libc::SYS_preadv | libc::SYS_preadv2 => {
+            CallerBuffers::read_vector(thread_id, address, count).await.ok()?.count_bytes()
+        }
+        _ => return None,
+    };
+    let moves_position = matches!(number, libc::SYS_read | libc::SYS_readv) || offset == u64::MAX;
+    let offset =
+        if moves_position { read_descriptor_state(thread_id, descriptor).ok()?.0 } else { offset };
+    let range = ByteRange::new(offset, offset.saturating_add(clamp_call_length(length)));
+    Some(ReadCall { descriptor: descriptor as RawFd, range, moves_position })
 }
 
 /// Returns the position and the flags of `descriptor`.

@@ -66,14 +66,6 @@ def test_append_flag_of_an_unknown_caller_overwrites_no_data(start_mount, file):
     assert file.read().data == b"oldnew"
 
 
-@NEEDS_ROOT
-def test_seek_to_the_end_works_after_a_lazy_unmount(start_mount, file):
-    mount = start_mount()
-    with open(f"{mount.path}{file.path}", "r+b") as stream:
-        subprocess.check_call(["umount", "--lazy", mount.path])
-        assert get_result_or_error(stream.seek, 0, os.SEEK_END) == 0
-
-
 def test_unlinked_file_survives_a_pause_beyond_the_lease_timeout(private_cluster, start_mount):
     def is_deleted():
         try:

@@ -7,11 +7,11 @@ import socket
 import subprocess
 import sys
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import h5py
 import pytest
-from mount_calls import MIB
+from mount_calls import MIB, copy_range
 
 
 @pytest.mark.parametrize("suffix", ["", "@"])
@@ -59,12 +59,7 @@ def test_fstat_of_a_locked_file_works_without_the_root_group(private_cluster, st
             private_cluster.start()
 
 
-MIXES_VERSIONS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the pin advances")
-
-
-@pytest.mark.parametrize(
-    "first_call", ["os.pread(0, 1, 0)", pytest.param("pass", marks=MIXES_VERSIONS)]
-)
+@pytest.mark.parametrize("first_call", ["os.pread(0, 1, 0)", "pass"])
 def test_lock_of_an_inherited_descriptor_keeps_the_version_of_the_parent(path, file, first_call):
     file.write(0, b"a" * 8)
     with path.open("rb", buffering=0) as reader:
@@ -78,7 +73,6 @@ def test_lock_of_an_inherited_descriptor_keeps_the_version_of_the_parent(path, f
         assert b"Stale file handle" in child.stderr
 
 
-@MIXES_VERSIONS
 def test_sendfile_never_spans_the_versions_of_a_lock(path, file):
     size = 8 * MIB
     file.write(0, b"a" * size)
@@ -86,9 +80,32 @@ def test_sendfile_never_spans_the_versions_of_a_lock(path, file):
     with path.open("rb") as reader, ThreadPoolExecutor() as executor, sender, receiver:
         transfer = executor.submit(os.sendfile, sender.fileno(), reader.fileno(), 0, size)
         transfer.add_done_callback(lambda _: sender.close())
-        values = set(receiver.recv(1))
+        content = bytearray(receiver.recv(1))
         file.write(0, b"b" * size)
-        fcntl.lockf(reader, fcntl.LOCK_SH)
+        lock = executor.submit(fcntl.lockf, reader, fcntl.LOCK_SH)
+        wait([lock], timeout=0.5)
         while data := receiver.recv(MIB):
-            values.update(data)
-        assert values == set(b"a")
+            content += data
+        assert content.count(b"a") == len(content) == size
+        lock.result()
+        assert reader.read(1) == b"b"
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="fanotify needs root")
+def test_copy_that_begins_during_a_lock_returns_one_version(path, file):
+    size = 2 * MIB
+    file.write(0, b"a" * size)
+    sender, receiver = socket.socketpair()
+    with path.open("rb") as reader, ThreadPoolExecutor() as executor, sender, receiver:
+        transfer = executor.submit(os.sendfile, sender.fileno(), reader.fileno(), 0, size)
+        transfer.add_done_callback(lambda _: sender.close())
+        receiver.recv(1)
+        file.write(0, b"b" * (size + 1))
+        lock = executor.submit(fcntl.lockf, reader, fcntl.LOCK_SH)
+        wait([lock], timeout=0.3)
+        copy = executor.submit(copy_range, reader.fileno(), path, size - 1, MIB)
+        wait([copy], timeout=0.3)
+        while receiver.recv(MIB):
+            pass
+        lock.result()
+        assert copy.result() in (b"a", b"bb")
