@@ -129,9 +129,9 @@ async fn open_body(
     let first_chunk = scan.try_next().await?;
     let sent_bytes = state.metrics.sent_bytes.clone();
     let router = state.client.router().clone();
+    claims.check_validity(&router)?;
     let chunks = stream::iter(first_chunk.map(Ok))
-        .chain(scan)
-        .map(move |chunk| claims.check_validity(&router).and(chunk))
+        .chain(scan.map(move |chunk| claims.check_validity(&router).and(chunk)))
         .inspect_ok(move |chunk| _ = sent_bytes.inc_by(chunk.len() as u64))
         .inspect_err(|error| tracing::warn!(%error, "a response ended early"));
     Ok(Body::from_stream(chunks))
