@@ -177,6 +177,11 @@ impl File {
             consistency: self.session.get_consistency(self.key, allow_stale),
             ranges: clip_ranges(ranges, 0, MAX_FILE_BYTES),
         };
+        if matches!(request.selector, VersionSelector::Number(_))
+            && !self.session.router.pool().is_client()
+        {
+            request.consistency = ResolveRead::COMPACTION_CONSISTENCY;
+        }
         let (mut extents, mut inline_data) = (Vec::new(), Vec::new());
         loop {
             let start_time = self.begin_tag_call();

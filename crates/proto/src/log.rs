@@ -245,6 +245,13 @@ pub struct ResolveRead {
     pub ranges: SmallVec<[ByteRange; 1]>,
 }
 
+impl ResolveRead {
+    /// Tells a node's own read of a version number from one that it relays. The `consistency` has no
+    /// other effect on such a read, so nodes of every format version accept this value.
+    pub const COMPACTION_CONSISTENCY: Consistency =
+        Consistency::Stale { min_version: Version(u64::MAX) };
+}
+
 /// Creates the history of a file, with the cluster's retention policy. It has no effect if the file
 /// exists or has been deleted.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -5,6 +5,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use piecelog_client::{Client, File, Snapshot, Version, VersionSelector};
+use piecelog_proto::ByteRange;
+use piecelog_proto::cluster::Endpoint;
+use piecelog_proto::log::{Consistency, ResolveRead};
 use piecelog_proto::storage::{GetStorageStatus, StorageStatus};
 use rand::rngs::SmallRng;
 use rand::{Rng, RngCore, SeedableRng};
@@ -190,5 +193,33 @@ fn pins_that_share_their_pieces_get_no_images() {
         model.write_randomly(1, FILE_BYTES).await;
         sleep(IDLE_TIME).await;
         assert_stored_at_most(cluster, client, 2 * FILE_BYTES + 32 * 100_000 + 100).await;
+    });
+}
+
+#[test]
+fn relayed_reads_count_toward_compaction() {
+    run_cluster(3, async |cluster, client| {
+        let file = client.create("/grid", false).await.unwrap();
+        file.write(0, vec![1; 1 << 20].into()).await.unwrap();
+        file.write(5000, vec![2; 100].into()).await.unwrap();
+        let count_fragments = async || {
+            sleep(IDLE_TIME).await;
+            let snapshot = file.pin(VersionSelector::Latest).await.unwrap();
+            snapshot.count_fragments(0, 1 << 20).await.unwrap()
+        };
+        assert!(count_fragments().await > 1);
+        let request = ResolveRead {
+            file: file.key(),
+            selector: VersionSelector::Latest,
+            consistency: Consistency::Linearizable,
+            ranges: [ByteRange { start: 0, end: 1 << 20 }].into(),
+        };
+        // Each node receives a third of the requests through the next one, and the leader answers.
+        for index in 0..9000 {
+            let address = cluster.configs.nodes[(index + 1) % 3].address.as_str().into();
+            let endpoint = Endpoint { node: Some(cluster.get_node_id(index % 3)), address };
+            client.router().pool().call(&endpoint, &request, Instant::now() + IDLE_TIME).await.ok();
+        }
+        assert_eq!(count_fragments().await, 1);
     });
 }
