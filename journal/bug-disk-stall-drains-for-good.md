@@ -6,8 +6,16 @@
 
 **Cause.** A regression of K73's fix: nothing ended the drain.
 
-**Fix.** From format version 3, a node cancels its own drain once its probes succeed. An operator's drain stays.
+**First fix.** From format version 3, a node cancelled its own drain once its probes succeeded. That missed older formats and
+restarts, and the drains had meanwhile converted the coded groups, which is never reversed.
 
-**Tests.** `a_node_is_active_again_when_its_disk_stops_hanging`.
+**Fix.** A hang causes no drain any more. The root leader replaces the node like one that is down while it
+[reports the fault](bug-ready-ignores-failed-disks.md), so there is no state to undo, and nothing is converted. It replaces none while
+most storage nodes report one. Failing writes still cause a drain, as in the releases, but no conversion if other nodes share the
+failure. A restarted node cancels its own drain after 30 s with a working disk.
 
-**Cost.** Before `piecelog upgrade`, or if the node restarts meanwhile, it needs `node activate`.
+**Tests.** `a_node_is_active_again_when_its_disk_stops_hanging`, `a_stall_of_many_disks_drains_no_node_and_converts_no_group` and
+`a_restart_with_working_disks_cancels_only_the_own_drain_of_a_node`.
+
+**Cost.** With six storage nodes, coded groups wait with five shards for a hung node, as for one that is down. Before `piecelog upgrade`,
+a drain for failing writes needs `node activate`, because the root group cannot tell it from an operator's.

@@ -8,9 +8,10 @@ did not, because the faulty one could not store their disk generations.
 
 **Fix.** A replica with a write that has been pending for 3 s does not report itself as caught up. While a group has such a member,
 `status` omits the members that merely lack a witness. Their `/health/ready` still fails, since no further node may be stopped, but says
-that they wait for another voter. `NodeNotReady` therefore fires for them as well as for the faulty node.
+that they wait for another voter. At first it did not name that voter, and `NodeNotReady` fired for them too. Now every node's answer
+[names it](bug-ready-ignores-failed-disks.md), and the metric `ready` ignores a missing witness.
 
 The flag in probes is unchanged. A new replica accepts only the reports of peers that are caught up, so changing it could have delayed
 the replacement of the faulty node.
 
-**Test.** `only_the_log_node_with_a_hung_disk_is_reported` in crates/server/tests/cluster/status.rs.
+**Test.** `only_the_log_node_with_a_hung_disk_is_reported` and `every_node_names_the_voter_whose_disk_hangs` in crates/server/tests/cluster/status.rs.

@@ -11,6 +11,7 @@ use piecelog_client::Client;
 use piecelog_proto::cluster::{
     ClusterMap, QUORUM_COUNT, RedundancyScheme, StorageGroup, StorageMembership,
 };
+use piecelog_proto::disks::LogDiskFault;
 use piecelog_proto::log::LogGroupStatus;
 use piecelog_proto::storage::StorageStatus;
 use piecelog_proto::{Epoch, GroupId, NodeId, StorageGroupId};
@@ -265,7 +266,9 @@ impl RaftGroupStatus {
             .iter()
             .find(|(node, replica)| replica.term == term && replica.leader == Some(node.id));
         let available = replicas.iter().filter(|(node, replica)| {
-            replica.awaited_nodes.is_empty() && replica.voters.contains(&node.id)
+            replica.awaited_nodes.is_empty()
+                && replica.voters.contains(&node.id)
+                && !node.log_disk_fault.is_some_and(LogDiskFault::is_hung)
         });
         let logs = members.clone().flat_map(|node| &node.logs).filter(|log| log.group == id);
         Self {
@@ -290,7 +293,6 @@ impl RaftGroupStatus {
 impl StorageGroupStatus {
     fn new(id: StorageGroupId, group: &StorageGroup, nodes: &[NodeStatus]) -> Self {
         let members = nodes.iter().filter(|node| group.current.members.contains(&node.id));
-        let statuses = members.clone().flat_map(|node| &node.storage);
         let count_readable = |membership: &StorageMembership| {
             nodes.iter().filter(|node| node.is_up && membership.members.contains(&node.id)).count()
         };
@@ -298,8 +300,8 @@ impl StorageGroupStatus {
             id,
             scheme: group.scheme,
             epoch: group.current.epoch,
-            members: members.map(|node| node.name.clone()).collect(),
-            available_member_count: statuses.filter(|storage| storage.has_rejoined).count(),
+            members: members.clone().map(|node| node.name.clone()).collect(),
+            available_member_count: members.filter(|node| node.accepts_uploads()).count(),
             readable_member_count: group
                 .previous
                 .iter()

@@ -6,7 +6,7 @@ use std::time::Duration;
 use piecelog_client::Client;
 use piecelog_proto::cluster::{Endpoint, NodeInfo, NodeRoles, NodeState};
 use piecelog_proto::consensus::{GetReplicaStatus, ReplicaStatus};
-use piecelog_proto::disks::{DiskStatus, ListDisks};
+use piecelog_proto::disks::{DiskStatus, GetLogDiskFault, ListDisks, LogDiskFault};
 use piecelog_proto::log::inline::CommitInline;
 use piecelog_proto::log::{Commit, GetLogStatus, LogGroupStatus};
 use piecelog_proto::repair::GetShardBytes;
@@ -43,6 +43,8 @@ pub struct NodeStatus {
     pub failed_disks: Vec<(String, String)>,
     #[serde(skip)]
     pub disks: Vec<DiskStatus>,
+    #[serde(skip)]
+    pub(crate) log_disk_fault: Option<LogDiskFault>,
     /// The durations of the commits that the node has served since it started.
     #[serde(skip)]
     pub commits: RequestSample,
@@ -69,6 +71,7 @@ impl NodeStatus {
             shard_bytes: 0,
             failed_disks: Vec::new(),
             disks: Vec::new(),
+            log_disk_fault: None,
             commits: RequestSample::default(),
             replicas: Vec::new(),
             logs: Vec::new(),
@@ -102,6 +105,9 @@ impl NodeStatus {
             self.awaited_nodes
                 .extend(self.replicas.iter().flat_map(|replica| &replica.awaited_nodes));
             self.logs = router.call_node(&endpoint, &GetLogStatus, deadline).await?;
+            // A node of format version 1 or 2 does not serve this method.
+            self.log_disk_fault =
+                router.call_node(&endpoint, &GetLogDiskFault, deadline).await.unwrap_or_default();
             let methods = router.call_node(&endpoint, &GetRequestStatistics, deadline).await?;
             for method in methods {
                 if [Commit::METHOD, CommitInline::METHOD].contains(&method.method) {
@@ -110,6 +116,12 @@ impl NodeStatus {
             }
         }
         router.fetch_node_map(&endpoint, deadline).await
+    }
+
+    pub(crate) fn accepts_uploads(&self) -> bool {
+        let have_all_disks_failed =
+            !self.disks.is_empty() && self.failed_disks.len() == self.disks.len();
+        self.storage.as_ref().is_some_and(|storage| storage.has_rejoined) && !have_all_disks_failed
     }
 
     pub(crate) fn find_replica(&self, group: GroupId) -> Option<&ReplicaStatus> {

@@ -2,6 +2,7 @@
 
 use piecelog_proto::GroupId;
 use piecelog_proto::cluster::{NodeState, REPLICA_COUNT};
+use piecelog_proto::disks::LogDiskFault;
 
 use crate::{NodeStatus, RaftGroupStatus, StorageGroupStatus};
 
@@ -57,6 +58,12 @@ fn add_node_problems(problems: &mut Vec<String>, node: &NodeStatus, nodes: &[Nod
     for (directory, error) in &node.failed_disks {
         problems.push(format!("The disk of {directory:?} on {name} has failed ({error}). Replace it and restart the node."));
     }
+    problems.extend(node.log_disk_fault.map(|fault| match fault {
+        LogDiskFault::Full => {
+            format!("The log disk of {name} is full, so it takes no further Raft group.")
+        }
+        LogDiskFault::Hung { .. } => format!("The log disk of {name} hangs."),
+    }));
     let Some(storage) = &node.storage else { return };
     if !storage.has_rejoined {
         problems.push(format!("{name} has not rejoined its storage groups."));

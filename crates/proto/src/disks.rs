@@ -1,4 +1,6 @@
-//! The state of each disk of a storage node.
+//! The state of each disk of a node.
+
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -6,10 +8,27 @@ use crate::define_methods;
 
 define_methods! {
     450, Reader: ListDisks => Vec<DiskStatus>;
+    451, Reader: GetLogDiskFault => Option<LogDiskFault>;
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListDisks;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetLogDiskFault;
+
+/// A fault of the disk with the Raft logs, during which the node keeps running.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LogDiskFault {
+    Full,
+    Hung { duration: Duration },
+}
+
+impl LogDiskFault {
+    pub fn is_hung(self) -> bool {
+        matches!(self, Self::Hung { .. })
+    }
+}
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DiskStatus {

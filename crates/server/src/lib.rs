@@ -10,6 +10,7 @@ mod compaction;
 mod config;
 mod context;
 mod data_directories;
+mod disk_faults;
 mod error;
 mod feature_level;
 mod formation;

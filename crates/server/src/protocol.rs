@@ -2,12 +2,12 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::Duration;
 
 use piecelog_proto::cluster::{ClusterMap, Endpoint, MapUpdate, NodeInfo};
 use piecelog_proto::{GroupId, NodeId, define_methods};
 use serde::{Deserialize, Serialize};
 
+use crate::disk_faults::{DiskFault, DiskFaults};
 use crate::storage::NodeUsage;
 
 define_methods! {
@@ -22,21 +22,20 @@ define_methods! {
     158, Node: GetRootFeatureLevel => u32;
     164, Node: ExchangeAddresses => Vec<Endpoint>;
     165, Node: ReportUsage => ();
-    168, Node: ReportLogDiskFault => ();
+    168, Node: ReportDiskFault => ();
+    179, Node: ListDiskFaults => DiskFaults;
 }
 
-/// A log node sends it to the root leader about once a second while the fault lasts.
+/// A node with a `fault` notifies each host of the root group once a second.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct ReportLogDiskFault {
+pub(crate) struct ReportDiskFault {
     pub(crate) node: NodeId,
-    pub(crate) fault: LogDiskFault,
+    pub(crate) fault: DiskFault,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) enum LogDiskFault {
-    Full,
-    Hung { duration: Duration },
-}
+/// Returns the faults that were reported to the recipient within the last seconds.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct ListDiskFaults;
 
 /// Each storage node sends it to the root leader about once a second, from format version 2.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -21,6 +21,7 @@ use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use piecelog_proto::cluster::ClusterMap;
 use piecelog_proto::consensus::{GetReplicaStatus, ReplicaStatus};
+use piecelog_proto::disks::LogDiskFault;
 use piecelog_proto::{GroupId, NodeId, RpcError};
 use piecelog_raft::{GroupOrigin, RaftHost, Replica, StateMachine};
 use piecelog_rpc::{ClusterRouter, Router};
@@ -45,6 +46,7 @@ pub(crate) struct ReplicaManager {
     context: NodeContext,
     options: NodeOptions,
     directory: PathBuf,
+    pub(crate) disk_fault: parking_lot::Mutex<Option<LogDiskFault>>,
     pub(crate) host: RaftHost,
     /// Has connections that only Raft uses, so that bulk data never delays its messages.
     pub(crate) raft_router: ClusterRouter,
@@ -102,6 +104,7 @@ impl ReplicaManager {
             context: context.clone(),
             options: options.clone(),
             directory: directory.to_owned(),
+            disk_fault: Default::default(),
             host,
             node_name: config.name.clone(),
             witness,
@@ -154,7 +157,7 @@ impl ReplicaManager {
         tokio::select! {
             biased;
             error = self.host.wait_for_failure() => Err(error),
-            never = self.report_disk_faults() => Ok(never),
+            never = self.detect_disk_faults() => Ok(never),
             result = self.forward_maps() => result,
             result = self.follow_map(formation, founding) => result,
         }

@@ -18,7 +18,6 @@ mod served_urls;
 mod temporary_files;
 mod tokens;
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -27,7 +26,6 @@ use piecelog_proto::cluster::ClusterMap;
 use piecelog_proto::{NodeId, RpcError};
 use piecelog_raft::{RaftHost, Replica};
 use piecelog_rpc::{Router, Secret};
-use tokio::time::Instant;
 
 use self::controller::{Controller, announce_leader};
 use self::idle_timers::IdleTimers;
@@ -35,8 +33,9 @@ pub(crate) use self::machine::RootMachine;
 use self::machine::{RootCommand, RootOutput};
 pub(crate) use self::placement::place_initial_groups;
 use crate::NodeContext;
+use crate::disk_faults::DiskFaultTable;
 use crate::feature_level::{FeatureLevels, raise_feature_level};
-use crate::protocol::{GetRootFeatureLevel, LogDiskFault};
+use crate::protocol::GetRootFeatureLevel;
 use crate::replicas::run_while_leading;
 use crate::storage::ClusterUsage;
 
@@ -77,10 +76,11 @@ pub(crate) struct RootService {
     node_token: Secret,
     replica: RwLock<Option<Replica<RootMachine>>>,
     node_timers: IdleTimers<NodeId>,
+    /// For how long each node has had no working disk while most others had one.
+    disk_timers: IdleTimers<NodeId>,
     holder_timers: IdleTimers<u64>,
     usage: Mutex<ClusterUsage>,
-    /// The latest report of each log node, and its arrival time.
-    log_disk_faults: Mutex<BTreeMap<NodeId, (LogDiskFault, Instant)>>,
+    disk_faults: DiskFaultTable,
     /// Locked from the comparison of an `AdminRevision` until its change is applied.
     admin_change_count: tokio::sync::Mutex<u64>,
 }
@@ -99,9 +99,10 @@ impl RootService {
             node_token,
             replica: RwLock::default(),
             node_timers: IdleTimers::default(),
+            disk_timers: IdleTimers::default(),
             holder_timers: IdleTimers::default(),
             usage: Mutex::default(),
-            log_disk_faults: Mutex::default(),
+            disk_faults: DiskFaultTable::default(),
             admin_change_count: Default::default(),
         })
     }

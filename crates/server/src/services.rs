@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use futures::future::{OptionFuture, join};
-use piecelog_proto::disks::{DiskStatus, ListDisks};
+use piecelog_proto::disks::{DiskStatus, GetLogDiskFault, ListDisks, LogDiskFault};
 use piecelog_proto::statistics::GetRequestStatistics;
 use piecelog_rpc::Router;
 use piecelog_runtime::{DiskSpace, Environment, Task};
@@ -15,6 +15,7 @@ use crate::authentication::TokenAuthenticator;
 use crate::compaction::run_compaction;
 use crate::context::create_cluster_router;
 use crate::data_directories::DataDirectories;
+use crate::disk_faults::report_disk_faults;
 use crate::formation::{Formation, check_conflict_record};
 use crate::map_service::MapService;
 use crate::protocol::{AnnounceMember, Standing};
@@ -106,6 +107,10 @@ impl Services {
         disks.chain(self.directories.failed_disks.clone()).collect()
     }
 
+    pub(crate) fn get_log_disk_fault(&self) -> Option<LogDiskFault> {
+        *self.replicas.as_ref()?.disk_fault.lock()
+    }
+
     /// Returns the space of the file system with the Raft logs, or `None` without the log role.
     pub(crate) async fn read_log_disk_space(&self) -> Option<DiskSpace> {
         self.replicas.as_ref()?;
@@ -117,6 +122,9 @@ impl Services {
         let mut router = Router::new(self.context.environment.clone());
         router.add_handler(self, |services, ListDisks, _, responder| {
             responder.respond(Ok(services.list_disks()))
+        });
+        router.add_handler(self, |services, GetLogDiskFault, _, responder| {
+            responder.respond(Ok(services.get_log_disk_fault()))
         });
         router.add_handler(
             &router.statistics().clone(),
@@ -158,6 +166,7 @@ impl Services {
             never = self.maps.run_map_cache(&self.directories) => Ok(never),
             error = self.formation.wait_for_conflict() => Err(error),
             never = self.address_exchange.run() => Ok(never),
+            never = report_disk_faults(&self) => Ok(never),
             never = self.authenticator.run_revocations() => Ok(never),
         }
     }

@@ -72,6 +72,10 @@ impl StorageService {
         self.node.store.list_disks()
     }
 
+    pub fn have_all_disks_failed(&self) -> bool {
+        self.node.store.get_failure_time().is_some()
+    }
+
     pub fn get_status(&self) -> StorageStatus {
         repair_handlers::get_status(&self.node)
     }

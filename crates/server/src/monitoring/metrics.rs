@@ -25,7 +25,7 @@ type Metric<T> = (&'static str, &'static str, fn(&T) -> u64);
 
 const NODE_GAUGES: &[Metric<NodeReport>] = &[
     ("ready", "Whether the node counts fully toward all of its groups", |report| {
-        report.list_problems().is_empty().into()
+        (!report.has_own_problem()).into()
     }),
     ("failed_disks", "Disks of the node that have failed", |report| {
         report.disks.iter().filter(|disk| disk.failure.is_some()).count() as u64

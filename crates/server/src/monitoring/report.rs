@@ -1,7 +1,7 @@
 //! Collects the state of a node, and decides whether it is ready.
 //!
 //! A node is ready when it counts fully toward every one of its groups and no member of any group
-//! is down, so that another node may be stopped.
+//! is down or lacks a working disk, so that another node may be stopped.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -9,11 +9,14 @@ use std::sync::Arc;
 use piecelog_proto::NodeId;
 use piecelog_proto::cluster::{ClusterMap, NodeState};
 use piecelog_proto::consensus::ReplicaStatus;
-use piecelog_proto::disks::DiskStatus;
+use piecelog_proto::disks::{DiskStatus, LogDiskFault};
 use piecelog_proto::log::LogGroupStatus;
 use piecelog_proto::storage::StorageStatus;
 
+use crate::disk_faults::DiskFaults;
 use crate::services::Services;
+
+const MISSING_WITNESS: &str = "waits for another voter to store this node's disk generation";
 
 #[derive(Debug)]
 pub(crate) struct NodeReport {
@@ -25,6 +28,7 @@ pub(crate) struct NodeReport {
     pub(super) log_groups: Vec<LogGroupStatus>,
     pub(super) storage: Option<StorageStatus>,
     pub(super) disks: Vec<DiskStatus>,
+    log_disk_fault: Option<LogDiskFault>,
 }
 
 impl NodeReport {
@@ -38,21 +42,31 @@ impl NodeReport {
             log_groups: log_role.map(|role| role.log_service.list_statuses()).unwrap_or_default(),
             storage: services.storage.as_ref().map(|storage| storage.get_status()),
             disks: services.list_disks(),
+            log_disk_fault: services.get_log_disk_fault(),
         }
     }
 
     /// Returns the reasons why no other node may be stopped. That node may be in any group.
-    pub(super) fn list_readiness_problems(&self) -> Vec<String> {
+    pub(super) fn list_readiness_problems(&self, faults: &DiskFaults) -> Vec<String> {
         let storage_members = self.map.storage_groups.values().map(|group| &group.current.members);
-        let members = self.map.raft_groups.values().chain(storage_members).flatten();
-        let down_members = (BTreeSet::from_iter(members).into_iter())
-            .filter(|&&member| member != self.node)
-            .filter_map(|member| self.map.nodes.get(member))
-            .filter(|info| !info.is_up || info.state == NodeState::Lost);
-        let mut problems = self.list_problems();
-        problems
-            .extend(down_members.map(|info| format!("{:?} is down and not replaced", info.name)));
-        problems
+        let storage_members = BTreeSet::from_iter(storage_members.flatten());
+        let hosts = BTreeSet::from_iter(self.map.raft_groups.values().flatten());
+        let members = hosts.union(&storage_members).filter(|&&&member| member != self.node);
+        let member_problems = members.filter_map(|&member| {
+            let info = self.map.nodes.get(member)?;
+            let fault = faults.get(member).copied().unwrap_or_default();
+            let problem = if !info.is_up || info.state == NodeState::Lost {
+                "is down and not replaced"
+            } else if fault.has_failed_storage && storage_members.contains(member) {
+                "has no working disk and is not replaced"
+            } else if fault.log.is_some_and(LogDiskFault::is_hung) && hosts.contains(member) {
+                "has a log disk that hangs, and is not replaced"
+            } else {
+                return None;
+            };
+            Some(format!("{:?} {problem}", info.name))
+        });
+        member_problems.chain(self.list_problems()).collect()
     }
 
     /// Returns the reasons why the node does not count fully toward its groups.
@@ -75,12 +89,20 @@ impl NodeReport {
         if self.storage.is_some() && self.disks.iter().all(|disk| disk.failure.is_some()) {
             problems.push("every disk has failed".into());
         }
+        if self.log_disk_fault.is_some_and(LogDiskFault::is_hung) {
+            problems.push("the log disk hangs".into());
+        }
         for (id, group) in &self.map.storage_groups {
             if group.current.members.contains(&self.node) && !group.previous.is_empty() {
                 problems.push(format!("storage group {id} is synchronizing"));
             }
         }
         problems
+    }
+
+    /// Ignores the problems that another node causes, so that an alert names only that node.
+    pub(super) fn has_own_problem(&self) -> bool {
+        self.list_problems().iter().any(|problem| !problem.ends_with(MISSING_WITNESS))
     }
 
     fn find_replica_problem(&self, replica: Option<&ReplicaStatus>) -> Option<String> {
@@ -93,7 +115,7 @@ impl NodeReport {
         } else if !replica.voters.contains(&self.node) {
             Some("is changing its voters".into())
         } else if !replica.is_caught_up && !replica.is_witnessed_by_all {
-            Some("waits for another voter to store this node's disk generation".into())
+            Some(MISSING_WITNESS.into())
         } else if !replica.is_caught_up {
             Some("is catching up, or waits for this node's disk".into())
         } else {

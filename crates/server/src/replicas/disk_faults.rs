@@ -1,4 +1,4 @@
-//! Tells the root leader while the log disk is full or hangs.
+//! Detects that the log disk is full or hangs.
 //!
 //! Such a node still sends heartbeats, so it would otherwise be chosen and kept as a voter.
 
@@ -7,12 +7,11 @@ use std::io;
 use std::pin::pin;
 use std::time::Duration;
 
-use piecelog_proto::GroupId;
+use piecelog_proto::disks::LogDiskFault;
 use piecelog_runtime::OpenMode;
 use tokio::time::{sleep, timeout};
 
 use super::ReplicaManager;
-use crate::protocol::{LogDiskFault, ReportLogDiskFault};
 
 const PROBE_FILE: &str = "probe";
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
@@ -20,20 +19,19 @@ const INTERVALS_PER_PROBE: u32 = 10;
 const MIN_HANG_DURATION: Duration = Duration::from_secs(10);
 
 impl ReplicaManager {
-    pub(super) async fn report_disk_faults(&self) -> Infallible {
+    pub(super) async fn detect_disk_faults(&self) -> Infallible {
         loop {
             for _ in 0..INTERVALS_PER_PROBE {
                 sleep(REPORT_INTERVAL).await;
-                if self.host.is_disk_full().await {
-                    self.send_fault(LogDiskFault::Full).await;
-                }
+                let is_full = self.host.is_disk_full().await;
+                *self.disk_fault.lock() = is_full.then_some(LogDiskFault::Full);
             }
             // Counting intervals leaves out a pause of the process.
             let (mut probe, mut duration) = (pin!(self.write_probe()), Duration::ZERO);
             while timeout(REPORT_INTERVAL, &mut probe).await.is_err() {
                 duration += REPORT_INTERVAL;
                 if duration >= MIN_HANG_DURATION {
-                    self.send_fault(LogDiskFault::Hung { duration }).await;
+                    *self.disk_fault.lock() = Some(LogDiskFault::Hung { duration });
                 }
             }
         }
@@ -45,12 +43,5 @@ impl ReplicaManager {
         let file =
             self.context.environment.file_system().open_file(&path, OpenMode::Create).await?;
         file.write_and_sync_at(0, vec![vec![0].into()]).await
-    }
-
-    async fn send_fault(&self, fault: LogDiskFault) {
-        let request = ReportLogDiskFault { node: self.context.node_id, fault };
-        if let Err(error) = self.context.call_group(GroupId::ROOT, &request).await {
-            tracing::debug!(%error, ?fault, "cannot report the fault of the log disk");
-        }
     }
 }

@@ -12,7 +12,6 @@ use piecelog_proto::membership::{
 use piecelog_proto::repair::ChangeStorageGroups;
 use piecelog_proto::{Epoch, FORMAT_VERSION, Request, RpcError};
 use piecelog_rpc::Router;
-use tokio::time::Instant;
 
 use super::RootService;
 use super::machine::{RootCommand, RootMachine, RootOutput};
@@ -21,7 +20,7 @@ use crate::config::require;
 use crate::feature_level::FeatureLevels;
 use crate::protocol::{
     AnnounceMember, FinishVoterChange, GetGroupAssignment, GroupAssignment, Heartbeat,
-    ReportLogDiskFault, ReportUsage, Standing,
+    ListDiskFaults, ReportDiskFault, ReportUsage, Standing,
 };
 use crate::token::compute_key_digest;
 
@@ -32,10 +31,12 @@ impl RootService {
             let record_usage = |_| drop(service.usage.lock().insert(node, usage));
             responder.respond(service.get_leading_replica().map(record_usage));
         });
-        router.add_handler(self, |service, ReportLogDiskFault { node, fault }, _, responder| {
-            responder.respond(service.get_leading_replica().map(|_| {
-                service.log_disk_faults.lock().insert(node, (fault, Instant::now()));
-            }));
+        router.add_handler(self, |service, report: ReportDiskFault, _, responder| {
+            service.disk_faults.record_report(report);
+            responder.respond(Ok(()));
+        });
+        router.add_handler(self, |service, ListDiskFaults, _, responder| {
+            responder.respond(Ok(service.disk_faults.list_faults()));
         });
         router.add_async_handler(self, |service, request: ListFiles| async move {
             let tree = service.query_latest(|state| state.namespace.tree.clone()).await?;

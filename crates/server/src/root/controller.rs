@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use piecelog_proto::cluster::{ClusterMap, Endpoint, NodeState};
+use piecelog_proto::disks::LogDiskFault;
 use piecelog_proto::{FileId, FileKey, GroupId, NodeId, RpcError};
 use piecelog_raft::Replica;
 use tokio::time::Instant;
@@ -17,7 +18,7 @@ use super::placement::plan_raft_commands;
 use super::{RootMachine, RootService};
 use crate::NodeContext;
 use crate::log::lease_timeout::{get_enforced_lease_timeout, replicate_lease_timeout};
-use crate::protocol::{AnnounceMember, LogDiskFault};
+use crate::protocol::AnnounceMember;
 use crate::storage::plan_storage_commands;
 
 const TICK: Duration = Duration::from_millis(100);
@@ -27,8 +28,6 @@ const PLAN_INTERVAL: Duration = Duration::from_secs(1);
 const PLAN_INTERVAL_PER_NODE: Duration = Duration::from_millis(5);
 /// Must be far below [`super::RootOptions::formation_delay`].
 const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(500);
-/// A fault of a log disk has ended if it is not reported again within this time.
-const FAULT_REPORT_TTL: Duration = Duration::from_secs(5);
 
 pub(super) struct Controller<'a> {
     service: &'a RootService,
@@ -45,10 +44,10 @@ impl<'a> Controller<'a> {
         replica: &'a Replica<RootMachine>,
         term: u64,
     ) -> Self {
+        service.disk_timers.clear();
         service.node_timers.clear();
         service.holder_timers.clear();
         service.usage.lock().clear();
-        service.log_disk_faults.lock().clear();
         let (planned_inputs, next_plan_time) = (Default::default(), Instant::now());
         Self { service, replica, term, planned_inputs, next_plan_time }
     }
@@ -74,14 +73,29 @@ impl<'a> Controller<'a> {
             .nodes
             .iter()
             .map(|(&node, info)| (node, if info.is_up { Duration::ZERO } else { down_timeout }));
-        let mut idle_times = self.service.node_timers.advance(nodes, TICK);
+        let idle_times = self.service.node_timers.advance(nodes, TICK);
         self.update_liveness(&map, &idle_times).await?;
         let replacement_timeout = down_timeout.max(map.settings.replacement_timeout);
-        idle_times.retain(|_, idle_time| *idle_time > replacement_timeout);
-        self.update_placement(idle_times.into_keys().collect()).await?;
+        let expired_nodes = (idle_times.into_iter().chain(self.measure_disk_failures(&map)))
+            .filter_map(|(node, duration)| (duration > replacement_timeout).then_some(node));
+        self.update_placement(expired_nodes.collect()).await?;
         self.drop_departed_nodes().await?;
         let lease_timeout = get_enforced_lease_timeout(&self.service.context, self.replica);
         self.expire_holders(lease_timeout.max(map.settings.lease_timeout)).await
+    }
+
+    /// A node without a working disk is replaced like one that is down, and stays active. If most
+    /// nodes have none, the cause is shared, and the others could not hold their data.
+    fn measure_disk_failures(&self, map: &ClusterMap) -> BTreeMap<NodeId, Duration> {
+        let faults = self.service.disk_faults.list_faults();
+        let nodes = map.nodes.iter().filter(|(_, info)| info.roles.storage && info.is_up);
+        let (mut failed_nodes, working_nodes): (Vec<_>, Vec<_>) = nodes
+            .map(|(&node, _)| (node, Duration::ZERO))
+            .partition(|(node, _)| faults.get(node).is_some_and(|fault| fault.has_failed_storage));
+        if failed_nodes.len() > working_nodes.len() {
+            failed_nodes.clear();
+        }
+        self.service.disk_timers.advance(failed_nodes.into_iter(), TICK)
     }
 
     async fn update_liveness(
@@ -129,9 +143,8 @@ impl<'a> Controller<'a> {
     }
 
     fn list_disk_faults(&self) -> BTreeMap<NodeId, LogDiskFault> {
-        let mut reports = self.service.log_disk_faults.lock();
-        reports.retain(|_, (_, time)| time.elapsed() < FAULT_REPORT_TTL);
-        reports.iter().map(|(&node, &(fault, _))| (node, fault)).collect()
+        let faults = self.service.disk_faults.list_faults().into_iter();
+        faults.filter_map(|(node, fault)| Some((node, fault.log?))).collect()
     }
 
     async fn drop_departed_nodes(&self) -> Result<(), RpcError> {

@@ -10,10 +10,10 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use piecelog_proto::cluster::{ClusterMap, NodeState, REPLICA_COUNT};
+use piecelog_proto::disks::LogDiskFault;
 use piecelog_proto::{GroupId, NodeId};
 
 use super::membership::{Membership, MembershipCommand};
-use crate::protocol::LogDiskFault;
 
 /// Returns the first voters of the root group and of `log_group_count` log groups.
 pub(crate) fn place_initial_groups(

@@ -137,6 +137,16 @@ fn can_place_scheme(map: &ClusterMap, domains: &Domains, scheme: RedundancySchem
     sizes.map(|size| size.min(scheme.parity_count.into())).sum::<usize>() >= scheme.member_count()
 }
 
+/// Returns whether `map` has coded groups that cannot remain without `drained_nodes`.
+pub(super) fn would_convert_groups(map: &ClusterMap, drained_nodes: &BTreeSet<NodeId>) -> bool {
+    let mut map = map.clone();
+    for node in drained_nodes {
+        map.nodes.entry(*node).and_modify(|info| info.state = NodeState::Draining);
+    }
+    map.storage_groups.values().any(|group| group.scheme.is_coded())
+        && !can_place_scheme(&map, &Domains::new(&map), RedundancyScheme::CODED)
+}
+
 /// Plans the groups of one scheme.
 struct Planner<'a, 'b> {
     map: &'a ClusterMap,

@@ -188,9 +188,8 @@ fn the_estimate_of_dead_data_includes_the_copies_of_a_down_node() {
 }
 
 #[test]
-#[should_panic(expected = "a node is ready beside a member without a working disk")]
 fn no_node_is_ready_while_the_only_disk_of_a_member_hangs() {
-    run_with_separate_roles(3, async |cluster, _| {
+    run_with_separate_roles(3, async |cluster, client| {
         let fault = ("/data".into(), DirectoryFault::HungWrites);
         cluster.machines[3].disk().set_directory_fault(Some(fault));
         sleep(Duration::from_secs(30)).await;
@@ -199,5 +198,37 @@ fn no_node_is_ready_while_the_only_disk_of_a_member_hangs() {
             page.starts_with("HTTP/1.1 503"),
             "a node is ready beside a member without a working disk"
         );
+        assert!(page.contains(r#""server-3.test" has no working disk"#), "{page}");
+        let risks = collect_cluster_status(client).await.risks.concat();
+        assert!(risks.contains("can stop all writes"), "{risks}");
+        cluster.machines[3].disk().set_directory_fault(None);
+        sleep(Duration::from_secs(10)).await;
+        assert!(fetch_page(cluster, 4, "/health/ready").await.starts_with("HTTP/1.1 200"));
     });
+}
+
+#[test]
+fn every_node_names_the_voter_whose_disk_hangs() {
+    for index in 0..LOG_NODE_COUNT {
+        run_with_separate_roles(3, async |cluster, client| {
+            let file = client.create("/file", false).await.unwrap();
+            let fault = ("/data".into(), DirectoryFault::HungWrites);
+            cluster.machines[index].disk().set_directory_fault(Some(fault));
+            for _ in 0..30 {
+                file.append("record".into()).await.unwrap();
+                sleep(Duration::from_secs(1)).await;
+            }
+            for peer in (0..6).filter(|&peer| peer != index) {
+                let page = fetch_page(cluster, peer, "/health/ready").await;
+                assert!(
+                    page.contains(&format!(r#""server-{index}.test" has a log disk"#)),
+                    "{page}"
+                );
+                assert!(fetch_page(cluster, peer, "/metrics").await.contains("\npiecelog_ready 1"));
+            }
+            assert!(fetch_page(cluster, index, "/metrics").await.contains("\npiecelog_ready 0"));
+            let risks = collect_cluster_status(client).await.risks.concat();
+            assert!(risks.contains("can stop the opening"), "{risks}");
+        });
+    }
 }

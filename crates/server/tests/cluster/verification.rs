@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use piecelog_admin::{collect_cluster_status, verify_path};
 use piecelog_client::{Bytes, Client, File};
-use piecelog_proto::cluster::NodeRoles;
+use piecelog_proto::cluster::{NodeRoles, NodeState};
 use piecelog_proto::log::DeleteHistories;
 use piecelog_proto::membership::NodeChange;
 use piecelog_server::{Node, NodeOptions};
@@ -308,6 +308,53 @@ fn a_node_is_active_again_when_its_disk_stops_hanging() {
         disk.set_directory_fault(None);
         cluster.wait_for_map(|map| map.count_groups(node) > 0).await;
     });
+}
+
+#[test]
+fn a_stall_of_many_disks_drains_no_node_and_converts_no_group() {
+    for stalled_count in [3, 8] {
+        run_with_file(8, async |cluster, client, _| {
+            let initial_map = cluster.get_map();
+            let machines = &cluster.machines[FIRST_STORAGE_INDEX..][..stalled_count];
+            for machine in machines {
+                machine
+                    .disk()
+                    .set_directory_fault(Some(("/data".into(), DirectoryFault::HungWrites)));
+            }
+            sleep(Duration::from_secs(200)).await;
+            let map = cluster.get_map();
+            assert!(
+                map.nodes.values().all(|info| info.state == NodeState::Active),
+                "a node drains"
+            );
+            machines.iter().for_each(|machine| machine.disk().set_directory_fault(None));
+            sleep(Duration::from_secs(60)).await;
+            let map = cluster.get_map();
+            for (id, group) in &initial_map.storage_groups {
+                let mut successors = map.list_successors(*id).into_iter();
+                assert!(successors.all(|id| map.storage_groups[&id].scheme == group.scheme));
+                assert!(stalled_count < 8 || map.storage_groups[id].current == group.current);
+            }
+            wait_for_all_copies(client).await;
+        });
+    }
+}
+
+#[test]
+fn a_restart_with_working_disks_cancels_only_the_own_drain_of_a_node() {
+    for (change, expected) in [
+        (NodeChange::DrainFailedDisks, NodeState::Active),
+        (NodeChange::Drain, NodeState::Draining),
+    ] {
+        run_with_file(4, async |cluster, client, _| {
+            let node = cluster.get_node_id(FIRST_STORAGE_INDEX);
+            cluster.cut_power(FIRST_STORAGE_INDEX);
+            change_node(client, node, change).await.unwrap();
+            cluster.start_nodes([FIRST_STORAGE_INDEX]).await;
+            sleep(Duration::from_secs(40)).await;
+            assert_eq!(cluster.get_map().nodes[&node].state, expected);
+        });
+    }
 }
 
 #[test]
