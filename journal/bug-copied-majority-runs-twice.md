@@ -12,4 +12,12 @@
 
 **Cost.** One manual step when a majority moves by copying.
 
+**Two gaps** were found by an independent test of the operator's tools, each with the same loss:
+
+- A copy that started once with its old address recorded its own ctime as the original's. It now does so only once a root leader has accepted it.
+- A directory of the previous release has no record, which counted as the operator's deletion. Before format version 3, the ctime in the
+  generation files, which that release has too, now marks it as a copy.
+
+`a_copied_majority_waits_although_it_first_started_with_its_old_addresses` and `a_copied_majority_of_a_release_without_address_records_waits` fail without these changes.
+
 **Limit.** A block-level clone equals a moved disk in every byte, so it passes.

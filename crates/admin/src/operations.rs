@@ -1,8 +1,12 @@
 //! Requests that need an admin token: changes to nodes, settings and tokens.
 
+use std::convert::Infallible;
 use std::fmt::Display;
 use std::time::Duration;
 
+use futures::StreamExt;
+use futures::future::join_all;
+use futures::stream::FuturesOrdered;
 use piecelog_client::{Client, Error, ErrorKind, Result, classify_failed_change};
 use piecelog_proto::cluster::{ClusterMap, ClusterSettings, Endpoint, NodeState};
 use piecelog_proto::membership::{
@@ -41,7 +45,12 @@ pub async fn change_node(client: &Client, node: NodeId, change: NodeChange) -> R
         return apply_admin_change(client, async || Ok(AdminChange::Node(request.clone()))).await;
     }
     // This is permanent, so it needs no revision, and a root group without a leader acts on it.
-    send_change(client, &request).await.map_err(|error| match error.kind {
+    let result = tokio::select! {
+        biased;
+        result = send_change(client, &request) => result,
+        never = track_root_hosts(client) => match never {},
+    };
+    result.map_err(|error| match error.kind {
         ErrorKind::Unavailable => format_error!(
             OutcomeUnknown,
             "the root group may have stopped waiting for node {node}; repeat the command: {error}"
@@ -67,6 +76,7 @@ pub async fn recover_groups(client: &Client, lost_nodes: &[String]) -> Result<Ve
     });
     let mut groups = Vec::new();
     for endpoint in survivors.filter_map(|(&id, _)| map.get_endpoint(id)) {
+        let endpoint = locate_node(client, endpoint).await;
         match send_recovery(client, &endpoint, &request).await {
             Ok(recovered) => groups.extend(recovered),
             Err(RpcError::Failed(error)) if groups.is_empty() => return Err(error),
@@ -79,6 +89,32 @@ pub async fn recover_groups(client: &Client, lost_nodes: &[String]) -> Result<Ve
             .map_err(describe_incomplete_recovery)?;
     }
     Ok(groups)
+}
+
+/// Also searches the seeds, because a root group without a majority records no new address.
+async fn locate_node(client: &Client, mapped: Endpoint) -> Endpoint {
+    let router = client.router();
+    let seeds = router.pool().get_access().seeds.clone();
+    let seeds = seeds.into_iter().map(|seed| Endpoint { node: mapped.node, address: seed.into() });
+    let probes = std::iter::once(mapped.clone()).chain(seeds).map(|endpoint| async move {
+        let answer = router.fetch_node_map(&endpoint, Instant::now() + PROBE_TIMEOUT).await;
+        answer.ok().map(|_| endpoint)
+    });
+    let mut answers = FuturesOrdered::from_iter(probes).filter_map(std::future::ready);
+    answers.next().await.unwrap_or(mapped)
+}
+
+/// Keeps the router informed of the root group's hosts that have moved.
+async fn track_root_hosts(client: &Client) -> Infallible {
+    loop {
+        let map = client.router().get_map();
+        let hosts = map.raft_groups.get(&GroupId::ROOT).into_iter().flatten();
+        let hosts = Vec::from_iter(hosts.filter_map(|&host| map.get_endpoint(host)));
+        for host in join_all(hosts.into_iter().map(|host| locate_node(client, host))).await {
+            client.router().record_address(&host);
+        }
+        tokio::time::sleep(PROBE_TIMEOUT).await;
+    }
 }
 
 async fn is_running(client: &Client, map: &ClusterMap, node: NodeId) -> bool {

@@ -63,13 +63,8 @@ impl AddressHistory {
             return Err(NodeError::Replaced { address });
         }
         record.addresses.insert(address.clone());
-        if record.addresses.len() == 1 {
-            record.change_time_ns = change_time_ns;
-        } else if record.change_time_ns != change_time_ns {
-            tracing::warn!(
-                "the data directory is a copy, so only a root leader can accept its new address; if \
-                 a majority has moved, erase the originals and delete the file {RECORD_FILE:?}"
-            );
+        if record.change_time_ns != change_time_ns {
+            warn_about_copy();
         }
         let has_changed = stored.as_ref() != Some(&record);
         let history = Self { directories, address, change_time_ns, record: Mutex::new(record) };
@@ -77,6 +72,15 @@ impl AddressHistory {
             history.store_record().await;
         }
         Ok(Arc::new(history))
+    }
+
+    /// Covers the directories of earlier releases, which were copied without a record.
+    pub(crate) async fn mark_as_copy(&self) {
+        let recorded_time_ns = std::mem::replace(&mut self.record.lock().change_time_ns, i64::MIN);
+        if recorded_time_ns == self.change_time_ns {
+            warn_about_copy();
+            self.store_record().await;
+        }
     }
 
     /// Returns the addresses that the current one may replace without a root leader. A copy has
@@ -100,7 +104,9 @@ impl AddressHistory {
         {
             let mut record = self.record.lock();
             let info = map.nodes.get(&record.node);
-            if record.addresses.len() == 1 || info.is_none_or(|info| info.address != self.address) {
+            let is_confirmed =
+                record.addresses.len() == 1 && record.change_time_ns == self.change_time_ns;
+            if is_confirmed || info.is_none_or(|info| info.address != self.address) {
                 return;
             }
             (record.addresses, record.map_version) = ([self.address.clone()].into(), map.version);
@@ -131,4 +137,11 @@ impl AddressHistory {
             tracing::warn!(%error, "cannot store the node's addresses");
         }
     }
+}
+
+fn warn_about_copy() {
+    tracing::warn!(
+        "the data directory is a copy, so only a root leader can accept a new address; if a \
+         majority has moved, erase the originals, delete the file {RECORD_FILE:?} and restart"
+    );
 }

@@ -51,7 +51,7 @@ pub(crate) struct ReplicaManager {
     /// Has connections that only Raft uses, so that bulk data never delays its messages.
     pub(crate) raft_router: ClusterRouter,
     node_name: String,
-    witness: DiskWitness,
+    pub(crate) witness: DiskWitness,
     root_service: Arc<RootService>,
     pub(crate) log_service: Arc<LogService>,
     log_replicas: Mutex<BTreeMap<GroupId, Replica<LogMachine>>>,

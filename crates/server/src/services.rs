@@ -71,6 +71,12 @@ impl Services {
         .await;
         let heartbeat_interval = options.root.heartbeat_interval;
         let replicas = replicas.transpose()?;
+        // From format version 3, only an operator causes a missing address record.
+        if !map.has_format_version(3)
+            && replicas.as_ref().is_some_and(|role| !role.witness.is_original())
+        {
+            addresses.mark_as_copy().await;
+        }
         Ok(Arc::new(Self {
             address_exchange: AddressExchange::new(
                 context.clone(),

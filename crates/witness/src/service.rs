@@ -51,6 +51,7 @@ impl Default for WitnessOptions {
 #[derive(Clone)]
 pub struct DiskWitness {
     shared: Arc<Shared>,
+    is_original: bool,
     _tasks: Arc<[Task; 2]>,
 }
 
@@ -93,7 +94,12 @@ impl DiskWitness {
             environment.spawn(shared.clone().run_writer(files)),
             environment.spawn(shared.clone().run_exchanges()),
         ];
-        Ok(Self { shared, _tasks: Arc::new(tasks) })
+        Ok(Self { shared, is_original, _tasks: Arc::new(tasks) })
+    }
+
+    /// Returns whether, at the start, the generation files were the ones that the node had written.
+    pub fn is_original(&self) -> bool {
+        self.is_original
     }
 
     pub fn get_directory(&self) -> &Path {

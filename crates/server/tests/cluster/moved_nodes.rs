@@ -4,8 +4,10 @@ use std::time::Duration;
 
 use piecelog_admin::collect_cluster_status;
 use piecelog_proto::GroupId;
-use piecelog_proto::cluster::NodeRoles;
+use piecelog_proto::cluster::{ClusterMap, NodeRoles};
+use piecelog_proto::membership::NodeChange;
 use piecelog_runtime::FileSystem;
+use piecelog_runtime::control_file::{ControlValue, read_control_file, write_control_file};
 use piecelog_server::ClusterSpec;
 use tokio::time::sleep;
 
@@ -131,22 +133,93 @@ fn an_address_change_may_be_interrupted_by_another_or_reverted() {
     }
 }
 
-#[test]
-fn a_copied_majority_waits_until_the_operator_has_erased_its_originals() {
+async fn remove_address_record(cluster: &TestCluster, index: usize) {
+    cluster.machines[index].disk().remove_file("/data/addresses".as_ref()).await.unwrap();
+}
+
+/// `prepare_copy` runs before a copy gets its new address.
+fn check_copied_majority(prepare_copy: impl AsyncFn(&mut TestCluster, usize)) {
     run_address_change(1, create_spec(3), async |cluster| {
+        (0..2).for_each(|index| cluster.cut_power(index));
         for index in 0..2 {
-            cluster.cut_power(index);
             let disk = cluster.machines[index].disk();
             disk.restore_files(disk.copy_files());
+            prepare_copy(cluster, index).await;
             set_port(cluster, index, 8000);
         }
         cluster.start_nodes(0..2).await;
         assert!(cluster.connect_client().await.lookup("/file").await.is_err());
         for index in 0..2 {
             cluster.cut_power(index);
-            cluster.machines[index].disk().remove_file("/data/addresses".as_ref()).await.unwrap();
+            remove_address_record(cluster, index).await;
         }
         cluster.start_nodes(0..2).await;
+    });
+}
+
+#[test]
+fn a_copied_majority_waits_until_the_operator_has_erased_its_originals() {
+    check_copied_majority(async |_, _| {});
+}
+
+#[test]
+fn a_copied_majority_of_a_release_without_address_records_waits() {
+    #[derive(serde::Serialize, serde::Deserialize)]
+    struct CachedMap(ClusterMap);
+
+    impl ControlValue for CachedMap {
+        const MAGIC: [u8; 8] = *b"PLGCLMAP";
+    }
+
+    check_copied_majority(async |cluster, index| {
+        remove_address_record(cluster, index).await;
+        let (disk, path) = (cluster.machines[index].disk(), "/data/cluster-map".as_ref());
+        let CachedMap(map) = read_control_file(disk, path).await.unwrap().unwrap();
+        let map = CachedMap(ClusterMap { format_version: 2, ..map });
+        write_control_file(disk, path, &map).await.unwrap();
+    });
+}
+
+#[test]
+fn a_copied_majority_waits_although_it_first_started_with_its_old_addresses() {
+    check_copied_majority(async |cluster, index| {
+        cluster.start_nodes([index]).await;
+        sleep(Duration::from_secs(3)).await;
+        cluster.cut_power(index);
+    });
+}
+
+#[test]
+fn a_declaration_of_loss_reaches_copies_at_new_addresses() {
+    run_cluster(3, async |cluster, _| {
+        let lost_node = cluster.get_node_id(2);
+        (0..3).for_each(|index| cluster.cut_power(index));
+        for index in 0..2 {
+            let disk = cluster.machines[index].disk();
+            disk.restore_files(disk.copy_files());
+            remove_address_record(cluster, index).await;
+            set_port(cluster, index, 8000);
+        }
+        set_seeds(cluster, 0..3);
+        cluster.start_nodes(0..2).await;
+        let client = cluster.connect_client().await;
+        piecelog_admin::change_node(&client, lost_node, NodeChange::DeclareLost).await.unwrap();
+        cluster.wipe_node(2);
+        cluster.start_nodes([2]).await;
+    });
+}
+
+#[test]
+fn a_recovery_finds_a_survivor_at_a_new_address() {
+    run_cluster(3, async |cluster, _| {
+        cluster.cut_power(0);
+        (1..3).for_each(|index| cluster.wipe_node(index));
+        set_port(cluster, 0, 8000);
+        set_seeds(cluster, 0..3);
+        cluster.start_nodes(0..3).await;
+        let lost_nodes = [1, 2].map(|index| cluster.configs.nodes[index].name.clone());
+        let client = cluster.connect_client().await;
+        assert_eq!(piecelog_admin::recover_groups(&client, &lost_nodes).await.unwrap().len(), 9);
     });
 }
 
