@@ -18,7 +18,7 @@ use tokio::time::Instant;
 
 use crate::disk::{ContainerKind, ContainerName, Disk};
 use crate::index::{ContainerId, PieceIndex, StoredPiece};
-use crate::piece::PieceInfo;
+use crate::piece::{PieceInfo, count_retained_bytes};
 use crate::segment::record::{compute_record_length, compute_stored_bytes};
 use crate::volume::layout::Layout;
 
@@ -114,6 +114,8 @@ pub(crate) struct Catalog {
     pub containers: BTreeMap<ContainerId, Container>,
     /// The layout of each volume.
     layouts: FxHashMap<ContainerId, Layout>,
+    /// The dead chunks of large pieces in segments. They count as garbage, and the cleaner omits them.
+    dead_chunks: FxHashMap<PieceId, ChunkRanges>,
     last_container: ContainerId,
     corrupt_pieces: BTreeSet<PieceId>,
     pub piece_count: u64,
@@ -224,6 +226,11 @@ impl Catalog {
         layout.map(|layout| layout.list_released(piece, chunks)).unwrap_or_default()
     }
 
+    /// Returns the chunks that a segment still stores although they are released.
+    pub fn list_dead_chunks(&self, piece: &StoredPiece) -> ChunkRanges {
+        self.dead_chunks.get(&piece.info.id).cloned().unwrap_or_default()
+    }
+
     /// Returns whether the index still refers to this copy of the piece.
     pub fn is_current(&self, piece: &StoredPiece) -> bool {
         self.index.get(piece.info.id).as_ref() == Some(piece)
@@ -251,13 +258,16 @@ impl Catalog {
         let Some(piece) = self.index.remove(id) else { return };
         self.corrupt_pieces.remove(&id);
         self.account_piece(&piece, -1);
+        self.dead_chunks.remove(&id);
     }
 
     /// `chunks` are those of the whole piece. Their translation to the stripes of a shard must happen
     /// under the lock, because a copy can replace the shard at any time.
     pub fn release_chunks(&mut self, id: PieceId, chunks: &ChunkRanges) {
         if let Some(piece) = self.index.get(id)
-            && self.layouts.contains_key(&piece.location.container)
+            && (self.layouts.contains_key(&piece.location.container)
+                || u64::from(piece.info.length)
+                    >= self.get_disk(&piece).options.min_volume_piece_bytes)
         {
             let stripes = piece.info.shard.map(|shard| shard.list_covered_stripes(chunks));
             self.account_piece(&piece, -1);
@@ -282,8 +292,14 @@ impl Catalog {
     }
 
     fn mark_released(&mut self, piece: &StoredPiece, chunks: &ChunkRanges) {
-        let layout = self.get_layout_mut(piece.location.container);
-        chunks.iter().for_each(|range| layout.mark_released(piece, range));
+        if let Some(layout) = self.layouts.get_mut(&piece.location.container) {
+            chunks.iter().for_each(|range| layout.mark_released(piece, range));
+        } else {
+            let chunk_count = piece.info.count_chunks();
+            let clipped = chunks.iter().map(|range| range.start..range.end.min(chunk_count));
+            let dead_chunks = self.dead_chunks.entry(piece.info.id).or_default();
+            *dead_chunks = dead_chunks.union(&clipped.collect());
+        }
     }
 
     /// Adds `piece` to the totals if `sign` is 1, and subtracts it if `sign` is -1.
@@ -294,7 +310,10 @@ impl Catalog {
                 let length = layout.count_retained_bytes(piece);
                 (length, u64::from(length).next_multiple_of(CHUNK_BYTES as u64).max(1))
             }
-            None => (piece.info.length, compute_stored_bytes(piece.info.length)),
+            None => {
+                let length = count_retained_bytes(piece.info.length, &self.list_dead_chunks(piece));
+                (length, compute_stored_bytes(length))
+            }
         };
         let live_bytes = &mut self.get_container_mut(piece.location.container).live_bytes;
         *live_bytes = live_bytes.strict_add_signed(sign * stored_bytes as i64);

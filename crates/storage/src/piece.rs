@@ -108,11 +108,7 @@ impl Piece {
 
     /// Returns the length without the released chunks.
     pub(crate) fn count_retained_bytes(&self) -> u64 {
-        let clip_offset =
-            |chunk_index: u32| (chunk_index as usize * CHUNK_BYTES).min(self.data.len());
-        let lengths =
-            self.released.iter().map(|range| clip_offset(range.end) - clip_offset(range.start));
-        (self.data.len() - lengths.sum::<usize>()) as u64
+        count_retained_bytes(self.data.len() as u32, &self.released).into()
     }
 
     pub(crate) fn compute_info(&self) -> PieceInfo {
@@ -130,6 +126,13 @@ impl Piece {
             shard: self.shard,
         }
     }
+}
+
+/// Returns `length` without the chunks in `released`.
+pub(crate) fn count_retained_bytes(length: u32, released: &ChunkRanges) -> u32 {
+    let clip_offset = |chunk_index: u32| chunk_index.saturating_mul(CHUNK_BYTES as u32).min(length);
+    let lengths = released.iter().map(|range| clip_offset(range.end) - clip_offset(range.start));
+    length - lengths.sum::<u32>()
 }
 
 impl From<PutCause> for WriteCause {

@@ -35,17 +35,27 @@ fn an_idle_store_returns_its_garbage() {
     (1..=8).for_each(assert_garbage_returns);
 }
 
-/// Known issue: a piece in a segment of format version 1 stays whole.
 #[test]
-#[should_panic(expected = "the released chunks remain")]
 fn a_large_piece_in_a_segment_returns_its_released_chunks() {
     Setup::without_volumes().run(1, async |mut fixture| {
-        fixture.put_piece(build_piece_with_length(0, 200_000)).await.unwrap();
+        for number in 0..100 {
+            fixture.put_piece(build_piece_with_length(number, 200_000)).await.unwrap();
+        }
         fixture.setup = Setup::default();
         fixture.restart_process().await;
-        fixture.release_chunks(0, 1..49);
+        (0..100).for_each(|number| fixture.release_chunks(number, 40..60));
         wait_for_cleaner().await;
-        assert_eq!(fixture.store.get_statistics().piece_bytes, 4096, "the released chunks remain");
+        assert_eq!(fixture.store.get_statistics().moved_bytes, 0);
+        (0..100).for_each(|number| fixture.release_chunks(number, 1..40));
+        wait_for_cleaner().await;
+        fixture.restart_process().await;
+        assert_eq!(
+            fixture.store.get_statistics().piece_bytes,
+            100 * 4096,
+            "the released chunks remain"
+        );
+        assert_usage_at_most(&fixture, 1.2);
+        fixture.verify_pieces().await;
     });
 }
 
