@@ -22,6 +22,8 @@ const TIMER_UNITS: usize = 32;
 pub(crate) const ENTRY_BYTES: u64 = 80;
 /// The memory of a block without its entries.
 pub(crate) const EMPTY_BLOCK_BYTES: u64 = 300;
+/// The memory of a lease that remains only for its live pieces.
+const EXPIRED_LEASE_BYTES: u64 = 270;
 
 /// Replicated time. It lags real time by the age of the last `AdvanceClock` command, so a timeout
 /// starts at the first such command after its cause.
@@ -179,7 +181,9 @@ impl Context {
 
     /// Counts everything but entries, from measured sizes that include allocation slack.
     fn count_other_bytes(&self) -> u64 {
+        let lease_count = if self.has_feature_level(3) { self.leases.expired_count } else { 0 };
         self.totals.block_count * EMPTY_BLOCK_BYTES
+            + lease_count * EXPIRED_LEASE_BYTES
             + self.totals.version_count * 40
             + self.pieces.len() as u64 * 64
             + self.packs.by_number.len() as u64 * STORED_PACK_BYTES

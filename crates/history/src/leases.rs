@@ -70,7 +70,11 @@ impl Lease {
     }
 
     pub fn is_removable(&self) -> bool {
-        self.phase == Phase::ResultsExpired && self.pieces.is_empty()
+        self.has_expired_results() && self.pieces.is_empty()
+    }
+
+    pub fn has_expired_results(&self) -> bool {
+        self.phase == Phase::ResultsExpired
     }
 
     pub fn count_settled_ranges(&self) -> usize {
@@ -134,6 +138,8 @@ pub(crate) struct LeaseTable {
     pub by_id: PagedMap<Lease>,
     /// The number of active leases. Restoring the leases counts it again.
     pub active_count: u64,
+    /// Likewise, the number of leases that remain only for their live pieces.
+    pub expired_count: u64,
     /// The value of the last `SetLeaseTimeout` command.
     pub timeout: Option<Duration>,
 }
@@ -166,9 +172,10 @@ impl LeaseTable {
 
     /// Discards everything but the live pieces of an ended lease.
     pub fn expire_results(&mut self, id: LeaseId) {
-        if let Some(Lease { pieces, .. }) = self.by_id.remove(id.0)
-            && !pieces.is_empty()
-        {
+        let Some(Lease { phase, pieces, .. }) = self.by_id.remove(id.0) else { return };
+        self.expired_count -= u64::from(phase == Phase::ResultsExpired);
+        if !pieces.is_empty() {
+            self.expired_count += 1;
             self.by_id
                 .insert(id.0, Lease { phase: Phase::ResultsExpired, pieces, ..Lease::default() });
         }

@@ -149,6 +149,7 @@ impl Context {
         }
         if lease.is_removable() {
             self.leases.by_id.remove(id.0);
+            self.leases.expired_count -= 1;
         }
     }
 }

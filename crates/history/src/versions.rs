@@ -4,6 +4,7 @@
 //! retains one version, also below the floor. A version that is not retained never becomes so.
 
 mod numbering;
+mod size_reductions;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -55,6 +56,10 @@ pub(crate) struct VersionLog {
     /// A snapshot encodes it separately.
     #[serde(skip)]
     pub numbering: Numbering,
+    /// From feature level 3, the size of each version that reduced it further than all later ones.
+    /// A snapshot encodes it separately.
+    #[serde(skip)]
+    pub size_reductions: OrdMap<Version, u64>,
     /// From the floor to the latest version, at the indexes that `numbering` gives.
     pub infos: ChunkedQueue<VersionInfo>,
     /// Ascending, with versions above the floor.
@@ -74,6 +79,7 @@ impl VersionLog {
             ingested_bytes: 0,
             pending_timestamp: None,
             numbering: Numbering::default(),
+            size_reductions: OrdMap::new(),
             infos,
             timestamps,
             holds,
@@ -143,6 +149,9 @@ impl VersionLog {
         written_bytes: u64,
         context: &mut Context,
     ) {
+        if context.has_feature_level(3) && self.infos.last().is_some_and(|info| size < info.size) {
+            self.record_size_reduction(size);
+        }
         let previous_bytes = self.infos.last().map_or(0, |info| info.charged_bytes);
         self.infos.push(VersionInfo {
             kind,
@@ -206,7 +215,11 @@ impl VersionLog {
     pub fn release_hold(&mut self, version: Version) -> bool {
         let hold = self.holds.get_mut(&version).expect("a released version is held");
         hold.count -= 1;
-        hold.count == 0 && self.holds.remove(&version).is_some() && version < self.get_floor()
+        let is_released = hold.count == 0 && self.holds.remove(&version).is_some();
+        if is_released && let Some(reduction) = self.find_next_reduction(version) {
+            self.prune_size_reductions(reduction..=reduction);
+        }
+        is_released && version < self.get_floor()
     }
 
     /// Returns the number of versions that have no timestamp yet.
@@ -243,11 +256,12 @@ impl VersionLog {
     }
 
     pub fn raise_floor(&mut self, floor: Version, context: &mut Context) {
-        let floor_index = self.numbering.get_index(floor);
+        let (previous_floor, floor_index) = (self.get_floor(), self.numbering.get_index(floor));
         context.totals.version_count -= floor_index - self.infos.get_indexes().start;
         self.infos.remove_before(floor_index);
         let index = self.timestamps.partition_point(|timestamp| timestamp.version <= floor);
         self.timestamps.remove_before(index);
+        self.prune_size_reductions(previous_floor.next()..=floor);
     }
 
     /// Returns when [`Self::expire_versions`] next has work, if nothing more is written.

@@ -33,6 +33,13 @@ impl BlockIndex {
         mut budget: Budget,
         context: &Context,
     ) -> Verdict {
+        if let Some(removed) = versions.find_removed_range(since).map(StridedRange::from) {
+            // Only an append has a `base_offset`, and it has no condition.
+            let mut runs = record.record.runs.iter();
+            if let Some(overlap) = runs.find_map(|run| run.rows.find_overlap(&removed, &mut 0)) {
+                return Verdict::Changed(overlap);
+            }
+        }
         let options = &context.options;
         let interval = Interval { old: since, new: versions.get_latest(), context };
         let blocks = self.group_rows(record, since, options).into_iter();

@@ -20,7 +20,7 @@ const MAX_ENTRIES_PER_RECORD: usize = 1 << 22;
 /// A validated record with the lease that owns its pieces and the offset at which it applies.
 #[derive(Clone, Copy)]
 pub(crate) struct PlacedRecord<'a> {
-    record: &'a Record,
+    pub(super) record: &'a Record,
     lease: LeaseId,
     base_offset: u64,
     block_bytes: u32,

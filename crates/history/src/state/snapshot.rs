@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use piecelog_proto::codec::{DecodeError, encode_into};
 use piecelog_proto::log::LeaseSecret;
-use piecelog_proto::{FileId, LeaseId, StorageGroupId};
+use piecelog_proto::{FileId, LeaseId, StorageGroupId, Version};
 use rangemap::RangeInclusiveSet;
 use serde::{Deserialize, Serialize};
 use triomphe::Arc;
@@ -52,6 +52,7 @@ enum Item {
     LeaseRenewal(LeaseId, u64),
     SkippedVersions(FileId, Numbering),
     BlockWithWrites(FileId, u64, Arc<Block>, Arc<WritesByHold>),
+    SizeReduction(FileId, Version, u64),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -132,6 +133,7 @@ impl LogState {
             }
             Item::Lease((id, lease)) => {
                 context.leases.active_count += u64::from(lease.is_active());
+                context.leases.expired_count += u64::from(lease.has_expired_results());
                 context.leases.by_id.insert(id, lease);
             }
             Item::Piece(piece) => context.pieces.extend([piece]),
@@ -150,6 +152,9 @@ impl LogState {
             }
             Item::SkippedVersions(id, numbering) => {
                 self.get_restored_file(id)?.versions.numbering = numbering;
+            }
+            Item::SizeReduction(id, version, size) => {
+                self.get_restored_file(id)?.versions.size_reductions.insert(version, size);
             }
             Item::FeatureLevel(level) => context.feature_level = level,
             Item::PendingCopy(id, copy) => {
@@ -210,6 +215,7 @@ fn split_file(id: FileId, file: Arc<File>, is_packed: bool) -> impl Iterator<Ite
     let mut file = Arc::unwrap_or_clone(file);
     let versions = file.versions.infos.take_chunks().into_iter();
     let numbering = std::mem::take(&mut file.versions.numbering);
+    let reductions = std::mem::take(&mut file.versions.size_reductions).into_iter();
     let copies = std::mem::take(&mut file.index.pending_copies).into_iter();
     let staged_copies = std::mem::take(&mut file.index.staged_copies).into_iter();
     let blocks = file.index.blocks.iter_cloned().map(move |(index, mut block)| {
@@ -223,6 +229,7 @@ fn split_file(id: FileId, file: Arc<File>, is_packed: bool) -> impl Iterator<Ite
     });
     once(Item::File(id, Arc::new(file)))
         .chain((!numbering.is_dense()).then_some(Item::SkippedVersions(id, numbering)))
+        .chain(reductions.map(move |(version, size)| Item::SizeReduction(id, version, size)))
         .chain(versions.map(move |chunk| Item::Versions(id, chunk)))
         .chain(copies.flat_map(move |copy| split_copy(id, copy)))
         .chain(staged_copies.flat_map(move |(request, copy)| {

@@ -88,6 +88,42 @@ fn truncation_writes_no_byte_beyond_the_previous_size() {
 }
 
 #[test]
+fn truncation_of_a_hole_conflicts_with_the_bytes_that_it_removes() {
+    let mut harness = Harness::default();
+    for size in [4 * BLOCK_BYTES, 50, 10, 100, 30, 100, 40, 100] {
+        harness.commit_change(FILE, Change::Truncate { size }).unwrap();
+    }
+    let pins = [1, 4, 6].map(|version| harness.acquire_pin(FILE, Version(version)).unwrap());
+    harness.expire_history();
+    assert!(has_conflict(&mut harness, 30, 4) && !has_conflict(&mut harness, 29, 4));
+    harness.settle_sequence(pins[1]);
+    assert!(has_conflict(&mut harness, 40, 6) && !has_conflict(&mut harness, 39, 6));
+    assert!(has_conflict(&mut harness, 10, 1) && !has_conflict(&mut harness, 9, 1));
+    assert!(!has_conflict(&mut harness, 60, 8));
+    assert!(has_conflict(&mut harness, 4 * BLOCK_BYTES - 1, 1));
+    assert!(!has_conflict(&mut harness, 4 * BLOCK_BYTES, 1));
+}
+
+#[test]
+fn expired_truncations_take_no_space_in_a_snapshot() {
+    let lengths = [2, MAX_FEATURE_LEVEL].map(measure_snapshot_after_truncations);
+    assert!(lengths[1] < lengths[0] + 100, "{lengths:?}");
+}
+
+fn measure_snapshot_after_truncations(level: u32) -> usize {
+    let mut harness = create_pinned_hole(level);
+    let mut pins = Vec::new();
+    for size in (0..1000).flat_map(|size| [2000, size]) {
+        let version = harness.commit_change(FILE, Change::Truncate { size }).unwrap().version;
+        pins.extend((size % 2 == 1).then(|| harness.acquire_pin(FILE, version).unwrap()));
+    }
+    harness.expire_history();
+    pins.into_iter().for_each(|pin| harness.settle_sequence(pin));
+    harness.expire_history();
+    harness.state.create_snapshot().flatten().count()
+}
+
+#[test]
 fn compacted_write_of_many_rows_does_not_conflict_with_its_gaps() {
     let mut harness = Harness::default();
     harness.write_range(0, 40_000);

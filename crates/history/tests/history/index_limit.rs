@@ -1,6 +1,6 @@
 //! Pending copies count toward the limit of the index, and end with their file.
 
-use piecelog_history::Command;
+use piecelog_history::{Command, HistoryOptions, LogState};
 use piecelog_proto::compaction::BLOCK_BYTES;
 use piecelog_proto::log::{Change, VersionSelector};
 use piecelog_proto::{ByteRange, ErrorKind, FileId, FileKey, StridedRange, Version};
@@ -111,4 +111,25 @@ fn removal_cancels_the_copies_that_no_pin_can_read() {
     harness.settle_sequence(pin);
     harness.advance_clock_once(0);
     assert!(get_charged_bytes(&harness) < file_bytes * 5 / 4);
+}
+
+#[test]
+fn ended_leases_are_charged_while_their_pieces_are_live() {
+    let mut harness = Harness::default();
+    for index in 0..1000 {
+        harness.open_lease();
+        harness.write_range(index, 1);
+        harness.end_lease(harness.lease);
+    }
+    let retention_ms = HistoryOptions::default().result_retention.as_millis() as u64;
+    [0, retention_ms].into_iter().for_each(|elapsed_ms| harness.advance_clock(elapsed_ms));
+    let charged_bytes = harness.state.get_status().charged_index_bytes;
+    assert!(charged_bytes >= 350_000, "charged_bytes {charged_bytes}");
+
+    let mut restored = LogState::new(GROUP, HistoryOptions::default());
+    harness.state.create_snapshot().for_each(|chunk| restored.restore_chunk(&chunk).unwrap());
+    assert_eq!(restored.get_status().charged_index_bytes, charged_bytes);
+    harness.delete_file(FILE.id);
+    harness.expire_history();
+    assert_eq!(harness.state.get_status().charged_index_bytes, 0);
 }

@@ -113,6 +113,9 @@ impl Scenario {
             offsets.iter().any(|&i| old.get(i).unwrap_or(&None) != new.get(i).unwrap_or(&None));
         let is_written =
             later.iter().any(|version| offsets.iter().any(|i| version.written_offsets.contains(i)));
+        let min_size = later.iter().map(|version| version.bytes.len()).min().unwrap_or(old.len());
+        let is_removed = offsets.iter().any(|offset| (min_size..old.len()).contains(offset));
+        let is_written = is_written || (is_removed && !self.has_first_level);
         let is_exact = self.is_change_set_exact(file, since, model.get_latest());
 
         let change = Change::Write { record, if_unchanged_since: Some(since) };
