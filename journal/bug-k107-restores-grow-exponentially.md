@@ -12,7 +12,9 @@ its block at once, mostly after its budget for analysis is exhausted, so the cou
 Doing that at every level was rejected. The size of the index decides `NoSpace`, so a replay could accept a write that had been refused,
 and whose pieces are reclaimed. Below level 3:
 
-- The leader delays a restore by up to 5 s, while its file has a pending restore or a block that is due for analysis.
+- The leader delays a restore while its source includes a pending restore or entries that are due for analysis, and answers `Overloaded`
+  after 5 s. At first it proposed the restore then, so a slow group could still build the chain.
+- It gives the same answer to writes and images of a file with a chain that an earlier leader accepted, until maintenance has applied it.
 - A command predicts what the pending restores would add to a block. It omits the hidden entries only if that is at least 2^31
   entries (charged as 160 GiB). A smaller command is replayed unchanged, so a cluster that it has stopped needs that memory to start
   (`write_after_a_short_chain_of_restores_adds_few_entries_at_level_2` is expected to fail).
@@ -25,4 +27,4 @@ version. The same remains possible if a replica has survived 2^31 entries in one
 The first version of the test had 35 restores and passed without the fix: the budget of a commit covers the analysis of the first ones.
 With 80 restores, the image variant fails at level 2 (595 MB charged), presumably because a block stays below the threshold.
 
-**Cost.** Before `piecelog upgrade`, a restore may wait for up to 5 s. Otherwise one more pass over the copied entries; not measured.
+**Cost.** Before `piecelog upgrade`, a restore of a restore waits for that copy, and writes wait for a chain. Otherwise one more pass over the copied entries; not measured.

@@ -11,10 +11,6 @@
 Copying only the reverted ranges was rejected, because it splits strided entries and changes the reference counts of pieces.
 A clone has only the empty version before it. A replacement still writes every block that had data, to its end.
 
-**Open.** A block beyond 16,384 separate pruned ranges, 131,072 retained writes or 262,144 strided rows still reports the gaps between
-them. Those limits bound the memory and the time of one command, and no fix was tried.
-`compacted_write_of_many_rows_does_not_conflict_with_its_gaps` is expected to fail.
-
 **Tests.** The tests of the three cases in `changed_bytes.rs` fail without the fix. The first version also recorded writes for blocks
 that were reverted entirely, which took `repeated_restores_stay_within_the_limit` beyond its limit.
 
@@ -31,6 +27,27 @@ An independent test of the fix found the first and third, and predicted the seco
 | A compacted block of 8,192 rows grew by 655 kB for each tag | The limit of 16,384 ranges applied to each hold | Beyond 256 ranges in a block, a byte keeps only its highest hold, as it did before. Conditions stay exact |
 | A pending truncation conflicted with blocks beyond the previous size | A restore of a smaller version left `data_end` high | A truncation ends at the previous size. Lowering `data_end` itself left a block unreclaimed in the property test of malformed commands |
 
-**Open again.** The first two undo a part of the fix. `restore_of_many_rows_does_not_conflict_with_their_gaps` and
-`diff_of_held_versions_with_many_rows_omits_later_writes` are expected to fail. Storing pruned writes as strided ranges was not tried.
-Pruning still checks no index limit, and can add up to 16,640 ranges to a block.
+## Strided writes as records
+
+The first two undid the fix for any strided write of many rows. From level 3, pruning therefore keeps a strided write as one record, and a
+restore repeats up to 32 writes, whatever their rows. Writes whose rows join still merge into ranges. Beyond 256 records, equal writes share
+one, and the others become a range for each row only if that fits in the index limit, which pruning had ignored. The three tests that were
+expected to fail pass, as does `pruning_stays_within_the_index_limit`. Its cost, a merge of a hold's rows at each pruning, was not measured.
+
+**Open.** The same limits now count separate writes. Without them, memory would follow the number of all writes since a tag. These are expected to fail:
+
+| Trigger, in one block | Test |
+|---|---|
+| More than 16,384 separate pruned ranges | `many_compacted_writes_do_not_conflict_with_their_gaps` |
+| A restore of more than 32 writes | `restore_of_many_writes_does_not_conflict_with_their_gaps` |
+| More than 256 pruned writes, and a compacted change between the two versions | `diff_of_compacted_held_versions_omits_many_later_writes` |
+
+## The property test had been relaxed
+
+Below level 3, the first fix made a diff include every record of a later hold, because that may have replaced an earlier record. Seed 632 then
+reported a block that only a later version had written, and `is_change_set_exact` was relaxed. That is undone. A diff now includes such
+records only where an earlier one can be missing: beneath a restating entry, or in a block without older entries that is listed for a hold
+between the versions. All three profiles pass on 3,000 seeds.
+
+Below level 3, a released hold does not pass that listing on, and a replay must not differ. A diff can then omit bytes that were written, and
+are holes in both versions, as b3dce38 did. `diff_has_a_reverted_write_after_a_hold_is_released_at_level_2` is expected to fail.

@@ -1,11 +1,32 @@
-# K37 to K39: space that is not returned (open)
+# K37 to K39: space that was not returned or not counted
 
-**Found by** reviews of the manual and the journal. No fix was tried.
+**Found by** reviews of the manual and the journal.
 
-**K37.** A record of a segment cannot describe released chunks. `a_large_piece_in_a_segment_returns_its_released_chunks` is
-expected to fail. The space of packs has no such test.
+## K37: pieces of format version 1 released no chunks
 
-**K38.** Volumes pad each piece to 4 KiB. `an_idle_store_of_small_pieces_returns_its_garbage` has the small pieces again, and is
-expected to fail.
+**Cause.** A record of a segment cannot describe released chunks, so the store ignored their release.
 
-**K39.** Nothing was run.
+**Fix.** The catalog remembers them and counts them as garbage. The cleaner then selects the segment by its usual rule, and moves only the
+live chunks to a volume. `a_large_piece_in_a_segment_returns_its_released_chunks` was expected to fail, and passes.
+
+**Cost.** A list of ranges in memory for each such piece, and cleaning that copies less than it frees.
+
+Inline writes still keep whole chunks or stripes of their packs. That is the documented unit of release, and was not changed.
+
+## K38: an idle store of pieces up to 20 KB kept 1.32 times their bytes
+
+**Cause.** The first guess was padding, but that is only 16% of these pieces. An idle store also kept 5% of dead space for puts that did not come.
+
+**Fix.** Without puts, every volume with over 1/64 of dead space is trimmed. `an_idle_store_returns_its_garbage` has its small pieces again,
+with the same limit, on 8 seeds. It measures 28.8 and 20.2 MB instead of 30.1 and 21.0, against limits of 29.5 and 20.3.
+
+**Cost.** More trimming after a load ends; not measured. The padding remains.
+
+## K39
+
+| Suspicion | Result |
+|---|---|
+| Ended leases are not in the memory estimate | Confirmed: 500,000 leases with one live write each took 352 bytes each, and the estimate was 82. From feature level 3, each is charged 270 bytes (`ended_leases_are_charged_while_their_pieces_are_live`) |
+| An image of a hole stays live beyond a truncated size | Only the property test makes such an image, because [compaction keeps holes](dead-chunks.md). Not run |
+| The root keeps the IDs of departed nodes | It needs them to refuse those nodes, and there is one for each replacement. Not run |
+| Disk usage was not flat in the full-size run | That run needs its machines, and was not repeated |
