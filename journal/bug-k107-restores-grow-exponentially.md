@@ -27,4 +27,7 @@ version. The same remains possible if a replica has survived 2^31 entries in one
 The first version of the test had 35 restores and passed without the fix: the budget of a commit covers the analysis of the first ones.
 With 80 restores, the image variant fails at level 2 (595 MB charged), presumably because a block stays below the threshold.
 
+On real processes limited to 3 GiB, b3dce38 accepted 58 restores, all nodes changed to the new binary, and a client wrote one byte. Without the
+leader's check, all three nodes aborted. With it, the write took 85 s in a test build, and they stayed below 560 MB (one run each).
+
 **Cost.** Before `piecelog upgrade`, a restore of a restore waits for that copy, and writes wait for a chain. Otherwise one more pass over the copied entries; not measured.
