@@ -5,8 +5,8 @@
 | Symptom | Cause | State |
 |---|---|---|
 | `SEEK_END` gave `EIO` after a rename of the mount's parent | The mount reaches its own nodes by path | Fixed: the path leads through a descriptor of the parent. `test_mount_works_after_a_rename_of_its_parent` |
-| The same after `umount -l` | No path remains | Open. A descriptor of its own root would make every `umount` fail with `EBUSY`. Using the caller's descriptor with `open_by_handle_at` was not tried |
+| The same after `umount -l` | No path remains | Fixed for a mount with `CAP_SYS_ADMIN` that has a file open: it keeps a detached bind mount of itself, which does not make `umount` fail as a descriptor of its root would. `test_seek_to_the_end_and_lock_work_after_a_lazy_unmount` |
 | A mount that is paused for the lease timeout loses its unlinked files | The cluster cannot tell it from a dead one | Open. Keeping them would leak the files of every failed machine |
 | Reads get `EPERM` when the mount exits or is cut off | That is how these fanotify groups deny a call | Unchanged. The call has to fail, and only its number is unusual |
 
-`test_mount_known_issues.py` shows the two open cases.
+`test_mount_known_issues.py` shows the open case.

@@ -22,6 +22,23 @@ while no page was requested.
 **Cost.** A lock that advances a pin makes one more update of the attributes, and waits about 30 ms if a thread of its process computes. It fails with `ENOLCK` if
 the reads outlast the timeout.
 
-**Remains.** A mount that may not trace the process does not wait. Successive calls, `sendfile` and mappings still see the pin advance, as the lock intends.
+**Remains.** A mount that may not trace the process does not wait. Successive calls and mappings still see the pin advance, as the lock intends.
 
 **Tests.** `test_lock_keeps_the_version_that_its_process_has_passed_on` and `test_read_of_another_thread_never_spans_the_versions_of_a_lock`.
+
+## Copies and inherited descriptors
+
+Independent tests of that fix found three more cases.
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| 42 of 1,472 `sendfile` calls returned two versions | The lock did not wait for copies, and they send no `getattr` | It waits for them too, and removes the node's ignore mark, so that new ones wait in their fanotify events. A delayed `copy_file_range` is restarted, because it has already used the old size | `test_sendfile_never_spans_the_versions_of_a_lock`, `test_copy_that_begins_during_a_lock_returns_one_version` |
+| A child that locked an inherited descriptor moved the version that its parent was reading | The locked descriptor was exempt, for workers that read only under locks | That lock fails with `ESTALE` | `test_lock_of_an_inherited_descriptor_keeps_the_version_of_the_parent` |
+| A daemon read old bytes under its lock, through a second inherited descriptor | Pins were selected by the process that had opened them | An inherited pin advances if the process has read it, its opener has closed it, or the locked descriptor has the same opener | `test_mount_process_descriptors.py` |
+
+Advancing every inherited pin was not built: each worker of a pool would move the versions that its parent has yet to read.
+
+**Cost.** A lock waits for a `sendfile` to a slow socket, up to the timeout. Workers whose parent has read a shared descriptor must open the file
+themselves. A shared lock lists `/proc/PID/fd` if another process has a pin of the file. None of this was timed.
+
+**Remains.** Without `CAP_SYS_ADMIN`, nothing delays a new copy. Only Linux 7.3 was tested, where a `sendfile` has one event.

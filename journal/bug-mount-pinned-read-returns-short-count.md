@@ -6,6 +6,9 @@
 
 **Fix.** Before such an error response, the mount attaches to the caller. If the result is short, it restores the position and substitutes `EIO`. Successful reads cost nothing more.
 
-**Remains.** Vectored reads, callers that cannot be traced, and architectures other than x86-64 still get the short count, which POSIX allows. Their next read fails.
+The first fix covered only `read` and `pread`. The vectored calls now take the same path.
+
+**Remains.** Asynchronous reads, callers that cannot be traced, and architectures other than x86-64 still get the short count, which POSIX allows. Their next read fails.
+Only the kernel computes that count, and the request does not tell whether bytes precede it, so the alternative is to block for the whole outage.
 
 **Test.** `test_mount_failed_reads.py`.

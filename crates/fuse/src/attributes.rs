@@ -295,9 +295,7 @@ impl Mount {
                     let key = open_file.file.key();
                     let updated_size = (open_file.number.get())
                         .and_then(|&number| self.kernel_cache.find_size(key, number));
-                    // A holder of a lock commonly empties what its predecessor has written.
                     Ok(size == updated_size.unwrap_or(node.cached_size)
-                        && !self.locks.has_holders(key)
                         && size < open_file.fetch_status().await?.size)
                 };
                 writer.require_explicit_truncation(caller, size, may_be_rollback).await?;
@@ -305,6 +303,7 @@ impl Mount {
             }
             None => self.client.open_key(node.get_file_key()?).await.map_err(convert_error)?,
         };
+        let file = self.bind_to_process_locks(caller.thread_id, &file).await?;
         self.prepare_size_change(&file).await.truncate(size).await.map(drop).map_err(convert_error)
     }
 }

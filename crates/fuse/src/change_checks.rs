@@ -1,13 +1,43 @@
 //! Gives the other changes of a file the checks of a write: expired locks, fences and pending batches.
 
+use std::cell::LazyCell;
+use std::collections::BTreeMap;
+
 use fuser::Errno;
+use futures::future::try_join_all;
 use piecelog_client::{EntryKind, ErrorKind, File, FileKey};
 use piecelog_proto::path::StorePath;
 
 use crate::error::{Result, convert_error};
 use crate::mount::Mount;
+use crate::thread_status::find_process_id;
 
 impl Mount {
+    /// Fails with `ESTALE` if the process of `thread_id` has lost an exclusive `fcntl` lock. That lock
+    /// may protect other files, as that of an SQLite database protects its journal.
+    pub(crate) async fn confirm_process_locks(&self, thread_id: u32) -> Result<()> {
+        confirm_leases(&self.list_process_locks(thread_id)).await
+    }
+
+    /// Like [`Self::confirm_process_locks`], but returns the handle through which to change `file`.
+    pub(crate) async fn bind_to_process_locks(&self, thread_id: u32, file: &File) -> Result<File> {
+        let locked_files = self.list_process_locks(thread_id);
+        // The commit itself checks a lock on `file`.
+        if locked_files.is_empty() || locked_files.iter().any(|other| other.key() == file.key()) {
+            return Ok(file.clone());
+        }
+        // A pause that ends the locks after their confirmation also ends this lease.
+        let file = file.bind_lease().await.map_err(convert_error)?;
+        confirm_leases(&locked_files).await.map(|()| file)
+    }
+
+    fn list_process_locks(&self, thread_id: u32) -> Vec<File> {
+        let holders = self.locks.list_exclusive_holders();
+        // All processes outside the PID namespace have the ID 0.
+        let process_id = LazyCell::new(|| find_process_id(thread_id).unwrap_or(0));
+        holders.into_iter().filter(|(id, _)| *id == *process_id).map(|(_, file)| file).collect()
+    }
+
     /// Commits the earlier writes to `file`, and returns the handle through which to change its size.
     pub(crate) async fn prepare_size_change(&self, file: &File) -> File {
         self.settle_batches(file.key()).await;
@@ -33,7 +63,11 @@ impl Mount {
                 if needs_commit {
                     self.commit_batches(Some(key)).await?;
                 }
-                self.confirm_locks(key).await
+                self.confirm_locks(key).await?;
+                if !is_moved && self.locks.has_holders(key) {
+                    self.add_removal_marker(key).await?;
+                }
+                Ok(())
             }
             Err(error) if !matches!(error.kind, ErrorKind::NotFound | ErrorKind::NotADirectory) => {
                 Err(convert_error(error))
@@ -41,6 +75,13 @@ impl Mount {
             _ => Ok(()),
         }
     }
+}
+
+async fn confirm_leases(files: &[File]) -> Result<()> {
+    let leases = files.iter().map(|file| ((file.key().group, file.get_bound_lease_id()), file));
+    let confirmations =
+        Vec::from_iter(BTreeMap::from_iter(leases).into_values().map(File::confirm_lease));
+    try_join_all(confirmations).await.map(drop).map_err(convert_error)
 }
 
 /// Fails with `ESTALE` if a restore has fenced `file`.

@@ -17,13 +17,15 @@ use fuser::{
 };
 use piecelog_client::ByteRange;
 use piecelog_proto::log::locks::LockKind;
-use piecelog_proto::namespace::ExpectedEntry;
+use piecelog_proto::namespace::{self, ExpectedEntry};
 
 use crate::attributes::VersionStatus;
 use crate::error::Result;
+use crate::handles::OpenFile;
 use crate::helper_threads::is_own_thread;
 use crate::locks::{LockRequest, WHOLE_FILE};
 use crate::mount::Mount;
+use crate::open_permissions::require_open_permission;
 use crate::system_call::MAX_REQUEST_BYTES;
 use crate::writer::WritePart;
 
@@ -129,12 +131,22 @@ impl AsyncFilesystem for Dispatcher {
         if flags.acc_mode() == OpenAccMode::O_RDWR {
             self.0.require_read_guard()?;
         }
+        self.0.confirm_process_locks(context.pid()).await?;
         self.0.link_backup(context.pid(), &path).await?;
         let (mut node, is_new) =
             self.0.create_file(&self.0.get_node(parent)?, path, mode, creator, exist_ok).await?;
         if is_new {
             // Others may have written to the file since its creation.
             flags.0 &= !libc::O_TRUNC;
+        } else if self.0.has_inode_details() {
+            let caller = namespace::Owner { user_id: creator.uid, group_id: creator.gid };
+            require_open_permission(
+                context.pid(),
+                caller,
+                &self.0.get_node(parent)?,
+                &node,
+                flags,
+            )?;
         }
         let (handle, response) = self.0.open_node(context.pid(), &mut node, flags).await?;
         let status = match node.open_file.upgrade().filter(|file| file.is_snapshot()) {
@@ -148,6 +160,7 @@ impl AsyncFilesystem for Dispatcher {
 
     async fn unlink(&self, context: &RequestContext, parent: INodeNo, name: &OsStr) -> Result<()> {
         let child = self.0.build_path(parent, name)?;
+        self.0.confirm_process_locks(context.pid()).await?;
         let (path, tagged_file) = (child.path.clone(), self.0.hold_tagged_file(&child.path).await?);
         self.0.remove_path(child, ExpectedEntry::AnyFile).await?;
         if let Some(file) = tagged_file {
@@ -165,7 +178,7 @@ impl AsyncFilesystem for Dispatcher {
 
     async fn rename(
         &self,
-        _: &RequestContext,
+        context: &RequestContext,
         parent: INodeNo,
         name: &OsStr,
         new_parent: INodeNo,
@@ -175,6 +188,7 @@ impl AsyncFilesystem for Dispatcher {
     ) -> Result<()> {
         let source = self.0.build_path(parent, name)?;
         let target = self.0.build_path(new_parent, new_name)?;
+        self.0.confirm_process_locks(context.pid()).await?;
         self.0.rename_path(source, target, flags).await
     }
 
@@ -272,8 +286,22 @@ impl AsyncFilesystem for Dispatcher {
     ) -> Result<u32> {
         let _token = self.0.shutdown.register_call();
         let open_file = self.0.files.get_item(handle)?;
-        let file = self.0.locks.select_write_handle(&open_file.file, owner);
         let (length, is_append) = (data.len() as u32, flags.0 & libc::O_APPEND != 0);
+        let file = async {
+            // An append overwrites nothing, and a process must be able to log that it has lost a lock.
+            let file = if is_append {
+                &open_file.file
+            } else {
+                &self.0.bind_to_process_locks(context.pid(), &open_file.file).await?
+            };
+            Ok(self.0.locks.select_write_handle(file, owner))
+        };
+        if is_append {
+            let is_other_open = |other: &OpenFile| {
+                other.file.key() == open_file.file.key() && !std::ptr::eq(other, &*open_file)
+            };
+            self.0.settle_process_batches(context.pid(), is_other_open).await;
+        }
         let part = WritePart {
             caller: self.0.identify_caller(context.pid(), number),
             offset,
@@ -284,7 +312,7 @@ impl AsyncFilesystem for Dispatcher {
         open_file
             .get_writer()
             .ok_or(Errno::EBADF)?
-            .write_part(&file, part, &self.0.shutdown)
+            .write_part(file, part, &self.0.shutdown)
             .await?;
         // The kernel sends no `fsync` after a direct write. `O_SYNC` includes this bit.
         let is_synchronous = flags.0 & libc::O_DSYNC != 0;
@@ -292,7 +320,7 @@ impl AsyncFilesystem for Dispatcher {
             open_file.commit_batch().await?;
         }
         let (cache, end) = (&self.0.kernel_cache, offset + u64::from(length));
-        self.0.record_write(file.key(), number, end).await;
+        self.0.record_write(open_file.file.key(), number, end).await;
         if is_synchronous || !self.0.options.batch_writes {
             cache.refresh_process(&open_file, if is_append { u64::MAX } else { end }).await;
         }
@@ -301,7 +329,7 @@ impl AsyncFilesystem for Dispatcher {
 
     async fn fallocate(
         &self,
-        _: &RequestContext,
+        context: &RequestContext,
         number: INodeNo,
         handle: FileHandle,
         offset: u64,
@@ -313,6 +341,7 @@ impl AsyncFilesystem for Dispatcher {
         }
         let _token = self.0.shutdown.register_call();
         let (open_file, end) = (self.0.files.get_item(handle)?, offset.saturating_add(length));
+        self.0.confirm_process_locks(context.pid()).await?;
         self.0.extend_file(&open_file, end).await?;
         self.0.record_write(open_file.file.key(), number, end).await;
         self.0.kernel_cache.refresh_process(&open_file, end).await;
@@ -431,8 +460,16 @@ impl AsyncFilesystem for Dispatcher {
     ) -> Result<Option<LockResponse>> {
         let (kind, range) = (LockKind::Fcntl, ByteRange::new(start, last + 1));
         let inode_number = self.0.files.get_item(handle)?.inode_number;
-        let request =
-            LockRequest { handle, inode_number, kind, owner, range, lock_type, process_id: 0 };
+        let request = LockRequest {
+            handle,
+            inode_number,
+            kind,
+            owner,
+            range,
+            lock_type,
+            process_id: 0,
+            is_ofd_wait: false,
+        };
         self.0.find_lock_conflict(self.0.resolve_lock_range(context.pid(), request).await?).await
     }
 
@@ -450,8 +487,16 @@ impl AsyncFilesystem for Dispatcher {
     ) -> Result<()> {
         let (kind, range) = (LockKind::Fcntl, ByteRange::new(start, last + 1));
         let inode_number = self.0.files.get_item(handle)?.inode_number;
-        let request =
-            LockRequest { handle, inode_number, kind, owner, range, lock_type, process_id };
+        let request = LockRequest {
+            handle,
+            inode_number,
+            kind,
+            owner,
+            range,
+            lock_type,
+            process_id,
+            is_ofd_wait: false,
+        };
         let request = self.0.resolve_lock_range(context.pid(), request).await?;
         self.0.set_range_lock(context, number, request, !non_blocking).await
     }
@@ -468,8 +513,16 @@ impl AsyncFilesystem for Dispatcher {
     ) -> Result<()> {
         let (kind, range) = (LockKind::Flock, WHOLE_FILE);
         let inode_number = self.0.files.get_item(handle)?.inode_number;
-        let request =
-            LockRequest { handle, inode_number, kind, owner, range, lock_type, process_id };
+        let request = LockRequest {
+            handle,
+            inode_number,
+            kind,
+            owner,
+            range,
+            lock_type,
+            process_id,
+            is_ofd_wait: false,
+        };
         self.0.set_flock(context, number, request, !non_blocking).await
     }
 }

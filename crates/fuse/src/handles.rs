@@ -1,7 +1,7 @@
 //! Open files. A read-only one is a pinned version, and any other follows the latest version.
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, LazyLock, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -23,6 +23,7 @@ use crate::parallel_readahead::ParallelReadahead;
 use crate::pinned_version::PinnedVersion;
 use crate::shutdown::Shutdown;
 use crate::system_call::{Activity, find_activity, is_copy_shortened};
+use crate::thread_status::find_process_id;
 use crate::writer::Writer;
 
 /// The kernel releases a file and its `flock` only after `close` has returned. A request that conflicts
@@ -207,7 +208,8 @@ impl Mount {
             return Err(Errno::EINVAL);
         }
         let mut chunks = snapshot.scan(range.start, range.len());
-        let target_file = self.locks.select_write_handle(&target.file, None);
+        let target_file = self.bind_to_process_locks(thread_id, &target.file).await?;
+        let target_file = self.locks.select_write_handle(&target_file, None);
         let mut version = PendingVersion::new(&target_file, TransactionMode::Write);
         let mut byte_count = 0;
         while let Some(chunk) = chunks.try_next().await.map_err(convert_error)? {
@@ -233,6 +235,20 @@ impl Mount {
     /// Orders the batched writes to the file `key` before a call. Their descriptors report any failure.
     pub(crate) async fn settle_batches(&self, key: FileKey) {
         let _ = self.commit_batches(Some(key)).await;
+    }
+
+    /// Like [`Self::settle_batches`], for the opens by the process of `thread_id` that satisfy `is_selected`.
+    pub(crate) async fn settle_process_batches(
+        &self,
+        thread_id: u32,
+        is_selected: impl Fn(&OpenFile) -> bool,
+    ) {
+        if self.options.batch_writes {
+            let process_id = LazyLock::new(|| find_process_id(thread_id));
+            let files = self.files.list_items(|file| !file.is_snapshot() && is_selected(file));
+            let files = files.iter().filter(|file| file.process_id == *process_id);
+            join_all(Vec::from_iter(files.map(|file| file.commit_batch()))).await;
+        }
     }
 
     /// Commits the batched writes to the file `key`, or to all files.

@@ -8,7 +8,7 @@ use piecelog_proto::Request;
 use piecelog_proto::namespace::{Inode, InodeDetails, LookupDetails, LookupInode, Owner};
 use piecelog_proto::path::StorePath;
 use rustix::process::{getgid, getuid};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 use crate::error::{Result, convert_error};
 use crate::handles::OpenFile;
@@ -16,7 +16,7 @@ use crate::mount::Mount;
 use crate::nodes::Node;
 
 const FORMAT_POLL_INTERVAL: Duration = Duration::from_secs(10);
-/// After this time without the root group, `fstat` of a file without locks shows its last known entry.
+/// After this time without the root group, `fstat` shows the last known entry of its file.
 const OPEN_ENTRY_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Returns the owner of the entries that have none.
@@ -104,10 +104,16 @@ impl Mount {
             }
             Ok(())
         };
-        if self.locks.has_holders(open_file.file.key()) {
-            return refresh_entry.await;
+        let accept_last_entry = async {
+            sleep(OPEN_ENTRY_TIMEOUT).await;
+            let key = open_file.file.key();
+            !self.locks.has_holders(key) || self.has_removal_marker(key).await == Ok(false)
+        };
+        tokio::select! {
+            biased;
+            result = refresh_entry => result,
+            true = accept_last_entry => Ok(()),
         }
-        timeout(OPEN_ENTRY_TIMEOUT, refresh_entry).await.unwrap_or(Ok(()))
     }
 
     /// Tells a file without a path from one that was moved. A precondition fails differently for them.

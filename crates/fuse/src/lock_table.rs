@@ -31,6 +31,8 @@ pub(crate) struct Holder {
     running_request_count: usize,
     /// False while it has taken only shared locks on snapshots, whose expiry must not stop other owners.
     is_binding: bool,
+    /// The process of the last request for a lock. The kernel names none in an unlock.
+    process_id: u32,
 }
 
 impl Holder {
@@ -74,6 +76,17 @@ impl LockTable {
                 && (Some(request.owner) == owner || request.handle == handle)
         });
         open_file.file.share_lease(holder.map_or(&open_file.file, |holder| &holder.file))
+    }
+
+    /// Returns the process and the handle of each holder of an exclusive `fcntl` lock.
+    pub(crate) fn list_exclusive_holders(&self) -> Vec<(u32, File)> {
+        (self.holders.lock().values().flatten())
+            .filter(|holder| holder.last_request.kind == LockKind::Fcntl)
+            .filter(|holder| {
+                holder.ranges.iter().any(|(_, &held_type)| held_type == LockType::Write)
+            })
+            .map(|holder| (holder.process_id, holder.file.clone()))
+            .collect()
     }
 
     /// Returns whether the sender of `request` may hold a lock on the first byte of the file `key`.
@@ -218,10 +231,14 @@ impl LockTable {
                     ranges: RangeMap::new(),
                     running_request_count: 0,
                     is_binding,
+                    process_id: request.process_id,
                 }),
             };
             holder.last_request = request;
             holder.is_binding |= is_binding;
+            if request.lock_type != LockType::Unlock {
+                holder.process_id = request.process_id;
+            }
             holder.running_request_count += 1;
             (holder.id, holder.file.clone())
         })

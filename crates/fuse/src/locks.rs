@@ -6,7 +6,7 @@ use std::time::Duration;
 use fuser::asynchronous::{LockResponse, RequestContext};
 use fuser::{Errno, FileHandle, INodeNo, LockOwner, LockType};
 use piecelog_client::{ByteRange, FileKey};
-use piecelog_proto::log::locks::{Lock, LockKind, LockMode};
+use piecelog_proto::log::locks::{Lock, LockKind, LockMode, OFD_WAIT_FLAG};
 
 use crate::error::{Result, convert_error};
 use crate::handles::{OpenFile, RELEASE_DELAY};
@@ -29,6 +29,7 @@ pub(crate) struct LockRequest {
     pub(crate) range: ByteRange,
     pub(crate) lock_type: LockType,
     pub(crate) process_id: u32,
+    pub(crate) is_ofd_wait: bool,
 }
 
 impl LockRequest {
@@ -41,7 +42,7 @@ impl LockRequest {
         Lock {
             kind: self.kind,
             owner: holder_id,
-            process_id: self.process_id,
+            process_id: self.process_id | if self.is_ofd_wait { OFD_WAIT_FLAG } else { 0 },
             range: self.range,
             mode,
         }
@@ -104,6 +105,31 @@ impl Mount {
         } else {
             self.kernel_cache.refresh_process(&open_file, u64::MAX).await;
         }
+        if self.options.allow_split_calls {
+            // After a failure, the lock is held and a truncation may be refused.
+            let _ = self.raise_cached_sizes(open_file.file.key()).await;
+        }
+        Ok(())
+    }
+
+    /// Updates the kernel's size of each writable open of the file `key`. A holder of a lock commonly
+    /// empties what its predecessor has written, which would otherwise equal the rollback of a failed write.
+    async fn raise_cached_sizes(&self, key: FileKey) -> Result<()> {
+        self.kernel_cache.publish_writes(key, INodeNo::ROOT).await;
+        let opens = self.files.list_items(|other| other.file.key() == key && !other.is_snapshot());
+        let mut numbers =
+            Vec::from_iter(opens.iter().filter_map(|other| other.number.get().copied()));
+        numbers.retain(|&number| self.kernel_cache.find_size(key, number).is_none());
+        if numbers.is_empty() {
+            return Ok(());
+        }
+        let status = self.client.stat_key(key).await.map_err(convert_error)?;
+        for number in numbers {
+            if self.get_node(number).is_ok_and(|node| node.cached_size < status.size) {
+                self.nodes.lock().get_node(number)?.record_size(status.size);
+                self.kernel_cache.set_exact_size(key, number, status.into()).await?;
+            }
+        }
         Ok(())
     }
 
@@ -111,7 +137,7 @@ impl Mount {
         &self,
         context: &RequestContext,
         open_file: &OpenFile,
-        request: LockRequest,
+        mut request: LockRequest,
         is_blocking: bool,
     ) -> Result<()> {
         self.settle_batches(open_file.file.key()).await;
@@ -128,9 +154,9 @@ impl Mount {
             self.locks.send_request(open_file, unlock, future::ready(())).await?;
         }
         // An open file description is no thread, so a cycle of its waits need not be a deadlock.
-        let is_tracked = is_blocking
-            && request.kind == LockKind::Fcntl
-            && !is_setting_ofd_lock(context.pid()).await;
+        let is_fcntl_wait = is_blocking && request.kind == LockKind::Fcntl;
+        request.is_ofd_wait = is_fcntl_wait && is_setting_ofd_lock(context.pid()).await;
+        let is_tracked = is_fcntl_wait && !request.is_ofd_wait;
         let _wait =
             is_tracked.then(|| self.locks.begin_wait(open_file.file.key(), request)).transpose()?;
         loop {
@@ -192,7 +218,8 @@ impl Mount {
         Ok(conflict.map_err(convert_error)?.map(|lock| {
             let lock_type =
                 if lock.mode == LockMode::Shared { LockType::Read } else { LockType::Write };
-            LockResponse::new(lock.range.start, lock.range.end - 1, lock_type, lock.process_id)
+            let process_id = lock.process_id & !OFD_WAIT_FLAG;
+            LockResponse::new(lock.range.start, lock.range.end - 1, lock_type, process_id)
         }))
     }
 }

@@ -52,6 +52,11 @@ impl Mount {
         let mut node = self.find_node(parent_id, path.as_str()).await?;
         loop {
             self.hold_if_retried(&node).await?;
+            // An open pins the version of its lookup, which must include the writes of its own process.
+            self.settle_process_batches(thread_id, |file| {
+                node.get_file_key() == Ok(file.file.key())
+            })
+            .await;
             match self.fetch_status(&node).await {
                 // A rename may have replaced the file since the path was resolved.
                 Err(Errno::ENOENT | Errno::EINVAL) => {}
@@ -147,13 +152,6 @@ impl Mount {
                 Err(Errno::ENOENT) | Ok(Node { selector: Some(_), .. }) => continue,
                 node => node?,
             };
-            if self.has_inode_details()
-                && ![0, node.get_owner().user_id].contains(&creator.uid)
-                && !is_open_to_all_users(node.entry.mode, directory.entry.mode)
-            {
-                // The kernel repeats the open, and checks the permissions of the file that it finds.
-                return Err(Errno::ESTALE);
-            }
             return Ok((node, false));
         }
     }
@@ -222,24 +220,4 @@ impl Mount {
 
 fn join_path(directory: &str, name: &str) -> String {
     format!("{}/{name}", directory.trim_end_matches('/'))
-}
-
-/// Returns whether the kernel permits any open of a file by any user other than its owner. In a sticky
-/// directory, `fs.protected_regular` may forbid `O_CREAT`.
-fn is_open_to_all_users(file_mode: u16, directory_mode: u16) -> bool {
-    file_mode & 0o066 == 0o066 && directory_mode & libc::S_ISVTX as u16 == 0
-}
-
-#[cfg(test)]
-mod tests {
-    use super::is_open_to_all_users;
-
-    #[test]
-    fn only_an_unrestricted_file_needs_no_permission_check() {
-        assert!(is_open_to_all_users(0o666, 0o777));
-        assert!(!is_open_to_all_users(0o666, 0o1777));
-        for mode in [0o660, 0o606, 0o644, 0o622] {
-            assert!(!is_open_to_all_users(mode, 0o777));
-        }
-    }
 }

@@ -1,8 +1,8 @@
 //! Makes the reads under a shared `fcntl` lock reflect every write that was completed before it.
 //!
 //! Such a lock belongs to the process, and SQLite reads through all of its descriptors under one lock.
-//! The lock therefore advances each pinned version of the file that the process has opened,
-//! unless it has passed it on to another reader.
+//! The lock therefore advances each pinned version of the file that the process has opened or inherited,
+//! unless another process reads it.
 
 use std::sync::atomic::Ordering::SeqCst;
 
@@ -53,14 +53,50 @@ impl Mount {
     ) -> Result<()> {
         let opens = self.files.list_items(|other| {
             other.file.key() == open_file.file.key()
+                && other.is_snapshot()
                 && !other.has_selected_version
-                && (other.number.get() == Some(&number) || other.process_id == Some(process_id))
         });
+        let (mut opens, other_opens): (Vec<_>, Vec<_>) = opens.into_iter().partition(|other| {
+            other.number.get() == Some(&number) || other.process_id == Some(process_id)
+        });
+        // One scan shows that most processes have inherited none.
+        let numbers =
+            Vec::from_iter(other_opens.iter().filter_map(|other| other.number.get().copied()));
+        if !numbers.is_empty()
+            && self.has_open_node(Some(process_id), &["fd"], numbers).await.unwrap_or(false)
+        {
+            for other in other_opens {
+                if self.is_inherited_for_lock(&other, open_file, process_id).await {
+                    opens.push(other);
+                }
+            }
+        }
         let advances = opens.iter().map(|other| self.advance_for_lock(other, number, process_id));
         for is_current in join_all(advances).await {
             is_current?.then_some(()).ok_or(Errno::ESTALE)?;
         }
         Ok(())
+    }
+
+    /// Returns whether `process_id`, which locks `locked_file`, uses `open_file` of another process. A
+    /// child also inherits descriptors that only its parent will read.
+    async fn is_inherited_for_lock(
+        &self,
+        open_file: &OpenFile,
+        locked_file: &OpenFile,
+        process_id: u32,
+    ) -> bool {
+        let (Access::Snapshot(pinned), Some(&number)) = (&open_file.access, open_file.number.get())
+        else {
+            return false;
+        };
+        let has_node =
+            async |id| self.has_open_node(id, &["fd"], vec![number]).await.unwrap_or(false);
+        let has_read = pinned.readers.lock().process_ids.contains(&process_id);
+        has_node(Some(process_id)).await
+            && (has_read
+                || open_file.process_id == locked_file.process_id
+                || !has_node(open_file.process_id).await)
     }
 
     /// Like [`Self::advance_open`], if the lock of `process_id` on `locked_number` applies to `open_file`.

@@ -12,6 +12,7 @@ use crate::handles::{Access, OpenFile};
 use crate::locks::{ALL_RANGES, LockRequest};
 use crate::mount::Mount;
 use crate::pinned_version::{PinnedVersion, Usage};
+use crate::system_call::find_calling_library;
 
 const HDF5_SIGNATURE: &[u8] = b"\x89HDF\r\n\x1a\n";
 /// The time that HDF5 gets between the `open` that creates or truncates a file and its exclusive lock.
@@ -44,7 +45,10 @@ impl Mount {
         }
         match request.lock_type {
             // HDF5 takes a non-blocking lock only to keep its file from changing, as the pin does.
-            LockType::Read if !has_selector && (is_blocking || !is_hdf5_file(pinned).await?) => {
+            LockType::Read
+                if !has_selector
+                    && (is_blocking || !is_hdf5_reader(context.pid(), pinned).await?) =>
+            {
                 // Nodes of an earlier release refuse the role `reader`.
                 let result = set_range(ALL_RANGES, LockType::Read).await;
                 result
@@ -89,6 +93,14 @@ impl Mount {
         }
         Ok(())
     }
+}
+
+/// An empty file has no signature, so only the caller tells it from a lock file.
+async fn is_hdf5_reader(thread_id: u32, pinned: &PinnedVersion) -> Result<bool> {
+    if pinned.get_status().size > 0 {
+        return is_hdf5_file(pinned).await;
+    }
+    Ok(find_calling_library(thread_id).await.is_some_and(|name| name.starts_with("libhdf5")))
 }
 
 /// The superblock of an HDF5 file is at offset 0, or at a power of two from 512.

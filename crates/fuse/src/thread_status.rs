@@ -2,12 +2,17 @@
 
 use std::{fs, io};
 
+use rustix::thread::CapabilitySet;
+
 pub(crate) struct ThreadStatus {
     pub(crate) process_id: u32,
     pub(crate) tracer_id: Option<u32>,
     /// Whether the thread waits for its tracer, or has exited.
     pub(crate) is_stopped: bool,
     pub(crate) is_killed: bool,
+    /// The supplementary groups.
+    pub(crate) group_ids: Vec<u32>,
+    pub(crate) capabilities: CapabilitySet,
     blocked_signals: u64,
 }
 
@@ -30,6 +35,10 @@ impl ThreadStatus {
             tracer_id: find_field("TracerPid:")?.parse().ok().filter(|&id| id != 0),
             is_stopped: find_field("State:")?.starts_with(['t', 'Z']),
             is_killed: contains_signal(parse_signals("SigPnd:")?, libc::SIGKILL),
+            group_ids: find_field("Groups:")?.split_whitespace().flat_map(str::parse).collect(),
+            capabilities: CapabilitySet::from_bits_retain(
+                u64::from_str_radix(find_field("CapEff:")?, 16).ok()?,
+            ),
             blocked_signals: parse_signals("SigBlk:")?,
         })
     }

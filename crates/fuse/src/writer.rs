@@ -76,9 +76,10 @@ impl Writer {
         }
     }
 
+    /// Only the first part of a call awaits `file`.
     pub(crate) async fn write_part(
         &self,
-        file: &File,
+        file: impl Future<Output = Result<File>>,
         part: WritePart,
         shutdown: &Shutdown,
     ) -> Result<()> {
@@ -92,7 +93,9 @@ impl Writer {
             return Ok(());
         }
         let _guard = shutdown.admit_request()?;
-        let result = self.store_call(file, request, data, &other_opens, shutdown).await;
+        let result =
+            async { self.store_call(&file.await?, request, data, &other_opens, shutdown).await }
+                .await;
         self.has_failed_write.fetch_or(result.is_err(), Relaxed);
         let mut call = result?;
         call.take_part(length);

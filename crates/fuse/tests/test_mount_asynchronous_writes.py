@@ -2,6 +2,7 @@
 
 import ctypes
 import errno
+import fcntl
 import mmap
 import os
 import platform
@@ -85,3 +86,16 @@ def test_invalid_buffer_of_an_unknown_caller_removes_no_data(start_mount, file, 
         file.append(b"new")
         assert submit_call(IOCB_CMD_PWRITE, stream.fileno(), buffer, 100) == -errno.EFAULT
     assert file.read().data == b"oldnew"
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root has a capability to drop")
+def test_invalid_buffer_of_an_unknown_caller_removes_no_data_under_a_lock(start_mount, file):
+    mount = start_mount("--allow-split-calls", launcher=WITHOUT_PTRACE)
+    buffer = (ctypes.c_char * 3).from_address(mmap.PAGESIZE)
+    with open(f"{mount.path}{file.path}", "wb", 0) as stream:
+        file.append(b"old")
+        fcntl.flock(stream, fcntl.LOCK_EX)
+        stream.truncate(0)
+        file.append(b"new")
+        assert submit_call(IOCB_CMD_PWRITE, stream.fileno(), buffer, 100) == -errno.EFAULT
+    assert file.read().data == b"new"

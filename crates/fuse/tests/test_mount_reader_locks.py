@@ -35,28 +35,14 @@ def test_non_blocking_shared_flock_waits_for_the_creator_of_an_empty_file(paths,
         assert time.monotonic() - start_time > 0.9
 
 
-@pytest.mark.xfail(strict=True, raises=BlockingIOError, reason="it looks like a lock file")
-def test_reader_of_an_empty_file_does_not_block_a_late_hdf5_writer(paths):
-    with paths[1].open("rb") as reader:
-        fcntl.flock(reader, fcntl.LOCK_SH | fcntl.LOCK_NB)
-        h5py.File(paths[0], "w").close()
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the link count is unknown")
-def test_fstat_of_a_locked_file_works_without_the_root_group(private_cluster, start_mount):
-    private_cluster.run_command("create", "/grid")
-    path = start_mount("--timeout", "8s", cluster=private_cluster).path / "grid"
-    with path.open("rb") as reader:
-        fcntl.lockf(reader, fcntl.LOCK_SH)
-        for index in range(3):
-            private_cluster.kill_node(index)
-        try:
-            assert os.fstat(reader.fileno()).st_size == 0
-        except OSError as error:
-            pytest.fail(f"fstat failed: {error}")
-        finally:
-            private_cluster.stop()
-            private_cluster.start()
+def test_hdf5_reader_of_an_empty_file_does_not_conflict_with_a_writer(paths):
+    os.utime(paths[0], (1, 1))
+    with paths[0].open("r+b") as writer, paths[1].open("rb") as lock_file:
+        fcntl.flock(writer, fcntl.LOCK_EX)
+        with pytest.raises(OSError, match="file signature not found"):
+            h5py.File(paths[1])
+        with pytest.raises(BlockingIOError):
+            fcntl.flock(lock_file, fcntl.LOCK_SH | fcntl.LOCK_NB)
 
 
 @pytest.mark.parametrize("first_call", ["os.pread(0, 1, 0)", "pass"])

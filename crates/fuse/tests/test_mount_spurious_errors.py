@@ -53,11 +53,7 @@ print(*os.listdir("done/scratch"))"""
     [
         (0, fcntl.F_OFD_SETLKW),
         (1, fcntl.F_OFD_SETLKW),
-        pytest.param(
-            1,
-            fcntl.F_SETLKW,
-            marks=pytest.mark.xfail(strict=True, raises=OSError, reason="nodes know no OFD locks"),
-        ),
+        (1, fcntl.F_SETLKW),
     ],
 )
 def test_cycle_with_an_ofd_lock_is_no_deadlock(paths, mount_index, second_command):
@@ -71,7 +67,7 @@ def test_cycle_with_an_ofd_lock_is_no_deadlock(paths, mount_index, second_comman
         ThreadPoolExecutor() as executor,
     ):
         # No interface shows that a request has reached its log group, so the delay increases.
-        for delay in [0.2, 1] if second_command == fcntl.F_OFD_SETLKW else [0.2, 1, 5, 30]:
+        for delay in [0.2, 1]:
             set_lock(first, 0)
             set_lock(second, 1)
             requests = []

@@ -5,7 +5,9 @@
 
 mod grants;
 
-use piecelog_proto::log::locks::{Lock, LockKind, LockMode, MAX_LOCKS_PER_FILE, SetLock};
+use piecelog_proto::log::locks::{
+    Lock, LockKind, LockMode, MAX_LOCKS_PER_FILE, OFD_WAIT_FLAG, SetLock,
+};
 use piecelog_proto::{ByteRange, Error, LeaseId, Result, format_error};
 use serde::{Deserialize, Serialize};
 use triomphe::Arc;
@@ -40,7 +42,8 @@ impl LockTable {
         let Some(index) = self.waiting.iter().position(|wait| wait.0 == key) else { return false };
         let lock = &self.waiting[index].1;
         let find_holder = |((lease, _), lock): &(SequenceKey, Lock)| {
-            self.held.iter().find(|held| is_conflict(held, *lease, lock))
+            let holder = self.held.iter().find(|held| is_conflict(held, *lease, lock));
+            holder.filter(|_| lock.process_id & OFD_WAIT_FLAG == 0)
         };
         let holders = std::iter::successors(find_holder(&self.waiting[index]), |held| {
             let mut earlier_waits = self.waiting[..index].iter();

@@ -32,6 +32,10 @@ impl Request for SetLock {
 /// The most locks and waiting requests of one file.
 pub const MAX_LOCKS_PER_FILE: usize = 65_536;
 
+/// Marks in [`Lock::process_id`] a wait of an open file description. That is no thread, so other threads
+/// can release its locks meanwhile, and the wait is part of no deadlock.
+pub const OFD_WAIT_FLAG: u32 = 1 << 31;
+
 /// Locks of different kinds never conflict, as on a local Linux file system.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum LockKind {
@@ -51,7 +55,7 @@ pub struct Lock {
     pub kind: LockKind,
     /// Distinguishes the holders within one lease. The locks of one owner never conflict.
     pub owner: u64,
-    /// Only reported to those who find the lock.
+    /// Only reported to those who find the lock, apart from [`OFD_WAIT_FLAG`].
     pub process_id: u32,
     /// Not empty. It may extend beyond the largest file size.
     pub range: ByteRange,

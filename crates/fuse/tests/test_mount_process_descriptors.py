@@ -1,0 +1,35 @@
+"""Several descriptors of one file in one process."""
+
+import subprocess
+import sys
+
+LOCK_AND_READ = """import fcntl, os, sys
+lock_file = open(sys.argv[2]) if sys.argv[2:] else 0
+fcntl.lockf(lock_file, fcntl.LOCK_SH)
+os.write(1, os.pread(int(sys.argv[1]), 3, 0))"""
+
+
+def test_lock_of_an_inherited_descriptor_advances_the_other_inherited_one(path, file):
+    file.write(0, b"old")
+    with path.open("rb") as lock_file, path.open("rb") as reader:
+        file.write(0, b"new")
+        command = [sys.executable, "-c", LOCK_AND_READ, str(reader.fileno())]
+        output = subprocess.check_output(command, stdin=lock_file, pass_fds=[reader.fileno()])
+    assert output == b"new"
+
+
+def test_lock_of_a_new_descriptor_keeps_the_unread_version_of_the_parent(path, file):
+    file.write(0, b"old")
+    with path.open("rb") as reader:
+        file.write(0, b"new")
+        command = [sys.executable, "-c", LOCK_AND_READ, str(reader.fileno()), path]
+        subprocess.check_output(command, pass_fds=[reader.fileno()])
+        assert reader.read() == b"old"
+
+
+def test_process_reads_its_batched_appends_in_their_order(start_mount, file):
+    path = start_mount("--batch-writes").path / file.path[1:]
+    with path.open("ab", buffering=0) as first, path.open("ab", buffering=0) as second:
+        for stream, data in [(first, b"1"), (second, b"2"), (first, b"3")]:
+            stream.write(data)
+        assert path.read_bytes() == b"123"

@@ -1,0 +1,15 @@
+# An SQLite writer whose lock had expired damaged the next writer's journal
+
+**Found by** an independent test with a mount that was paused beyond the lease timeout. 368 of 800 rows kept the value of a transaction that was rolled back.
+
+**Cause.** An expired lock fenced only its own file. The journal has no lock, so the former holder still wrote, truncated and removed it.
+
+**Fix.** Before a process with an exclusive `fcntl` lock changes another file or a name, the mount confirms the lease of that lock. A write or truncation is first
+bound to the lease in its own log group, so that a pause after the confirmation ends it too. `O_APPEND` is exempt: it overwrites nothing, and logs use it.
+
+**Cost.** One round trip for each such change, which was not timed. The process also cannot write unrelated files until it unlocks.
+
+**Remains.** The root group knows no leases, so a pause between the confirmation and a removal or rename is not fenced. `flock` fences only its own file:
+every HDF5 writer holds one, and would lose all of its other output.
+
+**Test.** `test_process_with_an_expired_lock_changes_no_other_file`.
