@@ -20,4 +20,5 @@
 
 `a_copied_majority_waits_although_it_first_started_with_its_old_addresses` and `a_copied_majority_of_a_release_without_address_records_waits` fail without these changes.
 
-**Limit.** A block-level clone equals a moved disk in every byte, so it passes.
+**Limit.** A block-level clone equals a moved disk in every byte, so it passes:
+`the_originals_of_a_majority_of_block_level_clones_elect_no_leader` is expected to fail.

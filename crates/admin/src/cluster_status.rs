@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use piecelog_client::Client;
 use piecelog_proto::cluster::{
-    ClusterMap, QUORUM_COUNT, RedundancyScheme, StorageGroup, StorageMembership,
+    ClusterMap, NodeInfo, QUORUM_COUNT, RedundancyScheme, StorageGroup, StorageMembership,
 };
 use piecelog_proto::disks::LogDiskFault;
 use piecelog_proto::log::LogGroupStatus;
@@ -19,6 +19,7 @@ use serde::Serialize;
 
 use crate::NodeStatus;
 use crate::failure_risks::list_risks;
+use crate::operations::locate_node;
 use crate::problems::list_problems;
 
 const MAX_CONCURRENT_NODES: usize = 256;
@@ -137,8 +138,30 @@ async fn fetch_node_statuses(client: &Client, map: &ClusterMap) -> Vec<NodeStatu
         nodes.retain(|node| !node_ids.contains(&node.id));
         nodes.extend(query_nodes(client, map, node_ids).await);
     }
+    query_moved_nodes(client, map, &mut nodes).await;
     nodes.sort_by_cached_key(|node| (node.name.len(), node.name.clone()));
     nodes
+}
+
+/// Without a root leader, a log node's new address is only among the seeds.
+async fn query_moved_nodes(client: &Client, map: &ClusterMap, nodes: &mut [NodeStatus]) {
+    let is_mapped = |seed: &String| nodes.iter().any(|node| node.address == *seed);
+    let mut replicas = nodes.iter().filter_map(|node| node.find_replica(GroupId::ROOT));
+    if replicas.any(|replica| replica.leader.is_some())
+        || client.router().pool().get_access().seeds.iter().all(is_mapped)
+    {
+        return;
+    }
+    let down_nodes = nodes.iter_mut().filter(|node| node.roles.log && !node.is_up);
+    let queries = down_nodes.map(async |node| {
+        let mapped = map.get_endpoint(node.id).expect("the node is in the map");
+        let address = locate_node(client, mapped).await.address;
+        if *address != node.address {
+            let member = NodeInfo { address, ..map.nodes[&node.id].clone() };
+            *node = NodeStatus::fetch(client, node.id, &member).await;
+        }
+    });
+    futures::future::join_all(Vec::from_iter(queries)).await;
 }
 
 async fn query_nodes(client: &Client, map: &ClusterMap, ids: BTreeSet<NodeId>) -> Vec<NodeStatus> {

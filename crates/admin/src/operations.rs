@@ -92,7 +92,7 @@ pub async fn recover_groups(client: &Client, lost_nodes: &[String]) -> Result<Ve
 }
 
 /// Also searches the seeds, because a root group without a majority records no new address.
-async fn locate_node(client: &Client, mapped: Endpoint) -> Endpoint {
+pub(crate) async fn locate_node(client: &Client, mapped: Endpoint) -> Endpoint {
     let router = client.router();
     let seeds = router.pool().get_access().seeds.clone();
     let seeds = seeds.into_iter().map(|seed| Endpoint { node: mapped.node, address: seed.into() });

@@ -59,6 +59,12 @@ pub struct DiskImage {
     files: BTreeMap<PathBuf, Vec<u8>>,
 }
 
+/// A block-level copy of a disk, which keeps the change times.
+pub struct DeviceImage {
+    files: DiskImage,
+    change_times: BTreeMap<PathBuf, i64>,
+}
+
 /// Clones refer to the same disk.
 #[derive(Clone)]
 pub struct Disk {
@@ -214,6 +220,21 @@ impl Disk {
         state.durable_files = state.files.clone();
         state.directories = image.directories;
         state.unsynced_changes.clear();
+    }
+
+    pub fn clone_device(&self) -> DeviceImage {
+        let files = self.copy_files();
+        let state = self.state.lock();
+        let times =
+            state.files.iter().map(|(path, inode)| (path.clone(), inode.lock().change_time));
+        DeviceImage { files, change_times: times.collect() }
+    }
+
+    pub fn restore_device(&self, image: DeviceImage) {
+        self.restore_files(image.files);
+        for (path, inode) in &self.state.lock().files {
+            inode.lock().change_time = image.change_times[path];
+        }
     }
 
     pub(crate) fn release_locks(&self) {

@@ -10,7 +10,7 @@ mod network;
 mod random;
 mod simulation;
 
-pub use disk::{DirectoryFault, Disk, DiskFaults, DiskImage};
+pub use disk::{DeviceImage, DirectoryFault, Disk, DiskFaults, DiskImage};
 pub use machine::Machine;
 pub use network::{MessageFaults, SimulatedNetwork};
 pub use random::Random;
