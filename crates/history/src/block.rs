@@ -28,7 +28,7 @@ use self::entry_list::EntryList;
 use self::image::RecentImage;
 pub(crate) use self::overwrites::Overwrites;
 use self::pruned_writes::PrunedWrites;
-pub(crate) use self::pruned_writes::WritesByHold;
+pub(crate) use self::pruned_writes::{StridedWrite, WritesByHold};
 use crate::context::Context;
 use crate::versions::VersionLog;
 

@@ -36,12 +36,13 @@ pub(crate) struct PrunedWrites {
 pub(crate) struct WritesByHold {
     ranges: BTreeMap<Version, RangeSet<u32>>,
     range_count: usize,
-    /// Each takes the memory of the one entry that it replaces.
-    strided_writes: Vec<StridedWrite>,
+    /// Each takes the memory of the one entry that it replaces. A snapshot encodes them separately.
+    #[serde(skip)]
+    pub strided_writes: Vec<StridedWrite>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-struct StridedWrite {
+pub(crate) struct StridedWrite {
     rows: StridedRange,
     /// The holds before the first and the last write of `rows`.
     first_hold: Version,

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use triomphe::Arc;
 
 use super::{BusyFiles, LogState, Timer};
-use crate::block::{Block, WritesByHold};
+use crate::block::{Block, StridedWrite, WritesByHold};
 use crate::context::{Clock, Totals};
 use crate::deaths::DeathQueue;
 use crate::file::File;
@@ -53,6 +53,7 @@ enum Item {
     SkippedVersions(FileId, Numbering),
     BlockWithWrites(FileId, u64, Arc<Block>, Arc<WritesByHold>),
     SizeReduction(FileId, Version, u64),
+    BlockWithStridedWrites(FileId, u64, Arc<Block>, Arc<WritesByHold>, Vec<StridedWrite>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -187,6 +188,10 @@ impl LogState {
             Item::BlockWithWrites(.., writes) if !writes.has_valid_count() => {
                 return Err(DecodeError::DeserializeBadEncoding);
             }
+            Item::BlockWithStridedWrites(id, index, block, mut writes, strided_writes) => {
+                Arc::make_mut(&mut writes).strided_writes = strided_writes;
+                self.restore_item(Item::BlockWithWrites(id, index, block, writes))?
+            }
             Item::BlockWithWrites(id, index, mut block, writes) => {
                 Arc::make_mut(&mut block).pruned_writes.by_hold = Some(writes);
                 self.restore_item(Item::Block(id, index, block))?
@@ -223,6 +228,10 @@ fn split_file(id: FileId, file: Arc<File>, is_packed: bool) -> impl Iterator<Ite
             Arc::make_mut(&mut block).pack_all_entries();
         }
         match block.pruned_writes.by_hold.clone() {
+            Some(writes) if !writes.strided_writes.is_empty() => {
+                let strided_writes = writes.strided_writes.clone();
+                Item::BlockWithStridedWrites(id, index, block, writes, strided_writes)
+            }
             Some(writes) => Item::BlockWithWrites(id, index, block, writes),
             None => Item::Block(id, index, block),
         }
