@@ -19,6 +19,9 @@ pub(crate) const MAX_URL_TTL: Duration = Duration::from_secs(7 * 24 * 3600);
 const MAX_PIN_COUNT: usize = 65_536;
 /// A pin exceeds the pin duration by this fraction, within which no request has to renew it.
 const RENEWAL_INTERVAL_FRACTION: f64 = 0.25;
+/// Each renewal is another pin, so this bounds the pins that one version has at a time.
+const MAX_RENEWAL_COUNT: u32 = 64;
+const MAX_SAMPLED_PIN_COUNT: usize = 8;
 
 struct Pin {
     snapshot: Snapshot,
@@ -70,8 +73,8 @@ impl PinTable {
         if let Some(snapshot) = self.confirm_pin(client, key, duration).await? {
             return Ok((key, snapshot));
         }
-        self.check_capacity(key)?;
-        let duration = duration + self.get_renewal_interval();
+        self.check_capacity(client, key).await?;
+        let duration = duration + self.get_renewal_interval().max(duration / MAX_RENEWAL_COUNT);
         let confirmation_time = Instant::now();
         let expiry_time = confirmation_time + duration;
         // The version of `key` may have expired by now, so the selector is resolved again.
@@ -123,15 +126,30 @@ impl PinTable {
         Ok(is_pinned.then_some(snapshot))
     }
 
-    fn check_capacity(&self, key: VersionKey) -> Result<()> {
-        let pins = self.pins.lock();
-        if pins.len() >= MAX_PIN_COUNT && !pins.contains_key(&key) {
-            return Err(format_error!(
-                Unavailable,
-                "the gateway has reached its limit of {MAX_PIN_COUNT} pinned versions"
-            ));
+    /// A full table may have entries whose pins an operator has released, so it checks a sample.
+    async fn check_capacity(&self, client: &Client, key: VersionKey) -> Result<()> {
+        let (router, deadline) = (client.router(), Instant::now() + client.options().timeout);
+        for _ in 0..MAX_SAMPLED_PIN_COUNT {
+            let version = {
+                let pins = self.pins.lock();
+                if pins.len() < MAX_PIN_COUNT || pins.contains_key(&key) {
+                    return Ok(());
+                }
+                let index = router.pool().environment().generate_random() as usize % pins.len();
+                *pins.keys().nth(index).expect("the index is below the length")
+            };
+            let request = HasTimedPin { version, duration: Duration::ZERO };
+            if router.get_map().has_format_version(3)
+                && !router.call_group(version.file.group, &request, deadline).await?
+                && self.pins.lock().remove(&version).is_some()
+            {
+                return Ok(());
+            }
         }
-        Ok(())
+        Err(format_error!(
+            Unavailable,
+            "the gateway has reached its limit of {MAX_PIN_COUNT} pinned versions"
+        ))
     }
 
     pub(crate) fn remove_expired(&self) {

@@ -138,6 +138,11 @@ impl ConnectionPool {
         connection.send_request(header, request, payload.into(), None)
     }
 
+    /// Closes every connection without a running call. A later call opens its own again.
+    pub fn close_idle_connections(&self) {
+        self.0.state.lock().close_idle_connections(0, u64::MAX);
+    }
+
     /// Returns the number of bytes that wait to be sent to `endpoint`.
     pub fn count_queued_bytes(&self, endpoint: &Endpoint) -> usize {
         let state = self.0.state.lock();

@@ -113,7 +113,13 @@ impl Client {
     pub fn close(&self) {
         self.0.is_closed.store(true, Ordering::Relaxed);
         if let Some(connection) = self.0.connection.get_own() {
-            connection.executor.run_to_completion(connection.client.close());
+            connection.executor.run_to_completion(async {
+                connection.client.close().await;
+                // The sessions of one executor also share their sockets.
+                if Arc::strong_count(&connection.executor) == 1 {
+                    connection.client.router().pool().close_idle_connections();
+                }
+            });
         }
     }
 
