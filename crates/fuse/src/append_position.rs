@@ -10,9 +10,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use piecelog_client::ByteRange;
 use rustix::fs::{SeekFrom, seek};
 
-use crate::caller_stop::CallerStop;
+use crate::caller_stop::{CallerStop, replace_short_count};
 use crate::helper_threads::{duplicate_descriptor, start_helper_thread};
 use crate::mount::find_device;
 use crate::thread_status::ThreadStatus;
@@ -33,17 +34,17 @@ impl AppendPosition {
     }
 
     /// Must precede the response to an append that ended at `end`, for which the kernel computes
-    /// `kernel_end`.
+    /// `kernel_range`. Returns whether it stops the caller, and so also corrects a short count.
     pub(crate) async fn correct_after_call(
         self: &Arc<Self>,
         thread_id: u32,
         descriptor: RawFd,
-        kernel_end: u64,
+        kernel_range: ByteRange,
         end: u64,
-    ) -> io::Result<()> {
+    ) -> io::Result<bool> {
         self.last_end.store(end, Ordering::SeqCst);
-        if end == kernel_end && self.find_correction().is_none() {
-            return Ok(());
+        if end == kernel_range.end && self.find_correction().is_none() {
+            return Ok(false);
         }
         let (position, device) = (self.clone(), self.device);
         let prepare_seek = move || {
@@ -54,6 +55,8 @@ impl AppendPosition {
             let Some((file, stop)) = prepared else { return };
             // This fails only if the caller or its file is gone.
             let _ = stop.run_after_call(move || {
+                let _ =
+                    replace_short_count(thread_id, kernel_range.len(), kernel_range.len() as i64);
                 seek(&file, SeekFrom::Data(0))?;
                 drop(position);
                 // Once the caller continues, the duplicate must not keep the mount busy.
@@ -62,9 +65,7 @@ impl AppendPosition {
             });
         };
         tokio::select! {
-            result = start_helper_thread(prepare_seek, finish_seek) => result,
-            // An `execve` kills the other threads and waits for them, with a lock that `ptrace` needs.
-            () = wait_for_kill(thread_id) => Ok(()),
+            result = start_helper_thread(prepare_seek, finish_seek) => result.map(|()| true), () = wait_for_kill(thread_id) => Ok(true),
         }
     }
 
@@ -88,7 +89,8 @@ fn duplicate_on_device(
     Ok(find_device(&file, Path::new("")).is_ok_and(|other| other == device).then_some(file))
 }
 
-async fn wait_for_kill(thread_id: u32) {
+/// An `execve` kills the other threads and waits for them, with a lock that `ptrace` needs.
+pub(crate) async fn wait_for_kill(thread_id: u32) {
     loop {
         tokio::time::sleep(KILL_POLL_INTERVAL).await;
         if ThreadStatus::read(thread_id).is_ok_and(|status| status.is_killed) {

@@ -69,34 +69,6 @@ impl CallerStop {
         Ok(Self { thread_id, debugger: None })
     }
 
-    /// Replaces a result below `expected_count` with `EIO`, after `undo_call` with that result.
-    #[cfg(target_arch = "x86_64")]
-    pub(crate) fn fail_short_call(
-        self,
-        expected_count: u64,
-        undo_call: impl FnOnce(u64) -> io::Result<()>,
-    ) -> io::Result<()> {
-        let thread = Pid::from_raw(self.thread_id as i32);
-        self.run_after_call(|| {
-            let mut registers = ptrace::getregs(thread)?;
-            if registers.rax < expected_count {
-                undo_call(registers.rax)?;
-                registers.rax = -libc::EIO as u64;
-                ptrace::setregs(thread, registers)?;
-            }
-            Ok(())
-        })
-    }
-
-    #[cfg(not(target_arch = "x86_64"))]
-    pub(crate) fn fail_short_call(
-        self,
-        _: u64,
-        _: impl FnOnce(u64) -> io::Result<()>,
-    ) -> io::Result<()> {
-        Err(io::Error::other("the mount can change a result only on x86-64"))
-    }
-
     /// Runs `action` once the caller has stopped or exited.
     pub(crate) fn run_after_call(self, action: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
         if self.debugger.is_some() {
@@ -117,6 +89,28 @@ impl CallerStop {
         let _ = ptrace::detach(thread, signal);
         result
     }
+}
+
+/// Replaces a count below `expected_count` with `result`, and returns that count. Only the action of
+/// [`CallerStop::run_after_call`] can call it, and it fails under a debugger.
+#[cfg(target_arch = "x86_64")]
+pub(crate) fn replace_short_count(
+    thread_id: u32,
+    expected_count: u64,
+    result: i64,
+) -> io::Result<Option<u64>> {
+    let thread = Pid::from_raw(thread_id as i32);
+    let registers = ptrace::getregs(thread)?;
+    if registers.rax >= expected_count {
+        return Ok(None);
+    }
+    ptrace::setregs(thread, libc::user_regs_struct { rax: result as u64, ..registers })?;
+    Ok(Some(registers.rax))
+}
+
+#[cfg(not(target_arch = "x86_64"))]
+pub(crate) fn replace_short_count(_: u32, _: u64, _: i64) -> io::Result<Option<u64>> {
+    Err(io::Error::other("the mount can change a result only on x86-64"))
 }
 
 /// Runs `fail_call`, and makes the kernel repeat the call of `thread_id` instead of returning its

@@ -2,19 +2,13 @@
 //!
 //! If the kernel cannot fill a page, it returns the bytes before it, which looks like the end of the file.
 
-use std::time::Duration;
-
 use fuser::INodeNo;
-use rustix::fs::{SeekFrom, seek, tell};
+use piecelog_client::ByteRange;
 
-use crate::caller_stop::CallerStop;
-use crate::helper_threads::{duplicate_descriptor, start_helper_thread};
 use crate::mount::Mount;
 use crate::process_files::find_node_number;
+use crate::short_counts::correct_short_call;
 use crate::system_call::{ReadCall, find_activity, find_read_call};
-
-/// An `execve` waits for the caller, with a lock that `ptrace` needs.
-const ATTACH_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl Mount {
     /// Must precede an error response to `thread_id` for the pages of the node `number`, whose file has
@@ -32,20 +26,14 @@ impl Mount {
         find_node_number(link.as_ref(), *self.device.get()?)
             .ok()?
             .filter(|&other| other == number)?;
-        let expected_count = range.end.min(size).saturating_sub(range.start);
-        let stop_caller = move || {
-            Ok((duplicate_descriptor(thread_id, descriptor)?, CallerStop::attach(thread_id)?))
-        };
-        let replace_result = move |(file, stop): (_, CallerStop)| {
-            // This fails only if the caller or its file is gone.
-            let _ = stop.fail_short_call(expected_count, move |byte_count| {
-                if moves_position && tell(&file)? == range.start + byte_count {
-                    seek(&file, SeekFrom::Start(range.start))?;
-                }
-                Ok(())
-            });
-        };
-        let attachment = start_helper_thread(stop_caller, replace_result);
-        tokio::time::timeout(ATTACH_TIMEOUT, attachment).await.ok()?.ok()
+        let range = ByteRange::new(range.start, size.clamp(range.start, range.end));
+        correct_short_call(
+            thread_id,
+            range,
+            (-libc::EIO).into(),
+            moves_position.then_some(descriptor),
+            range.start,
+        )
+        .await
     }
 }

@@ -51,6 +51,7 @@ mod recreated_files;
 mod removal_markers;
 mod service_manager;
 mod session;
+mod short_counts;
 mod shutdown;
 mod snapshot_fcntl;
 mod snapshot_flock;

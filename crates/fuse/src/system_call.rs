@@ -40,6 +40,8 @@ pub(crate) struct SystemCall {
     pub(crate) is_append: Option<bool>,
     /// The descriptor, if the call moves its position.
     pub(crate) moved_descriptor: Option<RawFd>,
+    /// Whether the result of the call is its byte count, unlike that of `io_submit`.
+    pub(crate) returns_count: bool,
     /// May be empty for a call that has only one request.
     pub(crate) buffers: CallerBuffers,
 }
@@ -60,6 +62,7 @@ impl SystemCall {
             byte_count,
             is_append: parse_append_flags(flags),
             moved_descriptor: None,
+            returns_count: false,
             buffers,
         })
     }
@@ -121,6 +124,7 @@ pub(crate) async fn inspect_call(request: Request) -> io::Result<SystemCall> {
         matches!(number, libc::SYS_read | libc::SYS_readv | libc::SYS_write | libc::SYS_writev)
             || has_flags && arguments[3] == u64::MAX;
     call.moved_descriptor = moves_position.then_some(arguments[0] as RawFd);
+    call.returns_count = true;
     // A call with one request stays valid if another thread closes its descriptor.
     if call.byte_count > length {
         caller.require_descriptor(arguments[0])?;

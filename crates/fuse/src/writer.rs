@@ -24,6 +24,7 @@ use crate::caller_stop::CallerStop;
 use crate::error::{Result, convert_error};
 use crate::handles::OpenFile;
 use crate::mount::MountOptions;
+use crate::short_counts::correct_short_call;
 use crate::shutdown::Shutdown;
 use crate::system_call::{
     Direction, MAX_REQUEST_BYTES, Request, SystemCall, inspect_call, is_truncating,
@@ -246,6 +247,7 @@ impl Writer {
                 other.lock().await.commit_before(mode, range).await;
             }
             batch.lock().await.add_call(file, mode, chunks).await?;
+            complete_byte_count(&call).await;
             return Ok(call);
         }
         let commit = if range.len() <= MAX_REQUEST_BYTES.into()
@@ -263,7 +265,10 @@ impl Writer {
         };
         if let Some(descriptor) = append_descriptor {
             let (position, end) = (&self.append_position, commit.previous_size + range.len());
-            let result = position.correct_after_call(thread_id, descriptor, range.end, end).await;
+            let result = position.correct_after_call(thread_id, descriptor, range, end).await;
+            if matches!(result, Ok(true)) {
+                return Ok(call);
+            }
             if let Err(error) = result
                 && !self.options.allow_cached_size
             {
@@ -275,7 +280,18 @@ impl Writer {
                 return Err(Errno::EIO);
             }
         }
+        complete_byte_count(&call).await;
         Ok(call)
+    }
+}
+
+/// Makes the stored `call` return its whole length. The kernel would end it at the first later part
+/// whose buffer has become inaccessible.
+async fn complete_byte_count(call: &UnfinishedCall) {
+    let (request, range) = (call.first_request, call.remainder);
+    if call.arguments.returns_count && request.length < range.len() {
+        let (thread_id, descriptor) = (request.caller.thread_id, call.arguments.moved_descriptor);
+        correct_short_call(thread_id, range, range.len() as i64, descriptor, range.end).await;
     }
 }
 

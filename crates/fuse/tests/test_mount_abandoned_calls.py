@@ -6,6 +6,7 @@ import mmap
 import os
 import platform
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 from mount_calls import IOCB_CMD_PREAD, MIB, submit_call, submit_calls
@@ -70,8 +71,15 @@ def test_block_that_another_block_of_its_submission_could_continue_is_refused(pa
     assert first.raw == second.raw == b"A" * 3 * MIB
 
 
+def count_written_bytes():
+    return int(Path("/proc/thread-self/io").read_text().partition("wchar:")[2].split()[0])
+
+
 def abandon_write(stream, file, write, buffer):
-    """Write `buffer` to the emptied file, and revoke its end once the mount has stored it."""
+    """Write `buffer` to the emptied file, and revoke its end once the mount has stored it.
+
+    Return the offset at which Linux has abandoned the call.
+    """
 
     def protect_after_commit():
         while file.stat().size == 0:
@@ -82,7 +90,9 @@ def abandon_write(stream, file, write, buffer):
         for _ in range(MAX_ATTEMPT_COUNT):
             stream.truncate(stream.seek(0))
             protection = executor.submit(protect_after_commit)
-            byte_count = write(stream.fileno(), buffer, 0)
+            initial_count = count_written_bytes()
+            assert write(stream.fileno(), buffer, 0) == len(buffer)
+            byte_count = count_written_bytes() - initial_count
             protection.result()
             protect_from(buffer, 0, READ_WRITE)
             if byte_count < len(buffer):
@@ -96,7 +106,7 @@ def abandon_write(stream, file, write, buffer):
 def test_write_after_an_abandoned_write_is_stored(path, file, write, mode, is_same_buffer):
     buffer = allocate_buffer(32 * MIB)
     with path.open(mode, buffering=0) as stream:
-        offset = abandon_write(stream, file, write, buffer)
+        offset = stream.seek(abandon_write(stream, file, write, buffer))
         buffer[:4] = b"BBBB"
         data = buffer if is_same_buffer else b"BBBB"
         assert write(stream.fileno(), data, offset) == len(data)
@@ -104,8 +114,7 @@ def test_write_after_an_abandoned_write_is_stored(path, file, write, mode, is_sa
     file.truncate(0)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Linux computes the count")
 def test_count_of_an_abandoned_write_is_what_it_stored(path, file):
     with path.open("wb", buffering=0) as stream:
-        byte_count = abandon_write(stream, file, os.pwrite, allocate_buffer(32 * MIB))
-    assert byte_count == file.stat().size
+        abandon_write(stream, file, WRITE_CALLS["write"], allocate_buffer(32 * MIB))
+        assert stream.tell() == file.stat().size == 32 * MIB

@@ -99,3 +99,19 @@ def test_link_of_a_descriptor_keeps_its_path_after_a_lookup(path):
     with path.open("rb") as stream:
         path.stat()
         assert os.readlink(f"/proc/self/fd/{stream.fileno()}") == str(path)
+
+
+@NEEDS_ROOT
+def test_failed_read_of_an_unknown_caller_returns_no_short_count(private_cluster, start_mount):
+    mount = start_mount("--timeout", "2s", cluster=private_cluster, launcher=WITHOUT_PTRACE)
+    with piecelog.connect(private_cluster.config) as client:
+        client.create("/grid").truncate(8 * MIB)
+    with (mount.path / "grid").open("rb", buffering=0) as stream:
+        stream.read(1)
+        private_cluster.stop()
+        assert get_result_or_error(stream.readinto, bytearray(4 * MIB)) == "EIO"
+
+
+def test_name_of_a_version_can_be_created(path, file):
+    file.write(0, b"data")
+    assert get_result_or_error(path.with_name("grid@1").write_bytes, b"other") == 5
