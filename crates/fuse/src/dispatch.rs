@@ -132,6 +132,7 @@ impl AsyncFilesystem for Dispatcher {
             self.0.require_read_guard()?;
         }
         self.0.confirm_process_locks(context.pid()).await?;
+        self.0.held_files.require_capacity()?;
         self.0.link_backup(context.pid(), &path).await?;
         let (mut node, is_new) =
             self.0.create_file(&self.0.get_node(parent)?, path, mode, creator, exist_ok).await?;

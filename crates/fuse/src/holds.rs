@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use fuser::Errno;
 use parking_lot::Mutex;
 use piecelog_client::{Client, FileKey, GroupId};
-use piecelog_proto::namespace::HoldFiles;
+use piecelog_proto::namespace::{HoldFiles, MAX_HELD_FILES};
 use tokio::time::Instant;
 
 use crate::error::{Result, convert_error};
@@ -43,8 +44,13 @@ impl HeldFiles {
         }
     }
 
+    /// Must precede a creation, whose open would otherwise fail and leave the file.
+    pub(crate) fn require_capacity(&self) -> Result<()> {
+        require_capacity(&self.open_counts.lock())
+    }
+
     pub(crate) async fn hold_file(self: &Arc<Self>, key: FileKey) -> Result<Hold> {
-        *self.open_counts.lock().entry(key).or_default() += 1;
+        add_open(&mut self.open_counts.lock(), key)?;
         let hold = Hold { held_files: self.clone(), key };
         let mut report = self.last_report.lock().await;
         if report.time.is_none() || report.request.files.binary_search(&key).is_err() {
@@ -89,5 +95,37 @@ impl Drop for Hold {
         if let Some(open_count @ 2..) = open_counts.remove(&self.key) {
             open_counts.insert(self.key, open_count - 1);
         }
+    }
+}
+
+/// The root group would refuse a longer report, and so let all holds of the mount expire.
+fn require_capacity(open_counts: &BTreeMap<FileKey, usize>) -> Result<()> {
+    if open_counts.len() < MAX_HELD_FILES { Ok(()) } else { Err(Errno::ENFILE) }
+}
+
+fn add_open(open_counts: &mut BTreeMap<FileKey, usize>, key: FileKey) -> Result<()> {
+    if !open_counts.contains_key(&key) {
+        require_capacity(open_counts)?;
+    }
+    *open_counts.entry(key).or_default() += 1;
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use piecelog_proto::FileId;
+
+    use super::*;
+
+    #[test]
+    fn open_beyond_the_limit_does_not_enter_the_report() {
+        let build_key = |index: usize| FileKey { group: GroupId::ROOT, id: FileId(index as u64) };
+        let mut open_counts = BTreeMap::new();
+        for index in 0..MAX_HELD_FILES {
+            add_open(&mut open_counts, build_key(index)).unwrap();
+        }
+        assert_eq!(add_open(&mut open_counts, build_key(MAX_HELD_FILES)), Err(Errno::ENFILE));
+        assert_eq!(add_open(&mut open_counts, build_key(0)), Ok(()));
+        assert_eq!(open_counts.len(), MAX_HELD_FILES);
     }
 }

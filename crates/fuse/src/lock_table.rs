@@ -193,6 +193,7 @@ impl LockTable {
         );
         let result = match file.set_lock(request.build_lock(holder_id), cancellation).await {
             Err(_) if is_unlock && file.has_lost_lease() => Ok(true),
+            Err(error) if error.kind == ErrorKind::NoSpace => Err(Errno::ENOLCK),
             result => result.map_err(convert_error),
         };
         self.update_holders(file.key(), |holders| {
