@@ -4,6 +4,7 @@ mod availability;
 mod conditions;
 mod content;
 mod file_history;
+mod known_ranges;
 mod naming;
 mod order;
 mod replay;

@@ -51,7 +51,7 @@ pub struct Operation {
     /// When the file handle had been opened, which also identifies it within the client.
     #[serde(default)]
     pub opened_us: u64,
-    /// Whether all faults had ended, so that the cluster had to answer.
+    /// Whether all faults had ended or the timeout outlasted them, so that the cluster had to answer.
     #[serde(default)]
     pub is_final: bool,
     pub call: Call,
@@ -146,7 +146,7 @@ pub enum Call {
     },
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Selector {
     Latest,

@@ -6,6 +6,7 @@
 
 mod checks;
 mod data;
+mod failed_reads;
 mod history;
 mod recorder;
 mod report;
@@ -13,6 +14,7 @@ mod workload;
 
 pub use checks::{CheckOptions, check_history};
 pub use data::Data;
+pub use failed_reads::repeat_failed_reads;
 pub use history::{
     Call, Entry, Interface, Operation, Outcome, ParseError, Reply, Selector, format_history,
     parse_history,

@@ -1,6 +1,7 @@
 //! Collects the history of any number of clients that share one clock.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -92,6 +93,23 @@ impl Recorder {
             }
         }
         is_removed.into_iter().filter(|(_, is_removed)| !is_removed).map(|(path, _)| path).collect()
+    }
+
+    pub(crate) fn count_entries(&self) -> usize {
+        self.state.lock().history.len()
+    }
+
+    /// Returns the results of `select` for the operations among the entries at `indexes`.
+    pub(crate) fn select_operations<T>(
+        &self,
+        indexes: Range<usize>,
+        select: impl Fn(&Operation) -> Option<T>,
+    ) -> Vec<T> {
+        let select_entry = |entry: &Entry| match entry {
+            Entry::Operation(operation) => select(operation),
+            _ => None,
+        };
+        self.state.lock().history[indexes].iter().filter_map(select_entry).collect()
     }
 
     /// Returns the first result of `select` among the last `max_count` entries, newest first.

@@ -20,6 +20,8 @@ use tokio::time::Instant;
 use crate::{Call, Interface, Operation, Outcome, Recorder, Reply, Selector};
 use reads::HeldPin;
 
+/// Exceeds the size of every file of the workload.
+pub(crate) const WHOLE_FILE_BYTES: u64 = 1 << 30;
 /// The pause after an error, which keeps a loop of failing calls from spinning.
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// How many of the newest history entries a client searches for a version or a name to use.

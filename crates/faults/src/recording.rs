@@ -9,17 +9,19 @@ use clap::Args;
 use futures::future::{OptionFuture, join_all};
 use piecelog_check::{
     CheckOptions, Entry, Recorder, WorkloadOptions, check_history, format_history, parse_history,
-    read_back, run_client,
+    read_back, repeat_failed_reads, run_client,
 };
 use piecelog_client::Environment;
 use piecelog_proto::cluster::ClusterSettings;
-use tokio::signal::unix::{SignalKind, signal};
+use tokio::signal::unix::{Signal, SignalKind, signal};
 
 use crate::clock::{TimeArguments, TimeSource};
 use crate::cluster::connect_client;
 use crate::interfaces::{InterfaceArguments, InterfaceRecorder};
 
 const SETUP_TIMEOUT: Duration = Duration::from_secs(60);
+/// Outlasts every fault and the recovery from it, also on an overloaded machine.
+const REPEATED_READ_TIMEOUT: Duration = Duration::from_secs(180);
 /// A client crashes after a random time up to this, and a new one takes over.
 const MAX_CLIENT_LIFETIME: Duration = Duration::from_secs(120);
 
@@ -58,7 +60,7 @@ pub struct RecordArguments {
 /// Prints a line once it has started.
 #[tokio::main(flavor = "current_thread")]
 pub async fn record_history(arguments: &RecordArguments) -> anyhow::Result<()> {
-    let mut termination = signal(SignalKind::terminate())?;
+    let termination = signal(SignalKind::terminate())?;
     let time_source = Arc::new(arguments.time.open_source()?);
     let recorder = create_recorder(arguments.clock, time_source.clone());
     let lease_timeout = write_archive(arguments, &recorder).await?.lease_timeout;
@@ -67,19 +69,32 @@ pub async fn record_history(arguments: &RecordArguments) -> anyhow::Result<()> {
         interface_recorder =
             Some(InterfaceRecorder::start(arguments, &time_source, lease_timeout).await?);
     }
+    let client = connect_client(arguments.config.as_deref(), SETUP_TIMEOUT).await?;
     println!("recording to {:?}", arguments.output);
-    let run_workload = |options| run_crashing_clients(arguments, &recorder, options);
+    let workloads = Box::pin(run_workloads(arguments, &recorder, interface_recorder, termination));
+    repeat_failed_reads(&client, &recorder, REPEATED_READ_TIMEOUT, workloads).await?;
+    std::fs::write(&arguments.output, format_history(&recorder.take_history()))
+        .with_context(|| format!("cannot write {:?}", arguments.output))
+}
+
+/// Runs until `termination` or the end of the duration, and adds all operations to `recorder`.
+async fn run_workloads(
+    arguments: &RecordArguments,
+    recorder: &Recorder,
+    mut interface_recorder: Option<InterfaceRecorder>,
+    mut termination: Signal,
+) -> anyhow::Result<()> {
+    let run_workload = |options| run_crashing_clients(arguments, recorder, options);
     let service_faults = interface_recorder.as_mut().map(InterfaceRecorder::inject_faults);
     tokio::select! {
         _ = join_all(list_workloads(arguments).into_iter().map(run_workload)) => {}
         Some(result) = OptionFuture::from(service_faults) => result?,
         _ = tokio::time::timeout(arguments.duration, termination.recv()) => {}
     }
-    let mut text =
-        interface_recorder.map(InterfaceRecorder::finish).transpose()?.unwrap_or_default();
-    text += &format_history(&recorder.take_history());
-    std::fs::write(&arguments.output, text)
-        .with_context(|| format!("cannot write {:?}", arguments.output))
+    if let Some(interface_recorder) = interface_recorder {
+        recorder.add_entries(parse_history(&interface_recorder.finish()?)?);
+    }
+    Ok(())
 }
 
 fn create_recorder(clock: u32, time_source: Arc<TimeSource>) -> Recorder {

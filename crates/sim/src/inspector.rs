@@ -23,8 +23,8 @@ use crate::cluster::Cluster;
 use crate::node::SimulatedNode;
 
 /// The time within which the cluster must reach an expected state once all faults have ended.
-const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(120);
-const POLL_INTERVAL: Duration = Duration::from_millis(500);
+pub(crate) const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(120);
+pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(500);
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 pub(crate) const INSPECTOR_HOST: &str = "inspector";
 

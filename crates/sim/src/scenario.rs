@@ -6,12 +6,14 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
-use piecelog_check::{CheckOptions, CheckReport, check_history, format_history, read_back};
+use piecelog_check::{
+    CheckOptions, CheckReport, check_history, format_history, read_back, repeat_failed_reads,
+};
 use piecelog_sim_platform::Simulation;
 
 use crate::Episode;
 use crate::cluster::Cluster;
-use crate::inspector::Inspector;
+use crate::inspector::{CONVERGENCE_TIMEOUT, Inspector};
 
 const EPISODE_COUNT: usize = 3;
 
@@ -70,10 +72,26 @@ pub fn run_seed(
 }
 
 async fn run_episodes(cluster: &Cluster, episode: Option<Episode>) -> Result<()> {
-    let (random, clients) = (cluster.random(), &cluster.clients);
+    let clients = &cluster.clients;
     let inspector = Inspector::connect(cluster).await.context("the cluster did not form")?;
     inspector.wait_until_healthy(cluster).await.context("before any fault")?;
     inspector.write_archive().await?;
+    let workload = Box::pin(run_workload(cluster, &inspector, episode));
+    repeat_failed_reads(&inspector.client, &clients.recorder, CONVERGENCE_TIMEOUT, workload)
+        .await?;
+    read_back(&inspector.environment, &inspector.client, &clients.recorder, &clients.workload)
+        .await;
+    inspector.check_replication().await?;
+    inspector.check_reclamation(cluster).await
+}
+
+/// Runs the clients until the cluster has recovered from the last episode.
+async fn run_workload(
+    cluster: &Cluster,
+    inspector: &Inspector,
+    episode: Option<Episode>,
+) -> Result<()> {
+    let (random, clients) = (cluster.random(), &cluster.clients);
     clients.start_processes();
     for _ in 0..EPISODE_COUNT {
         let episode = episode.unwrap_or_else(|| {
@@ -86,15 +104,12 @@ async fn run_episodes(cluster: &Cluster, episode: Option<Episode>) -> Result<()>
         let recovery_time = tokio::time::Instant::now();
         cluster.wait_random_time().await;
         clients.recorder.record_fault_free_interval(recovery_time, tokio::time::Instant::now());
-        episode.run(cluster, &inspector).await.with_context(|| format!("during {episode:?}"))?;
+        episode.run(cluster, inspector).await.with_context(|| format!("during {episode:?}"))?;
         inspector
             .wait_until_healthy(cluster)
             .await
             .with_context(|| format!("after {episode:?}"))?;
     }
     clients.kill_processes();
-    read_back(&inspector.environment, &inspector.client, &clients.recorder, &clients.workload)
-        .await;
-    inspector.check_replication().await?;
-    inspector.check_reclamation(cluster).await
+    Ok(())
 }

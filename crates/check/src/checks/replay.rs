@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::CheckOptions;
 use super::file_history::{FileHistory, Observation};
+use super::known_ranges::KnownRanges;
 use super::replies::compare_reply;
 use super::unnumbered::{Progress, UnnumberedCall, UnnumberedCalls};
 use crate::{Call, Data, Operation, Outcome, Promise, Reply, Violation};
@@ -70,6 +71,8 @@ pub struct Replay<'a, 'b> {
     has_recent_unknown_write: bool,
     version: u64,
     states: States,
+    /// Empty unless the content is unknown.
+    known_ranges: KnownRanges,
     findings: Findings,
 }
 
@@ -99,6 +102,7 @@ impl<'a, 'b> Replay<'a, 'b> {
             has_recent_unknown_write: false,
             version: 0,
             states: States::from([Default::default()]),
+            known_ranges: KnownRanges::default(),
             findings: Findings::default(),
         }
     }
@@ -118,6 +122,7 @@ impl<'a, 'b> Replay<'a, 'b> {
             } else {
                 // The reused version is reported by the order check.
                 self.states.clear();
+                self.known_ranges = KnownRanges::default();
             }
             self.check_reply(observation);
         }
@@ -266,6 +271,9 @@ impl<'a, 'b> Replay<'a, 'b> {
             vec![(operation, progress.clone(), used_indexes.clone())]
         });
         self.states = states.unwrap_or_default();
+        if self.states.is_empty() {
+            self.known_ranges.apply_commit(operation);
+        }
         self.set_version(version);
     }
 
@@ -330,6 +338,7 @@ impl<'a, 'b> Replay<'a, 'b> {
     /// Advances to `version`, whose existence `witness` proves.
     fn infer_versions(&mut self, version: u64, witness: &Operation) {
         while self.version < version {
+            self.known_ranges = KnownRanges::default();
             let unknown_indexes = self.list_unknown_indexes();
             let states = self.compute_states(|progress, used_indexes| {
                 self.list_candidates(progress, used_indexes, &unknown_indexes)
@@ -373,6 +382,11 @@ impl<'a, 'b> Replay<'a, 'b> {
             self.add_violation(promise, format!("{operation}: {difference}{others}"));
         } else if let Call::Read { offset, length, .. } = operation.call {
             self.count_read(operation, is_known);
+            if !is_known
+                && let Err(difference) = self.known_ranges.check_read(offset, length, &reply.data)
+            {
+                self.add_violation(Promise::P2, format!("{operation}: {difference}"));
+            }
             if offset == 0 && reply.data.len() < length {
                 self.has_recent_unknown_write = false;
                 if !is_known {
@@ -396,6 +410,7 @@ impl<'a, 'b> Replay<'a, 'b> {
         }
         self.count_unnumbered_calls(progress.first_pending_index, false);
         self.unmatched_read_indexes.clear();
+        self.known_ranges = KnownRanges::default();
         self.states.insert((content, progress), BTreeSet::new());
     }
 }

@@ -24,7 +24,7 @@ pub fn compare_reply(
     }
 }
 
-fn compare_bytes(actual: &Data, expected: &Data, offset: u64) -> Result<(), String> {
+pub fn compare_bytes(actual: &Data, expected: &Data, offset: u64) -> Result<(), String> {
     let Some(index) = actual.find_difference(expected) else { return Ok(()) };
     let [actual, expected] = [actual, expected].map(|data| data.slice(index, 4).to_bytes());
     Err(format!(

@@ -5,11 +5,9 @@ use piecelog_client::{Bytes, ReadResult, Snapshot};
 use piecelog_proto::Result;
 use rand::prelude::*;
 
-use super::{Actor, Handle, Session, Target, select_version};
+use super::{Actor, Handle, Session, Target, WHOLE_FILE_BYTES, select_version};
 use crate::{Call, Data, Reply, Selector};
 
-/// Exceeds the size of every file of the workload.
-const WHOLE_FILE_BYTES: u64 = 1 << 30;
 const MAX_PIN_COUNT: usize = 3;
 
 #[derive(Clone)]

@@ -2,4 +2,5 @@
 
 mod builder;
 mod numbered;
+mod unknown_contents;
 mod unnumbered;

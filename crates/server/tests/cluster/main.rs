@@ -6,6 +6,7 @@ mod coded_groups;
 mod compaction;
 mod dead_chunks;
 mod detours;
+mod failed_reads;
 mod fixture;
 mod formation;
 mod former_members;

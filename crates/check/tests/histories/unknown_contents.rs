@@ -1,0 +1,45 @@
+//! Reads of a file that has too many possible contents to enumerate.
+
+use piecelog_check::*;
+use piecelog_proto::Version;
+
+use crate::builder::*;
+
+/// Version 12 has the letters `a` to `l` in any order.
+fn create_ambiguous_history() -> History {
+    let appends = ('a'..='l').map(|letter| create_append(&letter.to_string()));
+    appends.fold(History::default(), History::with_unknown)
+}
+
+#[test]
+fn a_lost_or_torn_acknowledged_write_violates_p2() {
+    let history = create_ambiguous_history()
+        .with_success(create_write(1, "XXXX"), 13)
+        .with_success(create_write(2, "Y"), 14)
+        .with_success(Call::Truncate { size: 4 }, 15)
+        .push(create_append("Z"), Outcome::Ok(Reply::with_size(Version(16), 5)));
+    history.clone().with_read(Selector::Latest, 16, "aXYXZ").assert_violations(&[]);
+    for text in ["aXXXZ", "abYXZ", "aXYdZ", "aXYXX", "aXYX"] {
+        history.clone().with_read(Selector::Latest, 16, text).assert_violations(&[Promise::P2]);
+    }
+}
+
+#[test]
+fn different_reads_of_one_version_violate_p2() {
+    let history = create_ambiguous_history().with_unknown(create_write(2, "X")).push(
+        Call::Read { selector: Selector::Latest, offset: 1, length: 2 },
+        Outcome::Ok(Reply { data: encode_text("bc"), ..Version(12).into() }),
+    );
+    let add_read = |version, text| history.clone().with_read(Selector::Latest, version, text);
+    add_read(12, "abcdefghijkl").assert_violations(&[]);
+    add_read(13, "abXdefghijkl").assert_violations(&[]);
+    add_read(12, "acbdefghijkl").assert_violations(&[Promise::P2]);
+}
+
+#[test]
+#[should_panic(expected = "the checker accepted bytes that no client wrote")]
+fn bytes_that_no_unknown_write_explains_are_a_violation() {
+    let history = create_ambiguous_history().with_read(Selector::Latest, 12, "abcdefghijkX");
+    let report = check_history(&history.0, &CheckOptions::default());
+    assert!(!report.is_success(), "the checker accepted bytes that no client wrote");
+}
