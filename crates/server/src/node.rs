@@ -14,7 +14,7 @@ use tokio::time::timeout;
 
 use crate::monitoring::{Monitor, NodeReport};
 use crate::services::Services;
-use crate::storage::StorageOptions;
+use crate::storage::{NodeUsage, StorageOptions};
 use crate::{Limits, NodeConfig, NodeContext, NodeError, RootOptions};
 
 /// The limits for the two steps of a graceful shutdown.
@@ -111,6 +111,11 @@ impl Node {
     /// Returns why the node does not count fully toward all of its groups, or nothing if it does.
     pub fn list_problems(&self) -> Vec<String> {
         NodeReport::collect(&self.services).list_problems()
+    }
+
+    /// Returns the space of the node's pieces, or `None` without the storage role.
+    pub fn measure_usage(&self) -> Option<NodeUsage> {
+        Some(self.services.storage.as_ref()?.measure_usage())
     }
 
     /// Resolves, once, when the node cannot continue. The process should then exit.

@@ -38,7 +38,7 @@ use piecelog_runtime::Task;
 pub use self::commands::apply_storage_commands;
 use self::node::StorageNode;
 pub use self::options::StorageOptions;
-pub use self::placement::{ClusterUsage, plan_storage_commands};
+pub use self::placement::{ClusterUsage, SlotDeficits, plan_storage_commands};
 pub use self::usage::NodeUsage;
 use crate::NodeContext;
 
@@ -66,6 +66,10 @@ impl StorageService {
     pub fn register(&self, router: &mut Router) {
         handlers::register_handlers(&self.node, router);
         repair_handlers::register_handlers(&self.node, router);
+    }
+
+    pub fn measure_usage(&self) -> NodeUsage {
+        usage::UsageMeter::default().measure_usage(&self.node)
     }
 
     pub fn list_disks(&self) -> Vec<DiskStatus> {

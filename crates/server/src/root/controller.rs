@@ -19,7 +19,7 @@ use super::{RootMachine, RootService};
 use crate::NodeContext;
 use crate::log::lease_timeout::{get_enforced_lease_timeout, replicate_lease_timeout};
 use crate::protocol::AnnounceMember;
-use crate::storage::plan_storage_commands;
+use crate::storage::{SlotDeficits, plan_storage_commands};
 
 const TICK: Duration = Duration::from_millis(100);
 /// The interval at which placement is planned for new usage reports alone.
@@ -36,6 +36,7 @@ pub(super) struct Controller<'a> {
     /// The map version and the expired nodes of the last plan that was executed.
     planned_inputs: (u64, BTreeSet<NodeId>),
     next_plan_time: Instant,
+    slot_deficits: SlotDeficits,
 }
 
 impl<'a> Controller<'a> {
@@ -49,7 +50,14 @@ impl<'a> Controller<'a> {
         service.holder_timers.clear();
         service.usage.lock().clear();
         let (planned_inputs, next_plan_time) = (Default::default(), Instant::now());
-        Self { service, replica, term, planned_inputs, next_plan_time }
+        Self {
+            service,
+            replica,
+            term,
+            planned_inputs,
+            next_plan_time,
+            slot_deficits: SlotDeficits::default(),
+        }
     }
 
     pub(super) async fn run(self) {
@@ -128,7 +136,8 @@ impl<'a> Controller<'a> {
             self.execute_command(RootCommand::Membership(command)).await?;
         }
         self.service.usage.lock().retain(|&node, _| membership.map.is_node_up(node));
-        let usage = self.service.usage.lock().clone();
+        let mut usage = self.service.usage.lock().clone();
+        self.slot_deficits.annotate_usage(&membership.map, &mut usage, Instant::now());
         let storage_commands = plan_storage_commands(&membership.map, &inputs.1, &usage);
         if !storage_commands.is_empty() {
             tracing::info!(group_count = storage_commands.len(), "changing storage groups");

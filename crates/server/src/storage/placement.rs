@@ -11,6 +11,7 @@ mod candidates;
 mod creation;
 mod domains;
 mod pressure;
+mod slot_deficits;
 mod space;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -25,6 +26,7 @@ use self::balance::Balancer;
 use self::candidates::{Candidate, Candidates, list_active_nodes};
 use self::domains::Domains;
 use self::pressure::plan_pressure_commands;
+pub use self::slot_deficits::SlotDeficits;
 pub use self::space::ClusterUsage;
 use self::space::Space;
 use super::NodeUsage;

@@ -5,6 +5,7 @@ use std::sync::Weak;
 
 use piecelog_proto::StorageGroupId;
 use piecelog_proto::disks::WriteCause;
+use piecelog_proto::storage::MIN_FREE_SHARE;
 use serde::{Deserialize, Serialize};
 
 use super::node::StorageNode;
@@ -27,6 +28,32 @@ pub struct NodeUsage {
     pub uploaded_bytes: u64,
     /// The bytes that the node has deleted or released in the same time.
     pub deleted_bytes: u64,
+    /// The bytes by which the node's slot of each coded group is smaller than the largest slot. The
+    /// root leader derives them from all reports.
+    #[serde(skip)]
+    pub slot_deficits: BTreeMap<StorageGroupId, u64>,
+    /// The utilization over about [`WINDOW_REPORT_COUNT`] reports, which the root leader computes.
+    #[serde(skip)]
+    pub average_utilization: f64,
+}
+
+impl NodeUsage {
+    /// Replaces the node's `previous` report, and continues its average.
+    pub fn replace_report(self, previous: &mut Self) {
+        let weight =
+            if previous.capacity_bytes == 0 { 1.0 } else { 1.0 / WINDOW_REPORT_COUNT as f64 };
+        let average_utilization =
+            weight * self.compute_utilization() + (1.0 - weight) * previous.average_utilization;
+        *previous = Self { average_utilization, ..self };
+    }
+
+    pub fn compute_utilization(&self) -> f64 {
+        self.group_bytes.values().sum::<u64>() as f64 / self.capacity_bytes.max(1) as f64
+    }
+
+    pub fn is_full(&self) -> bool {
+        (self.free_bytes as f64) < MIN_FREE_SHARE * self.capacity_bytes as f64
+    }
 }
 
 #[derive(Default)]
@@ -62,6 +89,7 @@ impl UsageMeter {
             blocked_groups,
             uploaded_bytes,
             deleted_bytes,
+            ..NodeUsage::default()
         }
     }
 }

@@ -160,7 +160,8 @@ impl<'a, 'b> Balancer<'a, 'b> {
                 is_changing = true;
                 continue;
             }
-            let (group, slot_bytes) = (&self.map.storage_groups[&id], space.get_slot_bytes(id));
+            let (group, slot_bytes) =
+                (&self.map.storage_groups[&id], space.get_member_bytes(id, source));
             for target in self.list_targets(group, source, purpose) {
                 let target_space = space.nodes[&target];
                 let min_bytes =
@@ -201,14 +202,18 @@ impl<'a, 'b> Balancer<'a, 'b> {
         {
             return Vec::new();
         }
-        let max_utilization = match purpose {
-            Purpose::Balance => nodes[&source].get_utilization() - self.plan.space.tolerance,
-            Purpose::Redundancy => 1.0,
+        let source_utilization = nodes[&source].get_utilization();
+        let is_emptier = |rank: &Rank, tolerance: f64| match purpose {
+            Purpose::Balance => {
+                f64::from_bits(rank.utilization_bits) < source_utilization - tolerance
+            }
+            Purpose::Redundancy => f64::from_bits(rank.utilization_bits) < 1.0,
         };
         let may_replace = self.create_target_filter(group, source);
         (self.ranking.iter())
-            .take_while(|rank| f64::from_bits(rank.utilization_bits) < max_utilization)
+            .take_while(|rank| is_emptier(rank, TOLERANCE))
             .filter(|rank| may_replace(rank.node, rank.domain))
+            .filter(|rank| is_emptier(rank, self.plan.space.compute_tolerance(source, rank.node)))
             .map(|rank| rank.node)
             .take(MAX_TARGET_COUNT)
             .collect()

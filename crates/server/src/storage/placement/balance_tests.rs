@@ -1,8 +1,12 @@
 //! Runs the planner against a model of the bytes in each group.
 
+use std::ops::Range;
+use std::time::Duration;
+
 use piecelog_proto::cluster::{Redundancy, SpacePressure};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
+use tokio::time::Instant;
 
 use super::tests::add_node;
 use super::*;
@@ -17,6 +21,10 @@ struct Model {
     domain_count: u64,
     capacities: BTreeMap<NodeId, f64>,
     slot_bytes: BTreeMap<StorageGroupId, f64>,
+    /// The slots that have half of `slot_bytes`.
+    short_slots: Range<usize>,
+    /// The share of each capacity that was recently overwritten.
+    turnover: f64,
     moved_bytes: f64,
 }
 
@@ -42,21 +50,37 @@ impl Model {
         let mut usage = ClusterUsage::new();
         for (&node, &byte_count) in &self.capacities {
             let (capacity_bytes, free_bytes) = (byte_count as u64, byte_count as u64);
-            usage.insert(node, NodeUsage { capacity_bytes, free_bytes, ..NodeUsage::default() });
+            let [uploaded_bytes, deleted_bytes] = [(self.turnover * byte_count) as u64; 2];
+            usage.insert(
+                node,
+                NodeUsage {
+                    capacity_bytes,
+                    free_bytes,
+                    uploaded_bytes,
+                    deleted_bytes,
+                    ..NodeUsage::default()
+                },
+            );
         }
         for (&id, &byte_count) in &self.slot_bytes {
-            for member in &self.map.storage_groups[&id].current.members {
+            for (slot, member) in self.map.storage_groups[&id].current.members.iter().enumerate() {
+                let byte_count =
+                    byte_count / if self.short_slots.contains(&slot) { 2.0 } else { 1.0 };
                 let usage = usage.get_mut(member).unwrap();
                 usage.group_bytes.insert(id, byte_count as u64);
                 usage.free_bytes = usage.free_bytes.saturating_sub(byte_count as u64);
             }
+        }
+        for usage in usage.values_mut() {
+            usage.average_utilization = usage.compute_utilization();
         }
         usage
     }
 
     fn apply_plans(&mut self) {
         for _ in 0..100 {
-            let commands = plan_storage_commands(&self.map, &BTreeSet::new(), &self.get_usage());
+            let usage = annotate_usage(&mut SlotDeficits::default(), &self.map, self.get_usage());
+            let commands = plan_storage_commands(&self.map, &BTreeSet::new(), &usage);
             if commands.is_empty() {
                 return;
             }
@@ -80,7 +104,7 @@ impl Model {
 
     /// The clients with the given seeds together store `share` of the capacity, in the groups that
     /// they prefer.
-    fn write_data(&mut self, share: f64, seeds: std::ops::Range<u64>) {
+    fn write_data(&mut self, share: f64, seeds: Range<u64>) {
         let is_coded = self.map.storage_groups.values().any(|group| group.scheme.is_coded());
         let client_bytes = share * self.sum_capacities() / (seeds.end - seeds.start) as f64;
         let groups = self.map.storage_groups.iter();
@@ -140,6 +164,78 @@ impl Model {
         assert!(spread <= MAX_SPREAD && ratio < 2.0);
         assert!(self.map.storage_groups.values().all(|group| self.map.accepts_new_pieces(group)));
     }
+}
+
+/// Returns `usage` as the root leader passes it to the planner after 10 s without a change.
+fn annotate_usage(
+    deficits: &mut SlotDeficits,
+    map: &ClusterMap,
+    mut usage: ClusterUsage,
+) -> ClusterUsage {
+    for seconds in [0, 10] {
+        deficits.annotate_usage(map, &mut usage, Instant::now() + Duration::from_secs(seconds));
+    }
+    usage
+}
+
+/// The last stripe of a piece of 20 KB has one chunk, so three data slots have half the size.
+fn create_model_of_short_pieces(node_count: usize) -> Model {
+    let mut model = Model::new(Redundancy::Auto, 100, &vec![1; node_count]);
+    model.short_slots = 1..4;
+    model.fill_disks(80, 1);
+    model
+}
+
+#[test]
+fn slots_of_unequal_size_are_balanced() {
+    for node_count in [6, 7, 8, 12] {
+        let spread = create_model_of_short_pieces(node_count).compute_spread(|_| true);
+        println!("{node_count} nodes: spread {spread:.3}");
+        assert!(spread <= MAX_SPREAD);
+    }
+}
+
+#[test]
+fn a_member_that_lacks_pieces_is_charged_for_its_whole_slot() {
+    let (mut model, node) = (create_model_of_short_pieces(8), NodeId(1));
+    let (mut deficits, mut usage) = (SlotDeficits::default(), model.get_usage());
+    let mut compute_assigned_bytes = |map: &ClusterMap, usage| {
+        Space::new(map, &annotate_usage(&mut deficits, map, usage)).nodes[&node].assigned_bytes
+    };
+    let expected = compute_assigned_bytes(&model.map, usage.clone());
+    usage.get_mut(&node).unwrap().group_bytes.clear();
+    let mut full_usage = usage.clone();
+    full_usage.get_mut(&node).unwrap().free_bytes = 0;
+    assert_eq!(compute_assigned_bytes(&model.map, full_usage), expected);
+    apply_storage_commands(&mut model.map, &[StorageCommand::Rejoin { node }]);
+    assert_eq!(compute_assigned_bytes(&model.map, usage), expected);
+}
+
+#[test]
+fn overwrites_of_other_data_do_not_widen_the_spread() {
+    for redundancy in SCHEMES {
+        let mut model = Model::new(redundancy, 100, &[1; 6]);
+        model.fill_disks(90, 1);
+        model.turnover = 0.3;
+        model.check_growth(&[1]);
+    }
+}
+
+#[test]
+fn under_overwrites_only_a_lasting_difference_moves_data() {
+    let mut model = Model::new(Redundancy::Replicated, 100, &[1; 6]);
+    model.fill_disks(50, 10);
+    let mut reports = model.get_usage();
+    model.turnover = 0.3;
+    *model.slot_bytes.entry(StorageGroupId(0)).or_default() += 0.15 * DISK_BYTES;
+    let report_count = (1..60).find(|_| {
+        for (node, usage) in model.get_usage() {
+            usage.replace_report(reports.get_mut(&node).unwrap());
+        }
+        let commands = plan_storage_commands(&model.map, &BTreeSet::new(), &reports);
+        commands.iter().any(|command| !matches!(command, StorageCommand::SetPressure { .. }))
+    });
+    assert!(matches!(report_count, Some(5..=30)), "{report_count:?}");
 }
 
 #[test]

@@ -18,8 +18,11 @@ pub type ClusterUsage = BTreeMap<NodeId, NodeUsage>;
 /// Data moves between two nodes whose utilizations differ by more than this.
 pub const TOLERANCE: f64 = 0.08;
 /// The recently overwritten share of the capacity widens the tolerance, by at most this. Steering
-/// uploads removes such a difference within seconds, and moved pieces would die soon.
+/// uploads often removes such a difference within seconds, and moved pieces would die soon.
 const MAX_TURNOVER_TOLERANCE: f64 = 0.25;
+/// The tolerance is not widened for two nodes whose average utilizations differ by more than this.
+/// Steering cannot even out the data that nobody overwrites, however often the rest is overwritten.
+const MAX_AVERAGE_DIFFERENCE: f64 = 0.09;
 /// A move that serves another purpose may take a node this far from the mean utilization. It is
 /// below half of [`TOLERANCE`], so that no such move is undone.
 const OPTIONAL_MOVE_DEVIATION: f64 = 0.03;
@@ -56,11 +59,17 @@ impl NodeSpace<'_> {
     }
 
     pub fn is_full(&self) -> bool {
-        (self.usage.free_bytes as f64) < MIN_FREE_SHARE * self.capacity_bytes
+        self.usage.is_full()
     }
 
     pub fn get_stored_bytes(&self, group: StorageGroupId) -> f64 {
         self.usage.group_bytes.get(&group).map_or(0.0, |&byte_count| byte_count as f64)
+    }
+
+    /// Returns the size of the node's slot of `group`, whose largest slot has `max_bytes`.
+    fn compute_slot_bytes(&self, group: StorageGroupId, max_bytes: f64) -> f64 {
+        let deficit_bytes = self.usage.slot_deficits.get(&group).copied().unwrap_or(0);
+        (max_bytes - deficit_bytes as f64).max(self.get_stored_bytes(group))
     }
 }
 
@@ -68,7 +77,8 @@ pub struct Space<'a> {
     /// The active nodes that are up and have reported a capacity.
     pub nodes: BTreeMap<NodeId, NodeSpace<'a>>,
     pub mean_utilization: f64,
-    pub tolerance: f64,
+    /// The recently overwritten share of the capacity.
+    pub turnover: f64,
     /// The most that any node stores of each group.
     slot_bytes: BTreeMap<StorageGroupId, f64>,
     /// The results of a split that some report does not reflect yet. Their sizes are estimates.
@@ -114,7 +124,9 @@ impl<'a> Space<'a> {
             for &member in
                 map.storage_groups.get(id).iter().flat_map(|group| &group.current.members)
             {
-                nodes.entry(member).and_modify(|node| node.assigned_bytes += byte_count);
+                nodes.entry(member).and_modify(|node| {
+                    node.assigned_bytes += node.compute_slot_bytes(*id, *byte_count)
+                });
             }
         }
         let assigned_bytes: f64 = nodes.values().map(|node| node.assigned_bytes).sum();
@@ -123,12 +135,27 @@ impl<'a> Space<'a> {
         let uploaded_bytes: u64 = nodes.values().map(|node| node.usage.uploaded_bytes).sum();
         let deleted_bytes = nodes.values().map(|node| node.usage.deleted_bytes).sum();
         let turnover = uploaded_bytes.min(deleted_bytes) as f64 / capacity_bytes.max(1.0);
-        let tolerance = TOLERANCE + turnover.min(MAX_TURNOVER_TOLERANCE);
-        Self { nodes, mean_utilization, tolerance, slot_bytes, unmeasured_groups }
+        Self { nodes, mean_utilization, turnover, slot_bytes, unmeasured_groups }
+    }
+
+    /// Returns the difference between the utilizations above which `source` moves data to `target`.
+    pub fn compute_tolerance(&self, source: NodeId, target: NodeId) -> f64 {
+        let get_average = |node| self.nodes[&node].usage.average_utilization;
+        if get_average(source) - get_average(target) > MAX_AVERAGE_DIFFERENCE {
+            TOLERANCE
+        } else {
+            TOLERANCE + self.turnover.min(MAX_TURNOVER_TOLERANCE)
+        }
     }
 
     pub fn get_slot_bytes(&self, group: StorageGroupId) -> f64 {
         self.slot_bytes.get(&group).copied().unwrap_or(0.0)
+    }
+
+    /// Returns the size of the slot that `member` has in `group`.
+    pub fn get_member_bytes(&self, group: StorageGroupId, member: NodeId) -> f64 {
+        let max_bytes = self.get_slot_bytes(group);
+        self.nodes.get(&member).map_or(max_bytes, |node| node.compute_slot_bytes(group, max_bytes))
     }
 
     pub fn is_measured(&self, group: StorageGroupId) -> bool {
@@ -181,7 +208,7 @@ impl<'a> Space<'a> {
     }
 
     pub fn record_move(&mut self, group: StorageGroupId, source: NodeId, target: NodeId) {
-        let byte_count = self.get_slot_bytes(group);
+        let byte_count = self.get_member_bytes(group, source);
         for (node, sign) in [(source, -1.0), (target, 1.0)] {
             self.nodes.entry(node).and_modify(|node| {
                 node.assigned_bytes = (node.assigned_bytes + sign * byte_count).max(0.0);
