@@ -311,6 +311,26 @@ fn a_node_is_active_again_when_its_disk_stops_hanging() {
 }
 
 #[test]
+fn a_new_root_leader_gives_no_group_to_a_node_whose_disk_hangs() {
+    for storage_node_count in [4, 7] {
+        run_with_file(storage_node_count, async |cluster, _, _| {
+            let node = cluster.get_node_id(FIRST_STORAGE_INDEX);
+            let fault = ("/data".into(), DirectoryFault::HungWrites);
+            cluster.machines[FIRST_STORAGE_INDEX].disk().set_directory_fault(Some(fault));
+            cluster.wait_for_map(|map| map.count_groups(node) == 0).await;
+            for index in 0..FIRST_STORAGE_INDEX {
+                cluster.shut_down_node(index).await;
+                cluster.start_nodes([index]).await;
+                for _ in 0..15 {
+                    sleep(Duration::from_secs(1)).await;
+                    assert_eq!(cluster.get_map().count_groups(node), 0);
+                }
+            }
+        });
+    }
+}
+
+#[test]
 fn a_stall_of_many_disks_drains_no_node_and_converts_no_group() {
     for stalled_count in [3, 8] {
         run_with_file(8, async |cluster, client, _| {
