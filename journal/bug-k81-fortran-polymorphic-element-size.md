@@ -25,4 +25,6 @@ bound 0. The module now refuses that descriptor, and so also such `c_ptr` arrays
 `test_polymorphic_pointer_to_a_component_is_rejected`.
 
 **Still open.** In a descriptor probe, gfortran copied a polymorphic component `w%c` with the declared size when the same scope had pointed
-another component of `w` at an array's component. That copy is a valid array of the declared type.
+another component of `w` at an array's component. It does the same for a `class(cell)` pointer to a component of an extended type. That copy is
+a valid array of the declared type, with the descriptor of `cells%wind`. `test_ambiguous_argument` is expected to fail for that pointer, and for the
+refused `c_ptr` array.

@@ -13,3 +13,7 @@
 **That fix was incomplete,** as a later test of the connectors found: `with fsspec.open(...)` never calls the writer's `__enter__`, and
 a text or compressing stream began a new block in its `close`. A writer now looks for `OpenFile.__enter__` on the stack when it is
 created, and those streams follow the same rule. The test is `test_every_block_decides_for_a_wrapper_that_closes_its_file`.
+
+**fsspec's caching file systems** return their own files, which also committed after an exception. The package now wraps `LocalTempFile` for its own
+paths. A built-in text wrapper passes no exception on and has no frame, so `close` checks whether its caller is at the opcode `WITH_EXCEPT_START`.
+The test is `test_exception_discards_the_writer_of_a_caching_file_system`.

@@ -29,10 +29,21 @@ def append_argument(run_program, tmp_path, directory, argument):
         call append_argument([1, 2, 3])
         contains
         subroutine append_argument(values)
+          use iso_c_binding
           use piecelog
           type :: cell
             integer :: level = 1, flags(2) = 0
           end type
+          type, extends(cell) :: moist_cell
+            integer :: humidity = 0
+          end type
+          type :: column
+            integer :: height = 0
+            type(moist_cell) :: top
+          end type
+          type(column), target :: columns(3)
+          class(cell), pointer :: tops(:)
+          type(c_ptr) :: addresses(0:2) = c_null_ptr
           integer :: values(0:*), stat
           type(piecelog_client) :: client
           type(piecelog_file) :: file
@@ -40,6 +51,7 @@ def append_argument(run_program, tmp_path, directory, argument):
           type(cell), target :: cells(3)
           class(*), pointer :: levels(:)
           levels => cells%level
+          tops => columns%top
           call client%connect()
           call client%create("{directory}/levels", file)
           call file%append({argument}, stat=stat)
@@ -70,6 +82,8 @@ def test_polymorphic_pointer_to_a_component_is_rejected(run_program, tmp_path, d
     [
         ("values(3:command_argument_count() + 1)", ["0 0"]),
         ("pack(values(0:2), values(0:2) > 3)", ["0 0"]),
+        ("addresses", ["0 24"]),
+        ("tops", ["3 0", "0 48"]),
     ],
 )
 def test_ambiguous_argument(run_program, tmp_path, directory, argument, expected_outputs):

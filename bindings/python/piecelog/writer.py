@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import dis
 import io
 import os
 import sys
@@ -9,6 +10,7 @@ import traceback
 import warnings
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
+from types import FrameType
 from typing import TYPE_CHECKING, Any, Self, cast
 
 from fsspec.core import OpenFile, OpenFiles
@@ -131,7 +133,7 @@ class TransactionWriter(AbstractBufferedFile):
             return
         if self._should_postpone_close():
             return
-        if not self.closed and _is_leaving_failed_open_file():
+        if not self.closed and is_closed_by_failed_block(sys._getframe().f_back):
             self.discard()
         super().close()
 
@@ -228,6 +230,15 @@ def _is_called_by(function: Callable[..., object]) -> bool:
     return any(frame.f_code is function.__code__ for frame, _ in frames)
 
 
+def is_closed_by_failed_block(caller: FrameType | None) -> bool:
+    """Return whether the `caller` of `close` ends a `with` block after an exception.
+
+    The `__exit__` of a built-in wrapper, such as `io.TextIOWrapper`, has no frame of its own.
+    """
+    opcode = caller and caller.f_code.co_code[caller.f_lasti]
+    return opcode == dis.opmap["WITH_EXCEPT_START"] or _is_leaving_failed_open_file()
+
+
 def _is_leaving_failed_open_file() -> bool:
     """Return whether the caller is `with fsspec.open(...)`, after an exception in its block.
 
@@ -255,9 +266,13 @@ class EncodingWriter:
         if self._ignores_next_close:
             self._ignores_next_close = False
             return
-        if not self._writer._should_postpone_close():
-            with self._writer:
-                self._stream.close()
+        if self._writer._should_postpone_close():
+            return
+        if is_closed_by_failed_block(sys._getframe().f_back):
+            self.__exit__(BaseException)
+            return
+        with self._writer:
+            self._stream.close()
 
     def _dealloc_warn(self, wrapper: object) -> None:
         """See `TransactionWriter._dealloc_warn`."""

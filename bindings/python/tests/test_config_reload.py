@@ -2,6 +2,7 @@
 
 import multiprocessing
 import re
+import socket
 import time
 import tomllib
 from contextlib import suppress
@@ -102,8 +103,17 @@ def test_wrong_token_from_an_outage_is_reverted(private_cluster, tmp_path):
     config.write_text(text)
     file = piecelog.connect(config).create("/grid")
     private_cluster.stop()
-    config.write_text(text.replace(tomllib.loads(text)["token"], "mistyped"))
-    # One reload and its probe take 10 s. If they are late, the token is never adopted.
-    time.sleep(10.5)
+    text = text.replace(tomllib.loads(text)["token"], "mistyped")
+    # The probe of a second reload shows that the first has ended, and has adopted the token.
+    with (
+        socket.create_server(("127.0.0.1", 0)) as first,
+        socket.create_server(("127.0.0.1", 0)) as second,
+    ):
+        for listener in (first, second):
+            seed = f"127.0.0.1:{listener.getsockname()[1]}"
+            config.write_text(text.replace("seeds = [", f'seeds = ["{seed}", '))
+            listener.settimeout(60)
+            listener.accept()[0].close()
+        config.write_text(text)
     private_cluster.start()
     wait_until(can_write)

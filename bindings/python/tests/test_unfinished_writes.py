@@ -128,3 +128,19 @@ def test_blockcache_writer_belongs_to_the_transaction_of_its_target(fs, file):
             if data == b"discarded":
                 raise KeyError
     assert file.read() == (1, b"kept")
+
+
+@pytest.mark.parametrize("protocol", ["blockcache", "simplecache", "filecache"])
+@pytest.mark.parametrize(("mode", "data"), [("wb", b"data"), ("w", "data")])
+@pytest.mark.parametrize("uses_open_file", [False, True])
+def test_exception_discards_the_writer_of_a_caching_file_system(
+    fs, file, uses_open_file, mode, data, protocol
+):
+    cached_fs = fsspec.filesystem(protocol, fs=fs)
+    open_path = partial(fsspec.core.OpenFile, cached_fs) if uses_open_file else cached_fs.open
+    with open_path(file.path, mode) as stream:
+        stream.write(data)
+    with pytest.raises(KeyError), open_path(file.path, mode) as stream:
+        stream.write(data[:2])
+        raise KeyError
+    assert (file.read(), cached_fs.cat(file.path)) == ((1, b"data"), b"data")

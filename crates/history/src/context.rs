@@ -175,7 +175,7 @@ impl Context {
         Err(format_error!(
             NoSpace,
             "the index of the file's log group would be charged {index_bytes} bytes of memory, \
-             which exceeds max_index_bytes {max_bytes}"
+             which exceeds max_index_size {max_bytes}"
         ))
     }
 

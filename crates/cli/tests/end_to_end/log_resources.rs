@@ -47,7 +47,7 @@ fn clones_are_refused_at_the_configured_index_limit() {
     cli.run("settings --max-index-size 10MB");
     wait_until("the higher limit applies", || write_byte().is_ok());
     cli.run("clone /source /first");
-    cli.assert_failure("clone /source /second", 1, "max_index_bytes 10000000");
+    cli.assert_failure("clone /source /second", 1, "max_index_size 10000000");
     cli.run("rm /first");
     wait_until("a clone fits again", || cli.build_command("clone /source /second").ok().is_ok());
 }
