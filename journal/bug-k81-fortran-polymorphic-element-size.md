@@ -21,10 +21,10 @@ assumed-shape argument packs the pointer, but silently cuts `cells(1:6:2)` to th
 **Test.** `test_polymorphic_arrays` and `test_derived_types` in `bindings/fortran/tests/layouts.f90`.
 
 **A `class(*)` pointer to a component** arrives as a copy with 8-byte elements, whose descriptor equals that of a `c_ptr` array with the lower
-bound 0. The module now refuses that descriptor, and so also such `c_ptr` arrays and expressions, and `class(*)` arrays with that bound. The test is
+bound 0. The module now refuses that descriptor, and so also expressions of `c_ptr`. The test is
 `test_polymorphic_pointer_to_a_component_is_rejected`.
 
 **Still open.** In a descriptor probe, gfortran copied a polymorphic component `w%c` with the declared size when the same scope had pointed
 another component of `w` at an array's component. It does the same for a `class(cell)` pointer to a component of an extended type. That copy is
 a valid array of the declared type, with the descriptor of `cells%wind`. `test_ambiguous_argument` is expected to fail for that pointer, and for the
-refused `c_ptr` array.
+refused `c_ptr` expression.

@@ -43,7 +43,7 @@ def append_argument(run_program, tmp_path, directory, argument):
           end type
           type(column), target :: columns(3)
           class(cell), pointer :: tops(:)
-          type(c_ptr) :: addresses(0:2) = c_null_ptr
+          type(c_ptr) :: addresses(3) = c_null_ptr
           integer :: values(0:*), stat
           type(piecelog_client) :: client
           type(piecelog_file) :: file
@@ -82,7 +82,7 @@ def test_polymorphic_pointer_to_a_component_is_rejected(run_program, tmp_path, d
     [
         ("values(3:command_argument_count() + 1)", ["0 0"]),
         ("pack(values(0:2), values(0:2) > 3)", ["0 0"]),
-        ("addresses", ["0 24"]),
+        ("[addresses]", ["0 24"]),
         ("tops", ["3 0", "0 48"]),
     ],
 )
