@@ -17,8 +17,11 @@ Inline writes still keep whole chunks or stripes of their packs. That is the doc
 
 **Cause.** The first guess was padding, but that is only 16% of these pieces. An idle store also kept 5% of dead space for puts that did not come.
 
-**Fix.** Without puts, every volume with over 1/64 of dead space is trimmed. `an_idle_store_returns_its_garbage` has its small pieces again,
+**Fix.** Without puts, a volume is trimmed once its dead space exceeds 1/64 of its size or 5% of its live bytes. The second rule
+came from a review, which noticed that sparse volumes exceeded the documented 5%.
+`an_idle_store_returns_its_garbage` has its small pieces again,
 with the same limit, on 8 seeds. It measures 28.8 and 20.2 MB instead of 30.1 and 21.0, against limits of 29.5 and 20.3.
+The test of random overwrites had lost its small pieces too, and now runs with both sizes.
 
 **Cost.** More trimming after a load ends; not measured. The padding remains.
 

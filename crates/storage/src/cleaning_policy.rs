@@ -77,9 +77,10 @@ pub(crate) fn count_trimmable_bytes(containers: &Containers, options: &StoreOpti
         .sum()
 }
 
-/// Trimming writes directories, so it must free clearly more than those.
+/// Trimming writes directories, so it must free clearly more than those, which follow the live bytes.
 fn is_worth_trimming(volume: &Container, options: &StoreOptions) -> bool {
-    volume.count_slack_bytes() > options.volume_bytes / 64
+    let max_slack_bytes = (volume.live_bytes as f64 * options.min_garbage_ratio) as u64;
+    volume.count_slack_bytes() > max_slack_bytes.min(options.volume_bytes / 64)
 }
 
 /// Returns the containers that can be discarded without copying anything. An empty volume stays

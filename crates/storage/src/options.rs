@@ -31,7 +31,7 @@ pub struct StoreOptions {
     pub overflow_bytes: u64,
     /// The most dead bytes per live byte that the segments, or the volumes, of a disk keep.
     pub max_garbage_ratio: f64,
-    /// The dead bytes per live byte that segments keep on a full disk.
+    /// The most dead bytes per live byte that segments keep on a full disk, and volumes without puts.
     pub min_garbage_ratio: f64,
     /// The puts within this time determine how much dead space is kept for reuse.
     pub reuse_window: Duration,

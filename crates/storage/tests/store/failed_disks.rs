@@ -56,6 +56,7 @@ fn a_failed_disk_has_no_free_space() {
                 // The working disk has dead space to trim.
                 sleep(Duration::from_secs(1)).await;
                 result = fixture.put_piece(piece).await;
+                assert_ne!(result, Err(RpcError::Overloaded));
             }
         }
         assert_eq!(get_error_kind(result), ErrorKind::NoSpace);

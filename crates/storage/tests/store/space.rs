@@ -77,12 +77,19 @@ fn assert_garbage_returns(seed: u64) {
 
 #[test]
 fn usage_and_write_amplification_stay_bounded_under_random_overwrites() {
+    assert_overwrites_stay_bounded(async |fixture, numbers| {
+        assert_eq!(fixture.put_pieces(numbers).await, []);
+    });
+    assert_overwrites_stay_bounded(put_forecast_pieces);
+}
+
+fn assert_overwrites_stay_bounded(put_pieces: impl AsyncFn(&mut Fixture, Range<u64>)) {
     let mut setup = Setup::default();
     setup.options.reuse_window = Duration::from_secs(1);
     setup.run(1, async |mut fixture| {
         let random = fixture.simulation.random.clone();
         for round in 0..200 {
-            put_forecast_pieces(&mut fixture, round * 50..(round + 1) * 50).await;
+            put_pieces(&mut fixture, round * 50..(round + 1) * 50).await;
             fixture.delete_pieces(|_| random.sample_bool(0.05));
             tokio::time::sleep(Duration::from_millis(500)).await;
             assert_usage_at_most(&fixture, 2.2);
@@ -90,6 +97,23 @@ fn usage_and_write_amplification_stay_bounded_under_random_overwrites() {
         let statistics = fixture.store.get_statistics();
         assert!(statistics.written_bytes < 2 * statistics.put_bytes, "{statistics:?}");
         fixture.verify_pieces().await;
+    });
+}
+
+#[test]
+fn an_idle_store_trims_volumes_with_few_live_bytes() {
+    Setup::default().run(1, async |mut fixture| {
+        for number in 0..20 {
+            fixture.put_piece(build_piece_with_length(number, 600 << 10)).await.unwrap();
+        }
+        fixture.restart_process().await;
+        let mut used_bytes = Vec::new();
+        for first_chunk in [4, 2] {
+            (0..20).for_each(|number| fixture.release_chunks(number, first_chunk..150));
+            wait_for_cleaner().await;
+            used_bytes.push(fixture.machine.disk().count_used_bytes());
+        }
+        assert_eq!(used_bytes[0] - used_bytes[1], 20 * 8192);
     });
 }
 
