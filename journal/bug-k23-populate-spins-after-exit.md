@@ -7,5 +7,6 @@
 
 No process of the mount remains to answer. Leaving a size of 0 at the exit would end the loop, but `sendfile` would then report the end of the file: a wrong answer
 in place of a hang. That was not built.
+The holder could deny those copies, but that size also ends every existing mapping, including those of running programs.
 
 **Test.** `test_populating_a_mapping_returns_after_the_mount_has_exited`, expected to fail.

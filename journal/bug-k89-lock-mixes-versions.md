@@ -32,7 +32,7 @@ Independent tests of that fix found three more cases.
 
 | Symptom | Cause | Fix | Test |
 |---|---|---|---|
-| 42 of 1,472 `sendfile` calls returned two versions | The lock did not wait for copies, and they send no `getattr` | It waits for them too, and removes the node's ignore mark, so that new ones wait in their fanotify events. A delayed `copy_file_range` is restarted, because it has already used the old size | `test_sendfile_never_spans_the_versions_of_a_lock`, `test_copy_that_begins_during_a_lock_returns_one_version` |
+| 42 of 1,472 `sendfile` calls returned two versions | The lock did not wait for copies, and they send no `getattr` | It waits for them too, and removes the node's ignore mark, so that new ones wait in their fanotify events. A delayed `copy_file_range` is restarted, because it has already used the old size | `test_sendfile_never_spans_the_versions_of_a_lock`, `test_*_that_begins_during_a_lock_returns_one_version` |
 | A child that locked an inherited descriptor moved the version that its parent was reading | The locked descriptor was exempt, for workers that read only under locks | That lock fails with `ESTALE` | `test_lock_of_an_inherited_descriptor_keeps_the_version_of_the_parent` |
 | A daemon read old bytes under its lock, through a second inherited descriptor | Pins were selected by the process that had opened them | An inherited pin advances if the process has read it, its opener has closed it, or the locked descriptor has the same opener | `test_mount_process_descriptors.py` |
 
@@ -41,4 +41,5 @@ Advancing every inherited pin was not built: each worker of a pool would move th
 **Cost.** A lock waits for a `sendfile` to a slow socket, up to the timeout. Workers whose parent has read a shared descriptor must open the file
 themselves. A shared lock lists `/proc/PID/fd` if another process has a pin of the file. None of this was timed.
 
-**Remains.** Without `CAP_SYS_ADMIN`, nothing delays a new copy. Only Linux 7.3 was tested, where a `sendfile` has one event.
+**Remains.** Without `CAP_SYS_ADMIN`, nothing delays a new copy. The lock then lists the threads again after each wait, which leaves the round trips
+between the last check and the advance. No test shows that race. Only Linux 7.3 was tested, where a `sendfile` has one event.

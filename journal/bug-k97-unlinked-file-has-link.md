@@ -20,6 +20,7 @@ The first fix never used the last known entry under a lock, because the previous
 **Fix.** Before a mount removes or replaces a file on which it has a lock, it takes a shared lock beyond all offsets. The file's log group stores that marker.
 Without the root group, `fstat` uses the last known entry unless it finds the marker, or cannot reach that group either.
 
-**Cost.** One more commit for each such removal. The marker ends with the lease of its mount, so a waiter gets a stale count if that mount has also exited.
+**Cost.** One more commit for each such removal. At first the marker ended with its lease, and a review found that the exit of its mount then allowed two holders again.
+From feature level 3 it lasts as long as the file. Before the upgrade, `fstat` of a locked file still needs the root group.
 
-**Test.** `test_fstat_of_a_locked_file_works_without_the_root_group`. Its first version killed all nodes, and so could not show a surviving log group.
+**Test.** `test_fstat_of_a_locked_file_works_without_the_root_group`. `test_fstat_of_a_locked_file_works_without_any_node` is expected to fail.

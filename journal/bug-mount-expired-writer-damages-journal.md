@@ -9,7 +9,8 @@ bound to the lease in its own log group, so that a pause after the confirmation 
 
 **Cost.** One round trip for each such change, which was not timed. The process also cannot write unrelated files until it unlocks.
 
-**Remains.** The root group knows no leases, so a pause between the confirmation and a removal or rename is not fenced. `flock` fences only its own file:
+**Remains.** The root group knows no leases, so the mount itself abandons a creation, removal or rename one lease timeout after the confirmation.
+A request that the network delays for that long is not fenced, which no test shows. `flock` fences only its own file:
 every HDF5 writer holds one, and would lose all of its other output.
 
-**Test.** `test_process_with_an_expired_lock_changes_no_other_file`.
+**Test.** `test_process_with_an_expired_lock_changes_no_other_file` and `change_does_not_continue_after_a_pause_beyond_its_deadline`.

@@ -11,6 +11,6 @@ HDF5 equal those for a lock file, so the mount now also reads the return address
 Any other reader's `flock` of an empty file excludes a writer, as on a local file system. So does that of a statically linked HDF5, until its open has failed.
 
 **Tests.** `test_non_blocking_shared_flock_waits_for_the_creator_of_an_empty_file`. `test_hdf5_reader_of_an_empty_file_does_not_conflict_with_a_writer`
-replaced a test whose reader called `flock` itself, and which no mount with working lock files could pass.
+shows the second fix. `test_statically_linked_reader_of_an_empty_file_does_not_block_an_hdf5_writer` is expected to fail.
 
 **Cost.** Up to 1 s for such a lock.

@@ -72,6 +72,8 @@ impl Batch {
     pub(crate) async fn commit(&mut self) -> Result<()> {
         if let Some(version) = self.version.take() {
             self.ranges.clear();
+            // This remains if the commit is cancelled.
+            self.failure = Some(Errno::EIO);
             self.failure = version.commit().await.err();
         }
         self.failure.map_or(Ok(()), Err)

@@ -2,6 +2,10 @@
 
 use std::cell::LazyCell;
 use std::collections::BTreeMap;
+use std::future::poll_fn;
+use std::pin::pin;
+use std::task::Poll;
+use std::time::Instant;
 
 use fuser::Errno;
 use futures::future::try_join_all;
@@ -13,13 +17,23 @@ use crate::mount::Mount;
 use crate::thread_status::find_process_id;
 
 impl Mount {
-    /// Fails with `ESTALE` if the process of `thread_id` has lost an exclusive `fcntl` lock. That lock
-    /// may protect other files, as that of an SQLite database protects its journal.
-    pub(crate) async fn confirm_process_locks(&self, thread_id: u32) -> Result<()> {
-        confirm_leases(&self.list_process_locks(thread_id)).await
+    /// Runs `change` unless the process of `thread_id` has lost an exclusive `fcntl` lock, which gives
+    /// `ESTALE`. That lock may protect other files, as that of an SQLite database protects its journal.
+    pub(crate) async fn run_under_process_locks<T>(
+        &self,
+        thread_id: u32,
+        change: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let locked_files = self.list_process_locks(thread_id);
+        if locked_files.is_empty() {
+            return change.await;
+        }
+        let deadline = Instant::now() + self.client.router().poll_lease_timeout();
+        confirm_leases(&locked_files).await?;
+        run_until_deadline(deadline, change).await
     }
 
-    /// Like [`Self::confirm_process_locks`], but returns the handle through which to change `file`.
+    /// Like [`Self::run_under_process_locks`], but returns the handle through which to change `file`.
     pub(crate) async fn bind_to_process_locks(&self, thread_id: u32, file: &File) -> Result<File> {
         let locked_files = self.list_process_locks(thread_id);
         // The commit itself checks a lock on `file`.
@@ -77,6 +91,22 @@ impl Mount {
     }
 }
 
+/// Unlike a timer, this never lets `change` send another request after a pause of the mount.
+async fn run_until_deadline<T>(
+    deadline: Instant,
+    change: impl Future<Output = Result<T>>,
+) -> Result<T> {
+    let mut change = pin!(change);
+    poll_fn(|context| {
+        if Instant::now() < deadline {
+            change.as_mut().poll(context)
+        } else {
+            Poll::Ready(Err(Errno::EIO))
+        }
+    })
+    .await
+}
+
 async fn confirm_leases(files: &[File]) -> Result<()> {
     let leases = files.iter().map(|file| ((file.key().group, file.get_bound_lease_id()), file));
     let confirmations =
@@ -88,4 +118,25 @@ async fn confirm_leases(files: &[File]) -> Result<()> {
 pub(crate) async fn confirm_fence(file: &File) -> Result<()> {
     let is_fenced = file.stat().await.map_err(convert_error)?.fence_count > file.fence_count();
     if is_fenced { Err(Errno::ESTALE) } else { Ok(()) }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn change_does_not_continue_after_a_pause_beyond_its_deadline() {
+        let lease_timeout = Duration::from_millis(20);
+        let change = async {
+            std::thread::sleep(lease_timeout);
+            tokio::task::yield_now().await;
+            Ok(())
+        };
+        assert_eq!(
+            run_until_deadline(Instant::now() + lease_timeout, change).await,
+            Err(Errno::EIO)
+        );
+    }
 }

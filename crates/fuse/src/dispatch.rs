@@ -131,11 +131,12 @@ impl AsyncFilesystem for Dispatcher {
         if flags.acc_mode() == OpenAccMode::O_RDWR {
             self.0.require_read_guard()?;
         }
-        self.0.confirm_process_locks(context.pid()).await?;
         self.0.held_files.require_capacity()?;
-        self.0.link_backup(context.pid(), &path).await?;
-        let (mut node, is_new) =
-            self.0.create_file(&self.0.get_node(parent)?, path, mode, creator, exist_ok).await?;
+        let creation = async {
+            self.0.link_backup(context.pid(), &path).await?;
+            self.0.create_file(&self.0.get_node(parent)?, path, mode, creator, exist_ok).await
+        };
+        let (mut node, is_new) = self.0.run_under_process_locks(context.pid(), creation).await?;
         if is_new {
             // Others may have written to the file since its creation.
             flags.0 &= !libc::O_TRUNC;
@@ -161,9 +162,9 @@ impl AsyncFilesystem for Dispatcher {
 
     async fn unlink(&self, context: &RequestContext, parent: INodeNo, name: &OsStr) -> Result<()> {
         let child = self.0.build_path(parent, name)?;
-        self.0.confirm_process_locks(context.pid()).await?;
         let (path, tagged_file) = (child.path.clone(), self.0.hold_tagged_file(&child.path).await?);
-        self.0.remove_path(child, ExpectedEntry::AnyFile).await?;
+        let removal = self.0.remove_path(child, ExpectedEntry::AnyFile);
+        self.0.run_under_process_locks(context.pid(), removal).await?;
         if let Some(file) = tagged_file {
             self.0.removed_files.insert_file(context.pid(), path, file);
         }
@@ -189,8 +190,9 @@ impl AsyncFilesystem for Dispatcher {
     ) -> Result<()> {
         let source = self.0.build_path(parent, name)?;
         let target = self.0.build_path(new_parent, new_name)?;
-        self.0.confirm_process_locks(context.pid()).await?;
-        self.0.rename_path(source, target, flags).await
+        self.0
+            .run_under_process_locks(context.pid(), self.0.rename_path(source, target, flags))
+            .await
     }
 
     async fn opendir(&self, _: &RequestContext, _: INodeNo, _: OpenFlags) -> Result<OpenResponse> {
@@ -342,8 +344,7 @@ impl AsyncFilesystem for Dispatcher {
         }
         let _token = self.0.shutdown.register_call();
         let (open_file, end) = (self.0.files.get_item(handle)?, offset.saturating_add(length));
-        self.0.confirm_process_locks(context.pid()).await?;
-        self.0.extend_file(&open_file, end).await?;
+        self.0.run_under_process_locks(context.pid(), self.0.extend_file(&open_file, end)).await?;
         self.0.record_write(open_file.file.key(), number, end).await;
         self.0.kernel_cache.refresh_process(&open_file, end).await;
         Ok(())

@@ -107,7 +107,9 @@ impl Mount {
         let accept_last_entry = async {
             sleep(OPEN_ENTRY_TIMEOUT).await;
             let key = open_file.file.key();
-            !self.locks.has_holders(key) || self.has_removal_marker(key).await == Ok(false)
+            // Before format version 3, a marker ends with its lease.
+            !self.locks.has_holders(key)
+                || self.has_inode_details() && self.has_removal_marker(key).await == Ok(false)
         };
         tokio::select! {
             biased;

@@ -84,7 +84,9 @@ impl Mount {
         self.kernel_cache.set_exact_size(key, number, status).await?;
         let mut process_ids = pinned.readers.lock().process_ids.clone();
         process_ids.extend(open_file.process_id);
-        let mut thread_ids = Vec::from_iter(process_ids.into_iter().flat_map(list_threads));
+        let list_all_threads =
+            || Vec::from_iter(process_ids.iter().copied().flat_map(list_threads));
+        let mut thread_ids = list_all_threads();
         loop {
             let activities = join_all(thread_ids.iter().map(|&id| find_activity(id))).await;
             // Without pages, a read cannot run for long and send no request.
@@ -113,6 +115,10 @@ impl Mount {
                 return Err(Errno::ENOLCK);
             }
             tokio::time::sleep(POLL_INTERVAL).await;
+            // Without fanotify, any thread can begin a copy meanwhile.
+            if self.read_guard.mark_removals.get().is_none() {
+                thread_ids = list_all_threads();
+            }
             if !has_blocked_read {
                 (status, use_count) = (status.increment_time(), pinned.get_use_count());
                 self.kernel_cache.set_exact_size(key, number, status).await?;

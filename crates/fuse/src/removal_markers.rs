@@ -6,32 +6,22 @@
 
 use std::future;
 
-use piecelog_client::{ByteRange, ErrorKind, FileKey};
-use piecelog_proto::log::locks::{Lock, LockKind, LockMode};
+use piecelog_client::{ErrorKind, FileKey};
+use piecelog_proto::log::locks::{Lock, LockMode, REMOVAL_MARKER};
 
 use crate::error::{Result, convert_error};
-use crate::locks::WHOLE_FILE;
 use crate::mount::Mount;
-
-/// No holder has this owner. The marker ends with the file, or with the lease of the mount.
-const MARKER: Lock = Lock {
-    kind: LockKind::Fcntl,
-    owner: u64::MAX,
-    process_id: 0,
-    range: ByteRange { start: WHOLE_FILE.end, end: WHOLE_FILE.end + 1 },
-    mode: LockMode::Shared,
-};
 
 impl Mount {
     pub(crate) async fn add_removal_marker(&self, key: FileKey) -> Result<()> {
-        match self.client.attach_file(key, 0).set_lock(MARKER, future::ready(())).await {
+        match self.client.attach_file(key, 0).set_lock(REMOVAL_MARKER, future::ready(())).await {
             Err(error) if error.kind != ErrorKind::NotFound => Err(convert_error(error)),
             _ => Ok(()),
         }
     }
 
     pub(crate) async fn has_removal_marker(&self, key: FileKey) -> Result<bool> {
-        let query = Lock { owner: 0, mode: LockMode::Exclusive, ..MARKER };
+        let query = Lock { owner: 0, mode: LockMode::Exclusive, ..REMOVAL_MARKER };
         let conflict = self.client.attach_file(key, 0).find_lock_conflict(query).await;
         Ok(conflict.map_err(convert_error)?.is_some())
     }

@@ -69,7 +69,8 @@ def test_fstat_of_a_locked_file_works_without_the_root_group(start_mount, tmp_pa
                 yield str(index)
 
     with ExitStack() as stack:
-        cluster, members = Cluster(tmp_path / "cluster", "--nodes", "5"), {}
+        cluster = Cluster(tmp_path / "cluster", "--nodes", "5", "--lease-timeout", "4s")
+        members = {}
         stack.callback(cluster.stop)
         wait_until(has_independent_log_group)
         log_group = min(members.values(), key=lambda names: len(names & members[0]))
@@ -79,7 +80,7 @@ def test_fstat_of_a_locked_file_works_without_the_root_group(start_mount, tmp_pa
         remover_mount = start_mount(cluster=cluster)
         kept, removed = (stack.enter_context((mount.path / next(names)).open()) for _ in range(2))
         removed_path = remover_mount.path / os.path.basename(removed.name)
-        predecessor = stack.enter_context(removed_path.open())
+        predecessor = stack.enter_context(removed_path.open("r+"))
         other = stack.enter_context((remover_mount.path / os.path.basename(kept.name)).open())
         fcntl.flock(predecessor, fcntl.LOCK_EX)
         removed_path.unlink()
@@ -91,7 +92,13 @@ def test_fstat_of_a_locked_file_works_without_the_root_group(start_mount, tmp_pa
         # These calls have the default timeout, and wait for any election.
         fcntl.flock(predecessor, fcntl.LOCK_UN)
         fcntl.flock(other, fcntl.LOCK_SH)
+        # The lock below is granted only once the lease of the marker has ended.
+        fcntl.lockf(predecessor, fcntl.LOCK_EX)
+        remover_mount.process.send_signal(signal.SIGSTOP)
+        stack.callback(remover_mount.process.send_signal, signal.SIGCONT)
+        fcntl.lockf(removed, fcntl.LOCK_SH)
 
+        fcntl.lockf(kept, fcntl.LOCK_SH)
         fcntl.flock(kept, fcntl.LOCK_SH)
         assert os.fstat(kept.fileno()).st_nlink == 1
         fcntl.flock(removed, fcntl.LOCK_EX)

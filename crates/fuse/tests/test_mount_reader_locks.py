@@ -8,6 +8,7 @@ import subprocess
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
+from contextlib import ExitStack
 
 import h5py
 import pytest
@@ -95,3 +96,55 @@ def test_copy_that_begins_during_a_lock_returns_one_version(path, file):
             pass
         lock.result()
         assert copy.result() in (b"a", b"bb")
+
+
+@pytest.mark.parametrize("has_fanotify", [True, False])
+def test_sendfile_that_begins_during_a_lock_returns_one_version(start_mount, file, has_fanotify):
+    def start_transfer():
+        sender, receiver = map(stack.enter_context, socket.socketpair())
+        transfer = executor.submit(os.sendfile, sender.fileno(), reader.fileno(), 0, size)
+        transfer.add_done_callback(lambda _: sender.close())
+        wait([transfer], timeout=0.2)
+        return receiver
+
+    size = 2 * MIB
+    file.write(0, b"a" * size)
+    launcher = "strace -Dfq --seccomp-bpf -e fanotify_init -e inject=fanotify_init:error=EPERM"
+    mount = start_mount(launcher=[] if has_fanotify or os.geteuid() != 0 else launcher.split())
+    with (
+        open(f"{mount.path}{file.path}", "rb") as reader,
+        ThreadPoolExecutor() as executor,
+        ExitStack() as stack,
+    ):
+        first = start_transfer()
+        file.write(0, b"b" * size)
+        lock = executor.submit(fcntl.lockf, reader, fcntl.LOCK_SH)
+        wait([lock], timeout=0.2)
+        for receiver in (first, start_transfer()):
+            assert len(set(receiver.recv(size, socket.MSG_WAITALL))) == 1
+            wait([lock], timeout=0.2)
+        lock.result()
+
+
+@pytest.mark.xfail(strict=True, raises=BlockingIOError, reason="it looks like a lock file")
+def test_statically_linked_reader_of_an_empty_file_does_not_block_an_hdf5_writer(paths):
+    with paths[1].open("rb") as reader:
+        fcntl.flock(reader, fcntl.LOCK_SH | fcntl.LOCK_NB)
+        h5py.File(paths[0], "w").close()
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the link count is unknown")
+def test_fstat_of_a_locked_file_works_without_any_node(private_cluster, start_mount):
+    private_cluster.run_command("create", "/grid")
+    path = start_mount("--timeout", "8s", cluster=private_cluster).path / "grid"
+    with path.open("rb") as reader:
+        fcntl.lockf(reader, fcntl.LOCK_SH)
+        for index in range(3):
+            private_cluster.kill_node(index)
+        try:
+            assert os.fstat(reader.fileno()).st_size == 0
+        except OSError as error:
+            pytest.fail(f"fstat failed: {error}")
+        finally:
+            private_cluster.stop()
+            private_cluster.start()

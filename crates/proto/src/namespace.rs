@@ -30,7 +30,7 @@ pub const MAX_FIND_FILES: usize = 1024;
 pub const MAX_PRECONDITIONS: usize = 4;
 /// The writer of a temporary file holds an `Fcntl` lock on this range, or the root group removes the file.
 /// No `off_t` reaches it, so it conflicts with no lock of a mount.
-pub const WRITER_LOCK_RANGE: ByteRange = ByteRange { start: 1 << 63, end: u64::MAX };
+pub const WRITER_LOCK_RANGE: ByteRange = ByteRange { start: (1 << 63) + 1, end: u64::MAX };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum EntryKind {

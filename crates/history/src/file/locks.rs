@@ -6,13 +6,14 @@
 mod grants;
 
 use piecelog_proto::log::locks::{
-    Lock, LockKind, LockMode, MAX_LOCKS_PER_FILE, OFD_WAIT_FLAG, SetLock,
+    Lock, LockKind, LockMode, MAX_LOCKS_PER_FILE, OFD_WAIT_FLAG, REMOVAL_MARKER, SetLock,
 };
 use piecelog_proto::{ByteRange, Error, LeaseId, Result, format_error};
 use serde::{Deserialize, Serialize};
 use triomphe::Arc;
 
 use crate::Output;
+use crate::context::Context;
 use crate::leases::{LeaseTable, Resource, StoredResult};
 use crate::pieces::SequenceKey;
 
@@ -114,10 +115,13 @@ impl LockTable {
             .for_each(|&(key, _)| leases.replace_result(key, failure));
     }
 
-    pub fn release_lease(&mut self, lease: LeaseId, leases: &mut LeaseTable) {
-        let released = Arc::make_mut(&mut self.held).extract_if(.., |held| held.0 == lease);
+    pub fn release_lease(&mut self, lease: LeaseId, context: &mut Context) {
+        let keeps_marker = context.has_feature_level(3)
+            && !self.held.iter().any(|held| held.0 != lease && held.1 == REMOVAL_MARKER);
+        let released = Arc::make_mut(&mut self.held)
+            .extract_if(.., |held| held.0 == lease && !(keeps_marker && held.1 == REMOVAL_MARKER));
         if let Some(bounds) = released.map(|(_, lock)| lock.range).reduce(ByteRange::span) {
-            self.grant_waiting(bounds, leases);
+            self.grant_waiting(bounds, &mut context.leases);
         }
     }
 

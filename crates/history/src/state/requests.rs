@@ -95,7 +95,7 @@ impl LogState {
             self.release_resources(id, resources);
             for file in locked_files {
                 self.update_stored_file(file, |file, context| {
-                    file.locks.release_lease(id, &mut context.leases)
+                    file.locks.release_lease(id, context)
                 });
             }
             self.timers.insert((self.context.clock.now_ms, Timer::RetainResults(id)));

@@ -36,6 +36,16 @@ pub const MAX_LOCKS_PER_FILE: usize = 65_536;
 /// can release its locks meanwhile, and the wait is part of no deadlock.
 pub const OFD_WAIT_FLAG: u32 = 1 << 31;
 
+/// Tells later holders that a holder of a lock may have removed the file. From feature level 3, the
+/// last one of a file outlives its lease.
+pub const REMOVAL_MARKER: Lock = Lock {
+    kind: LockKind::Fcntl,
+    owner: u64::MAX,
+    process_id: 0,
+    range: ByteRange { start: 1 << 63, end: (1 << 63) + 1 },
+    mode: LockMode::Shared,
+};
+
 /// Locks of different kinds never conflict, as on a local Linux file system.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum LockKind {
