@@ -12,4 +12,4 @@ Refusing every request of fsspec once the URL has changed needed no record, but 
 
 **Cost and limits.** After one fsspec range and a change, `cat` and `get` of that mutable URL get 409, as does any program with aiohttp's default `User-Agent`. These requests take one more quorum check. Ranges that an older gateway served are not in the record.
 
-**A custom `User-Agent`** was not recognized at first. The gateway now also matches the `Accept`, `Accept-Encoding` and `Connection` of an fsspec file. Those are less specific, so each such `User-Agent` has its own record, and one program's ranges refuse no other program's downloads. The same test covers it. A caller that overrides those headers too cannot be told from curl.
+**A custom `User-Agent`** was not recognized at first. The gateway now also matches the `Accept`, `Accept-Encoding` and `Connection` of an fsspec file. Those are less specific, so each such `User-Agent` has its own record, and one program's ranges refuse no other program's downloads. The same test covers it. At first this also refused `fetch` behind a proxy, which replaces `Connection`, so a request with `Accept-Language` no longer matches. A caller that overrides those headers too cannot be told from curl.

@@ -8,13 +8,20 @@ through its handles, so the answer could be a version from after the rename.
 **Fix.** Both calls resolve the path again afterwards, and start again if it names another file. So do the gateway, the CLI's
 reads and downloads without `--allow-stale`, and the status of a path. The test covers only the last of these three.
 
-`log`, `diff`, `restore`, `tag add` and `pin release` were fixed later, in the same way. A change cannot start again, so `restore` and `tag add`
-first pin a confirmed version. Tagging that number would let concurrent `tag add --replace` calls move a tag backwards. `tag add` therefore sends its
-selector, and moves the tag to the pinned version only if it got another version and the path has changed. `restore --fence PATH` keeps
-its selector too, because a number would revert the writes since the pin. A collective tag stays with the file that its ranks opened.
+`log`, `diff` and `pin release` were fixed later, in the same way.
+
+**Still open: `restore` and `tag add`.** A change cannot start again, so both stay with the file that they opened, like a write. Two attempts were
+built and undone, after an independent test of the fixes had shown worse bugs in plain use:
+
+- `restore` pinned a confirmed version and restored that number. Selection and fence were then no longer one commit, and `restore --fence PATH@step-*`
+  restored an outdated step in 15 of 20 trials.
+- `tag add` moved its tag back to a confirmed version if the path had changed. It could not tell a rename after the tagging from one before it, and so moved
+  a tag that others had seen.
+
+A fix needs a transaction across the root group and the log group. `path_tags_no_version_that_its_file_got_after_a_replacement` is expected to fail.
 
 **Test.** `path_selects_no_version_that_its_file_got_after_a_replacement` fails without the fix.
-`path_tags_no_version_that_its_file_got_after_a_replacement` covers the client calls of those commands.
+`path_selects_no_unpinned_version_from_after_a_replacement` covers the client call of `log` and `pin release`.
 
 **Cost.** One more round trip to the root group for each call, and two for `PATH@SELECTOR`; not measured.
 
@@ -29,3 +36,5 @@ first file again. One loop now does both. The test is `a_path_is_not_absent_whil
 renames, and the loop had no deadline. It now ends at the timeout, and `pin` sends two of its requests concurrently. A call without a tag needs no
 confirmation if the file still has the version that its rename recorded in the entry, as a published file does. The test is
 `a_call_on_a_continually_replaced_path_succeeds_or_times_out`.
+
+That shortcut at first let `/api/tags` list tags that the replaced file got later. The gateway now always confirms.

@@ -34,3 +34,6 @@ directories that were renamed long ago, if it has missed commits from before a l
 
 **Tests.** `a_stale_read_returns_no_version_from_before_the_rename_of_its_directory` and
 `a_path_that_was_renamed_during_a_partition_allows_stale_reads_after_it`.
+
+**A regression,** which an independent test of this fix found: a refused rename also left a barrier. The leader now tries the rename on a copy of the tree first,
+and adds the barrier afterwards if it succeeds against that prediction. The test is `a_refused_rename_does_not_restrict_stale_reads`.

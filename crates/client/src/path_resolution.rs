@@ -31,10 +31,29 @@ impl Client {
         operation: impl Fn(FileKey, VersionSelector) -> F,
     ) -> Result<T> {
         let operation = &operation;
-        run_with_selector(path, |path, selector| {
-            self.run_on_path(path, allow_stale, move |key| operation(key, selector.clone()))
+        let result = run_with_selector(path, |path, selector| async move {
+            // Only a majority could confirm that no file has the whole name.
+            if allow_stale
+                && selector == VersionSelector::Latest
+                && split_selector(path).is_some_and(|(_, text)| parse_selector(text).is_ok())
+                && Box::pin(self.is_absent_on_any_replica(path)).await?
+            {
+                return Err(format_error!(NotFound, "{path:?} does not exist"));
+            }
+            self.run_on_path(path, allow_stale, |key| operation(key, selector.clone())).await
         })
-        .await
+        .await;
+        match result {
+            // A majority has reported this absence, so it can also confirm that of the whole name.
+            Err(error)
+                if allow_stale
+                    && error.kind == ErrorKind::NotFound
+                    && self.lookup(path).await.is_ok() =>
+            {
+                self.run_on_path(path, false, |key| operation(key, VersionSelector::Latest)).await
+            }
+            result => result,
+        }
     }
 
     /// Like [`Self::run_on_version`], but repeats `operation` if it may have seen a version from
@@ -46,17 +65,18 @@ impl Client {
     ) -> Result<T> {
         let operation = &operation;
         run_with_selector(path, |path, selector| async move {
-            self.run_on_confirmed_path(path, &selector, |key| operation(key, selector.clone()))
+            let reads_tags = matches!(selector, VersionSelector::Tag(_));
+            self.run_on_confirmed_path(path, reads_tags, |key| operation(key, selector.clone()))
                 .await
         })
         .await
     }
 
-    /// Like [`Self::run_on_confirmed_version`], for an `operation` that applies `selector` itself.
+    /// Like [`Self::run_on_confirmed_version`], for a `path` without a selector.
     pub async fn run_on_confirmed_path<T, F: Future<Output = Result<T>>>(
         &self,
         path: &str,
-        selector: &VersionSelector,
+        reads_tags: bool,
         operation: impl Fn(FileKey) -> F,
     ) -> Result<T> {
         let deadline = self.session.compute_deadline();
@@ -69,8 +89,7 @@ impl Client {
             };
             // The file had the version of its entry at the lookup, but a tag may be newer.
             let seen_version = self.session.observations.lock().versions.get_min_version(key.id);
-            let is_tag = matches!(selector, VersionSelector::Tag(_));
-            if result.is_ok() && !is_tag && seen_version == entry.modified.version {
+            if result.is_ok() && !reads_tags && seen_version == entry.modified.version {
                 return result;
             }
             entry = self.lookup_entry(path, false).await?;
@@ -103,6 +122,10 @@ impl Client {
     }
 }
 
+fn split_selector(path: &str) -> Option<(&str, &str)> {
+    path.rsplit_once('@').filter(|(_, selector)| !selector.contains('/'))
+}
+
 fn check_deadline(path: &str, deadline: Instant) -> Result<()> {
     if Instant::now() < deadline {
         return Ok(());
@@ -115,8 +138,7 @@ async fn run_with_selector<'a, T, F: Future<Output = Result<T>>>(
     path: &'a str,
     operation: impl Fn(&'a str, VersionSelector) -> F,
 ) -> Result<T> {
-    let parts = path.rsplit_once('@').filter(|(_, selector)| !selector.contains('/'));
-    match (operation(path, VersionSelector::Latest).await, parts) {
+    match (operation(path, VersionSelector::Latest).await, split_selector(path)) {
         (Err(error), Some((file_path, selector)))
             if matches!(error.kind, ErrorKind::NotFound | ErrorKind::InvalidArgument) =>
         {

@@ -1,21 +1,22 @@
-//! Selects and tags only versions that a file had while `PATH[@SELECTOR]` named it.
-
-use std::future::ready;
+//! Selects, pins and tags the version that `PATH[@SELECTOR]` names.
 
 use piecelog_proto::log::VersionSelector;
 use piecelog_proto::publication::NewTag;
-use piecelog_proto::{ErrorKind, Result, Version, format_error};
+use piecelog_proto::{Result, Version};
 
 use crate::{Client, File, Snapshot};
 
 impl Client {
     /// Like [`Self::pin`], but also returns the selector of `path`.
-    pub async fn pin_with_selector(&self, path: &str) -> Result<(Snapshot, VersionSelector)> {
+    pub(crate) async fn pin_with_selector(
+        &self,
+        path: &str,
+    ) -> Result<(Snapshot, VersionSelector)> {
         let pin = |file: File, selector| async move { file.pin(selector).await };
         self.open_confirmed_snapshot(path, pin).await
     }
 
-    /// Like [`Self::pin_with_selector`] without the pin, so the version may expire.
+    /// Returns an unpinned snapshot, whose version may expire, and the selector of `path`.
     pub async fn select_version(&self, path: &str) -> Result<(Snapshot, VersionSelector)> {
         let select =
             |file: File, selector| async move { file.open_unpinned(selector, false).await };
@@ -41,28 +42,7 @@ impl Client {
 
     /// Tags `PATH@SELECTOR`, or the latest version of `PATH`, and returns that version.
     pub async fn add_tag(&self, path: &str, tag: NewTag) -> Result<Version> {
-        let (confirmed, selector) = self.pin_with_selector(path).await?;
-        let file = confirmed.file();
-        // With the pinned version, concurrent calls could move a tag backwards.
-        let version = file.add_tag(tag.clone(), selector).await?;
-        if version == confirmed.version() {
-            return Ok(version);
-        }
-        let result = match self.run_on_version(path, false, |key, _| ready(Ok(key))).await {
-            Ok(key) if key == file.key() => Ok(version),
-            Err(error) if error.kind == ErrorKind::Unavailable => Err(error),
-            _ => {
-                let selector = VersionSelector::Number(confirmed.version());
-                file.add_tag(NewTag { replace: true, ..tag }, selector).await
-            }
-        };
-        result.map_err(|error| match error.kind {
-            // The file was removed, and the tag with it.
-            ErrorKind::NotFound => error,
-            _ => format_error!(
-                OutcomeUnknown,
-                "version {version} was tagged, but {path:?} may have been replaced before: {error}"
-            ),
-        })
+        let (file, selector) = self.open_versioned(path, false).await?;
+        file.add_tag(tag, selector).await
     }
 }

@@ -123,7 +123,7 @@ impl FileRequest {
         operation: impl Fn(FileKey) -> F,
     ) -> Result<T> {
         let Some(key) = self.key else {
-            return client.run_on_confirmed_path(&self.path, &self.selector, operation).await;
+            return client.run_on_confirmed_path(&self.path, true, operation).await;
         };
         if !client.router().get_map().list_log_groups().any(|group| group == key.group) {
             return Err(format_error!(NotFound, "log group {} does not exist", key.group));

@@ -91,11 +91,12 @@ fn is_from_fsspec(request: &Parts) -> bool {
 }
 
 /// Returns a `User-Agent` other than aiohttp's, if the remaining headers are those of an fsspec
-/// file. requests, httpx, wget and browsers differ by `Connection: keep-alive`.
+/// file. `fetch` differs by `Accept-Language`, and requests and httpx by `Connection: keep-alive`.
 fn find_custom_fsspec_agent(request: &Parts) -> Option<&[u8]> {
     let get_value = |name| request.headers.get(name).map(|value| value.as_bytes());
     let encoding = if get_value(header::RANGE).is_some() { "identity" } else { "gzip, deflate" };
     let is_match = get_value(header::ACCEPT_ENCODING)?.starts_with(encoding.as_bytes())
+        && get_value(header::ACCEPT_LANGUAGE).is_none()
         && get_value(header::ACCEPT)? == b"*/*"
         && !get_value(header::CONNECTION)
             .is_some_and(|value| value.eq_ignore_ascii_case(b"keep-alive"));

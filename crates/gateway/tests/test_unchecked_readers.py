@@ -130,3 +130,12 @@ def test_netcdf3_reader_gets_no_error_page_of_a_proxy_as_values(
         monkeypatch.setattr(gateway, "send_request", lambda *_, **__: error_page)
         with suppress(RuntimeError):
             assert list(dataset["index"][200_000:200_100]) == list(range(200_000, 200_100))
+
+
+def test_fetch_behind_a_proxy_gets_the_current_version_after_a_range(gateway, file, path):
+    headers = {"User-Agent": "node", "Accept-Language": "*", "Connection": "close"}
+    range_headers = headers | {"Range": "bytes=0-0", "Accept-Encoding": "identity"}
+    file.write(0, b"old")
+    assert gateway.send_request(f"/files{path}", range_headers).text == "o"
+    file.write(0, b"new")
+    assert gateway.send_request(f"/files{path}", headers).text == "new"

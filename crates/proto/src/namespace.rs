@@ -81,6 +81,8 @@ pub struct LookupPath {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LookupStalePath {
     pub path: StorePath,
+    /// Lets any replica report that the path does not exist.
+    pub allow_absence: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

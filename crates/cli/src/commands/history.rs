@@ -65,12 +65,14 @@ impl DiffCommand {
             let file = client.attach_file(key, 0);
             let old = file.pin(selector).await?;
             let new = match new_path {
-                Some(path) => client.pin(path).await?,
-                None => file.pin(VersionSelector::Latest).await?,
+                // An error of this path says nothing about the other.
+                Some(path) => client.pin(path).await,
+                None => Ok(file.pin(VersionSelector::Latest).await?),
             };
             Ok((old, new))
         };
         let (old, new) = client.run_on_confirmed_version(&self.old, pin_versions).await?;
+        let new = new?;
         if let Some(new_path) = new_path {
             ensure!(
                 new.file().key() == old.file().key(),
@@ -132,17 +134,12 @@ pub struct RestoreCommand {
 impl RestoreCommand {
     pub async fn run(self, client: &Client, options: &GlobalOptions) -> Result<()> {
         let Self { path, fence } = self;
-        let (source, selector) = client.pin_with_selector(&path).await?;
+        let (file, selector) = client.open_versioned(&path, false).await?;
         ensure!(
             selector != VersionSelector::Latest || fence,
             UsageError(format!("{path:?} names no version; expected PATH@SELECTOR"))
         );
-        let selector = match selector {
-            // A version number would revert the writes since the pin.
-            VersionSelector::Latest => selector,
-            _ => VersionSelector::Number(source.version()),
-        };
-        let version = source.file().restore(selector, fence).await?;
+        let version = file.restore(selector, fence).await?;
         options.print_change(&json!({ "path": path, "version": version }), version);
         Ok(())
     }

@@ -147,3 +147,10 @@ fn a_rerun_keeps_old_tags_and_wakes_waiters_on_the_path() {
     assert_eq!(read_output(waiter), "1\n");
     assert_eq!(lines.next().unwrap().unwrap(), "1");
 }
+
+#[test]
+fn diff_reports_the_error_of_its_second_path() {
+    let cluster = TestCluster::start();
+    cluster.cli.run("create /run/file");
+    cluster.cli.assert_failure("diff /run/file@0 /run", 1, "\"/run\" is a directory");
+}

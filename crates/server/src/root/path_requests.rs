@@ -48,7 +48,7 @@ impl RootService {
     async fn look_up_path(self: Arc<Self>, request: LookupPath) -> Result<Entry, RpcError> {
         if request.allow_stale {
             return Ok(self
-                .look_up_stale_path(LookupStalePath { path: request.path })
+                .look_up_stale_path(LookupStalePath { path: request.path, allow_absence: false })
                 .await?
                 .entry);
         }
@@ -57,10 +57,11 @@ impl RootService {
 
     async fn look_up_stale_path(
         self: Arc<Self>,
-        LookupStalePath { path }: LookupStalePath,
+        LookupStalePath { path, allow_absence }: LookupStalePath,
     ) -> Result<StaleEntry, RpcError> {
-        if let Ok(entry) = self.read_namespace(|namespace| namespace.get_stale_entry(&path))? {
-            return Ok(entry);
+        let result = self.read_namespace(|namespace| namespace.get_stale_entry(&path))?;
+        if result.is_ok() || allow_absence {
+            return Ok(result?);
         }
         Ok(self.query_latest(|state| state.namespace.get_stale_entry(&path)).await??)
     }
@@ -135,12 +136,24 @@ impl RootService {
             precondition_count <= MAX_PRECONDITIONS,
             "{precondition_count} preconditions exceed the limit of {MAX_PRECONDITIONS}"
         );
-        if let NamespaceChange::Rename { source, .. } = &request.change {
-            self.record_latest_commit(source).await?;
+        let mut unrecorded_target = None;
+        if let NamespaceChange::Rename { source, target, replace } = &request.change
+            && source != target
+        {
+            // A rename that will be refused must not restrict stale reads.
+            let mut tree = self.query_latest(|state| state.namespace.tree.clone()).await?;
+            match tree.rename_entry(source, target, *replace, 0) {
+                Ok((entry, _)) => self.record_latest_commit(source, entry).await?,
+                Err(_) => unrecorded_target = Some(target),
+            }
         }
         loop {
             match self.propose_change(request.clone(), options.clone()).await? {
                 ChangeProgress::Applied { entry, unlinked_file } => {
+                    if let Some(target) = unrecorded_target {
+                        let result = self.record_latest_commit(target, entry).await;
+                        result.map_err(|error| RpcError::Interrupted(error.to_string()))?;
+                    }
                     // The stored result of a repeated removal has only the entry.
                     let removed_file = match (&request.change, entry.kind) {
                         (NamespaceChange::Remove { .. }, EntryKind::File(file)) => Some(file),

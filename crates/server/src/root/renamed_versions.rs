@@ -23,13 +23,15 @@ const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 const RETRY_TIMEOUT: Duration = Duration::from_secs(5);
 
 impl RootService {
-    pub(super) async fn record_latest_commit(&self, path: &StorePath) -> Result<(), RpcError> {
+    pub(super) async fn record_latest_commit(
+        &self,
+        path: &StorePath,
+        Entry { kind, modified, .. }: Entry,
+    ) -> Result<(), RpcError> {
         if require_feature_level(&self.get_leading_replica()?, 3).is_err() {
             return Ok(());
         }
         let deadline = Instant::now() + STATUS_TIMEOUT;
-        let entry = self.query_latest(|state| state.namespace.tree.get_entry(path)).await?;
-        let Ok(Entry { kind, modified, .. }) = entry else { return Ok(()) };
         let build_request = |file| GetFileStatus { file, consistency: Consistency::Linearizable };
         if let EntryKind::File(file) = kind
             && let Ok(status) = self

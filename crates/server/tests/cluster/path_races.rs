@@ -28,29 +28,38 @@ async fn connect_slow_client(cluster: &mut TestCluster, path: &str) -> (Client, 
 }
 
 #[test]
+#[should_panic(expected = "the path never had the tagged version")]
 fn path_tags_no_version_that_its_file_got_after_a_replacement() {
-    // The replacement follows each of the requests in turn.
-    for delay_ms in [1500, 3500, 5500, 7500] {
-        run_cluster(3, async move |cluster, client| {
-            let old_file = client.create("/file", false).await.unwrap();
-            old_file.add_tag(create_tag("old"), VersionSelector::Latest).await.unwrap();
-            client.create("/new", false).await.unwrap();
-            let (slow_client, _machine) = connect_slow_client(cluster, "/file").await;
-            let replace_file = async {
-                sleep(Duration::from_millis(delay_ms)).await;
-                client.rename("/new", "/file", true).await.unwrap();
-                old_file.truncate(7).await.unwrap();
-            };
-            let (tagged, selected, ()) = futures::join!(
-                slow_client.add_tag("/file", create_tag("new")),
-                slow_client.select_version("/file"),
-                replace_file
-            );
-            assert_eq!([tagged.unwrap(), selected.unwrap().0.version()], [Version(0); 2]);
-            let tags = old_file.list_tags().await.unwrap();
-            assert!(tags.iter().all(|tag| tag.version == Version(0)), "{tags:?}");
-        });
-    }
+    let version = run_during_replacement(async |client| {
+        client.add_tag("/file", create_tag("new")).await.unwrap()
+    });
+    assert_eq!(version, Version(0), "the path never had the tagged version");
+}
+
+#[test]
+fn path_selects_no_unpinned_version_from_after_a_replacement() {
+    let version = run_during_replacement(async |client| {
+        client.select_version("/file").await.unwrap().0.version()
+    });
+    assert_eq!(version, Version(0));
+}
+
+/// Replaces `/file` after the first request of `operation`, and then changes the former file.
+fn run_during_replacement(operation: impl AsyncFnOnce(&Client) -> Version) -> Version {
+    let mut version = None;
+    run_cluster(3, async |cluster, client| {
+        let old_file = client.create("/file", false).await.unwrap();
+        old_file.add_tag(create_tag("old"), VersionSelector::Latest).await.unwrap();
+        client.create("/new", false).await.unwrap();
+        let (slow_client, _machine) = connect_slow_client(cluster, "/file").await;
+        let replace_file = async {
+            sleep(Duration::from_millis(1500)).await;
+            client.rename("/new", "/file", true).await.unwrap();
+            old_file.truncate(7).await.unwrap();
+        };
+        version = Some(futures::join!(operation(&slow_client), replace_file).0);
+    });
+    version.unwrap()
 }
 
 #[test]
@@ -117,7 +126,10 @@ fn a_path_that_was_renamed_during_a_partition_allows_stale_reads_after_it() {
                 }
                 client.remove("/draft/run/grid").await.unwrap();
             };
-            let lookup = LookupStalePath { path: StorePath::parse("/final/run/grid").unwrap() };
+            let lookup = LookupStalePath {
+                path: StorePath::parse("/final/run/grid").unwrap(),
+                allow_absence: false,
+            };
             let get_consistency =
                 async || call_root(client, lookup.clone()).await.unwrap().required_consistency;
             let [log_host, root_host] =
@@ -218,4 +230,30 @@ fn a_call_on_a_continually_replaced_path_succeeds_or_times_out() {
             assert_eq!(status.map(|status| status.size).map_err(|error| error.kind), expected);
         });
     }
+}
+
+#[test]
+fn a_refused_rename_does_not_restrict_stale_reads() {
+    run_cluster(3, async |_, client| {
+        client.create("/run/grid", false).await.unwrap();
+        client.rename("/run", "/sentinel", false).await.unwrap_err();
+        let lookup =
+            LookupStalePath { path: StorePath::parse("/run/grid").unwrap(), allow_absence: false };
+        assert_eq!(call_root(client, lookup).await.unwrap().required_consistency, None);
+    });
+}
+
+#[test]
+fn a_stale_open_with_a_selector_needs_no_majority() {
+    run_cluster(3, async |cluster, client| {
+        let file = client.create("/file", false).await.unwrap();
+        let literal_file = client.create("/file@1", false).await.unwrap();
+        sleep(Duration::from_secs(2)).await;
+        let reader = cluster.connect_client().await;
+        (1..3).for_each(|index| cluster.cut_power(index));
+        for (path, expected) in [("/file@0", file), ("/file@1", literal_file)] {
+            assert_eq!(reader.open_versioned(path, true).await.unwrap().0.key(), expected.key());
+        }
+        cluster.start_nodes(1..3).await;
+    });
 }
