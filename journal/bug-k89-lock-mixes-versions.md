@@ -36,6 +36,14 @@ Independent tests of that fix found three more cases.
 | A child that locked an inherited descriptor moved the version that its parent was reading | The locked descriptor was exempt, for workers that read only under locks | That lock fails with `ESTALE` | `test_lock_of_an_inherited_descriptor_keeps_the_version_of_the_parent` |
 | A daemon read old bytes under its lock, through a second inherited descriptor | Pins were selected by the process that had opened them | An inherited pin advances if the process has read it, its opener has closed it, or the locked descriptor has the same opener | `test_mount_process_descriptors.py` |
 
+A test of these fixes still mixed the parent's versions if it had once had a lock, or read pages that a child had cached. An unlock now ends the exemption of its
+process and invalidates the attributes, and they are not cached while a process locks an inherited descriptor. The test is
+`test_lock_keeps_the_version_that_the_parent_reads_after_an_unlock`. The mount still misses a process that uses only cached pages, through a mapping, a copy,
+or within 250 ms after another's read.
+
+That test also reported the wait for a slow `sendfile`, which ends in `ENOLCK`. Skipping that descriptor would give stale reads under the lock, and advancing it in
+the background was not tried. `test_blocked_sendfile_does_not_fail_the_lock_of_another_descriptor` is expected to fail.
+
 Advancing every inherited pin was not built: each worker of a pool would move the versions that its parent has yet to read.
 
 **Cost.** A lock waits for a `sendfile` to a slow socket, up to the timeout. Workers whose parent has read a shared descriptor must open the file

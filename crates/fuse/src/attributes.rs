@@ -94,6 +94,11 @@ impl Mount {
         self.shutdown.require_running()?;
         let open_file = node.open_file.upgrade();
         let is_snapshot = open_file.as_ref().is_some_and(|file| file.is_snapshot());
+        // While a process locks an inherited descriptor, the mount must notice every other reader.
+        let is_cacheable = open_file.as_ref().is_some_and(|file| {
+            matches!(&file.access, Access::Snapshot(pinned)
+                if !pinned.readers.lock().has_lock_of_other_process(file.process_id))
+        });
         let status = match open_file {
             Some(file) => {
                 // `read_guard` seeks before a read, which must see the descriptor's own writes.
@@ -126,7 +131,7 @@ impl Mount {
         }
         self.shutdown.require_running()?;
         self.nodes.lock().get_node(number)?.reported_status = Some(status);
-        let ttl = if is_snapshot && is_seek { SNAPSHOT_ATTRIBUTE_TTL } else { Duration::ZERO };
+        let ttl = if is_cacheable && is_seek { SNAPSHOT_ATTRIBUTE_TTL } else { Duration::ZERO };
         Ok(AttrResponse::new(ttl, build_attributes(&node, status)))
     }
 

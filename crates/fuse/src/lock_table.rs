@@ -163,6 +163,12 @@ impl LockTable {
         })
     }
 
+    pub(crate) fn has_range_lock(&self, key: FileKey, process_id: u32) -> bool {
+        (self.holders.lock().get(&key).into_iter().flatten()).any(|holder| {
+            holder.last_request.kind == LockKind::Fcntl && holder.process_id == process_id
+        })
+    }
+
     pub(crate) fn has_holders(&self, key: FileKey) -> bool {
         self.holders.lock().contains_key(&key)
     }

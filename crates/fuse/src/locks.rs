@@ -97,6 +97,7 @@ impl Mount {
         let open_file = self.files.get_item(request.handle)?;
         self.request_lock(context, &open_file, request, is_blocking).await?;
         if request.lock_type == LockType::Unlock {
+            self.record_unlocks(open_file.file.key());
             return Ok(());
         }
         if open_file.is_snapshot() {
@@ -197,6 +198,7 @@ impl Mount {
             let _ = file.set_lock(unlock, future::ready(())).await;
         }
         for holder in self.locks.remove_holders(key, is_released) {
+            self.record_unlocks(key);
             // The holder may have written through another descriptor, which reports any failure.
             self.settle_batches(key).await;
             if !try_release_holder(&holder).await {

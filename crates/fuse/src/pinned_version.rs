@@ -25,11 +25,30 @@ pub(crate) struct PinnedVersion {
 pub(crate) struct Readers {
     /// The processes that have sent a request for a read.
     pub(crate) process_ids: FxHashSet<u32>,
-    /// The processes whose own locks apply to this open.
-    pub(crate) locking_process_ids: FxHashSet<u32>,
+    /// The processes whose current locks apply to this open.
+    locking_process_ids: FxHashSet<u32>,
+    /// The processes that have read since their last such lock, or have had none.
+    pub(crate) unlocked_process_ids: FxHashSet<u32>,
     /// The threads that wait in `pass_read_barrier`.
     pub(crate) delayed_threads: FxHashSet<u32>,
     last_thread_id: u32,
+}
+
+impl Readers {
+    pub(crate) fn record_lock(&mut self, process_id: u32) {
+        self.locking_process_ids.insert(process_id);
+        self.unlocked_process_ids.remove(&process_id);
+    }
+
+    /// Returns whether `has_lock` has become false for any process.
+    pub(crate) fn record_unlocks(&mut self, has_lock: impl Fn(u32) -> bool) -> bool {
+        self.last_thread_id = 0;
+        self.locking_process_ids.extract_if(|&id| !has_lock(id)).count() > 0
+    }
+
+    pub(crate) fn has_lock_of_other_process(&self, process_id: Option<u32>) -> bool {
+        self.locking_process_ids.iter().any(|&id| Some(id) != process_id)
+    }
 }
 
 struct State {
@@ -79,9 +98,15 @@ impl PinnedVersion {
 
     pub(crate) fn record_reader(&self, thread_id: u32) {
         let last_thread_id = mem::replace(&mut self.readers.lock().last_thread_id, thread_id);
-        if last_thread_id != thread_id && !is_own_thread(thread_id) {
-            let process_id = find_process_id(thread_id);
-            self.readers.lock().process_ids.extend(process_id);
+        if last_thread_id != thread_id
+            && !is_own_thread(thread_id)
+            && let Some(process_id) = find_process_id(thread_id)
+        {
+            let mut readers = self.readers.lock();
+            readers.process_ids.insert(process_id);
+            if !readers.locking_process_ids.contains(&process_id) {
+                readers.unlocked_process_ids.insert(process_id);
+            }
         }
     }
 

@@ -9,6 +9,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use fuser::asynchronous::RequestContext;
 use fuser::{Errno, INodeNo, LockType};
 use futures::future::join_all;
+use piecelog_client::FileKey;
 
 use crate::error::{Result, convert_error};
 use crate::handles::{Access, OpenFile};
@@ -120,8 +121,7 @@ impl Mount {
         }
         let (has_read, unlocked_readers) = {
             let readers = pinned.readers.lock();
-            let unlocked_readers = &readers.process_ids - &readers.locking_process_ids;
-            (readers.process_ids.contains(&process_id), unlocked_readers)
+            (readers.process_ids.contains(&process_id), readers.unlocked_process_ids.clone())
         };
         for id in unlocked_readers.into_iter().filter(|&id| id != process_id) {
             if has_node(id).await.unwrap_or_else(|_| find_process_id(id).is_some()) {
@@ -131,12 +131,29 @@ impl Mount {
                 // That process needs the pinned version, and this one the latest.
                 let status = open_file.file.stat().await.map_err(convert_error)?;
                 let is_current = status.version == pinned.get_status().version;
-                pinned.readers.lock().locking_process_ids.extend(is_current.then_some(process_id));
+                if is_current {
+                    pinned.readers.lock().record_lock(process_id);
+                }
                 return Ok(is_current);
             }
         }
-        pinned.readers.lock().locking_process_ids.insert(process_id);
+        pinned.readers.lock().record_lock(process_id);
         self.advance_open(open_file).await
+    }
+
+    /// Must follow each release of `fcntl` locks on the file `key`.
+    pub(crate) fn record_unlocks(&self, key: FileKey) {
+        for open_file in self.files.list_items(|other| other.file.key() == key) {
+            let (Access::Snapshot(pinned), Some(&number)) =
+                (&open_file.access, open_file.number.get())
+            else {
+                continue;
+            };
+            if pinned.readers.lock().record_unlocks(|id| self.locks.has_range_lock(key, id)) {
+                // The next read then sends a request, even if its pages are cached.
+                let _ = self.notifier.wait().inval_inode(number, -1, 0);
+            }
+        }
     }
 
     /// Must end each open, because a concurrent lock may have missed it after it had pinned a version.

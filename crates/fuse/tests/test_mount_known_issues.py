@@ -4,9 +4,11 @@ import errno
 import fcntl
 import os
 import signal
+import socket
 import subprocess
 import sys
 import termios
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
 import pytest
@@ -115,3 +117,20 @@ def test_failed_read_of_an_unknown_caller_returns_no_short_count(private_cluster
 def test_name_of_a_version_can_be_created(path, file):
     file.write(0, b"data")
     assert get_result_or_error(path.with_name("grid@1").write_bytes, b"other") == 5
+
+
+def test_blocked_sendfile_does_not_fail_the_lock_of_another_descriptor(start_mount, file):
+    file.truncate(8 * MIB)
+    path = start_mount("--timeout", "4s").path / file.path[1:]
+    sender, receiver = socket.socketpair()
+    with (
+        path.open() as source,
+        path.open() as other,
+        ThreadPoolExecutor() as executor,
+        sender,
+        receiver,
+    ):
+        executor.submit(os.sendfile, sender.fileno(), source.fileno(), 0, 8 * MIB)
+        receiver.recv(1)
+        file.write(0, b"new")
+        assert get_result_or_error(fcntl.lockf, other, fcntl.LOCK_SH | fcntl.LOCK_NB) is None

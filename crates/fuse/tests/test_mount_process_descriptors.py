@@ -1,7 +1,10 @@
 """Several descriptors of one file in one process."""
 
+import fcntl
 import subprocess
 import sys
+
+import pytest
 
 LOCK_AND_READ = """import fcntl, os, sys
 lock_file = open(sys.argv[2]) if sys.argv[2:] else 0
@@ -33,3 +36,22 @@ def test_process_reads_its_batched_appends_in_their_order(start_mount, file):
         for stream, data in [(first, b"1"), (second, b"2"), (first, b"3")]:
             stream.write(data)
         assert path.read_bytes() == b"123"
+
+
+@pytest.mark.parametrize("previous_holder", ["parent", "child"])
+def test_lock_keeps_the_version_that_the_parent_reads_after_an_unlock(path, file, previous_holder):
+    def read_in_child():
+        command = [sys.executable, "-c", LOCK_AND_READ, "0"]
+        return subprocess.run(command, stdin=reader, capture_output=True, check=False)
+
+    with path.open("rb", buffering=0) as reader:
+        file.write(0, b"old")
+        if previous_holder == "parent":
+            fcntl.lockf(reader, fcntl.LOCK_SH)
+            fcntl.lockf(reader, fcntl.LOCK_UN)
+        else:
+            assert read_in_child().stdout == b"old"
+        prefix = reader.read(1)
+        file.write(0, b"new")
+        assert b"Stale file handle" in read_in_child().stderr
+        assert prefix + reader.read(2) == b"old"
