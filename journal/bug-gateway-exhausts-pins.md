@@ -11,7 +11,7 @@ it added after a quarter of the pin duration, whatever the `ttl`.
 **Fix.** At its limit, the gateway asks the cluster about up to eight random entries, and replaces one that is released. A scan of all entries would
 take quadratic time on the log leader. A pin now exceeds its duration by at least 1/64, which bounds the renewals.
 
-**Tests.** `released_pins_do_not_count_toward_the_limit_of_a_gateway` and `test_repeated_signing_with_a_long_ttl_adds_one_pin`.
+**Tests.** `test_released_pins_do_not_count_toward_the_limit` and `test_repeated_signing_with_a_long_ttl_adds_one_pin`.
 
 **Cost and limits.** The pin of a 7-day URL lasts 2.6 hours longer. If a fraction f of a full table is still pinned, a request gets 503 with the probability
 f^8. Both fixes need format version 3.

@@ -135,3 +135,17 @@ def test_tag_and_clone_survive_compaction_reclamation_and_restart(private_cluste
     assert client.open("/clone").read().data == cloned_content
     assert tagged.read(version="step-1").data == tagged_content
     assert tagged.read().data == latest_content
+
+
+def test_fencing_restore_command_selects_its_tag_in_the_same_commit(cluster, file):
+    def write_steps():
+        with pytest.raises(piecelog.FencedError):
+            for step in range(60_000):
+                file.add_tag(f"step-{step}", file.write(0, b"%8d" % step))
+
+    with ThreadPoolExecutor() as executor:
+        writer = executor.submit(write_steps)
+        file.wait_for_version("step-0")
+        cluster.run_command("restore", "--fence", f"{file.path}@step-*")
+        writer.result()
+    assert file.read().data == file.read(version="step-*").data

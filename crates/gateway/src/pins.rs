@@ -16,7 +16,6 @@ use crate::file_request::FileRequest;
 
 /// Also the limit of the pin duration.
 pub(crate) const MAX_URL_TTL: Duration = Duration::from_secs(7 * 24 * 3600);
-const MAX_PIN_COUNT: usize = 65_536;
 /// A pin exceeds the pin duration by this fraction, within which no request has to renew it.
 const RENEWAL_INTERVAL_FRACTION: f64 = 0.25;
 /// Each renewal is another pin, so this bounds the pins that one version has at a time.
@@ -33,12 +32,13 @@ struct Pin {
 pub(crate) struct PinTable {
     /// How long a version stays pinned after a request for it.
     pub(crate) pin_duration: Duration,
+    max_pin_count: usize,
     pins: Mutex<BTreeMap<VersionKey, Pin>>,
 }
 
 impl PinTable {
-    pub(crate) fn new(pin_duration: Duration) -> Self {
-        Self { pin_duration, pins: Mutex::default() }
+    pub(crate) fn new(pin_duration: Duration, max_pin_count: usize) -> Self {
+        Self { pin_duration, max_pin_count, pins: Mutex::default() }
     }
 
     /// Resolves `request`, and keeps its version pinned for `url_ttl` plus the pin duration.
@@ -132,7 +132,7 @@ impl PinTable {
         for _ in 0..MAX_SAMPLED_PIN_COUNT {
             let version = {
                 let pins = self.pins.lock();
-                if pins.len() < MAX_PIN_COUNT || pins.contains_key(&key) {
+                if pins.len() < self.max_pin_count || pins.contains_key(&key) {
                     return Ok(());
                 }
                 let index = router.pool().environment().generate_random() as usize % pins.len();
@@ -148,7 +148,8 @@ impl PinTable {
         }
         Err(format_error!(
             Unavailable,
-            "the gateway has reached its limit of {MAX_PIN_COUNT} pinned versions"
+            "the gateway has reached its limit of {} pinned versions",
+            self.max_pin_count
         ))
     }
 

@@ -40,6 +40,8 @@ pub struct GatewayOptions {
     pub certificate_files: Option<CertificateFiles>,
     /// How long a version stays pinned after a request for it.
     pub pin_duration: Duration,
+    /// The limit of pinned versions, which must be positive.
+    pub max_pin_count: usize,
 }
 
 /// An extension of every request.
@@ -69,7 +71,7 @@ impl Gateway {
             .with_context(|| format!("cannot listen on {address}"))?;
         let tls = TlsIdentity::select(listener.local_addr()?.ip(), options.certificate_files)?;
         fetch_revocations(client.router()).await;
-        let state = Arc::new(GatewayState::new(client, pin_duration));
+        let state = Arc::new(GatewayState::new(client, pin_duration, options.max_pin_count));
         Ok(Self { listener, tls, state })
     }
 

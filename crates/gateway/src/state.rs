@@ -31,11 +31,11 @@ pub(crate) struct GatewayState {
 }
 
 impl GatewayState {
-    pub(crate) fn new(client: Client, pin_duration: Duration) -> Self {
+    pub(crate) fn new(client: Client, pin_duration: Duration, max_pin_count: usize) -> Self {
         Self {
             tokens: TokenCache::new(client.router().clone()),
             client,
-            pins: PinTable::new(pin_duration),
+            pins: PinTable::new(pin_duration, max_pin_count),
             downloads: DownloadLimits::new(),
             sampler: Sampler::default(),
             hot_files: Cached::new(SAMPLE_INTERVAL),

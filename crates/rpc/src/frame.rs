@@ -160,6 +160,12 @@ pub(crate) async fn read_frame(
         let message = format!("frame length {length} exceeds the limit of {max_length} bytes");
         return Err(io::Error::new(io::ErrorKind::InvalidData, message));
     }
+    if body_length > MAX_BODY_BYTES || payload_length > MAX_PAYLOAD_BYTES {
+        let message = format!(
+            "body length {body_length} or payload length {payload_length} exceeds its limit"
+        );
+        return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+    }
 
     let mut buffer = Vec::with_capacity(HEADER_BYTES + length).limit(HEADER_BYTES + length);
     buffer.put_slice(&header_bytes);
@@ -175,4 +181,19 @@ pub(crate) async fn read_frame(
     }
     body.advance(HEADER_BYTES);
     Ok(InboundFrame { header, body, payload })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_receiver_limits_the_body_and_the_payload_separately() {
+        for (offset, max_length) in [(4, MAX_BODY_BYTES), (8, MAX_PAYLOAD_BYTES)] {
+            let mut header = [0; HEADER_BYTES];
+            header[offset..offset + 4].copy_from_slice(&(max_length as u32 + 1).to_le_bytes());
+            let result = read_frame(&mut &header[..], MAX_FRAME_BYTES).await;
+            assert_eq!(result.err().map(|error| error.kind()), Some(io::ErrorKind::InvalidData));
+        }
+    }
 }

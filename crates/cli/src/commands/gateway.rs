@@ -30,6 +30,9 @@ pub struct GatewayCommand {
     #[arg(long, value_name = "DURATION", value_parser = parse_duration, default_value = "5m")]
     #[arg(env = "PIECELOG_GATEWAY_PIN_DURATION")]
     pin_duration: Duration,
+    /// Limit of pinned versions, which only tests change
+    #[arg(long, hide = true, default_value = "65536")]
+    max_pin_count: std::num::NonZeroUsize,
 }
 
 impl GatewayCommand {
@@ -62,6 +65,7 @@ impl GatewayCommand {
                 private_key,
             }),
             pin_duration: self.pin_duration,
+            max_pin_count: self.max_pin_count.get(),
         }
     }
 }

@@ -9,7 +9,6 @@ mod client_operations;
 mod coded_pieces;
 mod crashes;
 mod file_commands;
-mod gateway_pins;
 mod large_files;
 mod large_namespace;
 mod local_cluster;

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use piecelog_proto::RpcError;
+use piecelog_proto::cluster::QUORUM_COUNT;
 use piecelog_proto::log::{Consistency, GetAppliedIndex, GetFileStatus};
 use piecelog_proto::namespace::{Entry, EntryKind, ModificationTime};
 use piecelog_proto::path::StorePath;
@@ -75,8 +76,13 @@ impl RootService {
             Ok(())
         };
         let map = self.get_applied_map()?;
+        // `retry_barrier_indexes` asks the other groups once their hosts are up.
+        let groups = map.list_log_groups().filter(|group| {
+            map.raft_groups[group].iter().filter(|&&host| map.is_node_up(host)).count()
+                >= QUORUM_COUNT
+        });
         let calls =
-            Vec::from_iter(map.list_log_groups().filter_map(|group| {
+            Vec::from_iter(groups.filter_map(|group| {
                 Some(record_index(group, indexes.find_pending_barrier(group)?))
             }));
         try_join_all(calls).await.map(drop)

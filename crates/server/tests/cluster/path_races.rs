@@ -257,3 +257,22 @@ fn a_stale_open_with_a_selector_needs_no_majority() {
         cluster.start_nodes(1..3).await;
     });
 }
+
+#[test]
+fn a_rename_after_the_tagging_of_a_path_moves_no_tag() {
+    run_cluster(3, async |cluster, client| {
+        let file = client.create("/file", false).await.unwrap();
+        let (slow_client, _machine) = connect_slow_client(cluster, "/file").await;
+        let write_and_rename = async {
+            while file.list_tags().await.unwrap().is_empty() {
+                file.truncate(0).await.unwrap();
+                sleep(Duration::from_millis(100)).await;
+            }
+            client.rename("/file", "/published", false).await.unwrap();
+            file.list_tags().await.unwrap()[0].version
+        };
+        let (result, seen_version) =
+            futures::join!(slow_client.add_tag("/file", create_tag("ready")), write_and_rename);
+        assert_eq!(result, Ok(seen_version));
+    });
+}
