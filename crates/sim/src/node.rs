@@ -6,6 +6,7 @@ use std::sync::Arc;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use piecelog_runtime::Task;
+use piecelog_server::storage::NodeUsage;
 use piecelog_server::{Node, NodeConfig, NodeError, NodeOptions};
 use piecelog_sim_platform::Machine;
 
@@ -72,6 +73,10 @@ impl SimulatedNode {
         self.machine.kill_process();
         self.process.take();
         self.node.lock().take();
+    }
+
+    pub(crate) fn measure_usage(&self) -> Option<NodeUsage> {
+        self.node.lock().as_ref()?.measure_usage()
     }
 
     pub(crate) fn get_capacity_bytes(&self) -> Option<u64> {

@@ -103,8 +103,6 @@ fn draining_the_sixth_node_converts_shards_to_copies() {
         let node = cluster.get_node_id(3);
         change_node(client, node, NodeChange::Drain).await.unwrap();
         cluster.wait_for_map(|map| map.count_groups(node) == 0).await;
-        // Balancing follows the next usage reports, and former members keep copies until it ends.
-        tokio::time::sleep(std::time::Duration::from_secs(10)).await;
         cluster.wait_until_ready().await;
         assert_eq!(wait_for_stored_percent(client).await, 300);
         [3, 4, 5].into_iter().for_each(|index| cluster.cut_power(index));

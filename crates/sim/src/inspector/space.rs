@@ -1,13 +1,13 @@
 //! Fills the piece stores, and checks how the cluster uses its disks.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use piecelog_client::{ErrorKind, File, VersionSelector};
 use piecelog_proto::checksum::CHUNK_BYTES;
 use piecelog_proto::storage::{GetStorageStatus, StorageStatus};
+use piecelog_server::storage::NodeUsage;
 use tokio::time::sleep;
 
 use super::{Inspector, POLL_INTERVAL, wait_until};
@@ -15,8 +15,6 @@ use crate::cluster::Cluster;
 use crate::node::SimulatedNode;
 
 const FILLER_PATH: &str = "/filler";
-/// Like real disks, the stores take many usage reports to fill up.
-const FILL_BYTES_PER_SECOND: f64 = 1e6;
 /// The promised limit for the difference between the utilizations of two nodes.
 const MAX_SPREAD: f64 = 0.1;
 /// Each writer of a disk, and its cleaner, may keep one volume open.
@@ -72,7 +70,6 @@ impl Inspector {
             || self.environment.generate_random().to_le_bytes().repeat(write_bytes / 8);
         while filler.try_write(snapshots.len() * stride_bytes, generate_data()).await? {
             snapshots.push(filler.file.pin(VersionSelector::Latest).await?);
-            sleep(Duration::from_secs_f64(write_bytes as f64 / FILL_BYTES_PER_SECOND)).await;
         }
         tracing::info!(write_count = snapshots.len(), write_bytes, "the stores are full");
         Ok(filler)
@@ -83,7 +80,7 @@ impl Inspector {
     }
 
     /// Returns the status of each storage node, by name.
-    async fn fetch_storage_statuses(&self) -> Result<BTreeMap<String, StorageStatus>> {
+    pub(crate) async fn fetch_storage_statuses(&self) -> Result<BTreeMap<String, StorageStatus>> {
         let mut statuses = BTreeMap::new();
         for (&node, info) in &self.client.router().get_map().nodes {
             if info.roles.storage {
@@ -93,36 +90,22 @@ impl Inspector {
         Ok(statuses)
     }
 
-    pub(crate) async fn wait_for_stores_below(&self, max_used_bytes: u64) -> Result<()> {
-        wait_until("the stores have reclaimed their garbage", async || {
-            for (name, status) in self.fetch_storage_statuses().await? {
-                ensure!(status.used_bytes <= max_used_bytes, "{name}: {status:?}");
-            }
-            Ok(())
-        })
-        .await
-    }
-
-    /// Waits until the limited stores are equally full, and the filler is fully redundant.
+    /// Waits until the utilizations are within [`MAX_SPREAD`], and the filler is fully redundant.
     pub(crate) async fn check_balance(&self, cluster: &Cluster) -> Result<()> {
         wait_until("the stores are balanced", async || {
-            super::check_map(&*self.fetch_map(cluster).await?, cluster)?;
-            let statuses = self.fetch_storage_statuses().await?;
-            // The status omits the padding, which is below one chunk per piece.
-            let compute_bounds = |node: &SimulatedNode| {
-                let status = statuses.get(&node.config.name)?;
-                let capacity_bytes = node.get_capacity_bytes()? as f64;
-                let padding = [0, status.piece_count * CHUNK_BYTES as u64];
-                Some(padding.map(|bytes| (status.piece_bytes + bytes) as f64 / capacity_bytes))
-            };
-            let nodes = cluster.list_nodes();
-            let bounds = Vec::from_iter(nodes.iter().filter_map(|node| compute_bounds(node)));
-            let least_upper_bound = bounds.iter().map(|bounds| bounds[1]).fold(1.0, f64::min);
+            let map = self.fetch_map(cluster).await?;
+            let (statuses, mut usages) = (self.fetch_storage_statuses().await?, Vec::new());
+            for node in cluster.list_nodes().iter().filter(|node| node.config.roles.storage) {
+                let status = statuses.get(&node.config.name).context("a node has not joined")?;
+                usages.push(measure_verified_usage(node, status)?);
+            }
+            let shares = Vec::from_iter(usages.iter().map(NodeUsage::compute_utilization));
+            let min_share = shares.iter().copied().fold(1.0, f64::min);
             ensure!(
-                bounds.iter().all(|bounds| bounds[0] - least_upper_bound <= MAX_SPREAD),
-                "the utilizations are within {bounds:.3?}"
+                shares.iter().all(|share| share - min_share <= MAX_SPREAD),
+                "the utilizations are {shares:.3?}: {usages:?}"
             );
-            Ok(())
+            super::check_map(&map, cluster)
         })
         .await?;
         self.check_path_replication(FILLER_PATH).await
@@ -142,6 +125,24 @@ impl Inspector {
         })
         .await
     }
+}
+
+/// Returns the usage that the node reports for placement, unless `status` or the configured capacity
+/// contradicts it.
+fn measure_verified_usage(node: &SimulatedNode, status: &StorageStatus) -> Result<NodeUsage> {
+    let usage = node.measure_usage().context("a node is not running")?;
+    let capacity_bytes = node.get_capacity_bytes().context("a store has no capacity")?;
+    // The two reserved segments take at most a quarter of the smallest simulated store.
+    let capacity_range = capacity_bytes * 3 / 4..=capacity_bytes;
+    // The shares of a split group lose less than a byte per piece, and padding adds less than a chunk.
+    let stored_range = status.piece_bytes.saturating_sub(status.piece_count)
+        ..=status.piece_bytes + status.piece_count * CHUNK_BYTES as u64;
+    ensure!(
+        capacity_range.contains(&usage.capacity_bytes)
+            && stored_range.contains(&usage.group_bytes.values().sum()),
+        "{usage:?} contradicts {status:?} or the capacity of {capacity_bytes} bytes"
+    );
+    Ok(usage)
 }
 
 /// Checks that a store without pieces has removed its volumes, apart from the open ones.

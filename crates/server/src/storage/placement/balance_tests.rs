@@ -25,6 +25,8 @@ struct Model {
     short_slots: Range<usize>,
     /// The share of each capacity that was recently overwritten.
     turnover: f64,
+    /// The space of each store that is neither free nor taken by pieces.
+    overhead_bytes: BTreeMap<NodeId, u64>,
     moved_bytes: f64,
 }
 
@@ -71,7 +73,9 @@ impl Model {
                 usage.free_bytes = usage.free_bytes.saturating_sub(byte_count as u64);
             }
         }
-        for usage in usage.values_mut() {
+        for (node, usage) in &mut usage {
+            let overhead_bytes = self.overhead_bytes.get(node).copied().unwrap_or(0);
+            usage.free_bytes = usage.free_bytes.saturating_sub(overhead_bytes);
             usage.average_utilization = usage.compute_utilization();
         }
         usage
@@ -236,6 +240,16 @@ fn under_overwrites_only_a_lasting_difference_moves_data() {
         commands.iter().any(|command| !matches!(command, StorageCommand::SetPressure { .. }))
     });
     assert!(matches!(report_count, Some(5..=30)), "{report_count:?}");
+}
+
+#[test]
+#[should_panic(expected = "the spread exceeds 10 points")]
+fn a_store_that_overhead_fills_is_balanced() {
+    let mut model = Model::new(Redundancy::Replicated, 100, &[1; 6]);
+    model.fill_disks(90, 1);
+    model.overhead_bytes.insert(NodeId(7), (DISK_BYTES / 3.0) as u64);
+    model.add_nodes(&[1]);
+    assert!(model.compute_spread(|_| true) <= MAX_SPREAD, "the spread exceeds 10 points");
 }
 
 #[test]
