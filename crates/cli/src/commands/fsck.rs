@@ -26,7 +26,7 @@ impl FsckCommand {
         let printed = options.print_report(&fields, format_args!("{raft_files}{report}"));
         ensure!(
             report.damaged_files.is_empty(),
-            "some pieces are damaged; the nodes now repair those that have a valid copy, except incomplete ones"
+            "some pieces are damaged; the nodes now repair those that have a valid copy"
         );
         ensure!(report.is_success(), "full nodes lack pieces; add storage nodes or remove data");
         ensure!(

@@ -112,11 +112,11 @@ impl<'a> PieceRepair<'a> {
         }
     }
 
-    /// Returns whether the holders that did not answer could complete the returned shards.
+    /// Returns whether the holders that did not answer could supply a copy or the missing shards.
     pub fn may_be_recoverable(&self) -> bool {
         let silent_count =
             self.answers.values().filter(|&&answer| answer == Answer::default()).count();
-        self.list_shards().next().is_some() && silent_count >= self.count_missing_shards().max(1)
+        silent_count >= self.count_missing_shards().max(1)
     }
 
     /// After a failure to decode, no shard counts as intact, because the wrong one is unknown.

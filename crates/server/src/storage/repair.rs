@@ -28,7 +28,7 @@ const PIECE_COST_BYTES: usize = 8 << 10;
 pub enum Deferral {
     /// The piece may have been acknowledged, so no change completes without it (I8).
     Required,
-    /// The piece was not acknowledged, but that holder may have the shard that makes it recoverable.
+    /// The piece was not acknowledged or has been dead, but that holder may have what it lacks.
     Optional,
 }
 

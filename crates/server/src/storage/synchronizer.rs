@@ -166,7 +166,13 @@ impl Synchronizer {
     async fn follow_peer(self: Arc<Self>, peer: NodeId) {
         let (mut position, mut retry_delay) = (Position::Start, FIRST_RETRY_DELAY);
         let mut has_warned = false;
+        let mut map = self.node.cluster_router.get_map();
         while self.is_peer_needed(peer, position) {
+            let old_map = mem::replace(&mut map, self.node.cluster_router.get_map());
+            // The recovery of a log group from one member can revive pieces that this node has deleted.
+            if has_lost_raft_host(&old_map, &map) {
+                position = Position::Start;
+            }
             let result = match position {
                 Position::Following { cursor, end_time } if Instant::now() < end_time => {
                     self.compare_recent_pieces(peer, cursor, end_time).await
@@ -272,4 +278,10 @@ impl Synchronizer {
         let on_progress = |count| self.peers[&peer].lock().missing_count = count;
         backlog.repair_missing_pieces(peer, pieces, on_progress).await
     }
+}
+
+fn has_lost_raft_host(old_map: &ClusterMap, map: &ClusterMap) -> bool {
+    let mut hosts = old_map.raft_groups.values().flatten();
+    old_map.version != map.version
+        && hosts.any(|&host| is_lost(map, host) && !is_lost(old_map, host))
 }

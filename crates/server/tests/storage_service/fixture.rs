@@ -42,6 +42,8 @@ pub struct MockState {
     pub subscribers: BTreeMap<u64, ClusterRouter>,
     /// A piece without an entry is unsettled.
     pub piece_states: BTreeMap<u64, PieceState>,
+    /// The pieces that are dead only in answers to repair.
+    pub pieces_dead_for_repair: Vec<u64>,
     pub death_queue: Vec<u64>,
     /// The number of entries that the death queue has discarded.
     pub death_queue_start: u64,
@@ -68,6 +70,8 @@ impl MockState {
             *self.query_counts.entry(sequence).or_default() += 1;
             if !request.min_cursors.is_empty() {
                 *self.reclamation_query_counts.entry(sequence).or_default() += 1;
+            } else if self.pieces_dead_for_repair.contains(&sequence) {
+                return PieceState::Dead;
             }
             self.piece_states.get(&sequence).copied().unwrap_or(PieceState::Unsettled)
         };

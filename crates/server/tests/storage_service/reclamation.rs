@@ -1,6 +1,8 @@
 //! Each way in which a node learns that a piece is dead.
 
+use piecelog_proto::cluster::ClusterMap;
 use piecelog_proto::reclamation::PieceState;
+use piecelog_proto::{GroupId, NodeId};
 
 use crate::fixture::*;
 
@@ -68,4 +70,33 @@ async fn a_restarted_node_asks_about_its_orphans_again() {
     set_states(&fixture, 1..20, PieceState::Dead);
     fixture.start_node(1).await;
     fixture.wait_for_pieces(&[1, 2, 3], [0]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_piece_that_a_recovery_revives_is_repaired() {
+    let fixture = Fixture::start(4).await;
+    let add_host =
+        |map: &mut ClusterMap| map.raft_groups.get_mut(&GroupId::ROOT).unwrap().push(NodeId(4));
+    fixture.mock.lock().change_map(add_host);
+    // Only repair learns of the death, so node 1 keeps its copy and the others skip the piece.
+    fixture.mock.lock().pieces_dead_for_repair.push(0);
+    fixture.upload_pieces(0..2, &[1]).await;
+    fixture.wait_for_pieces(&[2, 3], [1]).await;
+    fixture.wait_for_rounds().await;
+    fixture.mock.lock().pieces_dead_for_repair.clear();
+    fixture.declare_lost(4);
+    fixture.wait_for_pieces(&[2, 3], 0..2).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_piece_is_repaired_once_its_only_holder_is_up_in_the_map() {
+    let fixture = Fixture::start(3).await;
+    let set_liveness = |is_up| {
+        fixture.mock.lock().change_map(|map| map.nodes.get_mut(&NodeId(1)).unwrap().is_up = is_up);
+    };
+    set_liveness(false);
+    fixture.upload_pieces([0], &[1]).await;
+    fixture.wait_for_rounds().await;
+    set_liveness(true);
+    fixture.wait_for_pieces(&[2, 3], [0]).await;
 }
