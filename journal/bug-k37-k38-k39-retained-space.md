@@ -6,10 +6,14 @@
 
 **Cause.** A record of a segment cannot describe released chunks, so the store ignored their release.
 
-**Fix.** The catalog remembers them and counts them as garbage. The cleaner then selects the segment by its usual rule, and moves only the
-live chunks to a volume. `a_large_piece_in_a_segment_returns_its_released_chunks` was expected to fail, and passes.
+**Fix.** The catalog remembers them and counts them as garbage. The cleaner then selects the segment by its usual rule, and moves its
+pieces to a volume, where the next hourly sweep releases the chunks.
+`a_large_piece_in_a_segment_returns_its_released_chunks` was expected to fail, and passes.
 
-**Cost.** A list of ranges in memory for each such piece, and cleaning that copies less than it frees.
+**Failed attempt.** The cleaner first omitted the remembered chunks. An independent test showed that this lost data: `node recover` made them live
+again, `fsck` found them intact, and a later cleaning dropped them. The test now requires whole pieces after the move.
+
+**Cost.** A list of ranges in memory for each such piece, and one copy of it.
 
 Inline writes still keep whole chunks or stripes of their packs. That is the documented unit of release, and was not changed.
 

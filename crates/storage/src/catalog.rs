@@ -114,7 +114,8 @@ pub(crate) struct Catalog {
     pub containers: BTreeMap<ContainerId, Container>,
     /// The layout of each volume.
     layouts: FxHashMap<ContainerId, Layout>,
-    /// The dead chunks of large pieces in segments. They count as garbage, and the cleaner omits them.
+    /// The dead chunks of large pieces in segments. They only count as garbage. The cleaner moves
+    /// them too, because a recovery of their log group may have made them live again.
     dead_chunks: FxHashMap<PieceId, ChunkRanges>,
     last_container: ContainerId,
     corrupt_pieces: BTreeSet<PieceId>,
@@ -226,11 +227,6 @@ impl Catalog {
         layout.map(|layout| layout.list_released(piece, chunks)).unwrap_or_default()
     }
 
-    /// Returns the chunks that a segment still stores although they are released.
-    pub fn list_dead_chunks(&self, piece: &StoredPiece) -> ChunkRanges {
-        self.dead_chunks.get(&piece.info.id).cloned().unwrap_or_default()
-    }
-
     /// Returns whether the index still refers to this copy of the piece.
     pub fn is_current(&self, piece: &StoredPiece) -> bool {
         self.index.get(piece.info.id).as_ref() == Some(piece)
@@ -311,7 +307,10 @@ impl Catalog {
                 (length, u64::from(length).next_multiple_of(CHUNK_BYTES as u64).max(1))
             }
             None => {
-                let length = count_retained_bytes(piece.info.length, &self.list_dead_chunks(piece));
+                let (length, dead_chunks) =
+                    (piece.info.length, self.dead_chunks.get(&piece.info.id));
+                let length =
+                    dead_chunks.map_or(length, |chunks| count_retained_bytes(length, chunks));
                 (length, compute_stored_bytes(length))
             }
         };

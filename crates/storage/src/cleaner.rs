@@ -120,22 +120,14 @@ impl Cleaner {
             originals.into_iter().filter_map(begin_move).unzip();
         let results = read_pieces(&self.catalog, &originals, ReadSource::Cache).await;
         let (originals, pieces): (Vec<_>, Vec<_>) = (originals.into_iter().zip(results))
-            .filter_map(|(original, result)| {
-                let mut piece = result.ok()?;
-                piece.released =
-                    piece.released.union(&self.catalog.lock().list_dead_chunks(&original));
-                Some((original, piece))
-            })
+            .filter_map(|(original, result)| Some((original, result.ok()?)))
             .unzip();
         let mut moved_count = 0;
         while moved_count < pieces.len() {
             for copy in appender.append_batch(&pieces[moved_count..]).await? {
                 let mut catalog = self.catalog.lock();
                 if catalog.is_current(&originals[moved_count]) {
-                    // Chunks may have died during the write.
-                    let dead_chunks = catalog.list_dead_chunks(&originals[moved_count]);
                     catalog.insert_piece(copy);
-                    catalog.release_chunks(copy.info.id, &dead_chunks);
                 }
                 self.disk
                     .count_write(WriteCause::Cleaning, pieces[moved_count].count_retained_bytes());

@@ -285,8 +285,8 @@ impl PieceStore {
     }
 
     /// Frees dead chunks of a piece without any I/O. They may reappear after a restart. A piece in
-    /// a segment stays whole until it is cleaned. `chunks` are those of the whole piece, so a shard
-    /// frees only the stripes that they cover.
+    /// a segment stays whole, but is moved to a volume sooner. `chunks` are those of the whole piece,
+    /// so a shard frees only the stripes that they cover.
     pub fn release_chunks(&self, id: PieceId, chunks: &ChunkRanges) {
         self.catalog.lock().release_chunks(id, chunks);
     }

@@ -48,6 +48,16 @@ fn a_large_piece_in_a_segment_returns_its_released_chunks() {
         assert_eq!(fixture.store.get_statistics().moved_bytes, 0);
         (0..100).for_each(|number| fixture.release_chunks(number, 1..40));
         wait_for_cleaner().await;
+        for number in 0..100 {
+            // Only a release that follows the move shows that the chunks are still dead.
+            let piece = build_piece_with_length(number, 200_000);
+            assert!(
+                fixture.store.read_piece(piece.id).await == Ok(piece),
+                "piece {number} is not whole"
+            );
+            fixture.release_chunks(number, 1..60);
+        }
+        wait_for_cleaner().await;
         fixture.restart_process().await;
         assert_eq!(
             fixture.store.get_statistics().piece_bytes,
