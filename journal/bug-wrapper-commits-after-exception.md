@@ -17,3 +17,5 @@ created, and those streams follow the same rule. The test is `test_every_block_d
 **fsspec's caching file systems** return their own files, which also committed after an exception. The package now wraps `LocalTempFile` for its own
 paths. A built-in text wrapper passes no exception on and has no frame, so `close` checks whether its caller is at the opcode `WITH_EXCEPT_START`.
 The test is `test_exception_discards_the_writer_of_a_caching_file_system`.
+At first, a discarded file stayed in its `simplecache` transaction, which then stopped halfway, as an independent test of the fix found. It now leaves
+the transaction (`test_discarded_simplecache_writer_causes_no_partial_transaction`).

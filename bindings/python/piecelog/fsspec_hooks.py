@@ -26,10 +26,15 @@ def _find_piecelog_fs(fs: Any) -> Any:
 
 
 def _discard_local_file(file: Any) -> None:
-    if not file.closed and _find_piecelog_fs(file.fs):
-        file.discard()
-        # A transaction calls `commit` for each of its files.
-        file.closed, file.commit = True, lambda: None
+    if file.closed or not _find_piecelog_fs(file.fs):
+        return
+    file.discard()
+    file.closed = True
+    if not file.autocommit and file in (pending_files := file.fs.transaction.files):
+        pending_files.remove(file)
+        # An earlier writer of the path has lost its local file, so the first upload must fail.
+        if any(other.path == file.path for other in pending_files):
+            pending_files.appendleft(file)
 
 
 @cache
@@ -68,7 +73,9 @@ def install_fsspec_hooks() -> None:
 
     @wraps(close_local_file)
     def close_or_discard(self: Any) -> None:
-        if is_closed_by_failed_block(sys._getframe().f_back):
+        # `open_files` removes its local files itself, and their `fs` is the target.
+        is_from_open = isinstance(self.fs, CachingFileSystem)
+        if is_from_open and is_closed_by_failed_block(sys._getframe().f_back):
             _discard_local_file(self)
         close_local_file(self)
 

@@ -144,3 +144,28 @@ def test_exception_discards_the_writer_of_a_caching_file_system(
         stream.write(data[:2])
         raise KeyError
     assert (file.read(), cached_fs.cat(file.path)) == ((1, b"data"), b"data")
+
+
+def test_discarded_simplecache_writer_causes_no_partial_transaction(fs, directory):
+    def write_files(names):
+        with cached_fs.transaction:
+            for index, name in enumerate(names):
+                with suppress(KeyError), cached_fs.open(f"{directory}/{name}", "wb") as writer:
+                    writer.write(b"data")
+                    if index == 2:
+                        raise KeyError
+
+    cached_fs = fsspec.filesystem("simplecache", fs=fs)
+    write_files("abcd")
+    with pytest.raises(FileNotFoundError):
+        write_files("effg")
+    assert fs.find(directory) == [f"{directory}/{name}" for name in "abd"]
+
+
+@pytest.mark.parametrize("protocol", ["simplecache", "filecache"])
+def test_exception_leaves_open_files_of_a_cache_unchanged(cluster, file, protocol):
+    url, options = f"{protocol}::piecelog://{file.path}", {"config": str(cluster.config)}
+    with pytest.raises(KeyError), fsspec.open_files([url], "wb", piecelog=options) as [writer]:
+        writer.write(b"half")
+        raise KeyError
+    assert file.stat().version == 0

@@ -30,7 +30,7 @@ async fn connect_slow_client(cluster: &mut TestCluster, path: &str) -> (Client, 
 #[test]
 #[should_panic(expected = "the path never had the tagged version")]
 fn path_tags_no_version_that_its_file_got_after_a_replacement() {
-    let version = run_during_replacement(async |client| {
+    let version = run_during_replacement(1500, async |client| {
         client.add_tag("/file", create_tag("new")).await.unwrap()
     });
     assert_eq!(version, Version(0), "the path never had the tagged version");
@@ -38,28 +38,41 @@ fn path_tags_no_version_that_its_file_got_after_a_replacement() {
 
 #[test]
 fn path_selects_no_unpinned_version_from_after_a_replacement() {
-    let version = run_during_replacement(async |client| {
-        client.select_version("/file").await.unwrap().0.version()
-    });
-    assert_eq!(version, Version(0));
+    for delay_ms in [1500, 3500, 5500, 7500] {
+        let version = run_during_replacement(delay_ms, async |client| {
+            client.select_version("/file").await.unwrap().0.version()
+        });
+        assert_eq!(version, Version(0));
+    }
 }
 
-/// Replaces `/file` after the first request of `operation`, and then changes the former file.
-fn run_during_replacement(operation: impl AsyncFnOnce(&Client) -> Version) -> Version {
-    let mut version = None;
+/// Makes the calls of `piecelog restore`.
+#[test]
+#[should_panic(expected = "the path never had the restored version")]
+fn path_restores_no_version_that_its_file_got_after_a_replacement() {
+    run_during_replacement(3500, async |client| {
+        let (file, selector) = client.open_versioned("/file@1", false).await.unwrap();
+        let result = file.restore(selector, false).await;
+        assert!(result.is_err(), "the path never had the restored version");
+    });
+}
+
+/// Replaces `/file` `delay_ms` after the start of `operation`, and then changes the former file.
+fn run_during_replacement<T>(delay_ms: u64, operation: impl AsyncFnOnce(&Client) -> T) -> T {
+    let mut output = None;
     run_cluster(3, async |cluster, client| {
         let old_file = client.create("/file", false).await.unwrap();
         old_file.add_tag(create_tag("old"), VersionSelector::Latest).await.unwrap();
         client.create("/new", false).await.unwrap();
         let (slow_client, _machine) = connect_slow_client(cluster, "/file").await;
         let replace_file = async {
-            sleep(Duration::from_millis(1500)).await;
+            sleep(Duration::from_millis(delay_ms)).await;
             client.rename("/new", "/file", true).await.unwrap();
             old_file.truncate(7).await.unwrap();
         };
-        version = Some(futures::join!(operation(&slow_client), replace_file).0);
+        output = Some(futures::join!(operation(&slow_client), replace_file).0);
     });
-    version.unwrap()
+    output.unwrap()
 }
 
 #[test]
