@@ -41,9 +41,16 @@ having counted them. Large disks have volumes of 16,384 blocks.
 Seeds 0 to 99 have 300 episodes. The workload stopped in 67, and a further node was added in 8. Seeds 46 and 80 failed while only one further
 node was allowed, and pass now. Among the 12 episodes of CI's seeds, the counts were 4 and 1; they change with each commit.
 
+With these two exceptions, growth is only partly restored. Stopping the workload only once the emptiest node is full would be stricter, and was not tried.
+
+**The final wait for reclamation grows with the fill data.** Of seeds 100 to 179, one timed out there, with 76 of 775 pieces left on a node and
+the count still falling steadily. Each capacity includes what earlier episodes left, so its third fill had 47 MB, or 11,552 blocks of 4 KiB. The seed's
+maintenance budget of 33, against a default of 8,192, deletes about 100 blocks a second, which alone takes 116 of the 120 s. The timeout now includes
+that time, computed from the fill data and the budget, and the seed passes. Other episodes keep 120 s.
+
 ## Still open
 
-The last difference is a limit of the product too: the planner gives a full node nothing, whatever its utilization, and nothing reduces a store's
+The need for further nodes is a limit of the product too: the planner gives a full node nothing, whatever its utilization, and nothing reduces a store's
 metadata. No fix was tried. `a_store_that_overhead_fills_is_balanced` is expected to fail.
 
 ## Cost

@@ -36,6 +36,8 @@ pub(crate) struct Inspector {
     probe_count: Cell<u64>,
     archive_file: File,
     archive_content: RefCell<Vec<u8>>,
+    /// The total size of the files that have filled the stores.
+    filler_bytes: Cell<usize>,
 }
 
 impl Inspector {
@@ -47,8 +49,16 @@ impl Inspector {
         let client = Client::connect(environment.clone(), access, options).await?;
         let probe_file = client.create("/probe", false).await?;
         let archive_file = client.create("/archive", false).await?;
-        let (probe_count, archive_content) = Default::default();
-        Ok(Self { environment, client, probe_file, probe_count, archive_file, archive_content })
+        let (probe_count, archive_content, filler_bytes) = Default::default();
+        Ok(Self {
+            environment,
+            client,
+            probe_file,
+            probe_count,
+            archive_file,
+            archive_content,
+            filler_bytes,
+        })
     }
 
     pub(crate) async fn check_availability(&self) -> Result<()> {
@@ -192,7 +202,8 @@ impl Inspector {
 
     /// Removes every file, and waits until no node holds a piece or a history.
     pub(crate) async fn check_reclamation(&self, cluster: &Cluster) -> Result<()> {
-        wait_until("all pieces are reclaimed", async || {
+        let timeout = CONVERGENCE_TIMEOUT + cluster.estimate_deletion_time(self.filler_bytes.get());
+        wait_with_timeout("all pieces are reclaimed", timeout, async || {
             self.remove_files().await?;
             for (&node, info) in &self.fetch_map(cluster).await?.nodes {
                 if info.roles.log {
@@ -252,9 +263,17 @@ fn check_map(map: &ClusterMap, cluster: &Cluster) -> Result<()> {
     Ok(())
 }
 
-/// Repeats `check` until it succeeds, and otherwise returns its last error.
 async fn wait_until(condition: &str, check: impl AsyncFn() -> Result<()>) -> Result<()> {
-    let deadline = Instant::now() + CONVERGENCE_TIMEOUT;
+    wait_with_timeout(condition, CONVERGENCE_TIMEOUT, check).await
+}
+
+/// Repeats `check` until it succeeds, and returns its last error after `timeout`.
+async fn wait_with_timeout(
+    condition: &str,
+    timeout: Duration,
+    check: impl AsyncFn() -> Result<()>,
+) -> Result<()> {
+    let deadline = Instant::now() + timeout;
     loop {
         sleep(POLL_INTERVAL).await;
         let result = check().await;
