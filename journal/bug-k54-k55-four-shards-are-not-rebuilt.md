@@ -11,7 +11,7 @@ so repair skipped it. Nothing listed it again for an hour, and a former member d
 from the start of the epoch. Without that limit, orphans could keep a group from ever completing the replacement of a dead member.
 
 **Tests.** The episode again requires the rebuild from four shards, and keeps the later check of the stored shards of the other pieces.
-`three_shards_may_be_recoverable_until_every_holder_has_answered` covers the rule.
+`three_shards_may_be_recoverable_until_every_holder_has_answered` covers the rule. The seeds 0 to 599 now pass.
 
 **The retry of `StaleMap`.** The original episode was wrong to fail on it: rebalancing may seal an epoch at any time, I8 then requires
 the refusal, and every client retries. A retry uploads a whole new set of pieces, so the workload and the check stay the same. The
