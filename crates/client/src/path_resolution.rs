@@ -44,13 +44,13 @@ impl Client {
         })
         .await;
         match result {
-            // A majority has reported this absence, so it can also confirm that of the whole name.
-            Err(error)
-                if allow_stale
-                    && error.kind == ErrorKind::NotFound
-                    && self.lookup(path).await.is_ok() =>
-            {
-                self.run_on_path(path, false, |key| operation(key, VersionSelector::Latest)).await
+            // The caller gets no absence of the whole name that a majority has not confirmed.
+            Err(error) if allow_stale && error.kind == ErrorKind::NotFound => {
+                let run = |key| operation(key, VersionSelector::Latest);
+                self.run_on_path(path, false, run).await.map_err(|failure| match failure.kind {
+                    ErrorKind::NotFound | ErrorKind::InvalidArgument => error,
+                    _ => failure,
+                })
             }
             result => result,
         }

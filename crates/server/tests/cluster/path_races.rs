@@ -289,3 +289,16 @@ fn a_rename_after_the_tagging_of_a_path_moves_no_tag() {
         assert_eq!(result, Ok(seen_version));
     });
 }
+
+#[test]
+fn a_minority_does_not_report_a_name_with_an_at_sign_as_absent() {
+    run_cluster(3, async |cluster, client| {
+        client.create_directory("/run", false).await.unwrap();
+        sleep(Duration::from_secs(2)).await;
+        let reader = cluster.connect_client().await;
+        (1..3).for_each(|index| cluster.cut_power(index));
+        let error = reader.open_versioned("/run@2027.tar", true).await.unwrap_err();
+        assert_eq!(error.kind, ErrorKind::Unavailable);
+        cluster.start_nodes(1..3).await;
+    });
+}
