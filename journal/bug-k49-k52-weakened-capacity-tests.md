@@ -45,8 +45,8 @@ With these two exceptions, growth is only partly restored. Stopping the workload
 
 **The final wait for reclamation grows with the fill data.** Of seeds 100 to 179, one timed out there, with 76 of 775 pieces left on a node and
 the count still falling steadily. Each capacity includes what earlier episodes left, so its third fill had 47 MB, or 11,552 blocks of 4 KiB. The seed's
-maintenance budget of 33, against a default of 8,192, deletes about 100 blocks a second, which alone takes 116 of the 120 s. The timeout now includes
-that time, computed from the fill data and the budget, and the seed passes. Other episodes keep 120 s.
+maintenance budget of 33, against a default of 8,192, deletes about 100 blocks a second, which alone takes 116 of the 120 s. The timeout is now that
+time for the last fill plus 30 s, if that exceeds 120 s, and the seed passes.
 
 ## Still open
 

@@ -25,6 +25,8 @@ use crate::node::SimulatedNode;
 /// The time within which the cluster must reach an expected state once all faults have ended.
 pub(crate) const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(120);
 pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// The time for reclaiming the files of the workload, in addition to that for the filler.
+const DELETION_MARGIN: Duration = Duration::from_secs(30);
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 pub(crate) const INSPECTOR_HOST: &str = "inspector";
 
@@ -36,7 +38,7 @@ pub(crate) struct Inspector {
     probe_count: Cell<u64>,
     archive_file: File,
     archive_content: RefCell<Vec<u8>>,
-    /// The total size of the files that have filled the stores.
+    /// The size of the last file that has filled the stores.
     filler_bytes: Cell<usize>,
 }
 
@@ -202,7 +204,8 @@ impl Inspector {
 
     /// Removes every file, and waits until no node holds a piece or a history.
     pub(crate) async fn check_reclamation(&self, cluster: &Cluster) -> Result<()> {
-        let timeout = CONVERGENCE_TIMEOUT + cluster.estimate_deletion_time(self.filler_bytes.get());
+        let deletion_time = cluster.estimate_deletion_time(self.filler_bytes.get());
+        let timeout = CONVERGENCE_TIMEOUT.max(deletion_time + DELETION_MARGIN);
         wait_with_timeout("all pieces are reclaimed", timeout, async || {
             self.remove_files().await?;
             for (&node, info) in &self.fetch_map(cluster).await?.nodes {

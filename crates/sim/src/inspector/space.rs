@@ -72,7 +72,7 @@ impl Inspector {
             snapshots.push(filler.file.pin(VersionSelector::Latest).await?);
         }
         tracing::info!(write_count = snapshots.len(), write_bytes, "the stores are full");
-        self.filler_bytes.update(|byte_count| byte_count + filler.content.len());
+        self.filler_bytes.set(filler.content.len());
         Ok(filler)
     }
 
