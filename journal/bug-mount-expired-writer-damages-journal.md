@@ -7,7 +7,8 @@
 **Fix.** Before a process with an exclusive `fcntl` lock changes another file or a name, the mount confirms the lease of that lock. A write or truncation is first
 bound to the lease in its own log group, so that a pause after the confirmation ends it too. `O_APPEND` is exempt: it overwrites nothing, and logs use it.
 
-**Cost.** One round trip for each such change, which was not timed. The process also cannot write unrelated files until it unlocks.
+**Cost.** One round trip for each such change, which was not timed. The process also cannot write unrelated files until it unlocks, or while the log group of the locked file is
+unavailable. The kernel gives all processes outside the PID namespace the ID 0, so they are fenced together rather than not at all.
 
 **Remains.** The root group knows no leases, so the mount itself abandons a creation, removal or rename one lease timeout after the confirmation.
 A request that the network delays for that long is not fenced, which no test shows. `flock` fences only its own file:

@@ -227,8 +227,16 @@ impl RootService {
         self.get_leading_replica()?;
         self.holder_timers.set_idle_time(request.holder, Duration::ZERO);
         if !self.query_latest(|state| state.namespace.holds.is_applied(&request)).await? {
+            let mut files = request.files.clone();
             let command = NamespaceCommand::HoldFiles(request);
             self.execute_command(RootCommand::Namespace(command)).await?;
+            // A hold stops no deletion that has begun, so the holder must find that file gone.
+            self.read_namespace(|namespace| files.retain(|&file| namespace.has_intent(file)))?;
+            let deletion =
+                self.wait_until(|namespace| !files.iter().any(|&file| namespace.has_intent(file)));
+            // An unavailable log group must not delay the renewal of the other holds.
+            let lease_timeout = self.context.cluster_router.get_map().settings.lease_timeout;
+            let _ = tokio::time::timeout(lease_timeout / 4, deletion).await;
         }
         Ok(())
     }

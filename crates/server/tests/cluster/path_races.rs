@@ -302,3 +302,24 @@ fn a_minority_does_not_report_a_name_with_an_at_sign_as_absent() {
         cluster.start_nodes(1..3).await;
     });
 }
+
+#[test]
+fn a_file_that_exists_after_its_hold_survives_a_concurrent_removal() {
+    run_cluster(3, async |cluster, client| {
+        for machine in &cluster.machines {
+            machine.disk().update_faults(|faults| faults.max_latency = Duration::from_millis(50));
+        }
+        for index in 0..40 {
+            let file = client.create("/lock", false).await.unwrap();
+            let open_file = async {
+                sleep(Duration::from_millis(index)).await;
+                let hold = HoldFiles { holder: 1, revision: index + 1, files: vec![file.key()] };
+                call_root(client, hold).await.unwrap();
+                file.stat().await.is_ok()
+            };
+            let (removal, is_open) = futures::join!(client.remove("/lock"), open_file);
+            removal.unwrap();
+            assert_eq!(file.stat().await.is_ok(), is_open, "the hold began after {index} ms");
+        }
+    });
+}
