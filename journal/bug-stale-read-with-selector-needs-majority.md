@@ -4,12 +4,7 @@
 
 **Cause.** A file whose own name matches takes precedence, and only a majority could report that name as absent.
 
-**Fix.** From format version 3, any replica may report that absence, unless the client has seen such a file.
+**Failed attempt.** Any replica was allowed to report that absence. A later test showed that a replica which had missed the creation of a file
+named `/grid@1` then returned the bytes of `/grid`. That wrong answer is worse than the error, so the change was undone.
 
-**Test.** `a_stale_open_with_a_selector_needs_no_majority`.
-
-**Cost.** A stale read can take the name of a file that the replica lacks for a selector.
-That is what the path meant before the file was created, like the former file of a replaced path.
-
-**A regression,** which an independent test of this fix found: if the text before the `@` named a directory, one replica's absence reached the caller.
-That needs a majority again (`a_minority_does_not_report_a_name_with_an_at_sign_as_absent`).
+**Still open.** `a_stale_open_with_a_selector_needs_no_majority` is expected to fail. The libraries can open the path, and pass the selector to the read.

@@ -302,24 +302,9 @@ impl Client {
         self.session.query_group(GroupId::ROOT, &request).await
     }
 
-    /// Returns whether a replica lacks `path`, and this client has seen nothing to the contrary.
-    pub(crate) async fn is_absent_on_any_replica(&self, path: &str) -> Result<bool> {
-        let Ok(path) = StorePath::parse(path) else { return Ok(false) };
-        if !self.router().get_map().has_format_version(3)
-            || !self.lock_observed_paths().permits_absence(&path)
-        {
-            return Ok(false);
-        }
-        let request = LookupStalePath { path, allow_absence: true };
-        match self.session.query_group(GroupId::ROOT, &request).await {
-            Err(error) if error.kind == ErrorKind::Unavailable => Err(error),
-            result => Ok(result.is_err_and(|error| error.kind == ErrorKind::NotFound)),
-        }
-    }
-
     async fn send_lookup(&self, request: &LookupPath) -> Result<StaleEntry> {
         if request.allow_stale && self.router().get_map().has_format_version(3) {
-            let request = LookupStalePath { path: request.path.clone(), allow_absence: false };
+            let request = LookupStalePath { path: request.path.clone() };
             return Box::pin(self.session.query_group(GroupId::ROOT, &request)).await;
         }
         let entry = self.session.query_group(GroupId::ROOT, request).await?;

@@ -31,29 +31,10 @@ impl Client {
         operation: impl Fn(FileKey, VersionSelector) -> F,
     ) -> Result<T> {
         let operation = &operation;
-        let result = run_with_selector(path, |path, selector| async move {
-            // Only a majority could confirm that no file has the whole name.
-            if allow_stale
-                && selector == VersionSelector::Latest
-                && split_selector(path).is_some_and(|(_, text)| parse_selector(text).is_ok())
-                && Box::pin(self.is_absent_on_any_replica(path)).await?
-            {
-                return Err(format_error!(NotFound, "{path:?} does not exist"));
-            }
-            self.run_on_path(path, allow_stale, |key| operation(key, selector.clone())).await
+        run_with_selector(path, |path, selector| {
+            self.run_on_path(path, allow_stale, move |key| operation(key, selector.clone()))
         })
-        .await;
-        match result {
-            // The caller gets no absence of the whole name that a majority has not confirmed.
-            Err(error) if allow_stale && error.kind == ErrorKind::NotFound => {
-                let run = |key| operation(key, VersionSelector::Latest);
-                self.run_on_path(path, false, run).await.map_err(|failure| match failure.kind {
-                    ErrorKind::NotFound | ErrorKind::InvalidArgument => error,
-                    _ => failure,
-                })
-            }
-            result => result,
-        }
+        .await
     }
 
     /// Like [`Self::run_on_version`], but repeats `operation` if it may have seen a version from

@@ -81,8 +81,6 @@ pub struct LookupPath {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LookupStalePath {
     pub path: StorePath,
-    /// Lets any replica report that the path does not exist.
-    pub allow_absence: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -67,13 +67,6 @@ impl ObservedPaths {
         start_time >= self.discard_time
     }
 
-    pub(crate) fn permits_absence(&self, path: &StorePath) -> bool {
-        let own = self.by_path.get(path.as_str());
-        own.map_or(self.discard_time == LogicalTime::default(), |own| {
-            own.state == PathState::Absent
-        })
-    }
-
     pub(crate) fn record_lookup(
         &mut self,
         path: &StorePath,

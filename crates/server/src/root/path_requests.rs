@@ -48,7 +48,7 @@ impl RootService {
     async fn look_up_path(self: Arc<Self>, request: LookupPath) -> Result<Entry, RpcError> {
         if request.allow_stale {
             return Ok(self
-                .look_up_stale_path(LookupStalePath { path: request.path, allow_absence: false })
+                .look_up_stale_path(LookupStalePath { path: request.path })
                 .await?
                 .entry);
         }
@@ -57,11 +57,10 @@ impl RootService {
 
     async fn look_up_stale_path(
         self: Arc<Self>,
-        LookupStalePath { path, allow_absence }: LookupStalePath,
+        LookupStalePath { path }: LookupStalePath,
     ) -> Result<StaleEntry, RpcError> {
-        let result = self.read_namespace(|namespace| namespace.get_stale_entry(&path))?;
-        if result.is_ok() || allow_absence {
-            return Ok(result?);
+        if let Ok(entry) = self.read_namespace(|namespace| namespace.get_stale_entry(&path))? {
+            return Ok(entry);
         }
         Ok(self.query_latest(|state| state.namespace.get_stale_entry(&path)).await??)
     }
