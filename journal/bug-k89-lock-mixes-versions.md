@@ -50,4 +50,4 @@ Advancing every inherited pin was not built: each worker of a pool would move th
 themselves. A shared lock lists `/proc/PID/fd` if another process has a pin of the file. None of this was timed.
 
 **Remains.** Without `CAP_SYS_ADMIN`, nothing delays a new copy. The lock then lists the threads again after each wait, which leaves the round trips
-between the last check and the advance. No test shows that race. Only Linux 7.3 was tested, where a `sendfile` has one event.
+between the last check and the advance. No test shows that race, or the cost that an independent test found: continually overlapping copies end the lock with `ENOLCK`. Only Linux 7.3 was tested, where a `sendfile` has one event.

@@ -10,8 +10,9 @@ bound to the lease in its own log group, so that a pause after the confirmation 
 **Cost.** One round trip for each such change, which was not timed. The process also cannot write unrelated files until it unlocks, or while the log group of the locked file is
 unavailable. The kernel gives all processes outside the PID namespace the ID 0, so they are fenced together rather than not at all.
 
-**Remains.** The root group knows no leases, so the mount itself abandons a creation, removal or rename one lease timeout after the confirmation.
+**Remains.** The root group knows no leases, so the mount itself suspends a creation, removal or rename one lease timeout after the confirmation, and confirms again.
+It first failed the call at that point, and an independent test got `EIO` under a valid lock after an outage.
 A request that the network delays for that long is not fenced, which no test shows. `flock` fences only its own file:
 every HDF5 writer holds one, and would lose all of its other output.
 
-**Test.** `test_process_with_an_expired_lock_changes_no_other_file` and `change_does_not_continue_after_a_pause_beyond_its_deadline`.
+**Test.** `test_process_with_an_expired_lock_changes_no_other_file` and `change_continues_after_a_pause_only_if_its_locks_are_valid`.

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::pin::pin;
 use std::task::Poll;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use fuser::Errno;
 use futures::future::try_join_all;
@@ -28,9 +28,8 @@ impl Mount {
         if locked_files.is_empty() {
             return change.await;
         }
-        let deadline = Instant::now() + self.client.router().poll_lease_timeout();
-        confirm_leases(&locked_files).await?;
-        run_until_deadline(deadline, change).await
+        let lease_timeout = self.client.router().poll_lease_timeout();
+        run_while_confirmed(lease_timeout, || confirm_leases(&locked_files), change).await
     }
 
     /// Like [`Self::run_under_process_locks`], but returns the handle through which to change `file`.
@@ -91,20 +90,28 @@ impl Mount {
     }
 }
 
-/// Unlike a timer, this never lets `change` send another request after a pause of the mount.
-async fn run_until_deadline<T>(
-    deadline: Instant,
+/// Polls `change` only within `lease_timeout` of the start of a successful `confirm_locks`, so that it
+/// sends no request after a pause of the mount has ended the locks.
+async fn run_while_confirmed<T, F: Future<Output = Result<()>>>(
+    lease_timeout: Duration,
+    mut confirm_locks: impl FnMut() -> F,
     change: impl Future<Output = Result<T>>,
 ) -> Result<T> {
     let mut change = pin!(change);
-    poll_fn(|context| {
-        if Instant::now() < deadline {
-            change.as_mut().poll(context)
-        } else {
-            Poll::Ready(Err(Errno::EIO))
+    loop {
+        let deadline = Instant::now() + lease_timeout;
+        confirm_locks().await?;
+        let attempt = poll_fn(|context| {
+            if Instant::now() < deadline {
+                change.as_mut().poll(context).map(Some)
+            } else {
+                Poll::Ready(None)
+            }
+        });
+        if let Some(result) = attempt.await {
+            return result;
         }
-    })
-    .await
+    }
 }
 
 async fn confirm_leases(files: &[File]) -> Result<()> {
@@ -122,21 +129,21 @@ pub(crate) async fn confirm_fence(file: &File) -> Result<()> {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use super::*;
 
     #[tokio::test]
-    async fn change_does_not_continue_after_a_pause_beyond_its_deadline() {
+    async fn change_continues_after_a_pause_only_if_its_locks_are_valid() {
         let lease_timeout = Duration::from_millis(20);
-        let change = async {
-            std::thread::sleep(lease_timeout);
-            tokio::task::yield_now().await;
-            Ok(())
-        };
-        assert_eq!(
-            run_until_deadline(Instant::now() + lease_timeout, change).await,
-            Err(Errno::EIO)
-        );
+        for expected in [Ok(()), Err(Errno::ESTALE)] {
+            let change = async {
+                std::thread::sleep(lease_timeout);
+                tokio::task::yield_now().await;
+                Ok(())
+            };
+            let mut confirmation = Ok(());
+            let confirm_locks =
+                || std::future::ready(std::mem::replace(&mut confirmation, expected));
+            assert_eq!(run_while_confirmed(lease_timeout, confirm_locks, change).await, expected);
+        }
     }
 }
