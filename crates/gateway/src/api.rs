@@ -115,7 +115,7 @@ pub(crate) async fn sample_fragments(
 ) -> HttpResult<Json<FragmentMap>> {
     let (client, selector) = (&state.client, &request.selector);
     let pin = |key| async move { client.attach_file(key, 0).pin(selector.clone()).await };
-    let snapshot = request.run_on_file(client, pin).await?;
+    let snapshot = request.run_on_version(client, pin).await?;
     let stride_bytes =
         snapshot.size().div_ceil(MAX_SAMPLED_BLOCK_COUNT * BLOCK_BYTES).max(1) * BLOCK_BYTES;
     let fragment_counts = futures::stream::iter(0..snapshot.size().div_ceil(stride_bytes))

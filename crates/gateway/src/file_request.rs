@@ -122,8 +122,27 @@ impl FileRequest {
         client: &Client,
         operation: impl Fn(FileKey) -> F,
     ) -> Result<T> {
+        self.run_confirmed(client, true, operation).await
+    }
+
+    /// Like [`Self::run_on_file`], for an `operation` that reads no tag other than the selector.
+    pub(crate) async fn run_on_version<T, F: Future<Output = Result<T>>>(
+        &self,
+        client: &Client,
+        operation: impl Fn(FileKey) -> F,
+    ) -> Result<T> {
+        let reads_tags = matches!(self.selector, VersionSelector::Tag(_));
+        self.run_confirmed(client, reads_tags, operation).await
+    }
+
+    async fn run_confirmed<T, F: Future<Output = Result<T>>>(
+        &self,
+        client: &Client,
+        reads_tags: bool,
+        operation: impl Fn(FileKey) -> F,
+    ) -> Result<T> {
         let Some(key) = self.key else {
-            return client.run_on_confirmed_path(&self.path, true, operation).await;
+            return client.run_on_confirmed_path(&self.path, reads_tags, operation).await;
         };
         if !client.router().get_map().list_log_groups().any(|group| group == key.group) {
             return Err(format_error!(NotFound, "log group {} does not exist", key.group));

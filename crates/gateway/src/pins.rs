@@ -57,7 +57,7 @@ impl PinTable {
         }
         let selector = &request.selector;
         let pin = |key| self.pin_selected(client, client.attach_file(key, 0), selector, duration);
-        request.run_on_file(client, pin).await
+        request.run_on_version(client, pin).await
     }
 
     async fn pin_selected(
