@@ -529,3 +529,18 @@ verification of Raft files had no such check.
 | 9 nodes, coded | 304,138 | 38 | 0 |
 | 7 nodes, coded, replacement timeout 4 s | 303,385 | 19 | 0 |
 | Three rolling upgrades from b3dce38 | 313,792 | 17 | 28, all of them known stale reads by clients of b3dce38 |
+
+## An independent check at b0e8818
+
+Independent loads and checkers ran on real processes on one overloaded machine, without mounts or gateways. All runs but the last had coded
+groups. A power loss discarded the unflushed writes of a loop device. No data was lost, and no answer was wrong.
+
+| Run | Calls | Faults | Violations |
+|---|---|---|---|
+| 11 nodes | 224,624 | 26 | 1: a backup was removed after 2.05 s, against the checker's 2 s |
+| 9, 10 and 9 nodes, replacement timeout 3 to 4 s | 546,574 | 39, and 7 episodes of overlapping ones | 0 |
+| 6 and 7 nodes, power losses | 330,600 | 173 disk power losses | 0 |
+| Two rolling upgrades from b3dce38 | 212,419 | 31 | 0 |
+| 3 nodes, outages beyond the lease timeout | 117,120 | 5 | 0 |
+
+The checks covered P1 to P5 and most promises of the core and of versions, but not C22, C32, C34, C36, C38, C43, C46 to C49, V32 or V33.
