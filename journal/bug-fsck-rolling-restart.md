@@ -8,3 +8,5 @@
 gets a second attempt.
 
 **Test.** `fsck_finds_no_damage_during_a_rolling_restart`.
+
+**Cost.** `fsck` takes longer while a node does not answer, because it repeats those calls. Not timed.

@@ -7,3 +7,5 @@
 **Fix.** The 10 s include the wait, and the gateway's own token has its own queue.
 
 **Test.** `test_token_checks_do_not_queue_in_an_outage`, which fails without the fix.
+
+**Cost.** In an overload, a check that gets no turn within 10 s fails, where it used to wait.

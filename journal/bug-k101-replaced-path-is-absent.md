@@ -15,3 +15,5 @@ refused `NAME@SELECTOR` beyond 255 bytes, and `fs.open(compression="infer")` too
 fsspec has no hook there, but it always creates the file system first. The package therefore wraps `OpenFile.__init__`, for reads of
 its own paths only. The test is `test_fsspec_open_infers_the_compression_despite_a_selector`. A library that infers the
 compression by itself, such as pandas, still sees the selector as part of the suffix.
+
+**Cost.** `fs.info` repeats its pin during a replacement, which was not timed. The package patches one constructor of fsspec.

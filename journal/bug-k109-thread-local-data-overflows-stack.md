@@ -9,3 +9,5 @@
 **Fix.** The client's threads get 2 MiB beyond the `PT_TLS` segments of all loaded objects.
 
 **Test.** `test_library_does_not_crash_its_host_program[THREAD_LOCAL_DATA]`.
+
+**Cost.** Each client thread reserves address space for the program's thread-local data, in addition to 2 MiB.

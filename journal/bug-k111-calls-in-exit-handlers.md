@@ -11,3 +11,5 @@ thread pools before it runs its own.
 in the native module.
 
 **Test.** `test_library_does_not_crash_its_host_program[EXIT_HANDLER]`. `test_listing_works_in_an_exit_handler`.
+
+**Cost.** A call in an exit handler starts a thread, and leaks its error message. Not timed.

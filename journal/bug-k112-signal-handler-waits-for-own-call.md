@@ -10,3 +10,5 @@
 `abort` marks the transaction, and the interrupted write drops it. Other calls on that transaction get an error.
 
 **Test.** `test_signal_handler_uses_what_it_interrupted`.
+
+**Cost.** A handler cannot use the interrupted transaction, except to abort it. The polling was not timed.

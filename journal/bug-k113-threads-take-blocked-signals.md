@@ -9,3 +9,5 @@
 **Fix.** They start with all asynchronous signals blocked.
 
 **Test.** `test_library_does_not_crash_its_host_program[BLOCKED_SIGNAL]`.
+
+**Cost.** None in speed, availability or formats.

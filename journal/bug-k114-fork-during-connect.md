@@ -9,3 +9,5 @@
 **Fix.** The package uses plain properties.
 
 **Test.** `test_child_that_is_forked_during_a_connect_can_connect`.
+
+**Cost.** None in speed, availability or formats.

@@ -9,3 +9,5 @@
 **Fix.** `create_directory` calls `stat` first.
 
 **Test.** `creating_a_directory_returns_the_error_of_its_stat`.
+
+**Cost.** One `stat` for each directory that a node creates.

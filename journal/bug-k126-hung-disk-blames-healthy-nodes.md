@@ -15,3 +15,5 @@ The flag in probes is unchanged. A new replica accepts only the reports of peers
 the replacement of the faulty node.
 
 **Test.** `only_the_log_node_with_a_hung_disk_is_reported` and `every_node_names_the_voter_whose_disk_hangs` in crates/server/tests/cluster/status.rs.
+
+**Cost.** A node whose log write takes over 3 s is not ready during that time.

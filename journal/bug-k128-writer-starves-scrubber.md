@@ -9,3 +9,5 @@
 **Fix.** A pass records the highest sequence of each lease at its start.
 
 **Test.** `the_scrubber_reaches_old_data_beside_a_writer_that_is_faster`.
+
+**Cost.** A piece that arrives during a pass waits for the next one. A pass keeps one number for each lease.

@@ -9,3 +9,5 @@
 **Fix.** The free space omits them too, and a put gets `NoSpace` instead of going to one.
 
 **Test.** `a_failed_disk_has_no_free_space`.
+
+**Cost.** None in speed, availability or formats.

@@ -9,3 +9,5 @@ The only exact design delays each write until every mount has been told. That is
 outlive it (mount.md, "The last 250 ms"). Nothing new was built.
 
 **Test.** `test_fionread_reflects_a_completed_write`, expected to fail.
+
+**Cost.** None, because nothing was changed.

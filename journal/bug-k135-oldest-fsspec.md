@@ -9,3 +9,5 @@
 **Fix.** The package requires that version, so pip upgrades an older one.
 
 **Test.** `test_package_refuses_an_fsspec_without_the_cache_interfaces_that_it_uses`.
+
+**Cost.** The `fsspec` extra needs version 2027.1 or later.

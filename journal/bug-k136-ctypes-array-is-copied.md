@@ -9,3 +9,5 @@
 **Fix.** Buffers go through a `memoryview`, and both paths check the format.
 
 **Test.** `test_ctypes_array_is_not_copied` and `test_object_references_are_refused`.
+
+**Cost.** Writes of arrays of object references are refused.

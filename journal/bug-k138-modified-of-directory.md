@@ -9,3 +9,5 @@
 **Fix.** It returns the time at which the directory's names last changed.
 
 **Test.** `test_directory_has_a_modification_time`.
+
+**Cost.** The call asks the root group for the time. Not timed.

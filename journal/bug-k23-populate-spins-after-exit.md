@@ -10,3 +10,5 @@ in place of a hang. That was not built.
 The holder could deny those copies, but that size also ends every existing mapping, including those of running programs.
 
 **Test.** `test_populating_a_mapping_returns_after_the_mount_has_exited`, expected to fail.
+
+**Cost.** None, because nothing was changed.

@@ -14,3 +14,5 @@ leader. After the 12 kills of all nodes, the cluster was fully redundant in 2.8 
 violation. A kill keeps the page cache, so this was no true power loss.
 
 Neither has a known cause, a fix or a test.
+
+**Cost.** None, because nothing was changed.

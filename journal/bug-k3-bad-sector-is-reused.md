@@ -11,3 +11,5 @@
 now also run on volumes, except the one that forges a batch of a segment.
 
 **Limits.** A file is scanned only once it is sealed, and a restart before that forgets the suspicion.
+
+**Cost.** One read of the whole file after a corrupt piece, and 64 KiB of space for each bad sector. Not timed.

@@ -11,3 +11,5 @@ node whose blocked slot had no target never gave up another group.
 
 **Not done.** That commit also doubled the capacity of the episode after such a timeout. The limit stays here, so a rare seed can
 still time out. The two seeds were not rerun, because their random streams have changed.
+
+**Cost.** A full node may move a group that it used to keep. Not measured.

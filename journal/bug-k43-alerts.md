@@ -9,3 +9,5 @@
 | `DiskAlmostFull` | It omitted log nodes, which had no metric of their space | The new metrics `log_disk_{size,free}_bytes`. A scrape waits at most 2 s for them, in case the disk hangs |
 
 **Test.** deploy/tests/test_alerts.py evaluates every rule with `promtool`, which the tests now need.
+
+**Cost.** A scrape can take 2 s longer while a log disk hangs. `RepairBacklog` fires after 15 minutes at the earliest.

@@ -7,3 +7,5 @@
 **Fix.** A 304 gets the header too, and only `GET` has ranges.
 
 **Tests.** `test_not_modified_has_the_cache_headers_of_the_content` and `test_head_ignores_range`, which fail without the fix.
+
+**Cost.** None in speed, availability or formats.

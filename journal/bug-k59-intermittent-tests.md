@@ -16,3 +16,5 @@ of repair. An independent review found that, and both are restored.
 It also found that `metrics_count_uploads_and_cover_the_alert_rules` had lost its `file.write`, on the wrong guess that a hedge sent the
 piece twice. With the write, it failed on 12 of 100 seeds. The client had connected before the nodes rejoined, so its first upload
 got `StaleMap`, and the metric rightly counted both requests. The test now gives the client the current map, and passes with 200 seeds.
+
+**Cost.** None: only tests changed.

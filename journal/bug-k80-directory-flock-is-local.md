@@ -22,3 +22,5 @@ No FUSE code runs, so a FUSE server can neither delay nor refuse the call. The t
 Lock a regular file in the directory instead.
 
 **Test.** `test_flock_of_a_directory_excludes_another_mount`, expected to fail.
+
+**Cost.** None, because nothing was changed.

@@ -9,3 +9,5 @@
 **Fix.** That commit does nothing.
 
 **Test.** `test_handled_exception_discards_only_its_own_file_of_a_transaction`.
+
+**Cost.** None in speed, availability or formats.

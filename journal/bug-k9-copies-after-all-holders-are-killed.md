@@ -8,3 +8,5 @@ No fix was found. What outlives all processes is only the kernel's size and page
 and `ulimit -f` on a running mount (mount.md, "The last 250 ms"). More holders only add processes to kill. Nothing new was built.
 
 **Test.** `test_copy_does_not_end_early_after_the_mount_and_its_holder_are_killed`, expected to fail.
+
+**Cost.** None, because nothing was changed.

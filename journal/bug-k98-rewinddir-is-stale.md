@@ -8,3 +8,5 @@
 the open and the read gave `ESTALE`. `ListChildren` names it by ID. Before format version 3, that error remains possible.
 
 **Test.** `test_rewound_directory_shows_later_changes`.
+
+**Cost.** One listing for each rewind, which was not timed, and the new request `ListChildren`.

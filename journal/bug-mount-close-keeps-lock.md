@@ -7,3 +7,5 @@
 **Fix.** `close` unlocks that holder's ranges, except the one that it is requesting, whose unlock could follow the grant. `F_OFD_SETLK` waits 250 ms, as `flock` does.
 
 **Test.** `test_close_releases_locks_while_another_thread_waits`. The OFD race has none.
+
+**Cost.** `F_OFD_SETLK` can take 250 ms to report a conflict.

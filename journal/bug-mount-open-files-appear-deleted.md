@@ -8,3 +8,5 @@
 Reusing the node for `stat` would help only until the next open of the path. It was not tried.
 
 **Test.** `test_link_of_a_descriptor_keeps_its_path_after_a_lookup`, expected to fail.
+
+**Cost.** None, because nothing was changed.

@@ -9,3 +9,5 @@
 **Fix.** It returns both kinds of match. `mv` and `rm` match only names.
 
 **Test.** `test_literal_name_does_not_hide_the_versions_that_a_pattern_matches`.
+
+**Cost.** A pattern with a selector now matches versions too where it used to match only a literal name.

@@ -12,3 +12,5 @@
 The previous rule, by which one literal name hid all versions, silently omitted data. `*[@]0` matches only names.
 
 **Test.** `test_pattern_adds_no_selector_to_a_name_that_it_matches`.
+
+**Cost.** None in speed, availability or formats.

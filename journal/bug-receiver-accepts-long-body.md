@@ -7,3 +7,5 @@
 **Fix.** It checks each length, as the sender does.
 
 **Test.** `a_receiver_limits_the_body_and_the_payload_separately`.
+
+**Cost.** None: no sender of a release exceeds either limit.

@@ -20,3 +20,5 @@ fault model. The loss of two log disks is outside it.
 Replacing a failed log node promptly keeps the exposure short, and `fsck` names the affected files.
 
 **Test.** `a_survivor_keeps_a_tag_that_was_compacted_in_its_absence` is expected to fail.
+
+**Cost.** None, because nothing was changed.

@@ -15,3 +15,5 @@ showed that. The reload now remembers a rejection. It keeps testing a token that
 valid one if it is rejected. Adopting only verified tokens would never update a client whose seeds are all outdated.
 
 **Test.** `test_client_and_forked_child_ignore_unusable_values` and `test_wrong_token_from_an_outage_is_reverted`.
+
+**Cost.** One more connection to test each new token.

@@ -11,3 +11,5 @@ unresponsive file system did not exit.
 s. The first call of a forked child still reads the file itself, so it waits for that file system.
 
 **Test.** `test_reload_at_the_thread_limit_does_not_panic`. The unresponsive file system has no test in the project.
+
+**Cost.** Each reload starts a thread. Not timed.

@@ -10,3 +10,5 @@ needs two other voters that are up, although it remains a voter itself.
 **Fix.** One target suffices in that case.
 
 **Test.** `the_only_member_that_the_root_leader_reaches_becomes_the_leader`.
+
+**Cost.** One more leadership transfer during such a partition.

@@ -11,3 +11,5 @@ map is outdated, so the flag is then ignored.
 **Test.** `a_storage_node_that_only_the_client_reaches_is_reported` in crates/server/tests/cluster/status.rs.
 
 **Not covered.** `status` probes no link between two nodes of which neither leads the root group, and does not list waiting intents.
+
+**Cost.** `status --check` also fails until the root leader has heard from a node that has just returned.

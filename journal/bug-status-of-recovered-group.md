@@ -8,3 +8,5 @@
 degraded. The JSON status has the new field `voter_count`.
 
 **Test.** `a_recovered_group_is_reported_with_too_few_voters` in crates/server/tests/cluster/status.rs.
+
+**Cost.** One more field in the JSON status.

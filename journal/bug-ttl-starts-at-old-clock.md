@@ -9,3 +9,5 @@
 **Fix.** They carry the current monotonic time too.
 
 **Test.** That seed, in `a_commit_survives_the_loss_of_its_second_copy`. It showed the bug only with the timing of this commit.
+
+**Cost.** None in speed, availability or formats.

@@ -9,3 +9,5 @@
 **Fix.** Each has its own leases and observations, on the threads and sockets of the client that unpickled files share.
 
 **Test.** `test_unpickled_clients_share_file_descriptors`.
+
+**Cost.** Unpickled clients share threads and connections, so a busy one can delay another. Not measured.

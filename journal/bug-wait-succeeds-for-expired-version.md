@@ -11,3 +11,5 @@ file without retention, and they were rewritten to use `watch`. A review undid b
 **Result.** The behavior is unchanged, and docs/versions.md now describes it.
 
 **Test.** `wait_for_an_expired_version_returns_its_number`.
+
+**Cost.** None, because nothing was changed.
