@@ -19,3 +19,9 @@ paths. A built-in text wrapper passes no exception on and has no frame, so `clos
 The test is `test_exception_discards_the_writer_of_a_caching_file_system`.
 At first, a discarded file stayed in its `simplecache` transaction, which then stopped halfway, as an independent test of the fix found. It now leaves
 the transaction (`test_discarded_simplecache_writer_causes_no_partial_transaction`).
+
+**`contextlib.closing`** still committed a partial file if no block of the writer enclosed it, as an independent test of the connectors noted. So did
+`ExitStack.enter_context` with a built-in text wrapper. Their `__exit__` is a Python frame between the block and `close`, so `close` now reads the
+exception from that frame. Only the direct caller counts. A rule for every `__exit__` on the stack was rejected, because it would discard the log or
+checkpoint that a user's context manager closes on purpose. The tests are `test_exception_discards_a_stream_that_contextlib_closes` and
+`test_close_method_commits_its_own_writes_after_an_exception`. The fix has no cost.

@@ -9,7 +9,7 @@ import sys
 import traceback
 import warnings
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import AsyncExitStack, ExitStack, closing, contextmanager, suppress
 from types import FrameType
 from typing import TYPE_CHECKING, Any, Self, cast
 
@@ -231,12 +231,23 @@ def _is_called_by(function: Callable[..., object]) -> bool:
 
 
 def is_closed_by_failed_block(caller: FrameType | None) -> bool:
-    """Return whether the `caller` of `close` ends a `with` block after an exception.
+    """Return whether the `caller` of `close` ends a `with` block after an exception."""
+    return _is_ending_failed_block(caller) or _is_leaving_failed_open_file()
+
+
+def _is_ending_failed_block(frame: FrameType | None) -> bool:
+    """Return whether `frame` has a failed `with` block, or ends one on behalf of a stream.
 
     The `__exit__` of a built-in wrapper, such as `io.TextIOWrapper`, has no frame of its own.
     """
-    opcode = caller and caller.f_code.co_code[caller.f_lasti]
-    return opcode == dis.opmap["WITH_EXCEPT_START"] or _is_leaving_failed_open_file()
+    if frame is None:
+        return False
+    if frame.f_code is closing.__exit__.__code__:
+        return any(frame.f_locals["exc_info"][:1])
+    if frame.f_code in (ExitStack.__exit__.__code__, AsyncExitStack.__aexit__.__code__):
+        # From Python 3.12, `exc` instead of `exc_details` follows the results of the callbacks.
+        return frame.f_locals.get("exc", frame.f_locals["exc_details"][1]) is not None
+    return frame.f_code.co_code[frame.f_lasti] == dis.opmap["WITH_EXCEPT_START"]
 
 
 def _is_leaving_failed_open_file() -> bool:
@@ -246,7 +257,8 @@ def _is_leaving_failed_open_file() -> bool:
     """
     exit_codes = (OpenFile.__exit__.__code__, OpenFiles.__exit__.__code__)
     return sys.exception() is not None and any(
-        frame.f_code in exit_codes and any(frame.f_locals.get("args", ()))
+        (frame.f_code in exit_codes and any(frame.f_locals.get("args", ())))
+        or (frame.f_code is OpenFile.close.__code__ and _is_ending_failed_block(frame.f_back))
         for frame, _ in traceback.walk_stack(sys._getframe())
     )
 

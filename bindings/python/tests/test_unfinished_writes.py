@@ -3,7 +3,7 @@
 import gc
 import io
 import json
-from contextlib import closing, suppress
+from contextlib import ExitStack, closing, suppress
 from functools import partial
 
 import fsspec
@@ -104,6 +104,45 @@ def test_every_block_decides_for_a_wrapper_that_closes_its_file(
             assert file.stat().version == 1
     with fs.open(file.path, compression=compression) as reader:
         assert reader.read() == b"data"
+
+
+@pytest.mark.parametrize("protocol", [None, "blockcache", "simplecache"])
+@pytest.mark.parametrize(("mode", "data"), [("wb", b"data"), ("w", "data")])
+@pytest.mark.parametrize(
+    "manager", ["closing", "closing_stream", "closing_open_file", "exit_stack"]
+)
+def test_exception_discards_a_stream_that_contextlib_closes(
+    fs, file, manager, mode, data, protocol
+):
+    def write_file(is_failing):
+        open_file = fsspec.core.OpenFile(target_fs, file.path, mode)
+        stream = target_fs.open(file.path, mode) if manager == "closing" else open_file.open()
+        owner = open_file if manager == "closing_open_file" else stream
+        with ExitStack() if manager == "exit_stack" else closing(owner) as block:
+            if manager == "exit_stack":
+                block.enter_context(stream)
+            stream.write(data[:2])
+            if is_failing:
+                raise KeyError
+            stream.write(data[2:])
+
+    target_fs = fsspec.filesystem(protocol, fs=fs) if protocol else fs
+    try:
+        write_file(is_failing=True)
+    except KeyError:
+        assert file.stat().version == 0
+        write_file(is_failing=False)
+    assert file.read() == (1, b"data")
+
+
+def test_close_method_commits_its_own_writes_after_an_exception(fs, file):
+    class Checkpoint:
+        def close(self):
+            fs.pipe(file.path, b"state")
+
+    with pytest.raises(KeyError), closing(Checkpoint()):
+        raise KeyError
+    assert file.read() == (1, b"state")
 
 
 @pytest.mark.parametrize("compression", [None, "gzip"])
