@@ -24,6 +24,9 @@ use crate::file_request::FileRequest;
 const CONFLICT_REASON: &str =
     "Conflict: a range could mix versions, so open a signed URL or fs.info(url)[\"url\"]";
 
+/// Behind a proxy, these clients differ from fsspec only by `User-Agent` and `Accept-Encoding`.
+const OTHER_AGENT_PREFIXES: [&str; 4] = ["curl/", "Wget/", "python-requests/", "python-httpx/"];
+
 /// In the record of fsspec's ranges: the URL changed before fsspec received any.
 const NO_VERSION: VersionKey =
     VersionKey { file: FileKey { group: GroupId::ROOT, id: FileId(0) }, version: Version(0) };
@@ -90,17 +93,23 @@ fn is_from_fsspec(request: &Parts) -> bool {
         .is_some_and(|agent| agent.as_str().contains("aiohttp/"))
 }
 
-/// Returns a `User-Agent` other than aiohttp's, if the remaining headers are those of an fsspec
-/// file. `fetch` differs by `Accept-Language`, and requests and httpx by `Connection: keep-alive`.
+/// Returns a `User-Agent` other than aiohttp's, unless the request shows that it is from another
+/// client. A caller of fsspec can replace the value of each header, so no value is required.
 fn find_custom_fsspec_agent(request: &Parts) -> Option<&[u8]> {
-    let get_value = |name| request.headers.get(name).map(|value| value.as_bytes());
-    let encoding = if get_value(header::RANGE).is_some() { "identity" } else { "gzip, deflate" };
-    let is_match = get_value(header::ACCEPT_ENCODING)?.starts_with(encoding.as_bytes())
-        && get_value(header::ACCEPT_LANGUAGE).is_none()
-        && get_value(header::ACCEPT)? == b"*/*"
-        && !get_value(header::CONNECTION)
-            .is_some_and(|value| value.eq_ignore_ascii_case(b"keep-alive"));
-    get_value(header::USER_AGENT).filter(|_| is_match && !is_from_fsspec(request))
+    let get_value = |name: &str| request.headers.get(name).map(|value| value.as_bytes());
+    let agent = get_value("user-agent")?;
+    let is_fetch = get_value("accept-language")
+        .is_some_and(|language| language == b"*" || get_value("sec-fetch-mode").is_some());
+    let default_encoding = if get_value("range").is_some() { "identity" } else { "gzip, deflate" };
+    let has_default_encoding =
+        get_value("accept-encoding")?.starts_with(default_encoding.as_bytes());
+    let is_other_agent =
+        OTHER_AGENT_PREFIXES.iter().any(|prefix| agent.starts_with(prefix.as_bytes()));
+    let is_other_client = is_fetch
+        || is_other_agent && !has_default_encoding
+        || get_value("connection").is_some_and(|value| value.eq_ignore_ascii_case(b"keep-alive"))
+        || get_value("accept").is_none();
+    (!is_other_client && !is_from_fsspec(request)).then_some(agent)
 }
 
 fn is_unconditional_get(request: &Parts) -> bool {

@@ -38,7 +38,18 @@ def test_netcdf3_reader_gets_no_error_body_as_values(cluster, gateway, file, pat
         requests.get(signed["url"], headers={"Range": "bytes=0-0", "User-Agent": SKIP_HEADER})
 
 
-@pytest.mark.parametrize("headers", [{}, {"User-Agent": "forecast/1"}])
+FSSPEC_HEADERS = [
+    {},
+    {"User-Agent": "forecast/1"},
+    {"User-Agent": "curl/8.0"},
+    {"User-Agent": "Mozilla/5.0", "Accept-Language": "en-US,en;q=0.9"},
+    {"User-Agent": "forecast/1", "Accept": "application/x-netcdf"},
+    {"User-Agent": "forecast/1", "Accept-Encoding": "identity"},
+    {"User-Agent": "forecast/1", "Accept-Encoding": "gzip, deflate, br"},
+]
+
+
+@pytest.mark.parametrize("headers", FSSPEC_HEADERS)
 def test_fsspec_read_of_the_whole_file_mixes_no_versions(gateway, file, path, headers):
     file_system, url = (
         fsspec.filesystem("http", headers=gateway.headers | headers),
@@ -56,7 +67,20 @@ def test_fsspec_read_of_the_whole_file_mixes_no_versions(gateway, file, path, he
     assert gateway.send_request(f"/files{path}").text == "NEW CONTENT"
 
 
-@pytest.mark.parametrize("headers", [{}, {"User-Agent": "forecast/1"}])
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="requests sends the same headers")
+def test_fsspec_with_the_headers_of_another_client_mixes_no_versions(gateway, file, path):
+    headers = gateway.headers | dict(requests.utils.default_headers())
+    file_system = fsspec.filesystem("http", headers=headers)
+    file.write(0, b"old content")
+    with file_system.open(f"{gateway.url}/files{path}", block_size=4, cache_type="none") as reader:
+        reader.read(3)
+        file.write(0, b"NEW CONTENT")
+        reader.seek(0)
+        with suppress(aiohttp.ClientResponseError):
+            assert reader.read() == b"old content"
+
+
+@pytest.mark.parametrize("headers", FSSPEC_HEADERS)
 def test_fsspec_gets_each_whole_version_if_it_got_no_range(gateway, file, path, headers):
     file_system = fsspec.filesystem("http", headers=gateway.headers | headers)
     for content in [b"1", b"2", b"3"]:
@@ -137,5 +161,23 @@ def test_fetch_behind_a_proxy_gets_the_current_version_after_a_range(gateway, fi
     range_headers = headers | {"Range": "bytes=0-0", "Accept-Encoding": "identity"}
     file.write(0, b"old")
     assert gateway.send_request(f"/files{path}", range_headers).text == "o"
+    file.write(0, b"new")
+    assert gateway.send_request(f"/files{path}", headers).text == "new"
+
+
+@pytest.mark.parametrize(
+    "headers",
+    [
+        {"User-Agent": "python-requests/2.34.2"},
+        {"User-Agent": "Wget/1.21.3", "Accept-Encoding": "identity"},
+        {"User-Agent": "Mozilla/5.0", "Accept-Language": "en-US", "Sec-Fetch-Mode": "cors"},
+        {"User-Agent": "forecast/1", "Accept-Encoding": SKIP_HEADER},
+        {"User-Agent": "forecast/1", "Connection": "keep-alive"},
+    ],
+)
+def test_other_client_gets_the_current_version_after_a_range(gateway, file, path, headers):
+    headers = {"Connection": "close"} | headers
+    file.write(0, b"old")
+    assert gateway.send_request(f"/files{path}", headers | {"Range": "bytes=0-0"}).text == "o"
     file.write(0, b"new")
     assert gateway.send_request(f"/files{path}", headers).text == "new"
