@@ -32,6 +32,7 @@ __all__ = [
     "Transaction",
     "Watch",
     "connect",
+    "find_data_ranges",
     "is_temporary_name",
 ]
 
@@ -39,6 +40,7 @@ TEMPORARY_NAME_PREFIX: Final[str]
 VERSION: Final[str]
 
 def connect(config: str | PathLike[str] | None = None, timeout: float = 60.0) -> Client: ...
+def find_data_ranges(chunk: bytes, inner_hole_count: int) -> tuple[list[tuple[int, int]], int]: ...
 def is_temporary_name(name: str) -> bool: ...
 
 @final

@@ -9,7 +9,9 @@ from __future__ import annotations
 import io
 import os
 import posixpath
+import stat
 import time
+from collections.abc import Iterator
 from contextlib import ExitStack, suppress
 from datetime import UTC, datetime
 from functools import cache
@@ -18,7 +20,9 @@ from typing import TYPE_CHECKING, Any
 from fsspec.callbacks import DEFAULT_CALLBACK
 from fsspec.compression import compr
 from fsspec.core import get_compression
+from fsspec.implementations.local import LocalFileSystem
 from fsspec.spec import AbstractBufferedFile
+from fsspec.utils import isfilelike
 
 import piecelog
 from piecelog._native import is_temporary_name
@@ -27,6 +31,7 @@ from piecelog.compression import install_compression_hooks
 from piecelog.fsspec_hooks import install_fsspec_hooks
 from piecelog.pending_copy import PendingCopy
 from piecelog.reader import ContentId, SnapshotReader, describe_file, find_commit_time
+from piecelog.sparse import write_chunks
 from piecelog.writer import EncodingWriter, TextWriter, TransactionWriter
 from piecelog.xarray_tokens import install_token_hook
 
@@ -222,8 +227,26 @@ class PiecelogFileSystem(BulkOperations):
         callback.set_size(os.path.getsize(lpath))
         open_mode = "xb" if mode == "create" else "wb"
         with open(lpath, "rb") as source, self.open(rpath, open_mode, **options) as writer:
-            while chunk := source.read(self.blocksize):
-                callback.relative_update(writer.write(chunk))
+            is_sparse = isinstance(writer, TransactionWriter)
+            write_chunks(writer, self._read_chunks(source, callback), is_sparse)
+
+    def get_file(
+        self,
+        rpath: str,
+        lpath: Any = None,
+        callback: Any = DEFAULT_CALLBACK,
+        outfile: Any = None,
+        **options: Any,
+    ) -> None:
+        """Unlike the base method, leave holes in a regular local file."""
+        if outfile is not None or isfilelike(lpath) or self.isdir(rpath):
+            super().get_file(rpath, lpath, callback, outfile, **options)
+            return
+        os.makedirs(LocalFileSystem._parent(lpath), exist_ok=True)
+        with self.open(rpath, "rb", **options) as source, open(lpath, "wb") as target:
+            callback.set_size(getattr(source, "size", None))
+            is_sparse = stat.S_ISREG(os.fstat(target.fileno()).st_mode)
+            write_chunks(target, self._read_chunks(source, callback), is_sparse)
 
     def open(
         self,
@@ -255,6 +278,11 @@ class PiecelogFileSystem(BulkOperations):
             return SnapshotReader(self, self._pin_path(path), **options)
         install_compression_hooks()
         return TransactionWriter(self, path, mode, **options)
+
+    def _read_chunks(self, source: Any, callback: Any) -> Iterator[bytes]:
+        while chunk := source.read(self.blocksize):
+            yield chunk
+            callback.relative_update(len(chunk))
 
     def _pin_path(self, path: str) -> piecelog.Snapshot:
         """Pin `PATH` or `PATH@SELECTOR`. Every kind of absence raises `FileNotFoundError`."""

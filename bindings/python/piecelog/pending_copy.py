@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from fsspec.spec import AbstractFileSystem
 
 import piecelog
-from piecelog.pending_version import scan_data
+from piecelog.sparse import write_chunks
 
 
 @dataclass
@@ -24,9 +24,7 @@ class PendingCopy:
                 snapshot.file.clone(self.target, snapshot.version)
                 return
             with self.fs.open(self.target, "wb", autocommit=True) as writer:
-                for offset, chunk in scan_data(snapshot):
-                    writer.seek(offset)
-                    writer.write(chunk)
+                write_chunks(writer, snapshot.scan(), is_sparse=True)
 
     def discard(self) -> None:
         self.snapshot.close()

@@ -4,12 +4,12 @@ from __future__ import annotations
 
 import posixpath
 import uuid
-from collections.abc import Iterator
 from contextlib import suppress
 from typing import TYPE_CHECKING, Literal
 
 import piecelog
 from piecelog._native import TEMPORARY_NAME_PREFIX
+from piecelog.sparse import omit_zero_blocks
 
 if TYPE_CHECKING:
     from typing_extensions import Buffer
@@ -75,7 +75,7 @@ class PendingVersion:
             # Another writer has created the path meanwhile. Its versions and tags must stay.
             target = self._client.create(self._path, exist_ok=True)
         with file.pin() as snapshot, target.begin_transaction(self._mode) as transaction:
-            for offset, chunk in scan_data(snapshot):
+            for offset, chunk in omit_zero_blocks(snapshot.scan()):
                 transaction.write(offset, chunk)
             return transaction.commit()
 
@@ -121,14 +121,3 @@ class PendingVersion:
     def _generate_temporary_path(self) -> str:
         directory = posixpath.dirname(self._path)
         return posixpath.join(directory, f"{TEMPORARY_NAME_PREFIX}{uuid.uuid4()}")
-
-
-def scan_data(snapshot: piecelog.Snapshot) -> Iterator[tuple[int, bytes]]:
-    """Yield the offset and bytes of each chunk that is not all zeros, and always the last byte."""
-    offset = 0
-    for chunk in snapshot.scan():
-        if chunk != bytes(len(chunk)):
-            yield offset, chunk
-        elif offset + len(chunk) == snapshot.size:
-            yield snapshot.size - 1, b"\0"
-        offset += len(chunk)

@@ -24,6 +24,7 @@ mod publication;
 mod read;
 mod selector;
 mod session;
+mod sparse;
 mod upload_window;
 mod write;
 
@@ -47,6 +48,7 @@ pub use piecelog_runtime::Environment;
 pub use publication::Watch;
 pub use read::{ReadResult, Scan, Snapshot};
 pub use selector::parse_selector;
+pub use sparse::find_data_ranges;
 pub use write::{
     AppendResult, StagedData, Transaction, TransactionMode, WriteData, WriteRange, count_rows,
 };

@@ -2,12 +2,11 @@
 
 use std::fs::File;
 use std::io::{self, Read, Seek};
-use std::ops::Range;
 use std::os::fd::AsFd;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use piecelog_client::Bytes;
+use piecelog_client::{Bytes, find_data_ranges};
 use piecelog_proto::limits::MAX_PIECE_BYTES;
 use rustix::fs::{SeekFrom, seek};
 use rustix::io::Errno;
@@ -17,9 +16,6 @@ use crate::standard_streams::is_link_to_closed_input;
 
 /// The number of chunks that are read ahead of the upload.
 const READ_AHEAD_CHUNK_COUNT: usize = 2;
-const BLOCK_BYTES: usize = 4096;
-/// The most holes that may split a chunk, since each adds one of the version's limited ranges.
-const MAX_INNER_HOLE_COUNT: usize = 32_768;
 
 /// Bytes of the input. The last chunk is empty, and has the input's length as its offset.
 #[derive(Clone, Default)]
@@ -95,24 +91,6 @@ fn send_chunks(
             offset += skip_hole(file)?;
         }
     }
-}
-
-fn find_data_ranges(data: &[u8], inner_hole_count: &mut usize) -> Vec<Range<usize>> {
-    let mut ranges = Vec::<Range<usize>>::new();
-    let blocks = (0..).step_by(BLOCK_BYTES).zip(data.chunks(BLOCK_BYTES));
-    for (start, block) in blocks.filter(|(_, block)| ![0; BLOCK_BYTES].starts_with(block)) {
-        let end = start + block.len();
-        match ranges.last_mut() {
-            Some(last) if last.end == start || *inner_hole_count == MAX_INNER_HOLE_COUNT => {
-                last.end = end;
-            }
-            last => {
-                *inner_hole_count += usize::from(last.is_some());
-                ranges.push(start..end);
-            }
-        }
-    }
-    ranges
 }
 
 /// Moves to the next data or the end of a regular file, and returns the distance.
