@@ -26,3 +26,6 @@ is expected to fail for both.
 
 A second probe passed these expressions and `x(0:*)` to five kinds of dummy argument. `type(*)` with an assumed rank gives them equal descriptors, also
 with `bind(c)`. `class(*)` tells them apart, but passes `cells%level` with the address and size of the whole element, which would store wrong data.
+
+A third probe added `volatile`, `asynchronous`, `contiguous` and `optional` to the dummy argument, and the descriptors stayed equal. `type(*) x(:)` gives
+an empty expression the bounds 1 to 0, but is the first failed attempt. With equal arguments, the module can only refuse both or accept both, and accepting `x(0:*)` loses data.

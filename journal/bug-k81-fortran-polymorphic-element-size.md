@@ -28,3 +28,18 @@ bound 0. The module now refuses that descriptor, and so also expressions of `c_p
 another component of `w` at an array's component. It does the same for a `class(cell)` pointer to a component of an extended type. That copy is
 a valid array of the declared type, with the descriptor of `cells%wind`. `test_ambiguous_argument` is expected to fail for that pointer, and for the
 refused `c_ptr` expression.
+
+**Why the module cannot fix that pointer.** It is a defect of the compiler that needs no piecelog. After `tops => columns%top` with the levels 10, 20 and 30,
+a program without any library prints 10, 11 and 20 for `tops(i)%level`, at `-O0` and `-O2`. The tree dump shows that gfortran 12 multiplies the index by the size of the
+dynamic type instead of the span, also if that type is the declared one. The same loop builds the copy in the caller, before the module runs.
+
+| Dummy argument | Result of a descriptor probe |
+|---|---|
+| `type(*) x(..)`, also `volatile`, `asynchronous`, `contiguous` or `optional` | The copy, whose descriptor equals those of `columns%wind`, `[cell]` and `pack(cells, mask)` but for the address |
+| `type(*) x(:)` | The same |
+| `class(*) x(..)` | The pointer is right, but `columns%wind` has the address of `columns`, and `pack` has the span of an earlier argument |
+| `class(*) x(:)` | The span of the pointer is wrong too |
+
+gfortran omits the copy only for a pointer, which `type(*)` cannot be, and for `bind(c)`, which a type-bound procedure cannot have. A refusal would
+have to cover every component and expression of a derived type, including `[x]` for a scalar. It would stop correct programs to protect those in which
+the compiler already gives wrong values, so it was not made.
