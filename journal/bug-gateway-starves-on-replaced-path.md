@@ -8,6 +8,6 @@
 
 **Fix.** A download without a tag skips the second lookup if it has the version that the first one recorded.
 
-**Tests.** None in the project; the finder's script was run.
+**Tests.** `a_download_succeeds_while_its_path_is_replaced_in_every_round_trip`, and for the earlier fix `a_listing_omits_a_tag_that_its_file_got_after_a_replacement`. Both run the gateway's handlers on a simulated cluster.
 
 **Cost.** None.

@@ -19,6 +19,8 @@ mod metrics;
 mod mutable_urls;
 mod origin;
 mod pins;
+#[cfg(test)]
+mod replaced_path_tests;
 mod routes;
 mod sampler;
 mod server;
