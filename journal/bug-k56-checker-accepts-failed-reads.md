@@ -27,9 +27,16 @@ crates/server/tests/cluster.
 
 **Cost.** A run with lost data ends up to 180 s later for each batch of failed reads. The repetitions hold short pins.
 
+**Third fix.** The checker still reported success after it had skipped calls. A result is now passed, failed or inconclusive. Unverified calls and
+undecided versions make it inconclusive. So does a read that fails while `piecelog-faults run` injects no fault, which the new entry `no_injected_fault` marks.
+The commands then exit with 3. CI accepts that code, so it is as strict as before and does not depend on the load. The tests are
+`a_history_with_bytes_that_no_client_wrote_does_not_pass`, `a_failed_read_passes_only_with_an_injected_fault` and
+`check_does_not_succeed_if_it_is_inconclusive`. The cost is that a script must handle code 3.
+
 **Still open.**
 
-- In an interval with too many candidates, the bytes that only unknown writes can explain are not verified.
-  `bytes_that_no_unknown_write_explains_are_a_violation` is expected to fail.
-- On real processes, a read that fails without a fault and succeeds when repeated is accepted. So is one whose version expires, or whose
-  range is overwritten, before the repetition pins it.
+- In an interval with too many candidates, the bytes that only unknown writes can explain are not verified. A test per byte would decide little on real
+  histories, in which an unknown append may be at any offset and a long payload has all 251 values. `bytes_that_no_unknown_write_explains_are_a_violation` is expected to fail.
+- On real processes, a bug and an overload give the same history, so a read that fails without a fault and succeeds when repeated is no violation.
+  `a_failed_read_on_real_machines_is_decided` is expected to fail. Faults follow each other at once, so most of a run lies within a fault or its recovery.
+  There such a read is accepted, as is one whose version expires, or whose range is overwritten, before the repetition pins it.

@@ -67,6 +67,7 @@ pub fn check_history(history: &[Entry], options: &CheckOptions) -> CheckReport {
     let mut operations = Vec::new();
     let mut isolations = availability::Isolations::default();
     let mut fault_free_intervals = Vec::new();
+    let mut no_injection_intervals = Vec::new();
     for entry in history {
         match *entry {
             Entry::Operation(ref operation) => operations.push(&**operation),
@@ -78,6 +79,9 @@ pub fn check_history(history: &[Entry], options: &CheckOptions) -> CheckReport {
             }
             Entry::FaultFree { clock, start_us, end_us } => {
                 fault_free_intervals.push((clock, start_us..end_us));
+            }
+            Entry::NoInjectedFault { clock, start_us, end_us } => {
+                no_injection_intervals.push((clock, start_us..end_us));
             }
             Entry::Settings { retention_us, history_bytes, lease_timeout_us } => {
                 let window = Duration::from_micros(retention_us);
@@ -104,6 +108,8 @@ pub fn check_history(history: &[Entry], options: &CheckOptions) -> CheckReport {
     naming::check_names(&operations, &options, &mut report);
     availability::check_isolated_clients(&operations, &isolations, &mut report);
     availability::check_errors(&operations, &fault_free_intervals, &mut report);
+    report.unexplained_failure_count =
+        availability::count_unexplained_failures(&operations, &no_injection_intervals);
     report
 }
 

@@ -29,6 +29,12 @@ pub enum Entry {
         start_us: u64,
         end_us: u64,
     },
+    /// Like `FaultFree`, on real machines, whose overload is a fault that no history records.
+    NoInjectedFault {
+        clock: u32,
+        start_us: u64,
+        end_us: u64,
+    },
     /// The cluster's settings, which replace those of the `CheckOptions`.
     Settings {
         retention_us: u64,

@@ -61,6 +61,8 @@ pub struct CheckReport {
     /// Versions that only a write that took effect after its call can explain, and for which too
     /// many such writes had to be considered.
     pub undecided_version_count: u64,
+    /// Reads that failed on real machines without an injected fault, through a bug or an overload.
+    pub unexplained_failure_count: u64,
     pub interface_counts: BTreeMap<Interface, InterfaceCounts>,
     /// Operations that ran entirely while their client was cut off from the majority.
     pub isolated_operation_count: u64,
@@ -72,8 +74,18 @@ pub struct CheckReport {
 }
 
 impl CheckReport {
+    /// Whether every call was verified, and none violates a promise.
     pub fn is_success(&self) -> bool {
         self.violation_count == 0
+            && self.unverified_read_count == 0
+            && self.unverified_write_count == 0
+            && self.undecided_version_count == 0
+            && self.unexplained_failure_count == 0
+    }
+
+    /// Whether the check found no violation, but cannot exclude one.
+    pub fn is_inconclusive(&self) -> bool {
+        self.violation_count == 0 && !self.is_success()
     }
 
     pub(crate) fn add_violation(&mut self, promise: Promise, message: String) {
@@ -114,6 +126,13 @@ impl fmt::Display for CheckReport {
             self.verified_read_count, self.unverified_read_count
         )?;
         writeln!(formatter, "undecided versions: {}", self.undecided_version_count)?;
+        writeln!(formatter, "failed reads without a fault: {}", self.unexplained_failure_count)?;
+        let result = match (self.is_success(), self.is_inconclusive()) {
+            (true, _) => "passed",
+            (_, true) => "inconclusive",
+            _ => "failed",
+        };
+        writeln!(formatter, "result: {result}")?;
         write!(formatter, "violations: {}", self.violation_count)?;
         self.violations.iter().try_for_each(|Violation { promise, message }| {
             write!(formatter, "\n  {promise:?}: {message}")

@@ -16,7 +16,7 @@ Exit codes:
   0  success
   1  failure; nothing was applied
   2  invalid usage
-  3  outcome unknown: the change applies whole or not at all
+  3  outcome unknown: the change applies whole or not at all, or `check` is inconclusive
   4  `wait` timed out";
 
 /// An invalid combination of arguments that the parser cannot detect.

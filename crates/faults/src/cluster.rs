@@ -80,11 +80,11 @@ impl Cli {
 
 impl ClusterArguments {
     /// Runs `test` on a new cluster. After a failure, it prints the end of each node's log.
-    pub fn run_with_cluster(
+    pub fn run_with_cluster<T>(
         &self,
         options: ClusterOptions,
-        test: impl FnOnce(&mut Cluster) -> anyhow::Result<()>,
-    ) -> anyhow::Result<()> {
+        test: impl FnOnce(&mut Cluster) -> anyhow::Result<T>,
+    ) -> anyhow::Result<T> {
         let options = ClusterOptions { settings: SETTINGS, use_proxy_addresses: true, ..options };
         let mut cluster = self.start_cluster(&options)?;
         let result = test(&mut cluster);

@@ -17,10 +17,15 @@ mod socket_owners;
 mod stall;
 
 use std::path::PathBuf;
+use std::process::ExitCode;
 use std::time::Duration;
 
 use clap::Parser;
+use piecelog_check::CheckReport;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+/// As for `piecelog check`.
+const INCONCLUSIVE_EXIT_CODE: u8 = 3;
 
 #[derive(Parser)]
 #[command(about)]
@@ -61,20 +66,30 @@ enum Command {
     },
 }
 
-fn main() -> anyhow::Result<()> {
+fn main() -> anyhow::Result<ExitCode> {
     let maximum = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
     match Command::parse() {
-        Command::Run(arguments) => run::run_faults(&arguments),
+        Command::Run(arguments) => return Ok(get_exit_code(&run::run_faults(&arguments)?)),
         Command::Stall(arguments) => stall::measure_stalls(&arguments),
         Command::Record(arguments) => recording::record_history(&arguments),
         Command::Verify { histories, config, clock_skew, time } => {
             let history = recording::load_histories(&histories)?;
-            recording::verify_history(history, config.as_deref(), &time, clock_skew)
+            let report = recording::verify_history(history, config.as_deref(), &time, clock_skew)?;
+            return Ok(get_exit_code(&report));
         }
         Command::ServeTime { address } => clock::serve_time(&address),
         Command::RecordIsolation { clock, duration, time } => {
             recording::record_isolation(clock, duration, &time)
         }
+    }?;
+    Ok(ExitCode::SUCCESS)
+}
+
+fn get_exit_code(report: &CheckReport) -> ExitCode {
+    if report.is_success() {
+        return ExitCode::SUCCESS;
     }
+    eprintln!("The check is inconclusive: it found no violation, but could not verify every call.");
+    ExitCode::from(INCONCLUSIVE_EXIT_CODE)
 }

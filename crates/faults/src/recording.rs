@@ -8,8 +8,8 @@ use anyhow::{Context, ensure};
 use clap::Args;
 use futures::future::{OptionFuture, join_all};
 use piecelog_check::{
-    CheckOptions, Entry, Recorder, WorkloadOptions, check_history, format_history, parse_history,
-    read_back, repeat_failed_reads, run_client,
+    CheckOptions, CheckReport, Entry, Recorder, WorkloadOptions, check_history, format_history,
+    parse_history, read_back, repeat_failed_reads, run_client,
 };
 use piecelog_client::Environment;
 use piecelog_proto::cluster::ClusterSettings;
@@ -210,7 +210,7 @@ pub async fn verify_history(
     config: Option<&Path>,
     time: &TimeArguments,
     clock_skew: Duration,
-) -> anyhow::Result<()> {
+) -> anyhow::Result<CheckReport> {
     let clock_skew = if time.time_server.is_some() { Duration::ZERO } else { clock_skew };
     let recorder = create_recorder(u32::MAX, Arc::new(time.open_source()?));
     recorder.add_entries(history);
@@ -220,7 +220,7 @@ pub async fn verify_history(
     let report =
         check_history(&recorder.take_history(), &CheckOptions { clock_skew, ..Default::default() });
     println!("{report}");
-    ensure!(report.is_success(), "the history has {} violations", report.violation_count);
+    ensure!(report.violation_count == 0, "the history has {} violations", report.violation_count);
     ensure!(report.verified_read_count > 0, "the history has no verified read");
-    Ok(())
+    Ok(report)
 }

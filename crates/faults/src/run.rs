@@ -12,14 +12,14 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use clap::{Args, ValueEnum};
-use piecelog_check::Entry;
+use piecelog_check::{CheckReport, Entry};
 use piecelog_launcher::ClusterOptions;
 use piecelog_proto::cluster::REPLICA_COUNT;
 use rand::prelude::*;
 use rustix::process::Signal;
 
 use crate::child_process::ChildProcess;
-use crate::clock::TimeArguments;
+use crate::clock::{TimeArguments, get_unix_us};
 use crate::cluster::{Cli, Cluster, ClusterArguments};
 use crate::coverage::Coverage;
 use crate::fault::{Fault, Injection};
@@ -72,6 +72,8 @@ struct RecorderProcess {
     clock: u32,
     history_path: PathBuf,
     isolations_us: Vec<Range<u64>>,
+    /// From the start of each fault until the cluster was fully redundant again.
+    faults_us: Vec<Range<u64>>,
 }
 
 impl RecorderProcess {
@@ -89,7 +91,13 @@ impl RecorderProcess {
         cluster.proxy.register_process(process.0.id().try_into()?, Peer::Recorder(index));
         let output = BufReader::new(process.0.stdout.take().expect("stdout is piped"));
         output.lines().next().context("a recording process failed to start")??;
-        Ok(Self { process, clock: index.try_into()?, history_path, isolations_us: Vec::new() })
+        Ok(Self {
+            process,
+            clock: index.try_into()?,
+            history_path,
+            isolations_us: Vec::new(),
+            faults_us: Vec::new(),
+        })
     }
 
     fn terminate(&mut self) -> anyhow::Result<ExitStatus> {
@@ -109,6 +117,12 @@ impl RecorderProcess {
             start_us: interval.start,
             end_us: interval.end,
         }));
+        let mut start_us = 0;
+        for fault_us in self.faults_us.iter().chain([&(u64::MAX..u64::MAX)]) {
+            let (clock, end_us) = (self.clock, fault_us.start);
+            history.push(Entry::NoInjectedFault { clock, start_us, end_us });
+            start_us = fault_us.end;
+        }
         Ok(history)
     }
 }
@@ -120,7 +134,7 @@ impl Drop for RecorderProcess {
     }
 }
 
-pub fn run_faults(arguments: &RunArguments) -> anyhow::Result<()> {
+pub fn run_faults(arguments: &RunArguments) -> anyhow::Result<CheckReport> {
     let options = ClusterOptions {
         node_count: arguments.nodes,
         log_node_count: arguments.log_nodes,
@@ -139,13 +153,14 @@ pub fn run_faults(arguments: &RunArguments) -> anyhow::Result<()> {
         })?;
         let histories: Vec<_> =
             recorders.into_iter().map(RecorderProcess::finish).collect::<Result<_, _>>()?;
-        verify_history(
+        let report = verify_history(
             histories.into_iter().flatten().collect(),
             Some(&cli.config_path),
             &TimeArguments::default(),
             CLOCK_SKEW,
         )?;
-        cluster.wait_until_repaired()
+        cluster.wait_until_repaired()?;
+        Ok(report)
     })
 }
 
@@ -186,12 +201,15 @@ fn inject_faults(
                 duration,
                 rng: SmallRng::from_rng(&mut rng),
             };
+            let start_us = get_unix_us();
             let isolation_us =
                 injection.run(fault).with_context(|| format!("during {description}"))?;
             recorders[recorder_index].isolations_us.extend(isolation_us);
             let end_time = Instant::now();
             cluster.wait_until_redundant().with_context(|| format!("after {description}"))?;
             eprintln!("  fully redundant after {:.1?}", end_time.elapsed());
+            let fault_us = start_us..get_unix_us();
+            recorders.iter_mut().for_each(|recorder| recorder.faults_us.push(fault_us.clone()));
             coverage.add_sample(&cluster.get_status());
         }
     }

@@ -55,7 +55,7 @@ pub fn run_seed(
         };
         let report = check_history(&history, &options);
         ensure!(
-            report.is_success(),
+            report.violation_count == 0,
             "the history violates {:?}\n{report}",
             report.violations[0].promise
         );

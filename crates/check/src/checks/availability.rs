@@ -5,7 +5,8 @@ use std::ops::Range;
 
 use piecelog_proto::ErrorKind;
 
-use crate::{Call, CheckReport, Operation, Promise, Selector};
+use crate::failed_reads::is_read_failure;
+use crate::{Call, CheckReport, Interface, Operation, Outcome, Promise, Selector};
 
 /// The intervals during which one client, or all clients of a clock, were cut off from the majority.
 #[derive(Default)]
@@ -50,6 +51,21 @@ fn is_fault_free_read(operation: &Operation, intervals: &[(u32, Range<u64>)]) ->
         && intervals
             .iter()
             .any(|(clock, interval)| *clock == operation.clock && is_within(operation, interval))
+}
+
+/// Counts the reads that failed within `intervals`. Mounts and gateways have faults of their own,
+/// and a call that never returned belongs to a client that the workload has crashed.
+pub fn count_unexplained_failures(
+    operations: &[&Operation],
+    intervals: &[(u32, Range<u64>)],
+) -> u64 {
+    let is_unexplained = |operation: &Operation| {
+        matches!(operation.interface, Interface::Rust | Interface::Python)
+            && operation.error_kind().is_some_and(is_read_failure)
+            && operation.outcome != Outcome::never_returned()
+            && is_fault_free_read(operation, intervals)
+    };
+    operations.iter().filter(|operation| is_unexplained(operation)).count() as u64
 }
 
 fn is_within(operation: &Operation, interval: &Range<u64>) -> bool {

@@ -78,7 +78,7 @@ fn clock_skew_applies_only_between_clocks() {
     let options =
         CheckOptions { clock_skew: std::time::Duration::from_millis(1), ..Default::default() };
     let history = create_history().with_read(Selector::Latest, 1, "aaaa");
-    assert!(!check_history(&history.0, &options).is_success());
+    assert!(check_history(&history.0, &options).violation_count > 0);
     assert!(
         check_history(&history.edit_last(|operation| operation.clock = 1).0, &options).is_success()
     );
@@ -157,6 +157,33 @@ fn a_failed_read_without_a_fault_violates_p1() {
         fail_read(0, 8000, 9000).assert_violations(&[]);
         fail_read(1, 0, 9000).assert_violations(&[]);
     }
+}
+
+/// Checks a read that fails from 3000 to 3500 µs and then succeeds, after `edit` of the failure.
+fn check_repeated_read(fault_start_us: u64, edit: impl FnOnce(&mut Operation)) -> CheckReport {
+    let history = create_history()
+        .with_error(create_read(Selector::Latest), ErrorKind::Unavailable)
+        .edit_last(edit)
+        .with_read(Selector::Latest, 2, "aabbb")
+        .with_entry(Entry::NoInjectedFault { clock: 0, start_us: 0, end_us: fault_start_us });
+    check_history(&history.0, &CheckOptions::default())
+}
+
+#[test]
+fn a_failed_read_passes_only_with_an_injected_fault() {
+    assert!(!check_repeated_read(9000, |_| {}).is_success());
+    assert!(check_repeated_read(3200, |_| {}).is_success());
+    assert!(check_repeated_read(9000, |read| read.interface = Interface::Mount).is_success());
+    let message = "the call never returned".to_owned();
+    let outcome = Outcome::Error { kind: ErrorKind::OutcomeUnknown, message };
+    assert!(check_repeated_read(9000, |read| read.outcome = outcome).is_success());
+}
+
+#[test]
+#[should_panic(expected = "the checker cannot tell a bug from an overload")]
+fn a_failed_read_on_real_machines_is_decided() {
+    let report = check_repeated_read(9000, |_| {});
+    assert!(!report.is_inconclusive(), "the checker cannot tell a bug from an overload");
 }
 
 #[test]

@@ -36,10 +36,20 @@ fn different_reads_of_one_version_violate_p2() {
     add_read(12, "acbdefghijkl").assert_violations(&[Promise::P2]);
 }
 
-#[test]
-#[should_panic(expected = "the checker accepted bytes that no client wrote")]
-fn bytes_that_no_unknown_write_explains_are_a_violation() {
+fn check_unwritten_byte() -> CheckReport {
     let history = create_ambiguous_history().with_read(Selector::Latest, 12, "abcdefghijkX");
-    let report = check_history(&history.0, &CheckOptions::default());
-    assert!(!report.is_success(), "the checker accepted bytes that no client wrote");
+    check_history(&history.0, &CheckOptions::default())
+}
+
+#[test]
+fn a_history_with_bytes_that_no_client_wrote_does_not_pass() {
+    let report = check_unwritten_byte();
+    assert!(!report.is_success() && !report.to_string().contains("passed"), "{report}");
+}
+
+#[test]
+#[should_panic(expected = "the checker missed bytes that no client wrote")]
+fn bytes_that_no_unknown_write_explains_are_a_violation() {
+    let violation_count = check_unwritten_byte().violation_count;
+    assert!(violation_count > 0, "the checker missed bytes that no client wrote");
 }

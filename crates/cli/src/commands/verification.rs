@@ -8,6 +8,7 @@ use clap::Args;
 use piecelog_bench::{BenchArguments, run_bench};
 use piecelog_check::{CheckOptions, check_history, parse_history};
 use piecelog_launcher::{ClusterOptions, TemporaryCluster};
+use piecelog_proto::format_error;
 use tokio::sync::oneshot;
 
 use crate::arguments::{GlobalOptions, parse_duration};
@@ -80,7 +81,14 @@ impl CheckCommand {
         let check_options = CheckOptions { clock_skew: self.clock_skew, ..CheckOptions::default() };
         let report = check_history(&history, &check_options);
         let printed = options.print_report(&report, &report);
-        ensure!(report.is_success(), "the history violates a promise");
+        ensure!(report.violation_count == 0, "the history violates a promise");
+        ensure!(
+            report.is_success(),
+            format_error!(
+                OutcomeUnknown,
+                "the check is inconclusive: it could not verify every call"
+            )
+        );
         printed
     }
 }

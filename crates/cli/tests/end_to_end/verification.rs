@@ -1,7 +1,7 @@
 //! `demo`, `check` and `completions`.
 
 use predicates::str::contains;
-use serde_json::Value;
+use serde_json::{Value, json};
 use tempfile::TempDir;
 
 use crate::support::Cli;
@@ -22,6 +22,24 @@ fn check_names_the_malformed_line() {
     let path = directory.path().join("history.jsonl");
     std::fs::write(&path, "\n{\n").unwrap();
     Cli::without_cluster().assert_failure(&format!("check {}", path.display()), 1, "line 2");
+}
+
+#[test]
+fn check_does_not_succeed_if_it_is_inconclusive() {
+    let directory = TempDir::new().unwrap();
+    let path = directory.path().join("history.jsonl");
+    let read = json!({"operation": {
+        "client": 1, "clock": 0, "start_us": 2, "end_us": 3, "path": "/file", "opened_us": 0,
+        "call": {"read": {"selector": "latest", "offset": 0, "length": 1}},
+        "outcome": {"error": {"kind": "Unavailable", "message": ""}},
+    }});
+    for (end_us, exit_code, result) in [(1, 0, "result: passed"), (9, 3, "result: inconclusive")] {
+        let interval = json!({"no_injected_fault": {"clock": 0, "start_us": 0, "end_us": end_us}});
+        std::fs::write(&path, format!("{read}\n{interval}\n")).unwrap();
+        let mut command =
+            Cli::without_cluster().build_command(&format!("check {}", path.display()));
+        command.assert().code(exit_code).stdout(contains(result));
+    }
 }
 
 #[test]
