@@ -3,12 +3,14 @@
 use std::any::Any;
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use piecelog_proto::{Error, Result, format_error};
 use piecelog_runtime::Stream;
 use rustls::crypto::{CryptoProvider, ring};
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
+use rustls::time_provider::{DefaultTimeProvider, TimeProvider};
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
@@ -22,14 +24,33 @@ const TLS_HANDSHAKE_PREFIX: [u8; 2] = [22, 3];
 const READ_BUFFER_BYTES: usize = 32 << 10;
 /// The most that is encrypted for one system call. The buffer exists only during a write.
 const MAX_WRITE_BYTES: usize = 256 << 10;
+/// 1975-01-01, from which every generated certificate is valid.
+const CERTIFICATE_START_TIME: Duration = Duration::from_secs(157_766_400);
 
 type BufferedStream = BufReader<Box<dyn Stream>>;
+
+/// Treats a clock that was reset to 1970 as being at [`CERTIFICATE_START_TIME`].
+#[derive(Debug)]
+struct ClampedTime<T>(T);
+
+impl<T: TimeProvider> TimeProvider for ClampedTime<T> {
+    fn current_time(&self) -> Option<UnixTime> {
+        Some(self.0.current_time()?.max(UnixTime::since_unix_epoch(CERTIFICATE_START_TIME)))
+    }
+}
 
 #[derive(Clone)]
 pub(crate) struct ClientTransport(Option<TlsConnector>);
 
 impl ClientTransport {
     pub(crate) fn new(ca_certificate: Option<&str>) -> Result<Self> {
+        Self::with_clock(ca_certificate, DefaultTimeProvider)
+    }
+
+    fn with_clock(
+        ca_certificate: Option<&str>,
+        clock: impl TimeProvider + 'static,
+    ) -> Result<Self> {
         let Some(pem) = ca_certificate else { return Ok(Self(None)) };
         let mut roots = RootCertStore::empty();
         for certificate in parse_certificates("ca_certificate", pem)? {
@@ -42,6 +63,7 @@ impl ClientTransport {
             .expect("the provider supports TLS 1.3")
             .with_root_certificates(roots)
             .with_no_client_auth();
+        config.time_provider = Arc::new(ClampedTime(clock));
         config.resumption = rustls::client::Resumption::disabled();
         Ok(Self(Some(Arc::new(config).into())))
     }
@@ -129,4 +151,30 @@ fn parse_certificates(key: &str, pem: &str) -> Result<Vec<CertificateDer<'static
 
 fn describe_invalid_key(key: &str, cause: impl std::fmt::Display) -> Error {
     format_error!(InvalidArgument, "{key} is invalid: {cause}")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::CertificateAuthority;
+
+    #[derive(Debug)]
+    struct ResetClock;
+
+    impl TimeProvider for ResetClock {
+        fn current_time(&self) -> Option<UnixTime> {
+            Some(UnixTime::since_unix_epoch(Duration::ZERO))
+        }
+    }
+
+    #[tokio::test]
+    async fn a_clock_that_was_reset_to_1970_accepts_a_node_certificate() {
+        let authority = CertificateAuthority::generate().unwrap();
+        let server = ServerTransport::new(Some(&authority.issue_node_certificate().unwrap()));
+        let client = ClientTransport::with_clock(Some(&authority.certificate), ResetClock);
+        let (client, server) = (client.unwrap(), server.unwrap());
+        let (client_stream, server_stream) = tokio::io::duplex(READ_BUFFER_BYTES);
+        let connection = client.wrap_stream(Box::new(client_stream));
+        tokio::try_join!(connection, server.wrap_stream(Box::new(server_stream))).unwrap();
+    }
 }
