@@ -2,6 +2,7 @@
 //!
 //! The input streams through a transaction, so memory does not grow with its size.
 
+mod holes;
 mod input;
 
 use std::path::{Path, PathBuf};

@@ -12,6 +12,7 @@ use rustix::fs::{SeekFrom, seek};
 use rustix::io::Errno;
 use tokio::sync::mpsc;
 
+use super::holes::HoleFinder;
 use crate::standard_streams::is_link_to_closed_input;
 
 /// The number of chunks that are read ahead of the upload.
@@ -70,13 +71,13 @@ fn send_chunks(
     size: Option<u64>,
     send_chunk: impl Fn(Chunk) -> io::Result<()>,
 ) -> io::Result<()> {
-    let (mut offset, mut inner_hole_count) = (0, 0);
+    let (mut offset, mut hole_finder) = (0, HoleFinder::new(size));
     loop {
         let mut data = Vec::with_capacity(MAX_PIECE_BYTES);
         let length = file.take(MAX_PIECE_BYTES as u64).read_to_end(&mut data)?;
         let data = Bytes::from(data);
         let ranges = match is_sparse {
-            true => find_data_ranges(&data, &mut inner_hole_count),
+            true => hole_finder.find_data_ranges(&data),
             false => Vec::from_iter(std::iter::once(0..length)),
         };
         let is_in_hole = ranges.is_empty();
