@@ -210,6 +210,7 @@ impl RootService {
 
     async fn list_tokens(self: Arc<Self>, _: ListTokens) -> Result<Vec<TokenInfo>, RpcError> {
         self.record_token_key().await?;
-        self.query_latest(|state| state.tokens.list_tokens()).await
+        let now_unix_ms = self.context.environment.get_unix_ms();
+        self.query_latest(|state| state.tokens.list_tokens(now_unix_ms)).await
     }
 }
