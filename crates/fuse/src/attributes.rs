@@ -112,7 +112,14 @@ impl Mount {
                     self.refresh_open_entry(number, &file).await?;
                     node = self.get_node(number)?;
                 }
-                file.fetch_status().await?
+                let status = file.fetch_status().await?;
+                if let Some(writer) = file.get_writer()
+                    && is_seek
+                    && !is_own_thread(thread_id)
+                {
+                    writer.preallocation.record_seek(status.size);
+                }
+                status
             }
             None => {
                 let status = self.fetch_status(&node).await;

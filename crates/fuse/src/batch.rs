@@ -1,13 +1,20 @@
 //! Collects writes that become one version: the parts of one call, or the calls of a batch.
 
+use std::collections::BTreeMap;
+use std::mem;
+
 use bytes::Bytes;
 use fuser::Errno;
-use piecelog_client::{ByteRange, File, Transaction, TransactionMode};
+use piecelog_client::{ByteRange, File, GroupId, Transaction, TransactionMode};
+use piecelog_proto::LeaseId;
 use piecelog_proto::limits::MAX_RUNS_PER_VERSION;
 use piecelog_proto::log::CommitResult;
 use rangemap::RangeSet;
+use rustc_hash::FxHashMap;
 
+use crate::change_checks::confirm_leases;
 use crate::error::{Result, convert_error};
+use crate::thread_status::find_process_id;
 
 /// A batch is committed early at this many requests, each of which adds at most two runs.
 const MAX_BATCH_PART_COUNT: usize = MAX_RUNS_PER_VERSION / 4;
@@ -19,11 +26,14 @@ pub(crate) struct PendingVersion {
     /// The end of the written data. In `Append` mode it is relative to the end of the file.
     end: u64,
     part_count: usize,
+    /// The lease to which the commit is bound.
+    lease_id: Option<LeaseId>,
 }
 
 impl PendingVersion {
     pub(crate) fn new(file: &File, mode: TransactionMode) -> Self {
-        Self { transaction: file.begin_transaction(mode), mode, end: 0, part_count: 0 }
+        let (transaction, lease_id) = (file.begin_transaction(mode), file.get_bound_lease_id());
+        Self { transaction, mode, end: 0, part_count: 0, lease_id }
     }
 
     pub(crate) async fn add_part(&mut self, offset: u64, data: Bytes) -> Result<()> {
@@ -43,23 +53,43 @@ impl PendingVersion {
 pub(crate) struct Batch {
     version: Option<PendingVersion>,
     ranges: RangeSet<u64>,
+    /// One file for each lease of the locks on other files under which the writes were made.
+    locked_files: BTreeMap<(GroupId, Option<LeaseId>), File>,
+    /// The process of each thread that has added a call.
+    process_ids: FxHashMap<u32, Option<u32>>,
     /// Once writes that returned have been lost, every later write, fsync and close fails.
     failure: Option<Errno>,
 }
 
 impl Batch {
-    /// Adds all parts of one call.
+    pub(crate) fn is_empty(&self) -> bool {
+        self.version.is_none()
+    }
+
+    pub(crate) fn has_write_of_process(&self, process_id: Option<u32>) -> bool {
+        self.process_ids.values().any(|&id| id == process_id)
+    }
+
+    /// Adds all parts of one call of `thread_id`, which the locks on `locked_files` protect.
     pub(crate) async fn add_call(
         &mut self,
+        thread_id: u32,
         file: &File,
         mode: TransactionMode,
         parts: Vec<(u64, Bytes)>,
+        locked_files: Vec<File>,
     ) -> Result<()> {
         let has_room = |version: &PendingVersion| {
-            version.mode == mode && version.part_count < MAX_BATCH_PART_COUNT
+            version.mode == mode
+                && version.part_count < MAX_BATCH_PART_COUNT
+                && file.get_bound_lease_id().is_none_or(|id| version.lease_id == Some(id))
         };
         if !self.version.as_ref().is_some_and(has_room) {
             self.commit().await?;
+        }
+        self.process_ids.entry(thread_id).or_insert_with(|| find_process_id(thread_id));
+        for file in locked_files {
+            self.locked_files.insert((file.key().group, file.get_bound_lease_id()), file);
         }
         let version = self.version.get_or_insert_with(|| PendingVersion::new(file, mode));
         for (offset, data) in parts {
@@ -72,9 +102,15 @@ impl Batch {
     pub(crate) async fn commit(&mut self) -> Result<()> {
         if let Some(version) = self.version.take() {
             self.ranges.clear();
+            self.process_ids.clear();
             // This remains if the commit is cancelled.
             self.failure = Some(Errno::EIO);
-            self.failure = version.commit().await.err();
+            let locked_files = Vec::from_iter(mem::take(&mut self.locked_files).into_values());
+            let commit = async {
+                confirm_leases(&locked_files).await?;
+                version.commit().await
+            };
+            self.failure = commit.await.err();
         }
         self.failure.map_or(Ok(()), Err)
     }

@@ -44,7 +44,7 @@ impl Mount {
         confirm_leases(&locked_files).await.map(|()| file)
     }
 
-    fn list_process_locks(&self, thread_id: u32) -> Vec<File> {
+    pub(crate) fn list_process_locks(&self, thread_id: u32) -> Vec<File> {
         let holders = self.locks.list_exclusive_holders();
         // All processes outside the PID namespace have the ID 0.
         let process_id = LazyCell::new(|| find_process_id(thread_id).unwrap_or(0));
@@ -91,18 +91,20 @@ impl Mount {
 }
 
 /// Polls `change` only within `lease_timeout` of the start of a successful `confirm_locks`, so that it
-/// sends no request after a pause of the mount has ended the locks.
+/// sends no request after a pause of the mount has ended the locks. It then fails with `EIO`, because
+/// an earlier request may have been applied.
 async fn run_while_confirmed<T, F: Future<Output = Result<()>>>(
     lease_timeout: Duration,
     mut confirm_locks: impl FnMut() -> F,
     change: impl Future<Output = Result<T>>,
 ) -> Result<T> {
-    let mut change = pin!(change);
+    let (mut change, mut has_begun) = (pin!(change), false);
     loop {
         let deadline = Instant::now() + lease_timeout;
-        confirm_locks().await?;
+        confirm_locks().await.map_err(|error| if has_begun { Errno::EIO } else { error })?;
         let attempt = poll_fn(|context| {
             if Instant::now() < deadline {
+                has_begun = true;
                 change.as_mut().poll(context).map(Some)
             } else {
                 Poll::Ready(None)
@@ -114,7 +116,7 @@ async fn run_while_confirmed<T, F: Future<Output = Result<()>>>(
     }
 }
 
-async fn confirm_leases(files: &[File]) -> Result<()> {
+pub(crate) async fn confirm_leases(files: &[File]) -> Result<()> {
     let leases = files.iter().map(|file| ((file.key().group, file.get_bound_lease_id()), file));
     let confirmations =
         Vec::from_iter(BTreeMap::from_iter(leases).into_values().map(File::confirm_lease));
@@ -134,7 +136,9 @@ mod tests {
     #[tokio::test]
     async fn change_continues_after_a_pause_only_if_its_locks_are_valid() {
         let lease_timeout = Duration::from_millis(20);
-        for expected in [Ok(()), Err(Errno::ESTALE)] {
+        for (later_confirmation, expected) in
+            [(Ok(()), Ok(())), (Err(Errno::ESTALE), Err(Errno::EIO))]
+        {
             let change = async {
                 std::thread::sleep(lease_timeout);
                 tokio::task::yield_now().await;
@@ -142,7 +146,7 @@ mod tests {
             };
             let mut confirmation = Ok(());
             let confirm_locks =
-                || std::future::ready(std::mem::replace(&mut confirmation, expected));
+                || std::future::ready(std::mem::replace(&mut confirmation, later_confirmation));
             assert_eq!(run_while_confirmed(lease_timeout, confirm_locks, change).await, expected);
         }
     }

@@ -21,7 +21,6 @@ use piecelog_proto::namespace::{self, ExpectedEntry};
 
 use crate::attributes::VersionStatus;
 use crate::error::Result;
-use crate::handles::OpenFile;
 use crate::helper_threads::is_own_thread;
 use crate::locks::{LockRequest, WHOLE_FILE};
 use crate::mount::Mount;
@@ -299,11 +298,10 @@ impl AsyncFilesystem for Dispatcher {
             };
             Ok(self.0.locks.select_write_handle(file, owner))
         };
-        if is_append {
-            let is_other_open = |other: &OpenFile| {
-                other.file.key() == open_file.file.key() && !std::ptr::eq(other, &*open_file)
-            };
-            self.0.settle_process_batches(context.pid(), is_other_open).await;
+        let mut locked_files = Vec::new();
+        if self.0.options.batch_writes && !is_append {
+            locked_files = self.0.list_process_locks(context.pid());
+            locked_files.retain(|other| other.key() != open_file.file.key());
         }
         let part = WritePart {
             caller: self.0.identify_caller(context.pid(), number),
@@ -311,6 +309,7 @@ impl AsyncFilesystem for Dispatcher {
             data: Bytes::from_owner(data),
             is_append,
             other_opens: self.0.list_other_batches(&open_file),
+            locked_files,
         };
         open_file
             .get_writer()

@@ -237,17 +237,15 @@ impl Mount {
         let _ = self.commit_batches(Some(key)).await;
     }
 
-    /// Like [`Self::settle_batches`], for the opens by the process of `thread_id` that satisfy `is_selected`.
+    /// Like [`Self::settle_batches`], for the process of `thread_id` and the opens that satisfy `is_selected`.
     pub(crate) async fn settle_process_batches(
         &self,
         thread_id: u32,
         is_selected: impl Fn(&OpenFile) -> bool,
     ) {
         if self.options.batch_writes {
-            let process_id = LazyLock::new(|| find_process_id(thread_id));
             let files = self.files.list_items(|file| !file.is_snapshot() && is_selected(file));
-            let files = files.iter().filter(|file| file.process_id == *process_id);
-            join_all(Vec::from_iter(files.map(|file| file.commit_batch()))).await;
+            settle_process_opens(thread_id, &files).await;
         }
     }
 
@@ -260,4 +258,18 @@ impl Mount {
             self.files.list_items(|open_file| key.is_none_or(|key| key == open_file.file.key()));
         join_all(files.iter().map(|file| file.commit_batch())).await.into_iter().collect()
     }
+}
+
+/// Commits the batches of those `files` that the process of `thread_id` has opened or has written to.
+pub(crate) async fn settle_process_opens(thread_id: u32, files: &[Arc<OpenFile>]) {
+    let process_id = LazyLock::new(|| find_process_id(thread_id));
+    let settle_open = async |file: &Arc<OpenFile>| {
+        if let Some(writer) = file.get_writer()
+            && (file.process_id == *process_id || writer.has_batched_write(*process_id).await)
+        {
+            // Its own descriptor reports a failure.
+            let _ = writer.commit_batch().await;
+        }
+    };
+    join_all(Vec::from_iter(files.iter().map(settle_open))).await;
 }

@@ -42,6 +42,7 @@ mod open;
 mod open_permissions;
 mod parallel_readahead;
 mod pinned_version;
+mod preallocation;
 mod prefetch;
 mod privileges;
 mod process_files;

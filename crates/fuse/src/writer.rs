@@ -22,8 +22,9 @@ use crate::caller::Caller;
 use crate::caller_memory::CallerBuffers;
 use crate::caller_stop::CallerStop;
 use crate::error::{Result, convert_error};
-use crate::handles::OpenFile;
+use crate::handles::{OpenFile, settle_process_opens};
 use crate::mount::MountOptions;
+use crate::preallocation::Preallocation;
 use crate::short_counts::correct_short_call;
 use crate::shutdown::Shutdown;
 use crate::system_call::{
@@ -45,6 +46,8 @@ pub(crate) struct WritePart {
     pub(crate) is_append: bool,
     /// Their batches precede this write wherever they overlap with it.
     pub(crate) other_opens: Vec<Arc<OpenFile>>,
+    /// The other files whose locks must still be valid when the batch of this write commits.
+    pub(crate) locked_files: Vec<File>,
 }
 
 pub(crate) struct Writer {
@@ -53,6 +56,7 @@ pub(crate) struct Writer {
     has_failed_write: AtomicBool,
     batch: Option<tokio::sync::Mutex<Batch>>,
     pub(crate) append_position: Arc<AppendPosition>,
+    pub(crate) preallocation: Preallocation,
 }
 
 /// Reads `range` from the latest version. It fails if the locks that bind `file` were lost by then.
@@ -74,6 +78,7 @@ impl Writer {
             has_failed_write: AtomicBool::new(false),
             batch: options.batch_writes.then(Default::default),
             append_position: Arc::new(AppendPosition::new(device)),
+            preallocation: Preallocation::default(),
         }
     }
 
@@ -84,7 +89,14 @@ impl Writer {
         part: WritePart,
         shutdown: &Shutdown,
     ) -> Result<()> {
-        let WritePart { caller, offset, data, is_append: has_append_flag, other_opens } = part;
+        let WritePart {
+            caller,
+            offset,
+            data,
+            is_append: has_append_flag,
+            other_opens,
+            locked_files,
+        } = part;
         let (direction, length) = (Direction::Write, data.len() as u64);
         let request = Request { caller, direction, offset, length, has_append_flag };
         if let Some(mut call) = self.calls.take_continued_call(request).await
@@ -94,9 +106,10 @@ impl Writer {
             return Ok(());
         }
         let _guard = shutdown.admit_request()?;
-        let result =
-            async { self.store_call(&file.await?, request, data, &other_opens, shutdown).await }
-                .await;
+        let result = async {
+            self.store_call(&file.await?, request, data, &other_opens, locked_files, shutdown).await
+        }
+        .await;
         self.has_failed_write.fetch_or(result.is_err(), Relaxed);
         let mut call = result?;
         call.take_part(length);
@@ -140,6 +153,7 @@ impl Writer {
                 self.commit_batch().await?;
                 let arguments = self.describe_call(request).await?;
                 let remainder = ByteRange::new(offset, offset + arguments.byte_count);
+                self.preallocation.record_read(remainder);
                 let call = UnfinishedCall {
                     first_request: request,
                     arguments,
@@ -168,6 +182,13 @@ impl Writer {
         match &self.batch {
             Some(batch) => batch.lock().await.commit().await,
             None => Ok(()),
+        }
+    }
+
+    pub(crate) async fn has_batched_write(&self, process_id: Option<u32>) -> bool {
+        match &self.batch {
+            Some(batch) => batch.lock().await.has_write_of_process(process_id),
+            None => false,
         }
     }
 
@@ -213,6 +234,7 @@ impl Writer {
         request: Request,
         data: Bytes,
         other_opens: &[Arc<OpenFile>],
+        locked_files: Vec<File>,
         shutdown: &Shutdown,
     ) -> Result<UnfinishedCall> {
         let Request { caller: Caller { thread_id, .. }, offset, length, .. } = request;
@@ -242,11 +264,21 @@ impl Writer {
         let mut chunks =
             chunks.inspect_ok(|(_, data)| call.chunks.extend(is_append.then(|| data.clone())));
         if let Some(batch) = &self.batch {
-            let chunks = chunks.try_collect().await?;
+            let chunks: Vec<_> = chunks.try_collect().await?;
+            let is_preallocation = !is_append && self.preallocation.record_write(range, &chunks);
+            if is_append {
+                settle_process_opens(thread_id, other_opens).await;
+            }
             for other in other_opens.iter().filter_map(|other| other.get_writer()?.batch.as_ref()) {
                 other.lock().await.commit_before(mode, range).await;
             }
-            batch.lock().await.add_call(file, mode, chunks).await?;
+            let mut batch = batch.lock().await;
+            let is_only_call = batch.is_empty();
+            batch.add_call(thread_id, file, mode, chunks, locked_files).await?;
+            if is_preallocation && is_only_call {
+                batch.commit().await?;
+            }
+            drop(batch);
             complete_byte_count(&call).await;
             return Ok(call);
         }

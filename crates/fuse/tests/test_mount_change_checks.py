@@ -153,3 +153,13 @@ def test_creating_open_truncates_no_write_that_follows_the_creation(path, client
             list(executor.map(lambda name: path.with_name(name).write_bytes(b""), names))
             list(appends)
             assert [path.with_name(name).read_bytes() for name in names] == [b"data"] * 8
+
+
+def test_zeros_stay_in_their_batch_unless_they_follow_a_seek_to_the_end(start_mount, file):
+    path = start_mount("--batch-writes").path / file.path[1:]
+    with path.open("r+b", buffering=0) as stream:
+        stream.write(bytes(4))
+        stream.seek(0, os.SEEK_END)
+        for data in (bytes(4), b"data", bytes(4)):
+            stream.write(data)
+        assert file.stat().version == 0

@@ -6,10 +6,85 @@ import json
 import os
 import signal
 import subprocess
-from contextlib import ExitStack
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
+from threading import Barrier, Event
 
+import pytest
 from cluster_fixtures import Cluster, wait_until
-from mount_calls import expect_error
+from mount_calls import MIB, expect_error
+
+
+@contextmanager
+def pause_processes(*process_ids):
+    try:
+        for process_id in process_ids:
+            os.kill(process_id, signal.SIGSTOP)
+        yield
+    finally:
+        for process_id in process_ids:
+            os.kill(process_id, signal.SIGCONT)
+
+
+def rename_during(directory, run_fault):
+    """Rename files in threads until `run_fault` returns, and return the errors.
+
+    Each is an error number, and whether the failed rename was applied.
+    """
+
+    def rename_until_stopped(thread_index):
+        source = directory / f"{thread_index}" / "0"
+        source.parent.mkdir()
+        source.touch()
+        barrier.wait(60)
+        while not stop.is_set():
+            try:
+                source = source.rename(source.with_name(str(int(source.name) + 1)))
+            except OSError as error:
+                return error.errno, not source.exists()
+
+    stop, barrier = Event(), Barrier(9)
+    with ThreadPoolExecutor(8) as executor:
+        results = executor.map(rename_until_stopped, range(8))
+        try:
+            barrier.wait(60)
+            time.sleep(0.2)
+            run_fault()
+        finally:
+            stop.set()
+        return set(results) - {None}
+
+
+def test_rename_under_a_valid_lock_survives_a_long_outage(start_mount, tmp_path):
+    def pause_nodes():
+        nodes = json.loads((cluster.directory / "cluster.json").read_text())["nodes"]
+        with pause_processes(*(node["pid"] for node in nodes)):
+            time.sleep(6)
+
+    with ExitStack() as stack:
+        cluster = Cluster(tmp_path / "cluster", "--lease-timeout", "5s")
+        stack.callback(cluster.stop)
+        directory = start_mount(cluster=cluster).path
+        fcntl.lockf(stack.enter_context((directory / "db").open("wb")), fcntl.LOCK_EX)
+        assert rename_during(directory, pause_nodes) == set()
+
+
+def test_applied_rename_under_an_expired_lock_fails_only_with_eio(private_cluster, start_mount):
+    def expire_lock():
+        with pause_processes(paused_mount.process.pid):
+            fcntl.lockf(successor, fcntl.LOCK_EX)
+            time.sleep(1)
+
+    paused_mount, other_mount = (start_mount(cluster=private_cluster) for _ in range(2))
+    with (
+        (paused_mount.path / "db").open("wb") as database,
+        (other_mount.path / "db").open("wb") as successor,
+    ):
+        fcntl.lockf(database, fcntl.LOCK_EX)
+        errors = rename_during(paused_mount.path, expire_lock)
+    assert errors <= {(errno.ESTALE, False), (errno.EIO, False), (errno.EIO, True)}
 
 
 def test_process_with_an_expired_lock_changes_no_other_file(private_cluster, start_mount):
@@ -49,6 +124,58 @@ def test_process_with_an_expired_lock_changes_no_other_file(private_cluster, sta
         fcntl.lockf(database, fcntl.LOCK_UN)
         journal.write(b"er")
     assert path.read_bytes() == b"newer"
+
+
+@pytest.mark.parametrize("prefix", [b"", b"unlocked"])
+def test_batch_of_another_file_fails_after_the_expiry_of_its_lock(
+    private_cluster, start_mount, prefix
+):
+    """The leases of the journals are younger, so most outlive that of the lock."""
+    paused_mount = start_mount("--batch-writes", cluster=private_cluster)
+    other_mount = start_mount(cluster=private_cluster)
+    paths = [paused_mount.path / f"journal{index}" for index in range(8)]
+    with (
+        (paused_mount.path / "db").open("wb") as database,
+        (other_mount.path / "db").open("wb") as successor,
+    ):
+        journals = [os.open(path, os.O_WRONLY | os.O_CREAT) for path in paths]
+        for journal in journals:
+            os.write(journal, prefix)
+        fcntl.lockf(database, fcntl.LOCK_EX)
+        for journal in journals:
+            os.write(journal, bytes(MIB))
+        with pause_processes(paused_mount.process.pid):
+            fcntl.lockf(successor, fcntl.LOCK_EX)
+        with ThreadPoolExecutor(len(journals)) as executor:
+            closes = [executor.submit(os.close, journal) for journal in journals]
+    assert all(isinstance(close.exception(), OSError) for close in closes)
+    assert {path.read_bytes() for path in paths} == {prefix}
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="a PID namespace needs root")
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="both have the process ID 0")
+def test_expired_lock_outside_the_pid_namespace_stops_no_other_process(
+    private_cluster, start_mount, tmp_path
+):
+    command = ["unshare", "--pid", "--mount-proc", "--kill-child", "piecelog", "mount"]
+    command += ["--allow-split-calls", tmp_path / "container"]
+    command[-1].mkdir()
+    successor_path = start_mount(cluster=private_cluster).path / "db"
+    with ExitStack() as stack:
+        launcher = subprocess.Popen(command, env=private_cluster.get_environment())
+        stack.enter_context(launcher)
+        stack.callback(launcher.kill)
+        directory = Path(f"/proc/{launcher.pid}/root{command[-1]}")
+        successor = stack.enter_context(successor_path.open("wb"))
+        wait_until((directory / "db").exists)
+        fcntl.lockf(stack.enter_context((directory / "db").open("wb")), fcntl.LOCK_EX)
+        mount_id = int(Path(f"/proc/{launcher.pid}/task/{launcher.pid}/children").read_text())
+        with pause_processes(mount_id):
+            fcntl.lockf(successor, fcntl.LOCK_EX)
+        other = subprocess.run(["touch", directory / "other"], capture_output=True, check=False)
+    if b"Stale file handle" in other.stderr:
+        pytest.fail("the lock of another process has fenced `touch`")
+    assert other.returncode == 0
 
 
 def test_fstat_of_a_locked_file_works_without_the_root_group(start_mount, tmp_path):

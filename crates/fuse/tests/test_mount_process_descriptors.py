@@ -38,6 +38,19 @@ def test_process_reads_its_batched_appends_in_their_order(start_mount, file):
         assert path.read_bytes() == b"123"
 
 
+def test_child_reads_its_batched_appends_to_an_inherited_descriptor(start_mount, file):
+    source = """import os, sys
+second = os.open(sys.argv[1], os.O_WRONLY)
+os.write(1, b"1")
+assert os.stat(sys.argv[1]).st_size == 1
+for descriptor, data in [(1, b"2"), (second, b"3"), (1, b"4")]:
+    os.pwritev(descriptor, [data], 0, os.RWF_APPEND)"""
+    path = start_mount("--batch-writes").path / file.path[1:]
+    with path.open("wb") as stream:
+        subprocess.check_call([sys.executable, "-c", source, path], stdout=stream)
+    assert path.read_bytes() == b"1234"
+
+
 @pytest.mark.parametrize("previous_holder", ["parent", "child"])
 def test_lock_keeps_the_version_that_the_parent_reads_after_an_unlock(path, file, previous_holder):
     def read_in_child():

@@ -41,6 +41,19 @@ def test_mpi_io(write_grid, implementation, mode):
     assert np.array_equal(np.memmap(path, np.float32, "r"), EXPECTED_GRID.ravel())
 
 
+@pytest.mark.parametrize("initial_size", [0, 1000, 20_000_000])
+def test_batched_preallocation_keeps_the_data_of_other_ranks(
+    cluster, start_mount, file, tmp_path, initial_size
+):
+    size = 20_000_000
+    file.write(0, b"o" * initial_size)
+    paths = [start_mount("--batch-writes").path / file.path[1:] for _ in range(2)]
+    run_command("mpicc.mpich", Path(__file__).with_name("programs") / "preallocate.c", cwd=tmp_path)
+    command = ["mpiexec.mpich", "-n", "2", tmp_path / "a.out", str(size), *paths]
+    run_command(*command, env=cluster.get_environment())
+    assert file.read().data.count(b"n") == size
+
+
 def test_fortran_direct_access_with_halos(write_grid):
     path = write_grid("mpich", "direct_access.f90", "independent")
     assert path.read_bytes() == EXPECTED_GRID.tobytes()
