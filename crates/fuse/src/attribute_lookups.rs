@@ -1,17 +1,18 @@
 //! Gives the kernel new attributes of open nodes, by looking them up under a reserved name.
 //!
 //! A notification cannot lower a size. It also waits for locked pages while it holds `/dev/fuse`, so a
-//! mount that is killed during one never exits.
+//! mount that is killed during one never exits. If no path leads to the mount after `umount -l`, it
+//! requests the attributes through a descriptor of a waiting caller instead.
 
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, SystemTime};
 
-use fuser::asynchronous::EntryResponse;
+use fuser::asynchronous::{AttrResponse, EntryResponse};
 use fuser::{Errno, FileAttr, Generation, INodeNo};
 use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
-use rustix::fs::{CWD, Mode, OFlags, SeekFrom, open, seek};
+use rustc_hash::{FxHashMap, FxHashSet};
+use rustix::fs::{AtFlags, CWD, Mode, OFlags, SeekFrom, Statx, StatxFlags, open, seek, statx};
 use tokio::sync::SetOnce;
 
 use crate::attributes::{VersionStatus, build_attributes};
@@ -19,6 +20,7 @@ use crate::error::Result;
 use crate::helper_threads::start_helper_thread;
 use crate::mount::{Mount, read_cached_status};
 use crate::mount_root::MountRoot;
+use crate::process_files::open_through_thread;
 
 const MAX_LOOKUP_COUNT: usize = 16;
 /// The kernel ignores the response to each seek that overlaps with the event of a read.
@@ -32,6 +34,25 @@ pub(crate) struct AttributeLookups {
     root: Mutex<Weak<MountRoot>>,
     /// The response that each thread of this process is waiting for.
     pending_updates: Mutex<FxHashMap<u32, Update>>,
+    /// Those of `pending_updates` that use a caller's descriptor.
+    descriptor_thread_ids: Mutex<FxHashSet<u32>>,
+    /// The threads that wait in a seek or a lock call. The descriptors of any other thread can be
+    /// unreadable until its `execve` has closed a file, which may wait for the update.
+    caller_ids: Mutex<Vec<u32>>,
+}
+
+/// Lets updates use the descriptors of a thread until it is dropped.
+pub(crate) struct WaitingCaller<'a> {
+    lookups: &'a AttributeLookups,
+    thread_id: u32,
+}
+
+impl Drop for WaitingCaller<'_> {
+    fn drop(&mut self) {
+        let mut caller_ids = self.lookups.caller_ids.lock();
+        let index = caller_ids.iter().position(|&id| id == self.thread_id);
+        caller_ids.swap_remove(index.expect("the caller is registered"));
+    }
 }
 
 impl AttributeLookups {
@@ -41,7 +62,14 @@ impl AttributeLookups {
             device,
             root: Mutex::default(),
             pending_updates: Mutex::default(),
+            descriptor_thread_ids: Mutex::default(),
+            caller_ids: Mutex::default(),
         }
+    }
+
+    pub(crate) fn register_caller(&self, thread_id: u32) -> WaitingCaller<'_> {
+        self.caller_ids.lock().push(thread_id);
+        WaitingCaller { lookups: self, thread_id }
     }
 
     pub(crate) async fn acquire_root(&self) -> Arc<MountRoot> {
@@ -55,24 +83,33 @@ impl AttributeLookups {
     }
 
     pub(crate) async fn send_attributes(self: &Arc<Self>, updates: Vec<Update>) -> Result<()> {
-        self.run_updates(updates, Self::look_up_until_applied).await
+        let apply_update = |lookups: &Self, path: Option<&Path>, update: Update| match path {
+            Some(path) => Self::request_until_applied(update.1, || read_cached_status(CWD, path)),
+            None => lookups.update_through_caller(update),
+        };
+        self.run_updates(updates, apply_update).await
     }
 
     pub(crate) async fn send_maximum_size(self: &Arc<Self>, numbers: Vec<INodeNo>) -> Result<()> {
         let updates = numbers.into_iter().map(|number| (number, VersionStatus::FINAL));
-        self.run_updates(updates.collect(), Self::seek_until_applied).await
+        let apply_update = |_: &Self, path: Option<&Path>, (_, status): Update| {
+            Self::seek_until_applied(path.ok_or(rustix::io::Errno::NOENT)?, status)
+        };
+        self.run_updates(updates.collect(), apply_update).await
     }
 
     async fn run_updates(
         self: &Arc<Self>,
         updates: Vec<Update>,
-        apply_update: fn(&Path, VersionStatus) -> rustix::io::Result<()>,
+        apply_update: fn(&Self, Option<&Path>, Update) -> rustix::io::Result<()>,
     ) -> Result<()> {
         let root = self.acquire_root().await;
         let (lookups, path) = (self.clone(), root.build_reserved_path());
         let apply_updates = move || {
             let result = updates.into_iter().try_for_each(|update| {
-                match lookups.run_on_node(update, || apply_update(&path, update.1)) {
+                match lookups
+                    .run_on_node(update, || apply_update(&lookups, path.as_deref(), update))
+                {
                     // The node has been closed meanwhile, or the mount is stopping.
                     Err(rustix::io::Errno::BADF) => Ok(()),
                     result => result,
@@ -81,7 +118,7 @@ impl AttributeLookups {
             Ok(result?)
         };
         start_helper_thread(apply_updates, drop).await.map_err(|error| {
-            tracing::warn!(%error, "cannot update an open file; the mount point may have moved");
+            tracing::warn!(%error, "cannot update an open file; the mount may be detached");
             Errno::EIO
         })
     }
@@ -95,10 +132,27 @@ impl AttributeLookups {
         result
     }
 
+    fn update_through_caller(&self, (number, status): Update) -> rustix::io::Result<()> {
+        let (device, caller_ids) = (self.device.get(), self.caller_ids.lock().clone());
+        let file = caller_ids.into_iter().find_map(|id| open_through_thread(id, number, *device?));
+        let file = file.ok_or(rustix::io::Errno::NOENT)?;
+        let thread_id = rustix::thread::gettid().as_raw_pid() as u32;
+        self.descriptor_thread_ids.lock().insert(thread_id);
+        let result = Self::request_until_applied(status, || {
+            statx(&file, "", AtFlags::EMPTY_PATH | AtFlags::STATX_FORCE_SYNC, StatxFlags::SIZE)?;
+            read_cached_status(&file, Path::new(""))
+        });
+        self.descriptor_thread_ids.lock().remove(&thread_id);
+        result
+    }
+
     /// The kernel ignores the response if a write through the node has completed since the request.
-    fn look_up_until_applied(path: &Path, status: VersionStatus) -> rustix::io::Result<()> {
+    fn request_until_applied(
+        status: VersionStatus,
+        request_attributes: impl Fn() -> rustix::io::Result<Statx>,
+    ) -> rustix::io::Result<()> {
         for _ in 0..MAX_LOOKUP_COUNT {
-            let cached = read_cached_status(CWD, path)?;
+            let cached = request_attributes()?;
             let time = Duration::new(cached.stx_mtime.tv_sec as u64, cached.stx_mtime.tv_nsec);
             if time == status.compute_unique_time() && cached.stx_size >= status.size {
                 return Ok(());
@@ -131,7 +185,22 @@ impl AttributeLookups {
 }
 
 impl Mount {
-    pub(crate) fn build_update_entry(&self, (number, status): Update) -> Result<EntryResponse> {
+    pub(crate) fn build_update_entry(&self, update: Update) -> Result<EntryResponse> {
+        let attributes = self.build_update_attributes(update)?;
+        self.nodes.lock().repeat_lookup(update.0)?;
+        Ok(EntryResponse::new(Duration::ZERO, Duration::ZERO, attributes, Generation(0)))
+    }
+
+    /// Returns the response to a `getattr`, if `thread_id` has sent it in order to apply an update.
+    pub(crate) fn find_update_response(&self, thread_id: u32) -> Option<Result<AttrResponse>> {
+        let lookups = &self.kernel_cache.lookups;
+        let update = lookups.find_update(thread_id)?;
+        let uses_descriptor = lookups.descriptor_thread_ids.lock().contains(&thread_id);
+        uses_descriptor
+            .then(|| Ok(AttrResponse::new(Duration::ZERO, self.build_update_attributes(update)?)))
+    }
+
+    fn build_update_attributes(&self, (number, status): Update) -> Result<FileAttr> {
         let mut node = self.get_node(number).map_err(|_| Errno::EBADF)?;
         // A write through the node may have extended it since the update began.
         let size = self.kernel_cache.find_size(node.get_file_key()?, number);
@@ -141,12 +210,9 @@ impl Mount {
         } else if size.is_some() {
             self.shutdown.require_running().map_err(|_| Errno::EBADF)?;
         }
-        self.nodes.lock().repeat_lookup(number)?;
         // The kernel drops the pages if the time differs.
         let mtime = SystemTime::UNIX_EPOCH + status.compute_unique_time();
         let size = size.unwrap_or(status.size);
-        let attributes =
-            FileAttr { ino: number, size, mtime, nlink: 1, ..build_attributes(&node, status) };
-        Ok(EntryResponse::new(Duration::ZERO, Duration::ZERO, attributes, Generation(0)))
+        Ok(FileAttr { ino: number, size, mtime, nlink: 1, ..build_attributes(&node, status) })
     }
 }

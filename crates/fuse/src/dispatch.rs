@@ -81,6 +81,10 @@ impl AsyncFilesystem for Dispatcher {
         number: INodeNo,
         handle: Option<FileHandle>,
     ) -> Result<AttrResponse> {
+        if let Some(response) = self.0.find_update_response(context.pid()) {
+            return response;
+        }
+        let _caller = handle.map(|_| self.0.kernel_cache.lookups.register_caller(context.pid()));
         // The kernel names a handle only for `lseek`, and before a read without direct I/O.
         self.0.get_attributes(context.pid(), number, handle.is_some()).await
     }
@@ -499,6 +503,7 @@ impl AsyncFilesystem for Dispatcher {
             is_ofd_wait: false,
         };
         let request = self.0.resolve_lock_range(context.pid(), request).await?;
+        let _caller = self.0.kernel_cache.lookups.register_caller(context.pid());
         self.0.set_range_lock(context, number, request, !non_blocking).await
     }
 
@@ -524,6 +529,7 @@ impl AsyncFilesystem for Dispatcher {
             process_id,
             is_ofd_wait: false,
         };
+        let _caller = self.0.kernel_cache.lookups.register_caller(context.pid());
         self.0.set_flock(context, number, request, !non_blocking).await
     }
 }

@@ -67,13 +67,15 @@ impl Mount {
         Some(())
     }
 
-    /// Removes the marks of the node of `update`, so that group 0 receives its next event.
-    pub(crate) async fn enable_events(&self, update: Update) {
-        let Some(removals) = self.read_guard.mark_removals.get() else { return };
+    /// Removes the marks of the node of `update`, so that group 0 receives its next event. Returns `None`
+    /// if the mount has no fanotify, or no path to the node.
+    pub(crate) async fn enable_events(&self, update: Update) -> Option<()> {
+        let removals = self.read_guard.mark_removals.get()?;
         let root = self.kernel_cache.lookups.acquire_root().await;
         let (_completion, completion) = mpsc::channel();
-        let _ =
-            removals.send(MarkRemoval { update, path: root.build_reserved_path(), _completion });
-        let _ = spawn_blocking(move || completion.recv()).await;
+        removals
+            .send(MarkRemoval { update, path: root.build_reserved_path()?, _completion })
+            .ok()?;
+        spawn_blocking(move || completion.recv()).await.ok().map(drop)
     }
 }

@@ -1,12 +1,13 @@
 //! Finds the nodes that a process has open. Descriptors pass between processes without a request.
 
 use std::ffi::CString;
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::{fs, io};
 
 use fuser::INodeNo;
-use rustix::fs::CWD;
+use rustix::fs::{CWD, Mode, OFlags, open};
 use tokio::task::spawn_blocking;
 
 use crate::mount::{Mount, find_device};
@@ -46,6 +47,16 @@ impl Mount {
         };
         spawn_blocking(scan_links).await?
     }
+}
+
+/// Opens the node `number` with `O_PATH`, through a descriptor of `thread_id`. It sends no request.
+pub(crate) fn open_through_thread(thread_id: u32, number: INodeNo, device: u64) -> Option<OwnedFd> {
+    let is_node = |link: &Path| find_node_number(link, device).ok() == Some(Some(number));
+    let links = fs::read_dir(format!("/proc/{thread_id}/fd")).ok()?.flatten();
+    (links.map(|link| link.path()).filter(|link| is_node(link)))
+        .filter_map(|link| open(&link, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).ok())
+        // Another thread may have replaced the descriptor meanwhile.
+        .find(|file| is_node(format!("/proc/thread-self/fd/{}", file.as_raw_fd()).as_ref()))
 }
 
 /// Returns the node to which `link` refers, or `None` if it is closed or not on `device`.

@@ -3,22 +3,69 @@
 import fcntl
 import os
 import subprocess
+import termios
+from contextlib import ExitStack
+from pathlib import Path
+from struct import pack
 
 import pytest
 from cluster_fixtures import wait_until
+from mount_calls import read_with_sendfile
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="umount needs root")
 
+# The mount then behaves as without `CAP_SYS_ADMIN`.
+WITHOUT_BIND_MOUNT = ["strace", "-Df", "-o", os.devnull, "--seccomp-bpf"]
+WITHOUT_BIND_MOUNT += ["--trace=fanotify_init,open_tree"]
+WITHOUT_BIND_MOUNT += ["--inject=fanotify_init,open_tree:error=EPERM"]
+LAUNCHERS = pytest.mark.parametrize("launcher", [[], WITHOUT_BIND_MOUNT], ids=["root", "user"])
 
-def test_seek_to_the_end_and_lock_work_after_a_lazy_unmount(start_mount, file):
-    mount = start_mount()
+
+def check_seek_and_lock(file, writer, reader):
+    for data in (b"data", b"ne"):
+        file.truncate(0)
+        file.append(data)
+        assert writer.seek(0, os.SEEK_END) == len(data)
+        fcntl.lockf(reader, fcntl.LOCK_SH)
+        assert read_with_sendfile(reader.fileno()) == os.pread(reader.fileno(), 9, 0) == data
+
+
+@LAUNCHERS
+def test_seek_to_the_end_and_lock_work_after_a_lazy_unmount(start_mount, file, launcher):
+    mount = start_mount(*["--allow-cached-size"] * bool(launcher), launcher=launcher)
     path = mount.path / file.path[1:]
     with path.open("r+b") as writer, path.open("rb") as reader:
         subprocess.check_call(["umount", "--lazy", mount.path])
-        file.append(b"data")
-        assert writer.seek(0, os.SEEK_END) == 4
-        fcntl.lockf(reader, fcntl.LOCK_SH)
-        assert reader.read() == b"data"
+        check_seek_and_lock(file, writer, reader)
+    assert mount.process.wait(60) == 0
+
+
+def test_seek_to_the_end_and_lock_work_in_a_detached_directory(start_mount, file):
+    mount = start_mount()
+    directory = os.open(mount.path, os.O_PATH)
+    subprocess.check_call(["umount", "--lazy", mount.path])
+    path = Path(f"/proc/self/fd/{directory}{file.path}")
+    with path.open("r+b") as writer, path.open("rb") as reader:
+        os.close(directory)
+        check_seek_and_lock(file, writer, reader)
+    assert mount.process.wait(60) == 0
+
+
+@LAUNCHERS
+def test_mount_updates_open_files_after_a_move(start_mount, file, tmp_path, launcher):
+    with ExitStack() as stack:
+        # Linux moves no mount whose parent is shared.
+        subprocess.check_call(["mount", "--bind", "--make-private", tmp_path, tmp_path])
+        stack.callback(subprocess.check_call, ["umount", "--lazy", tmp_path])
+        mount = start_mount(*["--allow-cached-size"] * bool(launcher), launcher=launcher)
+        target = tmp_path / "new \\ name"
+        target.mkdir()
+        subprocess.check_call(["mount", "--move", mount.path, target])
+        path = target / file.path[1:]
+        with path.open("r+b") as writer, path.open("rb") as reader:
+            check_seek_and_lock(file, writer, reader)
+            file.truncate(100)
+            wait_until(lambda: fcntl.ioctl(writer, termios.FIONREAD, bytes(4)) == pack("i", 98))
     assert mount.process.wait(60) == 0
 
 
