@@ -40,8 +40,8 @@ impl VersionStatus {
     pub(crate) const FINAL: Self =
         Self { version: Version(u64::MAX), size: MAX_FILE_BYTES, commit_unix_ms: 0 };
 
-    pub(crate) fn increment_time(self) -> Self {
-        Self { commit_unix_ms: self.commit_unix_ms + 1, ..self }
+    pub(crate) fn increment_time(self, distance_ms: u64) -> Self {
+        Self { commit_unix_ms: self.commit_unix_ms + distance_ms, ..self }
     }
 
     /// Returns the commit time since the epoch, with a fraction of a millisecond that names the version.

@@ -4,7 +4,7 @@ use std::mem;
 use std::sync::Arc;
 
 use fuser::INodeNo;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use piecelog_client::{Snapshot, VersionSelector};
 use rustc_hash::FxHashSet;
 
@@ -51,7 +51,7 @@ impl Readers {
     }
 }
 
-struct State {
+pub(crate) struct State {
     prefetcher: Arc<Prefetcher>,
     status: VersionStatus,
     usage: Usage,
@@ -96,6 +96,15 @@ impl PinnedVersion {
         self.state.lock().use_count
     }
 
+    /// Delays all page requests, unless `expected_use_count` is present and differs from the use count.
+    pub(crate) fn lock_state_if(
+        &self,
+        expected_use_count: Option<u64>,
+    ) -> Option<MutexGuard<'_, State>> {
+        Some(self.state.lock())
+            .filter(|state| expected_use_count.is_none_or(|count| count == state.use_count))
+    }
+
     pub(crate) fn record_reader(&self, thread_id: u32) {
         let last_thread_id = mem::replace(&mut self.readers.lock().last_thread_id, thread_id);
         if last_thread_id != thread_id
@@ -132,16 +141,21 @@ impl Mount {
         if file.stat().await.map_err(convert_error)?.version == pinned.get_status().version {
             return Ok(true);
         }
-        let _barrier = if max_usage >= Usage::Read && pinned.state.lock().usage <= max_usage {
-            Some(self.wait_for_reads(number, open_file, pinned).await?)
-        } else {
-            None
-        };
         let snapshot = file.pin(VersionSelector::Latest).await.map_err(convert_error)?;
         let latest = PinnedVersion::new(snapshot).await?.state.into_inner();
-        let previous = match &mut *pinned.state.lock() {
-            state if state.usage > max_usage => return Ok(false),
-            state => mem::replace(state, State { usage: state.usage, ..latest }),
+        let (_barrier, previous) = {
+            let (barrier, mut state) =
+                if max_usage >= Usage::Read && pinned.state.lock().usage <= max_usage {
+                    let (barrier, state) = self.wait_for_reads(number, open_file, pinned).await?;
+                    (Some(barrier), state)
+                } else {
+                    (None, pinned.state.lock())
+                };
+            if state.usage > max_usage {
+                return Ok(false);
+            }
+            let usage = state.usage;
+            (barrier, mem::replace(&mut *state, State { usage, ..latest }))
         };
         let result =
             self.kernel_cache.set_exact_size(file.key(), number, pinned.get_status()).await;

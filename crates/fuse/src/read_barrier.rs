@@ -4,17 +4,21 @@
 //! are invalid, each read begins with a `getattr`. The mount delays those until the version has
 //! advanced, and first waits for the reads in progress. `sendfile`, `splice` and `copy_file_range` send
 //! no `getattr`, so it delays them in their fanotify events, which it enables for that time.
+//!
+//! Without those events, a copy can begin at any time. The version then advances only while the cache is
+//! empty and no page has been requested, so such a copy gets no page of the previous version.
 
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 use fuser::{Errno, INodeNo};
 use futures::future::join_all;
+use parking_lot::MutexGuard;
 
 use crate::error::Result;
 use crate::handles::OpenFile;
 use crate::mount::Mount;
-use crate::pinned_version::PinnedVersion;
+use crate::pinned_version::{PinnedVersion, State};
 use crate::process_files::find_node_number;
 use crate::system_call::{Activity, find_activity};
 use crate::thread_status::{is_waiting_for_position, list_threads};
@@ -66,26 +70,31 @@ impl Mount {
         Ok(())
     }
 
-    /// Waits until no read of the node `number` is in progress. The caller holds its `open_lock`.
-    pub(crate) async fn wait_for_reads(
+    /// Waits until no read of the node `number` is in progress. The caller holds its `open_lock`,
+    /// and must replace the returned state before it releases that.
+    pub(crate) async fn wait_for_reads<'a>(
         &self,
         number: INodeNo,
         open_file: &OpenFile,
-        pinned: &PinnedVersion,
-    ) -> Result<ReadBarrier<'_>> {
+        pinned: &'a PinnedVersion,
+    ) -> Result<(ReadBarrier<'_>, MutexGuard<'a, State>)> {
         let (key, device) = (open_file.file.key(), *self.device.wait().await);
         let deadline = Instant::now() + self.client.options().timeout;
         self.read_guard.delayed_events.lock().insert(number, Default::default());
         let barrier = ReadBarrier { mount: self, number };
-        self.enable_events((number, pinned.get_status())).await;
+        let has_events = self.enable_events((number, pinned.get_status())).await.is_some();
         // A new time makes the kernel drop the pages, and the attributes stay invalid.
-        let mut status = pinned.get_status().increment_time();
-        let mut use_count = pinned.get_use_count();
-        self.kernel_cache.set_exact_size(key, number, status).await?;
-        let mut process_ids = pinned.readers.lock().process_ids.clone();
-        process_ids.extend(open_file.process_id);
-        let list_all_threads =
-            || Vec::from_iter(process_ids.iter().copied().flat_map(list_threads));
+        let drop_pages = async || {
+            let use_count = pinned.get_use_count();
+            let status = pinned.get_status().increment_time(use_count + 1);
+            self.kernel_cache.set_exact_size(key, number, status).await.map(|()| use_count)
+        };
+        let mut use_count = drop_pages().await?;
+        let list_all_threads = || {
+            let mut process_ids = pinned.readers.lock().process_ids.clone();
+            process_ids.extend(open_file.process_id);
+            Vec::from_iter(process_ids.into_iter().flat_map(list_threads))
+        };
         let mut thread_ids = list_all_threads();
         loop {
             let activities = join_all(thread_ids.iter().map(|&id| find_activity(id))).await;
@@ -104,8 +113,10 @@ impl Mount {
                 Some(Activity::Computation) => has_requests,
                 _ => false,
             });
-            if thread_ids.is_empty() {
-                return Ok(barrier);
+            if thread_ids.is_empty()
+                && let Some(state) = pinned.lock_state_if((!has_events).then_some(use_count))
+            {
+                return Ok((barrier, state));
             }
             if Instant::now() >= deadline {
                 tracing::warn!(
@@ -115,13 +126,12 @@ impl Mount {
                 return Err(Errno::ENOLCK);
             }
             tokio::time::sleep(POLL_INTERVAL).await;
-            // Without fanotify, any thread can begin a copy meanwhile.
-            if self.read_guard.mark_removals.get().is_none() {
-                thread_ids = list_all_threads();
-            }
             if !has_blocked_read {
-                (status, use_count) = (status.increment_time(), pinned.get_use_count());
-                self.kernel_cache.set_exact_size(key, number, status).await?;
+                use_count = drop_pages().await?;
+            }
+            // Without events, any thread can begin a copy meanwhile.
+            if !has_events {
+                thread_ids = list_all_threads();
             }
         }
     }

@@ -10,6 +10,8 @@ import pytest
 
 MIB = 1 << 20
 WITHOUT_PTRACE = ["setpriv", "--bounding-set=-sys_ptrace"]
+WITHOUT_FANOTIFY = ["strace", "-Df", "-o", os.devnull, "--seccomp-bpf", "--trace=fanotify_init"]
+WITHOUT_FANOTIFY += ["--inject=fanotify_init:error=EPERM"]
 # These numbers are those of x86-64.
 SYS_IO_SETUP, SYS_IO_DESTROY, SYS_IO_GETEVENTS, SYS_IO_SUBMIT = range(206, 210)
 IOCB_CMD_PREAD, IOCB_CMD_PWRITE = range(2)

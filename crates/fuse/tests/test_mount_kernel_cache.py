@@ -14,10 +14,7 @@ from contextlib import ExitStack
 
 import pytest
 from cluster_fixtures import wait_until
-from mount_calls import MIB, allow_refusal, copy_range, read_with_sendfile
-
-WITHOUT_FANOTIFY = ["strace", "-Df", "-o", os.devnull, "--seccomp-bpf", "--trace=fanotify_init"]
-WITHOUT_FANOTIFY += ["--inject=fanotify_init:error=EPERM"]
+from mount_calls import MIB, WITHOUT_FANOTIFY, allow_refusal, copy_range, read_with_sendfile
 
 
 @pytest.fixture(params=[[], WITHOUT_FANOTIFY], ids=["guarded", "unguarded"])

@@ -12,7 +12,7 @@ from contextlib import ExitStack
 
 import h5py
 import pytest
-from mount_calls import MIB, copy_range
+from mount_calls import MIB, WITHOUT_FANOTIFY, copy_range
 
 
 @pytest.mark.parametrize("suffix", ["", "@"])
@@ -124,6 +124,24 @@ def test_sendfile_that_begins_during_a_lock_returns_one_version(start_mount, fil
             assert len(set(receiver.recv(size, socket.MSG_WAITALL))) == 1
             wait([lock], timeout=0.2)
         lock.result()
+
+
+def test_sendfile_at_any_time_of_a_lock_returns_one_version_without_fanotify(start_mount, file):
+    def write_version(number):
+        file.writev([(offset, bytes([number])) for offset in range(0, size, 4096)])
+
+    size = 4 * MIB - 4095
+    write_version(0)
+    path = start_mount(launcher=WITHOUT_FANOTIFY).path / file.path[1:]
+    with path.open("rb") as reader, ThreadPoolExecutor() as executor:
+        for number in range(1, 41):
+            write_version(number)
+            with open(os.memfd_create("output"), "rb") as output:
+                lock = executor.submit(fcntl.lockf, reader, fcntl.LOCK_SH)
+                time.sleep(number / 2000)
+                assert os.sendfile(output.fileno(), reader.fileno(), 0, size) == size
+                lock.result()
+                assert set(os.pread(output.fileno(), size, 0)[::4096]) in ({number - 1}, {number})
 
 
 @pytest.mark.xfail(strict=True, raises=BlockingIOError, reason="it looks like a lock file")
