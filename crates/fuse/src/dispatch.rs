@@ -420,6 +420,7 @@ impl AsyncFilesystem for Dispatcher {
         if is_own_thread(context.pid()) {
             return Ok(());
         }
+        self.0.record_cached_reads();
         let result = self.fsync(context, number, handle, false).await;
         let open_file = self.0.files.get_item(handle)?;
         open_file.has_closed_descriptor.store(true, Ordering::SeqCst);

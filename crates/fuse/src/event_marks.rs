@@ -13,6 +13,7 @@ use nix::sys::fanotify::{Fanotify, MarkFlags, MaskFlags};
 use rustix::fs::CWD;
 use tokio::task::spawn_blocking;
 
+use crate::access_events::AccessMarks;
 use crate::attribute_lookups::Update;
 use crate::mount::Mount;
 use crate::mount_root::MountRoot;
@@ -29,13 +30,22 @@ pub(crate) struct MarkRemoval {
 }
 
 impl Mount {
-    /// Must be called on a helper thread whose descriptor table has `groups`.
-    pub(crate) fn start_mark_removals(self: &Arc<Self>, groups: Arc<[Fanotify]>) -> io::Result<()> {
+    /// Must be called on a helper thread whose descriptor table has `groups` and `access_marks`.
+    pub(crate) fn start_mark_removals(
+        self: &Arc<Self>,
+        groups: Arc<[Fanotify]>,
+        access_marks: Option<Arc<AccessMarks>>,
+    ) -> io::Result<()> {
         let (mount, (sender, removals)) = (self.clone(), mpsc::channel());
         self.read_guard.mark_removals.get_or_init(|| sender);
         let remove_marks = move |MarkRemoval { update, path, _completion }| {
             drop(mount.read_guard.addition_lock.write());
+            let was_pinned = (mount.nodes.lock().get_node(update.0))
+                .is_ok_and(|node| node.has_been_pinned && node.open_file.strong_count() == 0);
             mount.kernel_cache.lookups.run_on_node(update, || {
+                if let Some(marks) = access_marks.as_ref().filter(|_| was_pinned) {
+                    let _ = marks.remove_mark(&path);
+                }
                 // In this order, some group receives the events of the node at any time.
                 for (index, flags) in [
                     (0, MarkFlags::FAN_MARK_IGNORED_MASK),

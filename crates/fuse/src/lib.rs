@@ -8,6 +8,7 @@
 //! The kernel caches no file attributes and no written data.
 #![allow(clippy::disallowed_methods, reason = "this crate does not run in the simulator")]
 
+mod access_events;
 mod allocation;
 mod append_position;
 mod attribute_lookups;

@@ -23,7 +23,7 @@ pub(crate) struct PinnedVersion {
 
 #[derive(Default)]
 pub(crate) struct Readers {
-    /// The processes that have sent a request for a read.
+    /// The processes that are known to have read.
     pub(crate) process_ids: FxHashSet<u32>,
     /// The processes whose current locks apply to this open.
     locking_process_ids: FxHashSet<u32>,
@@ -35,6 +35,13 @@ pub(crate) struct Readers {
 }
 
 impl Readers {
+    pub(crate) fn record_read(&mut self, process_id: u32) {
+        self.process_ids.insert(process_id);
+        if !self.locking_process_ids.contains(&process_id) {
+            self.unlocked_process_ids.insert(process_id);
+        }
+    }
+
     pub(crate) fn record_lock(&mut self, process_id: u32) {
         self.locking_process_ids.insert(process_id);
         self.unlocked_process_ids.remove(&process_id);
@@ -111,11 +118,7 @@ impl PinnedVersion {
             && !is_own_thread(thread_id)
             && let Some(process_id) = find_process_id(thread_id)
         {
-            let mut readers = self.readers.lock();
-            readers.process_ids.insert(process_id);
-            if !readers.locking_process_ids.contains(&process_id) {
-                readers.unlocked_process_ids.insert(process_id);
-            }
+            self.readers.lock().record_read(process_id);
         }
     }
 

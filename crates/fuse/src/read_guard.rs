@@ -5,7 +5,7 @@
 //! the rejected designs.
 
 use std::hash::BuildHasher;
-use std::os::fd::{AsRawFd, BorrowedFd};
+use std::os::fd::{AsRawFd, BorrowedFd, RawFd};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock, mpsc};
 use std::{io, mem, thread};
@@ -22,6 +22,7 @@ use rustix::fs::{CWD, SeekFrom, seek};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::SetOnce;
 
+use crate::access_events::{AccessEvents, AccessMarks};
 use crate::caller_stop::restart_call;
 use crate::error::Result;
 use crate::event_marks::MarkRemoval;
@@ -33,12 +34,13 @@ use crate::service_manager::store_groups;
 use crate::system_call::{ReadKind, classify_read};
 
 /// A response wakes all callers that wait on its group, so the nodes are spread over several. By
-/// default, Linux allows 128 groups per user.
-const GROUP_COUNT: usize = 4;
+/// default, Linux allows 128 groups per user, and `access_events` has another.
+const GROUP_COUNT: usize = 3;
 
 #[derive(Default)]
 pub(crate) struct ReadGuard {
     is_running: SetOnce<bool>,
+    pub(crate) access_events: AccessEvents,
     /// For each listening thread, the nodes of the events that it is receiving, in their order.
     event_nodes: Mutex<FxHashMap<u32, Vec<INodeNo>>>,
     pub(crate) mark_removals: OnceLock<mpsc::Sender<MarkRemoval>>,
@@ -68,8 +70,9 @@ impl ReadGuard {
 
 impl Mount {
     pub(crate) async fn start_read_guard(self: &Arc<Self>, directory: PathBuf) {
-        let mount = self.clone();
-        let result = start_helper_thread(move || start_listeners(&mount, &directory), drop).await;
+        let (mount, access_group) = (self.clone(), self.read_guard.access_events.create_group());
+        let start = move || start_listeners(&mount, &directory, access_group);
+        let result = start_helper_thread(start, drop).await;
         if let Err(error) = &result
             && !self.options.allow_cached_size
         {
@@ -97,7 +100,11 @@ const MISSING_GUARD_MESSAGE: &str = "cannot use fanotify, so the mount refuses t
     read-write or as NAME@; run it as root within fs.fanotify.max_user_groups and \
     fs.inotify.max_user_instances, or pass --allow-cached-size";
 
-fn start_listeners(mount: &Arc<Mount>, directory: &Path) -> io::Result<()> {
+fn start_listeners(
+    mount: &Arc<Mount>,
+    directory: &Path,
+    access_group: Option<RawFd>,
+) -> io::Result<()> {
     // The kernel would allow the calls that do not fit into a limited queue.
     let flags =
         InitFlags::FAN_CLASS_CONTENT | InitFlags::FAN_REPORT_TID | InitFlags::FAN_UNLIMITED_QUEUE;
@@ -108,10 +115,18 @@ fn start_listeners(mount: &Arc<Mount>, directory: &Path) -> io::Result<()> {
     let unmount_watch = watch_unmount(directory)?;
     store_groups(&unmount_watch, &groups);
     start_holder(unmount_watch, groups.clone())?;
-    mount.start_mark_removals(groups.clone())?;
+    // Without them, the mount notices only the readers that send a request.
+    let access_marks =
+        access_group.and_then(|group| AccessMarks::duplicate_group(group).ok()).map(Arc::new);
+    mount.start_mark_removals(groups.clone(), access_marks.clone())?;
     for index in 0..GROUP_COUNT {
         let runtime = Builder::new_current_thread().enable_time().build()?;
-        let listener = Arc::new(Listener { mount: mount.clone(), groups: groups.clone(), index });
+        let listener = Arc::new(Listener {
+            mount: mount.clone(),
+            groups: groups.clone(),
+            access_marks: access_marks.clone(),
+            index,
+        });
         thread::Builder::new().spawn(move || listener.receive_events(&runtime))?;
     }
     let flags = MarkFlags::FAN_MARK_ADD | MarkFlags::FAN_MARK_FILESYSTEM;
@@ -122,6 +137,7 @@ fn start_listeners(mount: &Arc<Mount>, directory: &Path) -> io::Result<()> {
 struct Listener {
     mount: Arc<Mount>,
     groups: Arc<[Fanotify]>,
+    access_marks: Option<Arc<AccessMarks>>,
     index: usize,
 }
 
@@ -168,6 +184,9 @@ impl PendingRead {
             }));
         }
         let is_pinned = self.update_node(|node| node.is_pinned == Some(true));
+        if let Some(marks) = self.listener.access_marks.as_ref().filter(|_| is_pinned) {
+            let _ = marks.add_mark(self.get_file());
+        }
         // A failure costs only time.
         let _ = self.move_later_events(is_pinned);
         drop(guard);

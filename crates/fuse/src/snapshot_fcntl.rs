@@ -52,6 +52,7 @@ impl Mount {
         open_file: &OpenFile,
         process_id: u32,
     ) -> Result<()> {
+        self.record_cached_reads();
         let opens = self.files.list_items(|other| {
             other.file.key() == open_file.file.key()
                 && other.is_snapshot()
@@ -143,6 +144,7 @@ impl Mount {
 
     /// Must follow each release of `fcntl` locks on the file `key`.
     pub(crate) fn record_unlocks(&self, key: FileKey) {
+        self.record_cached_reads();
         for open_file in self.files.list_items(|other| other.file.key() == key) {
             let (Access::Snapshot(pinned), Some(&number)) =
                 (&open_file.access, open_file.number.get())

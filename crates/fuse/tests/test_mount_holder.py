@@ -245,7 +245,7 @@ def test_restarted_service_denies_the_copies_of_its_killed_predecessor(
     process = manager.start_service(start_process)
     manager.receive_until("READY")
     first_names, source = manager.list_names(), open_source(file.path)
-    assert len(first_names) == 5
+    assert len(first_names) == 4
     process.send_signal(signal.SIGSTOP)
     kill_holder(process, stack)
     process.kill()
@@ -263,12 +263,12 @@ def test_restarted_service_denies_the_copies_of_its_killed_predecessor(
     manager.receive_until("READY")
     assert_copies_fail(source)
     assert Path(source.name).read_bytes() == b"new data"
-    assert len(manager.list_names()) == 10
+    assert len(manager.list_names()) == 8
 
     close_source(source)
     for _ in set(first_names):
         manager.receive_until("FDSTOREREMOVE")
-    assert len(manager.list_names()) == 5 and set(manager.list_names()).isdisjoint(first_names)
+    assert len(manager.list_names()) == 4 and set(manager.list_names()).isdisjoint(first_names)
 
 
 @pytest.mark.skipif(not shutil.which("systemd-analyze"), reason="systemd is not installed")

@@ -1,10 +1,12 @@
 """Several descriptors of one file in one process."""
 
 import fcntl
+import os
 import subprocess
 import sys
 
 import pytest
+from mount_calls import read_with_sendfile
 
 LOCK_AND_READ = """import fcntl, os, sys
 lock_file = open(sys.argv[2]) if sys.argv[2:] else 0
@@ -68,3 +70,28 @@ def test_lock_keeps_the_version_that_the_parent_reads_after_an_unlock(path, file
         file.write(0, b"new")
         assert b"Stale file handle" in read_in_child().stderr
         assert prefix + reader.read(2) == b"old"
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="fanotify needs root")
+@pytest.mark.parametrize("read_file", [read_with_sendfile, lambda file: os.pread(file, 3, 0)])
+@pytest.mark.parametrize("first_command", [["cat"], [sys.executable, "-c", LOCK_AND_READ, "0"]])
+def test_lock_keeps_the_version_whose_cached_pages_the_parent_has_read(
+    path, file, read_file, first_command
+):
+    file.write(0, b"old")
+    with path.open("rb") as reader:
+        assert subprocess.check_output(first_command, stdin=reader) == b"old"
+        assert read_file(reader.fileno()) == b"old"
+        file.write(0, b"new")
+        command = [sys.executable, "-c", LOCK_AND_READ, "0"]
+        child = subprocess.run(command, stdin=reader, capture_output=True, check=False)
+        assert read_file(reader.fileno()) == b"old"
+        assert b"Stale file handle" in child.stderr
+
+
+def test_workers_that_read_only_under_locks_share_a_descriptor(path, file):
+    with path.open("rb") as reader:
+        for data in (b"one", b"two", b"six"):
+            file.write(0, data)
+            command = [sys.executable, "-c", LOCK_AND_READ, "0"]
+            assert subprocess.check_output(command, stdin=reader) == data
