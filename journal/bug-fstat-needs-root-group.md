@@ -1,13 +1,20 @@
-# `fstat` of a locked file needs the root group (open)
+# `fstat` of a locked file needs the root group (partly open)
 
 **Found by** an independent test of the fixes to the mount and the gateway.
 
-**Symptom.** Without a root majority, it fails after the timeout.
+**Symptom.** Without a root majority, it failed after the timeout.
 
-**Cause.** K97's fix reads the link count.
+**Cause.** K97's fix reads the link count. A stale one would give a lock file two holders.
 
-**Fix.** Not tried. Two holders of one lock were worse, so that fix stays.
+**Fix.** A mount marks a file in its log group before it removes it under a lock. Without that marker, `fstat` shows the last known count.
 
-**Tests.** `test_fstat_of_a_locked_file_works_without_the_root_group` is expected to fail.
+**Remains.** Before format version 3, the marker ends with its lease, and without any node it cannot be read. No safe fix was found, and none was built:
 
-**Cost.** None.
+| Option | Why not |
+|---|---|
+| Trust a count that was fetched after the last lock | SQLite locks before each `fstat`, so it would still fail. Fetching the count with every lock costs a request to the root group |
+| Report no link | That is a wrong answer |
+
+**Tests.** `test_fstat_of_a_locked_file_works_without_the_root_group`. `test_fstat_of_a_locked_file_works_without_any_node` is expected to fail.
+
+**Cost.** Such an `fstat` takes 1 s.

@@ -38,8 +38,7 @@ Independent tests of that fix found three more cases.
 
 A test of these fixes still mixed the parent's versions if it had once had a lock, or read pages that a child had cached. An unlock now ends the exemption of its
 process and invalidates the attributes, and they are not cached while a process locks an inherited descriptor. The test is
-`test_lock_keeps_the_version_that_the_parent_reads_after_an_unlock`. The mount still misses a process that uses only cached pages, through a mapping, a copy,
-or within 250 ms after another's read.
+`test_lock_keeps_the_version_that_the_parent_reads_after_an_unlock`. A process that uses only cached pages has [its own entry](bug-lock-moves-pin-in-use.md).
 
 That test also reported the wait for a slow `sendfile`, which ends in `ENOLCK`. Skipping that descriptor would give stale reads under the lock, and advancing it in
 the background was not tried. `test_blocked_sendfile_does_not_fail_the_lock_of_another_descriptor` is expected to fail.
@@ -49,5 +48,4 @@ Advancing every inherited pin was not built: each worker of a pool would move th
 **Cost.** A lock waits for a `sendfile` to a slow socket, up to the timeout. Workers whose parent has read a shared descriptor must open the file
 themselves. A shared lock lists `/proc/PID/fd` if another process has a pin of the file. None of this was timed.
 
-**Remains.** Without `CAP_SYS_ADMIN`, nothing delays a new copy. The lock then lists the threads again after each wait, which leaves the round trips
-between the last check and the advance. No test shows that race, or the cost that an independent test found: continually overlapping copies end the lock with `ENOLCK`. Only Linux 7.3 was tested, where a `sendfile` has one event.
+**Remains.** Without `CAP_SYS_ADMIN`, nothing delays a new copy: see that entry. Only Linux 7.3 was tested, where a `sendfile` has one event.

@@ -1,13 +1,46 @@
-# A shared lock still moves a pin that is in use (open)
+# A shared lock moved a pin that was in use
 
-**Found by** an independent test of the fixes to the mount and the gateway.
+**Found by** independent tests of the fixes to the mount. [K89](bug-k89-lock-mixes-versions.md) has the earlier cases.
 
-**Symptom.** `sendfile` returned parts of two versions, and so did a parent whose child locked an inherited descriptor.
+## A process that has read only cached pages
 
-**Cause.** The fixes of K11 and K89 cover neither.
+**Symptom.** A parent read a descriptor whose pages a child had cached. Another child's lock then moved the version, and the parent read parts of two.
 
-**Fix.** A child that has read the descriptor gets `ESTALE`. The rest was not tried.
+**Cause.** The mount learned of readers only from requests. A copy of cached pages sends none, and neither does a read within 250 ms after another.
 
-**Tests.** `test_sendfile_never_spans_the_versions_of_a_lock` and one case of `test_lock_of_an_inherited_descriptor_keeps_the_version_of_the_parent` are expected to fail.
+| Option | Result |
+|---|---|
+| Refuse the lock if any other process has the descriptor | Not built. It fails SQLite in a program with idle forked workers, and workers that read only under locks |
+| A permission event or a `getattr` for every read | Not built. Each cached read would cost a round trip to the mount |
+| **fanotify's `FAN_ACCESS` notifications, which the kernel merges until a lock, unlock or close receives them** | Chosen. They name the process, and cause no false refusal |
 
-**Cost.** None.
+**Test.** `test_lock_keeps_the_version_whose_cached_pages_the_parent_has_read`.
+
+**Cost.** The permission events have three groups instead of four, so that a machine still has 32 mounts. The effect on many concurrent reads of the latest version was not timed.
+
+**Remains.** The notifications need `CAP_SYS_ADMIN` and Linux 6.8, and follow the end of a call. A mapping causes none.
+`test_lock_keeps_the_version_of_a_reader_without_events` is expected to fail.
+
+## A copy on a mount without fanotify
+
+**Symptom.** A `sendfile` that began a few milliseconds after the lock call returned pages of two versions.
+
+**Cause.** Nothing delayed a copy between the last check of the threads and the advance.
+
+**Fix.** The mount pins the new version first. It replaces the old one only if no page has been requested since it emptied the cache, and no thread was in a copy after that.
+
+**Test.** `test_sendfile_at_any_time_of_a_lock_returns_one_version_without_fanotify`.
+
+**Cost.** Without fanotify, a thread that continually reads a mapping delays the lock as a copy does.
+
+**Remains.** Overlapping copies end the lock with `ENOLCK`, and `test_overlapping_copies_do_not_fail_a_lock_without_fanotify` is expected to fail. A delayed page request keeps its
+page locked, which stops the earlier copy and the invalidation. Stopping the thread with `ptrace` would shorten its copy. Neither was built.
+
+## A slow `sendfile` (open)
+
+It blocks the lock of another descriptor of its process. No safe fix was found, and none was built:
+
+| Option | Why not |
+|---|---|
+| Interrupt the call | A program that ignores the short count sends a truncated file, and one that continues sends two versions |
+| Grant the lock, and advance that descriptor when the call ends | Its mappings and size are stale under the lock, and its reads wait for the receiver |

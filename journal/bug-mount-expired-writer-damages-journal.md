@@ -9,9 +9,12 @@ bound to the lease in its own log group, so that a pause after the confirmation 
 
 **Cost.** One round trip for each such change, which was not timed. The process also cannot write unrelated files until it unlocks, or while the log group of the locked file is
 unavailable. The kernel gives all processes outside the PID namespace the ID 0, so they are fenced together rather than not at all.
+Only a write names a lock owner, and not that of an OFD lock, so they cannot be told apart. `test_expired_lock_outside_the_pid_namespace_stops_no_other_process` is expected to fail.
 
 **Remains.** The root group knows no leases, so the mount itself suspends a creation, removal or rename one lease timeout after the confirmation, and confirms again.
-It first failed the call at that point, and an independent test got `EIO` under a valid lock after an outage.
+It first failed the call at that point, and an independent test got `EIO` under a valid lock after an outage (`test_rename_under_a_valid_lock_survives_a_long_outage`).
+That fix returned `ESTALE` if the second confirmation failed, so the kernel repeated an applied rename, and reported `ENOENT`. It is now `EIO`
+(`test_applied_rename_under_an_expired_lock_fails_only_with_eio`).
 A request that the network delays for that long is not fenced, which no test shows. `flock` fences only its own file:
 every HDF5 writer holds one, and would lose all of its other output.
 
