@@ -23,11 +23,20 @@ pub(crate) enum Priority {
     Background,
 }
 
-/// The records of segments can describe neither shards nor released chunks.
+/// Where whole copies of at least `min_volume_piece_bytes` go.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Destination {
+    Volumes,
+    Segments,
+}
+
 pub(crate) fn needs_volume(piece: &Piece, options: &StoreOptions) -> bool {
-    piece.data.len() as u64 >= options.min_volume_piece_bytes
-        || piece.shard.is_some()
-        || !piece.released.is_empty()
+    piece.data.len() as u64 >= options.min_volume_piece_bytes || !fits_segment(piece)
+}
+
+/// The records of segments can describe neither shards nor released chunks.
+fn fits_segment(piece: &Piece) -> bool {
+    piece.shard.is_none() && piece.released.is_empty()
 }
 
 /// A shard counts with the length of its piece, so that coding makes no bulk upload urgent.
@@ -62,7 +71,11 @@ impl Appender {
 
     /// Durably writes a prefix of `pieces` that is not empty. The caller must add the result to
     /// the catalog before the next call, which may close the container.
-    pub async fn append_batch(&mut self, pieces: &[Piece]) -> io::Result<Vec<StoredPiece>> {
+    pub async fn append_batch(
+        &mut self,
+        pieces: &[Piece],
+        destination: Destination,
+    ) -> io::Result<Vec<StoredPiece>> {
         let Disk { options, scheduler, .. } = &*self.disk;
         let step = match self.priority {
             Priority::Foreground => None,
@@ -70,10 +83,13 @@ impl Appender {
         };
         let max_bytes =
             step.as_ref().map_or(u64::MAX, |step| step.max_bytes).min(options.max_batch_bytes);
-        let (is_for_volume, mut batch_bytes) = (needs_volume(&pieces[0], options), 0);
+        let uses_volume = |piece| match destination {
+            Destination::Volumes => needs_volume(piece, options),
+            Destination::Segments => !fits_segment(piece),
+        };
+        let (is_for_volume, mut batch_bytes) = (uses_volume(&pieces[0]), 0);
         let batch = pieces.iter().take_while(|piece| {
-            let is_included =
-                batch_bytes < max_bytes && needs_volume(piece, options) == is_for_volume;
+            let is_included = batch_bytes < max_bytes && uses_volume(piece) == is_for_volume;
             batch_bytes += if is_included { piece.data.len() as u64 } else { 0 };
             is_included
         });

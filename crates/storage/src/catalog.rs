@@ -272,6 +272,15 @@ impl Catalog {
         }
     }
 
+    /// Counts the dead chunks of a piece in a segment as live again, until they are next released.
+    pub fn forget_dead_chunks(&mut self, piece: &StoredPiece) {
+        if self.is_current(piece) {
+            self.account_piece(piece, -1);
+            self.dead_chunks.remove(&piece.info.id);
+            self.account_piece(piece, 1);
+        }
+    }
+
     /// Points each original that is still current to its rows in a new table.
     pub fn move_rows(&mut self, moves: &[(StoredPiece, StoredPiece)]) {
         for (original, moved) in moves {

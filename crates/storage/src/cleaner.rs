@@ -10,9 +10,9 @@ use std::time::Duration;
 use piecelog_proto::disks::WriteCause;
 use tokio::time::sleep;
 
-use crate::appender::{Appender, Priority};
+use crate::appender::{Appender, Destination, Priority};
 use crate::catalog::{Container, ITEMS_PER_LOCK, SharedCatalog, list_containers};
-use crate::cleaning_policy::select_victims;
+use crate::cleaning_policy::{select_destination, select_victims};
 use crate::disk::Disk;
 use crate::index::{ContainerId, StoredPiece};
 use crate::reader::{ReadSource, read_pieces};
@@ -56,7 +56,7 @@ impl Cleaner {
                 break;
             }
             match self.catalog.lock().containers.get_mut(&id) {
-                // It holds a corrupt piece, and stays until that is replaced or deleted.
+                // It has no destination, or holds a corrupt piece that must be replaced or deleted.
                 Some(container) if container.live_bytes > 0 => container.postpone_maintenance(),
                 _ => emptied_count += 1,
             }
@@ -70,24 +70,32 @@ impl Cleaner {
         id: ContainerId,
         container: &Container,
     ) -> io::Result<()> {
-        let mut pieces = self.list_pieces(id, container).await;
+        let mut pieces = Vec::new();
+        for piece in self.list_pieces(id, container).await {
+            if self.catalog.lock().is_current(&piece) {
+                pieces.push(piece);
+            }
+            tokio::task::consume_budget().await;
+        }
+        let Some(destination) = select_destination(container, &pieces) else {
+            // Otherwise, such segments would be selected again, ahead of those that gain space.
+            pieces.iter().for_each(|piece| self.catalog.lock().forget_dead_chunks(piece));
+            return Ok(());
+        };
         // A batch goes to one kind of container, and a segment of format version 1 has all sizes.
         pieces.sort_by_key(|piece| {
             u64::from(piece.info.length) >= self.disk.options.min_volume_piece_bytes
         });
         let (mut step_pieces, mut step_bytes) = (Vec::new(), 0);
         for piece in pieces {
-            if self.catalog.lock().is_current(&piece) {
-                step_pieces.push(piece);
-                step_bytes += u64::from(piece.info.length);
-            }
+            step_pieces.push(piece);
+            step_bytes += u64::from(piece.info.length);
             if step_bytes >= READ_BYTES {
-                self.move_pieces(appender, std::mem::take(&mut step_pieces)).await?;
+                self.move_pieces(appender, std::mem::take(&mut step_pieces), destination).await?;
                 step_bytes = 0;
             }
-            tokio::task::consume_budget().await;
         }
-        self.move_pieces(appender, step_pieces).await
+        self.move_pieces(appender, step_pieces, destination).await
     }
 
     /// Returns a superset of the live pieces of a container.
@@ -114,6 +122,7 @@ impl Cleaner {
         &self,
         appender: &mut Appender,
         originals: Vec<StoredPiece>,
+        destination: Destination,
     ) -> io::Result<()> {
         let begin_move = |piece| Some((piece, self.move_gate.begin_move(&piece)?));
         let (originals, _permits): (Vec<_>, Vec<_>) =
@@ -124,7 +133,7 @@ impl Cleaner {
             .unzip();
         let mut moved_count = 0;
         while moved_count < pieces.len() {
-            for copy in appender.append_batch(&pieces[moved_count..]).await? {
+            for copy in appender.append_batch(&pieces[moved_count..], destination).await? {
                 let mut catalog = self.catalog.lock();
                 if catalog.is_current(&originals[moved_count]) {
                     catalog.insert_piece(copy);

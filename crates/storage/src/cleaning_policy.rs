@@ -5,12 +5,15 @@
 
 use std::cmp::Reverse;
 
+use piecelog_proto::checksum::CHUNK_BYTES;
 use piecelog_segment::ALIGNMENT_BYTES;
 use tokio::time::Instant;
 
 use crate::StoreOptions;
+use crate::appender::Destination;
 use crate::catalog::{Container, ContainerState};
-use crate::index::ContainerId;
+use crate::index::{ContainerId, StoredPiece};
+use crate::segment::record::compute_stored_bytes;
 
 /// Moving pieces adds padding, so less garbage than this cannot be reclaimed.
 const MIN_GARBAGE_BYTES: u64 = 2 * ALIGNMENT_BYTES;
@@ -131,6 +134,33 @@ pub(crate) fn select_victims(
         is_needed
     });
     containers
+}
+
+/// Returns where the large ones of the live `pieces` of `victim` go, or `None` if no move gains space.
+///
+/// A segment of format version 1 has pieces of all sizes. A volume pads them to whole blocks, and
+/// cannot use the cleaner's reserved files, but only a volume can release their dead chunks.
+pub(crate) fn select_destination(
+    victim: &Container,
+    pieces: &[StoredPiece],
+) -> Option<Destination> {
+    let lengths = pieces.iter().map(|piece| piece.info.length);
+    let large_lengths = lengths
+        .clone()
+        .filter(|&length| u64::from(length) >= victim.disk.options.min_volume_piece_bytes);
+    let padding_bytes: u64 = large_lengths
+        .map(|length| u64::from(length.next_multiple_of(CHUNK_BYTES as u32) - length))
+        .sum();
+    let min_gain_bytes = victim.count_garbage_bytes() / 2;
+    if victim.is_volume()
+        || (padding_bytes <= min_gain_bytes && victim.disk.has_cleaning_space(victim.written_bytes))
+    {
+        return Some(Destination::Volumes);
+    }
+    let dead_chunk_bytes =
+        lengths.map(compute_stored_bytes).sum::<u64>().saturating_sub(victim.live_bytes);
+    (dead_chunk_bytes <= min_gain_bytes || victim.state == ContainerState::Failed)
+        .then_some(Destination::Segments)
 }
 
 /// The survivors of an old segment are likely to stay, so moving them frees space for long.

@@ -23,6 +23,8 @@ use crate::{PutCause, StoreOptions};
 /// Only the cleaner may take the last free files, so it works even on a completely full disk.
 pub(crate) const RESERVED_FILE_COUNT: usize = 2;
 const MIN_CONTAINERS_PER_DISK: u64 = 32;
+/// The metadata of a volume takes at least 20 KiB, which would fill much of a disk with smaller ones.
+const MIN_VOLUME_BYTES: u64 = 512 << 10;
 /// A new file is preallocated only while the disk has space for this many, twice the open ones.
 const MIN_FREE_FILE_COUNT: u64 = 12;
 
@@ -55,6 +57,8 @@ pub(crate) struct Disk {
     pub scheduler: DiskScheduler,
     pub health: DiskHealth,
     pub volume_counters: Mutex<VolumeCounters>,
+    /// The space that images may take beyond that of other puts: one volume, or 1/32 of a small disk.
+    image_reserve_bytes: u64,
     /// The bytes written since the store was opened, indexed by their cause.
     written_bytes: [AtomicU64; WriteCause::ALL.len()],
     /// The highest put number on all disks of the store.
@@ -63,6 +67,8 @@ pub(crate) struct Disk {
     free_bytes: AtomicI64,
     /// The dead space of volumes at that measurement, which trimming would add.
     trimmable_bytes: AtomicU64,
+    /// The space of the file system at that measurement, beyond half of the reserve.
+    cleaning_bytes: AtomicU64,
     file_cache: Mutex<FileCache>,
     read_limit: DiskReadLimit,
 }
@@ -84,14 +90,18 @@ impl Disk {
         let space = environment.file_system().get_disk_space(path).await?;
         let max_container_bytes = compute_capacity(space, &options) / MIN_CONTAINERS_PER_DISK;
         // A file system may report a capacity of 0, and a real one later.
+        let mut image_reserve_bytes = options.volume_bytes;
         if max_container_bytes > 0 {
+            image_reserve_bytes = image_reserve_bytes.min(max_container_bytes);
             options.segment_bytes = options.segment_bytes.min(max_container_bytes);
-            options.volume_bytes = options.volume_bytes.min(max_container_bytes);
+            options.volume_bytes =
+                options.volume_bytes.min(max_container_bytes.max(MIN_VOLUME_BYTES));
         }
         let disk = Self {
             environment: environment.clone(),
             read_limit: DiskReadLimit::new(options.max_disk_read_bytes),
             options,
+            image_reserve_bytes,
             directory,
             volume_files,
             readahead: Readahead::default(),
@@ -102,6 +112,7 @@ impl Disk {
             last_put_number,
             free_bytes: AtomicI64::new(0),
             trimmable_bytes: AtomicU64::new(0),
+            cleaning_bytes: AtomicU64::new(0),
             file_cache: Mutex::default(),
         };
         let mut names = Vec::new();
@@ -151,7 +162,7 @@ impl Disk {
         self.free_bytes.load(Relaxed).max(0) as u64
     }
 
-    /// Images may take one volume more than other puts, so that compaction can free a full disk.
+    /// Images may take more than other puts, so that compaction can free a full disk.
     pub fn has_space(&self, byte_count: u64, cause: PutCause) -> bool {
         self.count_available_bytes(cause) >= byte_count as i64
     }
@@ -161,8 +172,13 @@ impl Disk {
         self.count_available_bytes(cause) + trimmable_bytes >= byte_count as i64
     }
 
+    /// Returns whether the cleaner may add `byte_count` to the volumes, and still leave space to the logs.
+    pub fn has_cleaning_space(&self, byte_count: u64) -> bool {
+        self.cleaning_bytes.load(Relaxed) >= byte_count
+    }
+
     fn count_available_bytes(&self, cause: PutCause) -> i64 {
-        let reserve_bytes = if cause == PutCause::Image { self.options.volume_bytes } else { 0 };
+        let reserve_bytes = if cause == PutCause::Image { self.image_reserve_bytes } else { 0 };
         self.free_bytes.load(Relaxed) + reserve_bytes as i64
     }
 
@@ -178,12 +194,15 @@ impl Disk {
     pub async fn measure_free_space(&self, used_bytes: u64) -> io::Result<()> {
         let space = self.environment.file_system().get_disk_space(self.directory.path()).await?;
         let capacity_bytes = compute_capacity(space, &self.options);
-        let reserved_bytes = self.options.compute_reserved_bytes(space.total_bytes);
+        let reserved_bytes =
+            self.options.compute_reserved_bytes(space.total_bytes, self.image_reserve_bytes);
         let unreserved_bytes = space.available_bytes as i64 - reserved_bytes as i64;
         let growth_bytes = unreserved_bytes.min(capacity_bytes as i64 - used_bytes as i64);
         let reusable_bytes = self.directory.count_free_bytes() as i64
             - RESERVED_FILE_COUNT as i64 * self.options.segment_bytes as i64;
         self.free_bytes.store(growth_bytes + reusable_bytes, Relaxed);
+        self.cleaning_bytes
+            .store(space.available_bytes.saturating_sub(reserved_bytes / 2), Relaxed);
         Ok(())
     }
 

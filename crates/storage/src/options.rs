@@ -7,7 +7,7 @@ use std::time::Duration;
 pub struct StoreOptions {
     /// The size at which a segment is sealed. A small disk uses 1/32 of its capacity instead.
     pub segment_bytes: u64,
-    /// The size of a volume, below 256 MiB. A small disk uses 1/32 of its capacity instead.
+    /// The size of a volume, below 256 MiB. A small disk uses 1/32 of its capacity, but at least 512 KiB.
     pub volume_bytes: u64,
     /// Copies of at least this length go to volumes, where padding adds 2 KiB on average.
     pub min_volume_piece_bytes: u64,
@@ -72,8 +72,8 @@ impl StoreOptions {
     /// Returns the space that puts leave on a file system of `total_bytes`: a tenth, up to
     /// `reserved_bytes`. Images, zero filling and the cleaner each take up to a file of it, so it stays
     /// at three files if `total_bytes` shrinks after the file sizes are chosen, as in a shared pool.
-    pub(crate) fn compute_reserved_bytes(&self, total_bytes: u64) -> u64 {
-        let min_bytes = 3 * self.segment_bytes.max(self.volume_bytes);
+    pub(crate) fn compute_reserved_bytes(&self, total_bytes: u64, image_reserve_bytes: u64) -> u64 {
+        let min_bytes = 3 * self.segment_bytes.max(image_reserve_bytes);
         (total_bytes / 10).max(min_bytes).min(self.reserved_bytes)
     }
 }

@@ -13,7 +13,9 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, MissedTickBehavior};
 
 use crate::StoreOptions;
-use crate::appender::{Appender, Priority, compute_disk_bytes, is_large, needs_volume};
+use crate::appender::{
+    Appender, Destination, Priority, compute_disk_bytes, is_large, needs_volume,
+};
 use crate::catalog::SharedCatalog;
 use crate::disk::{Disk, is_out_of_resources, is_out_of_space};
 use crate::index::StoredPiece;
@@ -347,7 +349,7 @@ impl Writer {
 
     /// Makes a prefix of `pieces` durable and visible, and returns its length.
     async fn commit_batch(&mut self, pieces: &[Piece]) -> io::Result<usize> {
-        let stored_pieces = self.appender.append_batch(pieces).await?;
+        let stored_pieces = self.appender.append_batch(pieces, Destination::Volumes).await?;
         let mut catalog = self.catalog.lock();
         stored_pieces.iter().for_each(|&piece| catalog.insert_piece(piece));
         Ok(stored_pieces.len())

@@ -12,20 +12,28 @@ use super::format::BlockIndex;
 /// Without short extents, metadata takes this many consecutive blocks at a time, so that the
 /// headers leave long extents when the volume is sealed.
 const METADATA_EXTENT_BLOCK_COUNT: usize = 16;
+/// In a small volume, those blocks are at most one in this many, because data cannot use them.
+const BLOCKS_PER_METADATA_BLOCK: usize = 128;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct FreeSpace {
     data_blocks: VecDeque<BlockIndex>,
     metadata_blocks: VecDeque<BlockIndex>,
+    block_count: BlockIndex,
 }
 
 impl FreeSpace {
-    pub fn new(extents: Vec<Range<BlockIndex>>, min_extent_block_count: usize) -> Self {
+    pub fn new(
+        extents: Vec<Range<BlockIndex>>,
+        min_extent_block_count: usize,
+        block_count: BlockIndex,
+    ) -> Self {
         let (long, short): (Vec<_>, Vec<_>) =
             extents.into_iter().partition(|extent| extent.len() >= min_extent_block_count);
         Self {
             data_blocks: long.into_iter().flatten().collect(),
             metadata_blocks: short.into_iter().flatten().collect(),
+            block_count,
         }
     }
 
@@ -45,7 +53,9 @@ impl FreeSpace {
 
     pub fn allocate_metadata_blocks(&mut self, count: usize) -> Vec<BlockIndex> {
         let missing_count = count.saturating_sub(self.metadata_blocks.len());
-        let moved_count = missing_count.next_multiple_of(METADATA_EXTENT_BLOCK_COUNT);
+        let extent_block_count = (usize::from(self.block_count) / BLOCKS_PER_METADATA_BLOCK)
+            .clamp(1, METADATA_EXTENT_BLOCK_COUNT);
+        let moved_count = missing_count.next_multiple_of(extent_block_count);
         self.metadata_blocks
             .extend(self.data_blocks.drain(..moved_count.min(self.data_blocks.len())));
         self.metadata_blocks.drain(..count).collect()

@@ -218,7 +218,8 @@ impl Volume {
     /// volume's durable metadata must not use them either.
     pub(super) fn reset_free_space(&mut self) {
         let min_block_count = self.disk.options.min_extent_bytes as usize / BLOCK_BYTES;
-        self.free_space = FreeSpace::new(self.list_free_extents(), min_block_count);
+        self.free_space =
+            FreeSpace::new(self.list_free_extents(), min_block_count, self.block_count);
         self.size = MetadataSize::default();
         self.records.iter().for_each(|record| self.size.add_entry(&record.entry));
     }

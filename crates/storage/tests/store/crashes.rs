@@ -6,7 +6,7 @@ use piecelog_sim_platform::DiskFaults;
 use piecelog_storage::{PieceError, PutCause};
 use tokio::time::{sleep, timeout};
 
-use crate::fixture::{Fixture, Setup, build_id, build_piece, wait_for_cleaner};
+use crate::fixture::{Fixture, Setup, VOLUME_BYTES, build_id, build_piece, wait_for_cleaner};
 
 /// Returns false if the cleaner finished in fewer than `step` disk operations.
 fn cut_power_during_cleaning(setup: Setup, prepare: impl AsyncFn(&mut Fixture), step: u64) -> bool {
@@ -19,6 +19,7 @@ fn cut_power_during_cleaning(setup: Setup, prepare: impl AsyncFn(&mut Fixture), 
         let was_interrupted = timeout(Duration::from_secs(6), operations).await.is_ok();
         assert!(was_interrupted || fixture.store.get_statistics().moved_bytes > 0);
         fixture.machine.cut_power();
+        fixture.machine.disk().set_faults(DiskFaults::default());
         fixture.restart_process().await;
         fixture.verify_pieces().await;
         assert_eq!(fixture.put_pieces(150..250).await, []);
@@ -42,6 +43,18 @@ fn power_loss_at_each_step_of_cleaning_loses_nothing() {
 #[test]
 fn power_loss_at_each_step_of_the_migration_from_segments_to_volumes_loses_nothing() {
     cut_power_at_each_step(Setup::without_volumes, async |fixture| {
+        fixture.setup = Setup::default();
+        fixture.restart_process().await;
+    });
+}
+
+#[test]
+fn power_loss_at_each_step_of_cleaning_large_pieces_on_a_full_disk_loses_nothing() {
+    cut_power_at_each_step(Setup::without_volumes, async |fixture| {
+        let disk = fixture.machine.disk().clone();
+        // All free space is within the reserve, so the pieces stay in segments.
+        let capacity_bytes = disk.count_used_bytes() + VOLUME_BYTES;
+        disk.update_faults(|faults| faults.capacity_bytes = capacity_bytes);
         fixture.setup = Setup::default();
         fixture.restart_process().await;
     });

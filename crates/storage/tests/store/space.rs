@@ -3,17 +3,19 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use futures::future::join_all;
 use piecelog_proto::{ErrorKind, RpcError};
 use piecelog_sim_platform::DiskFaults;
 use piecelog_storage::PutCause;
 
 use crate::fixture::{
-    Fixture, SEGMENT_BYTES, Setup, build_piece, build_piece_with_length, get_error_kind,
-    wait_for_cleaner,
+    Fixture, SEGMENT_BYTES, Setup, VOLUME_BYTES, build_piece, build_piece_with_length,
+    get_error_kind, wait_for_cleaner,
 };
 
 /// Five open segments, a spare one and two reserved files.
 const FIXED_BYTES: u64 = 8 * SEGMENT_BYTES;
+const FULL_DISK_BYTES: u64 = 32 << 20;
 
 fn assert_usage_at_most(fixture: &Fixture, max_ratio: f64) {
     let piece_bytes = fixture.store.get_statistics().piece_bytes;
@@ -293,4 +295,97 @@ fn a_trimmed_volume_is_removed_when_its_last_small_piece_dies() {
         wait_for_cleaner().await;
         assert_eq!(fixture.store.get_statistics().used_bytes, 0);
     });
+}
+
+#[test]
+fn metadata_takes_little_of_a_small_store() {
+    for (volume_bytes, min_percent) in [(VOLUME_BYTES, 90), (128 << 10, 75)] {
+        let mut setup = Setup::default();
+        (setup.options.capacity_bytes, setup.options.volume_bytes) = (Some(2 << 20), volume_bytes);
+        setup.run(1, async |mut fixture| {
+            for _ in 0..3 {
+                fill_store(&mut fixture, 32 << 10).await;
+                wait_for_cleaner().await;
+            }
+            let statistics = fixture.store.get_statistics();
+            assert!(
+                statistics.piece_bytes * 100 / statistics.used_bytes >= min_percent,
+                "{statistics:?}"
+            );
+        });
+    }
+}
+
+/// Puts pieces of `length` bytes until one fails.
+async fn fill_store(fixture: &mut Fixture, length: usize) {
+    loop {
+        let piece = build_piece_with_length(fixture.expected.len() as u64, length);
+        if fixture.put_piece(piece).await.is_err() {
+            return;
+        }
+    }
+}
+
+/// Fills a disk with pieces of `length` bytes as format version 1 did, and then enables volumes.
+fn run_with_full_segments(length: usize, scenario: impl AsyncFnOnce(Fixture)) {
+    let faults = DiskFaults { capacity_bytes: FULL_DISK_BYTES, ..DiskFaults::default() };
+    Setup { faults, ..Setup::without_volumes() }.run(1, async |mut fixture| {
+        for start in (0..).step_by(16) {
+            let pieces = (start..start + 16).map(|number| build_piece_with_length(number, length));
+            let results =
+                join_all(pieces.clone().map(|piece| fixture.store.put_piece(piece))).await;
+            if results.iter().any(Result::is_err) {
+                break;
+            }
+            fixture.expected.extend((start..).zip(pieces));
+        }
+        fixture.setup.options = Setup::default().options;
+        fixture.restart_process().await;
+        scenario(fixture).await;
+    });
+}
+
+#[test]
+fn padding_does_not_take_the_space_that_cleaning_frees_in_segments_of_format_version_1() {
+    run_with_full_segments(5000, async |mut fixture| {
+        fixture.delete_pieces(|number| number % 8 == 0);
+        wait_for_cleaner().await;
+        let percent = fixture.machine.disk().count_used_bytes() * 100 / FULL_DISK_BYTES;
+        assert!(percent < 85, "{percent}% of the disk are used");
+        fixture.verify_pieces().await;
+    });
+}
+
+#[test]
+fn segments_of_format_version_1_are_cleaned_after_another_program_has_filled_the_disk() {
+    run_with_full_segments(40_000, async |mut fixture| {
+        let disk = fixture.machine.disk().clone();
+        disk.update_faults(|faults| faults.capacity_bytes = FULL_DISK_BYTES * 2);
+        wait_for_cleaner().await;
+        let capacity_bytes = disk.count_used_bytes();
+        disk.update_faults(|faults| faults.capacity_bytes = capacity_bytes);
+        fixture.restart_process().await;
+        fixture.delete_pieces(|number| number % 2 == 0);
+        wait_for_cleaner().await;
+        let percent = disk.count_used_bytes() * 100 / capacity_bytes;
+        assert!(percent < 90, "{percent}% of the disk are used");
+        fixture.verify_pieces().await;
+    });
+}
+
+#[test]
+fn a_full_disk_moves_pieces_for_their_dead_chunks_only_if_that_gains_space() {
+    for (length, chunk_count, max_percent) in [(5000, 1, 91), (40_000, 5, 50)] {
+        run_with_full_segments(length, async |mut fixture| {
+            for _ in 0..3 {
+                let numbers = 0..fixture.expected.len() as u64;
+                numbers.for_each(|number| fixture.release_chunks(number, 0..chunk_count));
+                wait_for_cleaner().await;
+            }
+            let percent = fixture.machine.disk().count_used_bytes() * 100 / FULL_DISK_BYTES;
+            assert!(percent <= max_percent, "{percent}% of the disk are used");
+            assert_eq!(fixture.store.get_statistics().moved_bytes > 0, length > 5000);
+            fixture.verify_pieces().await;
+        });
+    }
 }
