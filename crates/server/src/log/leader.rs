@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::join;
+use futures::future::{join, join_all};
 use piecelog_history::{Command, LogState};
 use piecelog_proto::RpcError;
 use tokio::time::{Instant, sleep};
@@ -25,6 +25,11 @@ const MAX_CLOCK_AGE_FOR_COMMANDS: Duration = Duration::from_millis(100);
 const MAX_CLOCK_AGE: Duration = Duration::from_secs(10);
 /// Only a clock command detects a stalled log, so they are this frequent before a deadline.
 const MAX_CLOCK_AGE_NEAR_DEADLINE: Duration = Duration::from_secs(1);
+/// A lasting backlog of maintenance gets one clock command per this much of a round trip. That is ten
+/// times the default budget, and makes the rate of maintenance independent of the latency.
+const BACKLOG_COMMAND_INTERVAL: Duration = Duration::from_millis(2);
+/// The most clock commands that are proposed together, which bounds the delay of other commands.
+const MAX_CLOCK_COMMAND_COUNT: u32 = 8;
 
 pub(super) struct LeaderState {
     term: u64,
@@ -94,22 +99,32 @@ impl LogGroup {
     }
 
     async fn drive_clock(&self, term: u64) {
+        let mut command_count = 1;
         loop {
             self.replicate_index_limit(term).await;
-            let commit_count = self.replica.read_state().get_commit_count();
-            let delay = self.replica.read_state().get_maintenance_delay();
-            let command = self.update_leader_state(|leader| {
-                let max_age = leader.compute_max_clock_age(delay)?;
-                self.create_clock_command(leader, max_age, commit_count)
-            });
-            if let Some(command) = command.flatten()
-                && self.replica.execute_in_term(term, command).await.is_ok()
-                && self.replica.read_state().has_maintenance_backlog()
-            {
-                continue;
+            let start_time = Instant::now();
+            let results = join_all((0..command_count).map(|_| self.advance_due_clock(term))).await;
+            if results.contains(&true) && self.replica.read_state().has_maintenance_backlog() {
+                let max_count = start_time.elapsed().div_duration_f64(BACKLOG_COMMAND_INTERVAL);
+                command_count =
+                    (command_count + 1).min(max_count as u32).clamp(1, MAX_CLOCK_COMMAND_COUNT);
+            } else {
+                command_count = 1;
+                sleep(CLOCK_POLL_INTERVAL).await;
             }
-            sleep(CLOCK_POLL_INTERVAL).await;
         }
+    }
+
+    /// Returns whether a clock command was due and has been applied.
+    async fn advance_due_clock(&self, term: u64) -> bool {
+        let commit_count = self.replica.read_state().get_commit_count();
+        let delay = self.replica.read_state().get_maintenance_delay();
+        let command = self.update_leader_state(|leader| {
+            let max_age = leader.compute_max_clock_age(delay)?;
+            self.create_clock_command(leader, max_age, commit_count)
+        });
+        let Some(command) = command.flatten() else { return false };
+        self.replica.execute_in_term(term, command).await.is_ok()
     }
 
     /// Copies the setting into the log, so that all replicas enforce it from the same command.

@@ -6,8 +6,8 @@ use piecelog_client::{Client, File};
 use piecelog_proto::log::locks::{Lock, LockKind, LockMode, SetLock};
 use piecelog_proto::log::space::GetSpaceReport;
 use piecelog_proto::log::{
-    AcquirePin, CloseLease, LeaseHandle, LeaseSecret, OpenLease, OpenProtectedLease, RenewLease,
-    RequestHeader, VersionSelector,
+    AcquirePin, CloseLease, GetLogStatus, LeaseHandle, LeaseSecret, OpenLease, OpenProtectedLease,
+    RenewLease, RequestHeader, VersionSelector,
 };
 use piecelog_proto::membership::SetClusterSettings;
 use piecelog_proto::publication::{NewTag, RemoveTag};
@@ -16,7 +16,7 @@ use piecelog_proto::{
 };
 use tokio::time::{Instant, sleep};
 
-use crate::fixture::{MAX_LEASE_COUNT, TestCluster, run_cluster};
+use crate::fixture::{MAX_LEASE_COUNT, TestCluster, run_cluster, wait_until_resolved};
 
 /// The lease timeout of the fixture is 10 s.
 const MOST_OF_LEASE_TIMEOUT: Duration = Duration::from_secs(8);
@@ -316,5 +316,28 @@ fn oversized_selector_is_refused_before_it_is_logged() {
         let Err(RpcError::Failed(error)) = result else { panic!("got {result:?}") };
         assert_eq!(error.kind, ErrorKind::InvalidArgument);
         assert!(cluster.simulation.network.count_sent_bytes() - initial_bytes < 9 << 20);
+    });
+}
+
+#[test]
+fn the_deletion_of_many_blocks_takes_few_round_trips() {
+    run_cluster(3, async |cluster, client| {
+        let file = client.create("/sparse", false).await.unwrap();
+        file.write_strided(0, 1, 1 << 20, vec![1; 100_000].into()).await.unwrap();
+        let group = file.key().group;
+        drop(file);
+        sleep(Duration::from_secs(5)).await;
+        cluster.simulation.network.set_max_latency(Duration::from_millis(100));
+        let (router, start_time) = (client.router(), Instant::now());
+        client.remove("/sparse").await.unwrap();
+        let endpoint = router.get_endpoint(cluster.get_node_id(0)).unwrap();
+        wait_until_resolved(async || {
+            let deadline = Instant::now() + Duration::from_secs(5);
+            let statuses = router.pool().call(&endpoint, &GetLogStatus, deadline).await.unwrap();
+            let status = statuses.into_iter().find(|status| status.group == group).unwrap();
+            (status.live_piece_count > 0).then(|| format!("{status:?}"))
+        })
+        .await;
+        assert!(start_time.elapsed() < Duration::from_secs(15), "{:?}", start_time.elapsed());
     });
 }
