@@ -19,4 +19,6 @@ failure. A restarted node cancels its own drain after 30 s with a working disk.
 
 **Cost.** With six storage nodes, coded groups wait with five shards for a hung node, as for one that is down. So do the groups
 of the only node in one of three failure domains. Before `piecelog upgrade`,
-a drain for failing writes needs `node activate`, because the root group cannot tell it from an operator's.
+a drain for failing writes needs `node activate`, because the root group cannot tell it from an operator's. That is as in the releases,
+and `a_node_cancels_its_own_drain_at_format_version_2` is expected to fail. The same test passes with format version 3. A node could
+remember its drain and send a plain activation, but that would also cancel an operator's later drain or removal, so we did not build it.

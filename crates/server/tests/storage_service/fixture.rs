@@ -327,7 +327,7 @@ async fn start_server(
         roles: NodeRoles { storage: node_id != MOCK_NODE, log: node_id == MOCK_NODE },
         failure_domain: node_id.to_string(),
         is_up: true,
-        state: NodeState::Active,
+        state: mock.lock().map.nodes.get(&node_id).map_or(NodeState::Active, |info| info.state),
     };
     mock.lock().change_map(|map| map.nodes.insert(node_id, info));
     let identity =
