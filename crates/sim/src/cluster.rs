@@ -19,8 +19,6 @@ use crate::parameters::{generate_node_options, generate_node_roles, generate_set
 
 const DATA_DIRECTORY: &str = "/data";
 const RESTART_INTERVAL: Duration = Duration::from_millis(200);
-/// At a maintenance budget of 1. The least simulated budget, 33, deletes 100 blocks a second.
-const BLOCK_DELETION_TIME: Duration = Duration::from_millis(330);
 
 pub(crate) struct Cluster {
     pub(crate) simulation: Simulation,
@@ -56,13 +54,6 @@ impl Cluster {
 
     pub(crate) fn random(&self) -> &Random {
         &self.simulation.random
-    }
-
-    /// Returns the time that a log group needs, at its maintenance budget, to delete `file_bytes`.
-    pub(crate) fn estimate_deletion_time(&self, file_bytes: usize) -> Duration {
-        let options = &self.node_options.history;
-        let block_count = file_bytes as f64 / f64::from(options.block_bytes);
-        BLOCK_DELETION_TIME.mul_f64(block_count / options.maintenance_budget as f64)
     }
 
     /// Starts a node on a new machine.

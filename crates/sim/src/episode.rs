@@ -6,6 +6,7 @@
 mod coded;
 mod disks;
 mod former_members;
+mod small_stores;
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -73,6 +74,10 @@ pub enum Episode {
     /// The groups move to new nodes while a member is stopped. The new nodes crash just after the
     /// groups were assigned back, and the stopped member returns.
     FormerMemberReturns,
+    /// Like `overwrites-fill-disks`, with smaller stores and writes, and with all clients running.
+    OverwritesUnderLoad,
+    /// Like `full-cluster-growth`, with smaller stores and writes, and with all clients running.
+    GrowthUnderLoad,
 }
 
 impl Episode {
@@ -102,6 +107,8 @@ impl Episode {
             Self::FullClusterGrowth => script.add_nodes_to_full_cluster().await?,
             Self::FailedDataDirectory => script.fail_data_directory().await?,
             Self::FormerMemberReturns => script.return_former_member().await?,
+            Self::OverwritesUnderLoad => script.fill_disks_under_load().await?,
+            Self::GrowthUnderLoad => script.add_nodes_under_load().await?,
         }
         tracing::info!(episode = ?self, "episode ends");
         Ok(())

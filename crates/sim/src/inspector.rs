@@ -19,14 +19,13 @@ use piecelog_proto::{GroupId, NodeId, Request};
 use piecelog_runtime::Environment;
 use tokio::time::{Instant, sleep};
 
+pub(crate) use self::space::Filler;
 use crate::cluster::Cluster;
 use crate::node::SimulatedNode;
 
 /// The time within which the cluster must reach an expected state once all faults have ended.
 pub(crate) const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(120);
-pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(500);
-/// The time for reclaiming the files of the workload, in addition to that for the filler.
-const DELETION_MARGIN: Duration = Duration::from_secs(30);
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 pub(crate) const INSPECTOR_HOST: &str = "inspector";
 
@@ -38,8 +37,6 @@ pub(crate) struct Inspector {
     probe_count: Cell<u64>,
     archive_file: File,
     archive_content: RefCell<Vec<u8>>,
-    /// The size of the last file that has filled the stores.
-    filler_bytes: Cell<usize>,
 }
 
 impl Inspector {
@@ -51,16 +48,8 @@ impl Inspector {
         let client = Client::connect(environment.clone(), access, options).await?;
         let probe_file = client.create("/probe", false).await?;
         let archive_file = client.create("/archive", false).await?;
-        let (probe_count, archive_content, filler_bytes) = Default::default();
-        Ok(Self {
-            environment,
-            client,
-            probe_file,
-            probe_count,
-            archive_file,
-            archive_content,
-            filler_bytes,
-        })
+        let (probe_count, archive_content) = Default::default();
+        Ok(Self { environment, client, probe_file, probe_count, archive_file, archive_content })
     }
 
     pub(crate) async fn check_availability(&self) -> Result<()> {
@@ -204,9 +193,7 @@ impl Inspector {
 
     /// Removes every file, and waits until no node holds a piece or a history.
     pub(crate) async fn check_reclamation(&self, cluster: &Cluster) -> Result<()> {
-        let deletion_time = cluster.estimate_deletion_time(self.filler_bytes.get());
-        let timeout = CONVERGENCE_TIMEOUT.max(deletion_time + DELETION_MARGIN);
-        wait_with_timeout("all pieces are reclaimed", timeout, async || {
+        wait_until("all pieces are reclaimed", async || {
             self.remove_files().await?;
             for (&node, info) in &self.fetch_map(cluster).await?.nodes {
                 if info.roles.log {
@@ -266,17 +253,9 @@ fn check_map(map: &ClusterMap, cluster: &Cluster) -> Result<()> {
     Ok(())
 }
 
+/// Repeats `check` until it succeeds, and otherwise returns its last error.
 async fn wait_until(condition: &str, check: impl AsyncFn() -> Result<()>) -> Result<()> {
-    wait_with_timeout(condition, CONVERGENCE_TIMEOUT, check).await
-}
-
-/// Repeats `check` until it succeeds, and returns its last error after `timeout`.
-async fn wait_with_timeout(
-    condition: &str,
-    timeout: Duration,
-    check: impl AsyncFn() -> Result<()>,
-) -> Result<()> {
-    let deadline = Instant::now() + timeout;
+    let deadline = Instant::now() + CONVERGENCE_TIMEOUT;
     loop {
         sleep(POLL_INTERVAL).await;
         let result = check().await;

@@ -5,51 +5,65 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use piecelog_proto::cluster::NodeRoles;
-use piecelog_proto::storage::MIN_FREE_SHARE;
 use piecelog_sim_platform::DirectoryFault;
 use tokio::time::sleep;
 
 use super::{STORAGE_ROLE, Script};
-use crate::inspector::POLL_INTERVAL;
+use crate::inspector::Filler;
 use crate::node::SimulatedNode;
 
-/// The capacity that a limited store has beyond the space that the fullest store uses.
-const ADDED_CAPACITY_BYTES: u64 = 2 << 20;
+/// Eight times the fixed overhead of a simulated store, and twice what the workload retains.
+const CAPACITY_BYTES: u64 = 6 << 20;
+/// Like real disks, the stores take many usage reports to fill up.
+const FILL_BYTES_PER_SECOND: Option<f64> = Some(1e6);
+/// A client with this mean pause retains less than the space of one added node.
+const LIGHT_WORKLOAD_PAUSE: Duration = Duration::from_millis(500);
 /// The time after the retention window within which writes must resume on full disks.
 const RESUMPTION_TIMEOUT: Duration = Duration::from_secs(60);
-/// The time for which the workload continues after it has filled an added node.
-const FULL_STORE_TIMEOUT: Duration = Duration::from_secs(10);
-/// A move leaves `MIN_FREE_SHARE` free, and no group is split for less than 1% of a node.
-const MIN_TARGET_FREE_SHARE: f64 = MIN_FREE_SHARE + 0.01;
-const MAX_FURTHER_NODE_COUNT: usize = 4;
 const DATA_DIRECTORIES: [&str; 2] = ["/first", "/second"];
 
 impl Script<'_> {
-    fn list_storage_nodes(&self) -> impl Iterator<Item = Rc<SimulatedNode>> {
+    pub(super) fn list_storage_nodes(&self) -> impl Iterator<Item = Rc<SimulatedNode>> {
         self.cluster.list_nodes().into_iter().filter(|node| node.config.roles.storage)
     }
 
-    /// Restarts the storage nodes with a small capacity, and returns it.
-    async fn limit_capacities(&self) -> Result<u64> {
-        let statuses = self.inspector.fetch_storage_statuses().await?;
-        let used_bytes = statuses.values().map(|status| status.used_bytes).max();
-        let capacity_bytes = used_bytes.unwrap_or(0) + ADDED_CAPACITY_BYTES;
-        self.list_storage_nodes().for_each(|node| node.restart_with_capacity(Some(capacity_bytes)));
-        self.inspector.wait_until_healthy(self.cluster).await?;
-        Ok(capacity_bytes)
+    /// Restarts the storage nodes with a small capacity. It stops the workload, which would take any
+    /// space that becomes free.
+    async fn limit_capacities(&self) -> Result<()> {
+        self.cluster.clients.kill_processes();
+        self.list_storage_nodes().for_each(|node| node.restart_with_capacity(Some(CAPACITY_BYTES)));
+        self.inspector.wait_for_stores_below(CAPACITY_BYTES * 2 / 3).await?;
+        self.inspector.wait_until_healthy(self.cluster).await
     }
 
     async fn restore_capacities(&self) -> Result<()> {
+        self.remove_capacity_limits().await?;
+        self.cluster.clients.start_processes();
+        Ok(())
+    }
+
+    pub(super) async fn remove_capacity_limits(&self) -> Result<()> {
         self.inspector.remove_filler_file().await?;
         self.list_storage_nodes().for_each(|node| node.restart_with_capacity(None));
         Ok(())
     }
 
     pub(super) async fn fill_disks_with_overwrites(&self) -> Result<()> {
-        let Self { cluster, inspector, victim } = self;
+        let Self { cluster, inspector, .. } = self;
         self.limit_capacities().await?;
-        let write_bytes = cluster.random().choose_value(&[8_000, 20_000, 50_000]);
-        let mut filler = inspector.fill_stores(write_bytes, write_bytes / 8).await?;
+        let write_bytes = cluster.random().choose_value(&[30_000, 70_000, 200_000]);
+        let filler =
+            inspector.fill_stores(write_bytes, write_bytes / 8, FILL_BYTES_PER_SECOND).await?;
+        self.check_resumption(filler, write_bytes).await?;
+        self.restore_capacities().await
+    }
+
+    pub(super) async fn check_resumption(
+        &self,
+        mut filler: Filler,
+        write_bytes: usize,
+    ) -> Result<()> {
+        let Self { cluster, victim, .. } = self;
         if cluster.random().sample_bool(0.5) {
             victim.cut_power();
             victim.start_process();
@@ -58,72 +72,42 @@ impl Script<'_> {
         tokio::time::timeout(timeout, filler.rewrite_content(write_bytes))
             .await
             .with_context(|| format!("writes did not resume within {timeout:?}"))??;
-        filler.check_content().await?;
-        self.restore_capacities().await
+        filler.check_content().await
     }
 
     pub(super) async fn add_nodes_to_full_cluster(&self) -> Result<()> {
         let Self { cluster, inspector, .. } = self;
-        let (random, capacity_bytes) = (cluster.random(), self.limit_capacities().await?);
-        let filler = inspector.fill_stores(32 << 10, 32 << 10).await?;
+        let random = cluster.random();
+        self.limit_capacities().await?;
+        let filler = inspector.fill_stores(128 << 10, 128 << 10, FILL_BYTES_PER_SECOND).await?;
         let node_count = self.list_storage_nodes().count();
-        let added_count = if node_count <= 6 { random.choose_value(&[1, node_count]) } else { 1 };
-        let mut added_nodes = Vec::new();
-        self.add_transient_faults(async {
-            for _ in 0..added_count {
-                let capacity_bytes = capacity_bytes * random.sample_range(3..=4) / 4;
-                let node = cluster.add_node(STORAGE_ROLE)?;
-                node.restart_with_capacity(Some(capacity_bytes));
-                added_nodes.push(node);
-                sleep(Duration::from_millis(random.choose_value(&[0, 2000]))).await;
-            }
-            anyhow::Ok(())
-        })
-        .await?;
-        filler.check_content().await?;
-        self.check_balance_under_load(&added_nodes, capacity_bytes).await?;
+        // Fewer nodes might not even hold the copies and shards that the full ones lack.
+        let is_doubled = node_count <= 6 && random.sample_bool(0.5);
+        let added_count = if is_doubled { node_count } else { node_count.div_ceil(6) };
+        cluster.clients.start_process_with_pause(cluster.choose_client(), LIGHT_WORKLOAD_PAUSE);
+        self.add_limited_nodes(added_count, CAPACITY_BYTES).await?;
+        cluster.clients.kill_processes();
+        inspector.check_balance(cluster).await?;
         filler.check_content().await?;
         self.restore_capacities().await
     }
 
-    /// The workload can retain more than the added capacity, and no data can move between full
-    /// stores. Only if one of `added_nodes` has been full does the workload therefore stop early.
-    /// Another node with `capacity_bytes` is added only if even the emptiest one cannot take a move.
-    async fn check_balance_under_load(
+    /// Under transient faults, adds `added_count` nodes with all or 3/4 of `max_capacity_bytes`.
+    pub(super) async fn add_limited_nodes(
         &self,
-        added_nodes: &[Rc<SimulatedNode>],
-        capacity_bytes: u64,
+        added_count: usize,
+        max_capacity_bytes: u64,
     ) -> Result<()> {
-        let Self { cluster, inspector, .. } = self;
-        let mut balance = Box::pin(inspector.check_balance(cluster));
-        tokio::select! {
-            biased;
-            result = &mut balance => return result,
-            () = wait_for_full_store(added_nodes) => {}
-        }
-        if let Ok(Ok(())) = tokio::time::timeout(FULL_STORE_TIMEOUT, balance).await {
-            return Ok(());
-        }
-        tracing::info!("stopping the workload, which has filled an added node");
-        cluster.clients.kill_processes();
-        let mut result = inspector.check_balance(cluster).await;
-        for _ in 0..MAX_FURTHER_NODE_COUNT {
-            if result.is_ok() || !self.is_emptiest_store_full() {
-                break;
+        let (cluster, random) = (self.cluster, self.cluster.random());
+        self.add_transient_faults(async {
+            for _ in 0..added_count {
+                let capacity_bytes = max_capacity_bytes * random.sample_range(3..=4) / 4;
+                cluster.add_node(STORAGE_ROLE)?.restart_with_capacity(Some(capacity_bytes));
+                sleep(Duration::from_millis(random.choose_value(&[0, 2000]))).await;
             }
-            tracing::info!(?result, "adding another node");
-            cluster.add_node(STORAGE_ROLE)?.restart_with_capacity(Some(capacity_bytes));
-            result = inspector.check_balance(cluster).await;
-        }
-        cluster.clients.start_processes();
-        result.context("the workload has stopped")
-    }
-
-    fn is_emptiest_store_full(&self) -> bool {
-        let usages = self.list_storage_nodes().filter_map(|node| node.measure_usage());
-        usages.min_by_key(|usage| usage.compute_utilization().to_bits()).is_some_and(|usage| {
-            (usage.free_bytes as f64) < MIN_TARGET_FREE_SHARE * usage.capacity_bytes as f64
+            anyhow::Ok(())
         })
+        .await
     }
 
     pub(super) async fn fail_data_directory(&self) -> Result<()> {
@@ -156,11 +140,5 @@ impl Script<'_> {
         disk.set_directory_fault(None);
         node.start_process();
         Ok(())
-    }
-}
-
-async fn wait_for_full_store(nodes: &[Rc<SimulatedNode>]) {
-    while !nodes.iter().filter_map(|node| node.measure_usage()).any(|usage| usage.is_full()) {
-        sleep(POLL_INTERVAL).await;
     }
 }

@@ -1,6 +1,7 @@
 //! Fills the piece stores, and checks how the cluster uses its disks.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
@@ -58,11 +59,13 @@ impl Filler {
 
 impl Inspector {
     /// Writes `write_bytes` at each multiple of `stride_bytes` until no group has space. Every
-    /// version is pinned until then, so that the stores fill up however fast they reclaim.
+    /// version is pinned until then, so that the stores fill up however fast they reclaim. Without
+    /// `bytes_per_second`, there is no pause between the writes.
     pub(crate) async fn fill_stores(
         &self,
         write_bytes: usize,
         stride_bytes: usize,
+        bytes_per_second: Option<f64>,
     ) -> Result<Filler> {
         let file = self.client.create(FILLER_PATH, false).await?;
         let (mut filler, mut snapshots) = (Filler { file, content: Vec::new() }, Vec::new());
@@ -70,9 +73,11 @@ impl Inspector {
             || self.environment.generate_random().to_le_bytes().repeat(write_bytes / 8);
         while filler.try_write(snapshots.len() * stride_bytes, generate_data()).await? {
             snapshots.push(filler.file.pin(VersionSelector::Latest).await?);
+            if let Some(bytes_per_second) = bytes_per_second {
+                sleep(Duration::from_secs_f64(write_bytes as f64 / bytes_per_second)).await;
+            }
         }
         tracing::info!(write_count = snapshots.len(), write_bytes, "the stores are full");
-        self.filler_bytes.set(filler.content.len());
         Ok(filler)
     }
 
@@ -91,6 +96,16 @@ impl Inspector {
         Ok(statuses)
     }
 
+    pub(crate) async fn wait_for_stores_below(&self, max_used_bytes: u64) -> Result<()> {
+        wait_until("the stores have reclaimed their garbage", async || {
+            for (name, status) in self.fetch_storage_statuses().await? {
+                ensure!(status.used_bytes <= max_used_bytes, "{name}: {status:?}");
+            }
+            Ok(())
+        })
+        .await
+    }
+
     /// Waits until the utilizations are within [`MAX_SPREAD`], and the filler is fully redundant.
     pub(crate) async fn check_balance(&self, cluster: &Cluster) -> Result<()> {
         wait_until("the stores are balanced", async || {
@@ -106,6 +121,7 @@ impl Inspector {
                 shares.iter().all(|share| share - min_share <= MAX_SPREAD),
                 "the utilizations are {shares:.3?}: {usages:?}"
             );
+            check_length_spread(cluster, &statuses)?;
             super::check_map(&map, cluster)
         })
         .await?;
@@ -126,6 +142,29 @@ impl Inspector {
         })
         .await
     }
+}
+
+/// Checks the spread by the lengths of the pieces and the configured capacities, which do not depend
+/// on the usage reports.
+fn check_length_spread(
+    cluster: &Cluster,
+    statuses: &BTreeMap<String, StorageStatus>,
+) -> Result<()> {
+    // The status omits the padding, which is below one chunk per piece.
+    let compute_bounds = |node: &SimulatedNode| {
+        let status = statuses.get(&node.config.name)?;
+        let capacity_bytes = node.get_capacity_bytes()? as f64;
+        let padding = [0, status.piece_count * CHUNK_BYTES as u64];
+        Some(padding.map(|bytes| (status.piece_bytes + bytes) as f64 / capacity_bytes))
+    };
+    let nodes = cluster.list_nodes();
+    let bounds = Vec::from_iter(nodes.iter().filter_map(|node| compute_bounds(node)));
+    let least_upper_bound = bounds.iter().map(|bounds| bounds[1]).fold(1.0, f64::min);
+    ensure!(
+        bounds.iter().all(|bounds| bounds[0] - least_upper_bound <= MAX_SPREAD),
+        "the utilizations are within {bounds:.3?}"
+    );
+    Ok(())
 }
 
 /// Returns the usage that the node reports for placement, unless `status` or the configured capacity

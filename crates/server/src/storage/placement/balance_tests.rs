@@ -242,12 +242,12 @@ fn under_overwrites_only_a_lasting_difference_moves_data() {
     assert!(matches!(report_count, Some(5..=30)), "{report_count:?}");
 }
 
+/// `metadata_takes_little_of_a_small_store` limits the overhead to this quarter.
 #[test]
-#[should_panic(expected = "the spread exceeds 10 points")]
 fn a_store_that_overhead_fills_is_balanced() {
     let mut model = Model::new(Redundancy::Replicated, 100, &[1; 6]);
     model.fill_disks(90, 1);
-    model.overhead_bytes.insert(NodeId(7), (DISK_BYTES / 3.0) as u64);
+    model.overhead_bytes.insert(NodeId(7), (DISK_BYTES / 4.0) as u64);
     model.add_nodes(&[1]);
     assert!(model.compute_spread(|_| true) <= MAX_SPREAD, "the spread exceeds 10 points");
 }

@@ -1,0 +1,42 @@
+//! Episodes in which small writes fill stores of a few MiB while all clients keep running.
+
+use anyhow::Result;
+
+use super::Script;
+
+/// The capacity that a limited store has beyond the space that the fullest store uses.
+const ADDED_CAPACITY_BYTES: u64 = 2 << 20;
+
+impl Script<'_> {
+    /// Restarts the storage nodes with a small capacity, and returns it.
+    async fn limit_capacities_under_load(&self) -> Result<u64> {
+        let statuses = self.inspector.fetch_storage_statuses().await?;
+        let used_bytes = statuses.values().map(|status| status.used_bytes).max();
+        let capacity_bytes = used_bytes.unwrap_or(0) + ADDED_CAPACITY_BYTES;
+        self.list_storage_nodes().for_each(|node| node.restart_with_capacity(Some(capacity_bytes)));
+        self.inspector.wait_until_healthy(self.cluster).await?;
+        Ok(capacity_bytes)
+    }
+
+    pub(super) async fn fill_disks_under_load(&self) -> Result<()> {
+        self.limit_capacities_under_load().await?;
+        let write_bytes = self.cluster.random().choose_value(&[8_000, 20_000, 50_000]);
+        let filler = self.inspector.fill_stores(write_bytes, write_bytes / 8, None).await?;
+        self.check_resumption(filler, write_bytes).await?;
+        self.remove_capacity_limits().await
+    }
+
+    pub(super) async fn add_nodes_under_load(&self) -> Result<()> {
+        let Self { cluster, inspector, .. } = self;
+        let (random, capacity_bytes) =
+            (cluster.random(), self.limit_capacities_under_load().await?);
+        let filler = inspector.fill_stores(32 << 10, 32 << 10, None).await?;
+        let node_count = self.list_storage_nodes().count();
+        let added_count = if node_count <= 6 { random.choose_value(&[1, node_count]) } else { 1 };
+        self.add_limited_nodes(added_count, capacity_bytes).await?;
+        filler.check_content().await?;
+        inspector.check_balance(cluster).await?;
+        filler.check_content().await?;
+        self.remove_capacity_limits().await
+    }
+}
