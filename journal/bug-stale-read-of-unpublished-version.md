@@ -29,8 +29,8 @@ client knows only the versions that it has written itself. One barrier for the w
 of a group once any directory is renamed during its outage.
 
 **Cost.** The rename of a directory takes one root commit for the barrier, and then one query and one root command per log group, in parallel.
-It takes 1 s longer while a log group does not answer, until its hosts count as down. Each group has only its latest index, so a lagging replica also refuses files in
-directories that were renamed long ago, if it has missed commits from before a later rename. An independent test measured 26 to 30 ms instead of 4 ms, with 16 groups on a busy machine. Below feature level 3, neither fix applies.
+It takes 1 s longer while a log group does not answer, until its hosts count as down.
+An independent test measured 26 to 30 ms instead of 4 ms, with 16 groups on a busy machine. Below feature level 3, neither fix applies.
 
 **Tests.** `a_stale_read_returns_no_version_from_before_the_rename_of_its_directory` and
 `a_path_that_was_renamed_during_a_partition_allows_stale_reads_after_it`.
