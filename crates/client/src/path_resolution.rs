@@ -103,11 +103,11 @@ impl Client {
     }
 }
 
-fn split_selector(path: &str) -> Option<(&str, &str)> {
+pub(crate) fn split_selector(path: &str) -> Option<(&str, &str)> {
     path.rsplit_once('@').filter(|(_, selector)| !selector.contains('/'))
 }
 
-fn check_deadline(path: &str, deadline: Instant) -> Result<()> {
+pub(crate) fn check_deadline(path: &str, deadline: Instant) -> Result<()> {
     if Instant::now() < deadline {
         return Ok(());
     }

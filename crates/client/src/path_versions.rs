@@ -1,9 +1,13 @@
-//! Selects, pins and tags the version that `PATH[@SELECTOR]` names.
+//! Selects, pins, tags and restores the version that `PATH[@SELECTOR]` names.
 
 use piecelog_proto::log::VersionSelector;
-use piecelog_proto::publication::NewTag;
+use piecelog_proto::path::StorePath;
+use piecelog_proto::publication::{
+    ChangeAtPath, NewTag, VersionAction, VersionChange, validate_tag_name,
+};
 use piecelog_proto::{Result, Version};
 
+use crate::path_resolution::{check_deadline, split_selector};
 use crate::{Client, File, Snapshot};
 
 impl Client {
@@ -42,7 +46,60 @@ impl Client {
 
     /// Tags `PATH@SELECTOR`, or the latest version of `PATH`, and returns that version.
     pub async fn add_tag(&self, path: &str, tag: NewTag) -> Result<Version> {
-        let (file, selector) = self.open_versioned(path, false).await?;
-        file.add_tag(tag, selector).await
+        validate_tag_name(&tag.name)?;
+        self.change_version(path, VersionAction::AddTag(tag)).await
+    }
+
+    /// Like [`File::restore`], for `PATH@SELECTOR` or the latest version of `PATH`.
+    pub async fn restore_path(&self, path: &str, fence: bool) -> Result<Version> {
+        self.change_version(path, VersionAction::Restore { fence }).await
+    }
+
+    async fn change_version(&self, path: &str, action: VersionAction) -> Result<Version> {
+        let deadline = self.session.compute_deadline();
+        loop {
+            let (file, selector) = self.open_versioned(path, false).await?;
+            if !self.router().get_map().has_format_version(3) {
+                return match action {
+                    VersionAction::AddTag(tag) => file.add_tag(tag, selector).await,
+                    VersionAction::Restore { fence } => file.restore(selector, fence).await,
+                };
+            }
+            let parts = split_selector(path).filter(|_| selector != VersionSelector::Latest);
+            let file_path = StorePath::parse(parts.map_or(path, |(file_path, _)| file_path))?;
+            if let Some(version) = file.change_at_path(file_path, selector, &action).await? {
+                return Ok(version);
+            }
+            check_deadline(path, deadline)?;
+        }
+    }
+}
+
+impl File {
+    /// Returns `None` if `path` no longer names this file.
+    async fn change_at_path(
+        &self,
+        path: StorePath,
+        selector: VersionSelector,
+        action: &VersionAction,
+    ) -> Result<Option<Version>> {
+        let build_request = |header| ChangeAtPath {
+            path: path.clone(),
+            change: VersionChange {
+                header,
+                file: self.key,
+                fence_count: self.fence_count(),
+                selector: selector.clone(),
+                action: action.clone(),
+            },
+        };
+        let start_time = self.begin_tag_call();
+        let (Some(version), _) = self.send_request(build_request).await? else { return Ok(None) };
+        self.session.observe_version(self.key, version);
+        if let VersionAction::AddTag(tag) = action {
+            self.observe_selection(&selector, Ok(version), start_time);
+            self.observe_new_tag(tag, version, start_time);
+        }
+        Ok(Some(version))
     }
 }

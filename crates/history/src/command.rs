@@ -13,7 +13,7 @@ use piecelog_proto::log::{
     RequestHeader, SettledSequences,
 };
 use piecelog_proto::publication::{
-    AddTag, Fenced, JoinCollectiveTag, RemoveTag, SetRetention, UntaggedFile,
+    AddTag, Fenced, JoinCollectiveTag, RemoveTag, SetRetention, UntaggedFile, VersionChange,
 };
 use piecelog_proto::{FileId, LeaseId, Version};
 use serde::{Deserialize, Serialize};
@@ -126,6 +126,13 @@ pub enum Command {
     FencedRemoveTag(Fenced<RemoveTag>),
     /// Needs feature level 3.
     FencedSetRetention(Fenced<SetRetention>),
+    /// Gives [`Output::Tagged`] or [`Output::Committed`]. It has no effect, and gives
+    /// [`Output::Pending`] if the selected version exceeds `max_version`, or [`Output::Done`] if that
+    /// is `None`. Needs feature level 3.
+    BoundedChange {
+        change: VersionChange,
+        max_version: Option<Version>,
+    },
 }
 
 impl Command {

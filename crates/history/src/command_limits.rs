@@ -10,8 +10,8 @@ use piecelog_proto::log::inline::MAX_INLINE_BYTES;
 use piecelog_proto::log::locks::SetLock;
 use piecelog_proto::log::{AcquirePin, Change, Commit, VersionSelector};
 use piecelog_proto::publication::{
-    AddTag, Fenced, JoinCollectiveTag, NewTag, RemoveTag, SetRetention, validate_tag_name,
-    validate_tag_pattern,
+    AddTag, Fenced, JoinCollectiveTag, NewTag, RemoveTag, SetRetention, VersionAction,
+    validate_tag_name, validate_tag_pattern,
 };
 use piecelog_proto::{Result, Sequence, format_error};
 
@@ -33,6 +33,12 @@ impl Command {
             Self::AddTag(AddTag { header, tag, selector, .. }) => {
                 validate_tag_name(&tag.name)?;
                 check_selector(selector).and(check_settled(&header.settled))
+            }
+            Self::BoundedChange { change, .. } => {
+                if let VersionAction::AddTag(tag) = &change.action {
+                    validate_tag_name(&tag.name)?;
+                }
+                check_selector(&change.selector).and(check_settled(&change.header.settled))
             }
             Self::JoinCollectiveTag(JoinCollectiveTag {
                 header, tag: NewTag { name, .. }, ..

@@ -115,6 +115,9 @@ impl LogState {
             Command::AcquirePin(request) => return self.acquire_pin(&request),
             Command::CommitImage(request) => return self.apply_image(request),
             Command::AddTag(request) => return self.add_tag(&request),
+            Command::BoundedChange { change, max_version } => {
+                return self.apply_bounded_change(change, max_version);
+            }
             Command::JoinCollectiveTag(request) => return self.join_collective_tag(&request),
             Command::RemoveTag(request) => return self.remove_tag(&request, u64::MAX),
             Command::FencedRemoveTag(fenced) => {

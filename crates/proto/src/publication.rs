@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::cluster::RetentionPolicy;
 use crate::limits::MAX_NAME_BYTES;
 use crate::log::{FileStatus, RequestHeader, VersionSelector};
+use crate::path::StorePath;
 use crate::{ByteRange, FileId, FileKey, GroupId, Result, Version, define_methods, format_error};
 
 define_methods! {
@@ -25,6 +26,7 @@ define_methods! {
     910, Node: CloseTags => ();
     911, Writer: FencedRemoveTag => Version;
     912, Writer: FencedSetRetention => ();
+    913, Writer: ChangeAtPath => Option<Version>;
 }
 
 /// The longest time for which a server holds a long poll.
@@ -251,3 +253,28 @@ pub struct Fenced<R> {
 
 pub type FencedRemoveTag = Fenced<RemoveTag>;
 pub type FencedSetRetention = Fenced<SetRetention>;
+
+/// Applies `change` to a version that its file has had at `path`, and returns the tagged or the
+/// new version. The response is `None`, without any effect, if `path` no longer names the file. It
+/// needs format version 3.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ChangeAtPath {
+    pub path: StorePath,
+    pub change: VersionChange,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct VersionChange {
+    pub header: RequestHeader,
+    pub file: FileKey,
+    /// The file's [`FileStatus::fence_count`] when the handle was opened.
+    pub fence_count: u64,
+    pub selector: VersionSelector,
+    pub action: VersionAction,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum VersionAction {
+    AddTag(NewTag),
+    Restore { fence: bool },
+}

@@ -17,6 +17,7 @@ mod leases;
 mod long_polls;
 mod machine;
 mod pack_uploads;
+mod path_changes;
 mod pins;
 mod queries;
 mod query_threads;

@@ -134,12 +134,11 @@ pub struct RestoreCommand {
 impl RestoreCommand {
     pub async fn run(self, client: &Client, options: &GlobalOptions) -> Result<()> {
         let Self { path, fence } = self;
-        let (file, selector) = client.open_versioned(&path, false).await?;
         ensure!(
-            selector != VersionSelector::Latest || fence,
+            fence || client.open_versioned(&path, false).await?.1 != VersionSelector::Latest,
             UsageError(format!("{path:?} names no version; expected PATH@SELECTOR"))
         );
-        let version = file.restore(selector, fence).await?;
+        let version = client.restore_path(&path, fence).await?;
         options.print_change(&json!({ "path": path, "version": version }), version);
         Ok(())
     }

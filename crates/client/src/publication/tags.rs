@@ -110,7 +110,7 @@ impl File {
         }
     }
 
-    fn observe_new_tag(&self, tag: &NewTag, version: Version, start_time: LogicalTime) {
+    pub(crate) fn observe_new_tag(&self, tag: &NewTag, version: Version, start_time: LogicalTime) {
         self.session.observe_version(self.key, version);
         let build_state = if tag.replace { TagState::Exactly } else { TagState::AtLeast };
         self.observe_tag(&tag.name, build_state(version), start_time);

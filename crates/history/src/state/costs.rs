@@ -40,6 +40,7 @@ impl Command {
             Self::AcquirePin(pin) => is_pattern(&pin.selector).then_some(pin.file.id),
             Self::AddTimedPin(pin) => is_pattern(&pin.selector).then_some(pin.file.id),
             Self::AddTag(request) => is_pattern(&request.selector).then_some(request.file.id),
+            Self::BoundedChange { change, .. } => Some(change.file.id),
             Self::AdvanceCopies { file } | Self::CloneFile { source: file, .. } => Some(*file),
             Self::DeleteFiles { files } => Some(*files.start()),
             _ => None,
@@ -93,6 +94,9 @@ impl LogState {
                 Command::AcquirePin(request) => estimate_selection(&request.selector),
                 Command::AddTimedPin(request) => estimate_selection(&request.selector),
                 Command::AddTag(request) => estimate_selection(&request.selector),
+                Command::BoundedChange { change, .. } => {
+                    options.maintenance_budget + 2 * estimate_selection(&change.selector)
+                }
                 Command::CloneFile { .. } => options.maintenance_budget,
                 _ => options.max_command_units,
             }

@@ -6,12 +6,13 @@ use std::time::Duration;
 use piecelog_proto::gateway::AddTimedPin;
 use piecelog_proto::log::locks::SetLock;
 use piecelog_proto::log::{
-    AcquirePin, Commit, CommitImage, LeaseHandle, LeaseSecret, RequestHeader,
+    AcquirePin, Change, Commit, CommitImage, LeaseHandle, LeaseSecret, RequestHeader,
 };
 use piecelog_proto::publication::{
-    AddTag, JoinCollectiveTag, RemoveTag, SetRetention, validate_tag_name,
+    AddTag, JoinCollectiveTag, RemoveTag, SetRetention, VersionAction, VersionChange,
+    validate_tag_name,
 };
-use piecelog_proto::{FileKey, LeaseId, Result, RpcError, Sequence, format_error};
+use piecelog_proto::{FileKey, LeaseId, Result, RpcError, Sequence, Version, format_error};
 
 use super::{LogState, Timer};
 use crate::context::Context;
@@ -219,6 +220,29 @@ impl LogState {
         self.update_file_once(&request.header, request.file, |file, _| {
             file.add_tag(request).map(Output::Tagged)
         })
+    }
+
+    pub(super) fn apply_bounded_change(
+        &mut self,
+        VersionChange { header, file, fence_count, selector, action }: VersionChange,
+        max_version: Option<Version>,
+    ) -> Response {
+        let Some(max_version) = max_version else {
+            return self.execute_once(&header, |_| Ok(StoredResult::Succeeded(Output::Done)));
+        };
+        let selected = self.get_file(file.id).and_then(|file| file.select_version(&selector));
+        if selected.is_ok_and(|selected| selected.version > max_version) {
+            return self.execute_once(&header, |_| Ok(StoredResult::Succeeded(Output::Pending)));
+        }
+        match action {
+            VersionAction::AddTag(tag) => {
+                self.add_tag(&AddTag { header, file, fence_count, tag, selector })
+            }
+            VersionAction::Restore { fence } => {
+                let change = Change::Restore { selector, fence };
+                self.apply_commit(&Commit { header, file, fence_count, change })
+            }
+        }
     }
 
     pub(super) fn join_collective_tag(&mut self, request: &JoinCollectiveTag) -> Response {

@@ -78,7 +78,8 @@ impl LogGroup {
         if matches!(command, Command::CommitImage(_)) {
             self.check_restore_chain(file)?;
         }
-        let is_commit = command.get_commit().is_some() || matches!(command, Command::CommitStep(_));
+        let is_commit = command.get_commit().is_some()
+            || matches!(command, Command::CommitStep(_) | Command::BoundedChange { .. });
         let admit = async {
             while is_commit && self.replica.read_state().has_copy_backlog(file) {
                 let advance = Command::AdvanceCopies { file };

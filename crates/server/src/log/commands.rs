@@ -22,6 +22,7 @@ use piecelog_rpc::Responder;
 
 use super::commits::handle_commit;
 use super::inline_writes::handle_inline_commit;
+use super::path_changes::change_at_path;
 use super::{GroupRoutes, LogGroup};
 use crate::feature_level::require_feature_level;
 
@@ -44,7 +45,7 @@ macro_rules! implement_from_output {
     )*};
 }
 
-fn describe_reused_sequence(output: Output) -> RpcError {
+pub(super) fn describe_reused_sequence(output: Output) -> RpcError {
     format_error!(InvalidArgument, "the sequence belongs to a request with the result {output:?}")
         .into()
 }
@@ -106,6 +107,7 @@ impl GroupRoutes<'_> {
         self.add_handler(create_with_retention::<CreateHistoryWithRetention>, |request| {
             request.file.group
         });
+        self.add_async_handler(change_at_path, |request| request.change.file.group);
         self.add_async_handler(close_tags, |request| request.0.file.group);
         self.add_async_handler(delete_histories, |request| request.group);
         self.add_handler(clone_history, |request| request.source.group);

@@ -79,12 +79,20 @@ impl LogGroup {
                 return Ok(output);
             }
         }
+        let file = commit.change.depends_on_latest().then_some(commit.file.id);
+        self.run_in_commit_turn(file, self.execute_steps(commit.clone())).await
+    }
+
+    /// Refuses the other commits of `file` during `operation`. The future must not be cancelled.
+    pub(super) async fn run_in_commit_turn<T>(
+        &self,
+        file: Option<FileId>,
+        operation: impl Future<Output = T>,
+    ) -> T {
         let SteppedCommits { turn, reserved_file } = &self.stepped_commits;
         let _turn = turn.lock().await;
-        if commit.change.depends_on_latest() {
-            reserved_file.store(commit.file.id.0, Relaxed);
-        }
-        let result = self.execute_steps(commit.clone()).await;
+        reserved_file.store(file.map_or(NO_FILE, |file| file.0), Relaxed);
+        let result = operation.await;
         reserved_file.store(NO_FILE, Relaxed);
         result
     }

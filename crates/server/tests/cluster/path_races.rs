@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
+use futures::future::join_all;
 use piecelog_admin::{list_pins, release_pins};
 use piecelog_client::Client;
 use piecelog_proto::log::{Consistency, VersionSelector};
 use piecelog_proto::namespace::{HoldFiles, LookupStalePath, NamespaceChange};
 use piecelog_proto::path::StorePath;
 use piecelog_proto::publication::NewTag;
-use piecelog_proto::{ErrorKind, GroupId, Version};
+use piecelog_proto::{Error, ErrorKind, GroupId, Version};
 use piecelog_sim_platform::Machine;
 use tokio::time::{sleep, timeout};
 
@@ -16,7 +17,7 @@ use crate::fixture::{TestCluster, call_root, run_cluster};
 use crate::log_service::create_tag;
 
 /// Connects a client whose messages take 1 s in each direction.
-async fn connect_slow_client(cluster: &mut TestCluster, path: &str) -> (Client, Machine) {
+pub async fn connect_slow_client(cluster: &mut TestCluster, path: &str) -> (Client, Machine) {
     let machine = cluster.simulation.add_machine("slow");
     let environment = std::mem::replace(&mut cluster.environment, machine.start_process());
     let client = cluster.connect_client().await;
@@ -28,12 +29,13 @@ async fn connect_slow_client(cluster: &mut TestCluster, path: &str) -> (Client, 
 }
 
 #[test]
-#[should_panic(expected = "the path never had the tagged version")]
 fn path_tags_no_version_that_its_file_got_after_a_replacement() {
-    let version = run_during_replacement(1500, async |client| {
-        client.add_tag("/file", create_tag("new")).await.unwrap()
-    });
-    assert_eq!(version, Version(0), "the path never had the tagged version");
+    for delay_ms in [1500, 3500, 5500] {
+        let version = run_during_replacement(delay_ms, async |client| {
+            client.add_tag("/file", create_tag("new")).await.unwrap()
+        });
+        assert_eq!(version, Version(0), "the path never had the tagged version");
+    }
 }
 
 #[test]
@@ -46,14 +48,62 @@ fn path_selects_no_unpinned_version_from_after_a_replacement() {
     }
 }
 
-/// Makes the calls of `piecelog restore`.
 #[test]
-#[should_panic(expected = "the path never had the restored version")]
 fn path_restores_no_version_that_its_file_got_after_a_replacement() {
-    run_during_replacement(3500, async |client| {
-        let (file, selector) = client.open_versioned("/file@1", false).await.unwrap();
-        let result = file.restore(selector, false).await;
-        assert!(result.is_err(), "the path never had the restored version");
+    for delay_ms in [1500, 3500, 5500] {
+        run_during_replacement(delay_ms, async |client| {
+            let result = client.restore_path("/file@1", false).await.map_err(|error| error.kind);
+            let expected = Err(ErrorKind::VersionNotFound);
+            assert_eq!(result, expected, "the path never had the restored version");
+        });
+    }
+}
+
+#[test]
+fn a_distant_client_tags_and_restores_the_newest_step_of_steady_writers() {
+    run_cluster(3, async |cluster, client| {
+        let file = client.create("/file", false).await.unwrap();
+        let (slow_client, _machine) = connect_slow_client(cluster, "/file").await;
+        for machine in &cluster.machines {
+            cluster.simulation.network.set_added_latency(machine.host(), Duration::from_millis(10));
+        }
+        let write_steps = |rank: u64| {
+            let file = &file;
+            async move {
+                sleep(Duration::from_millis(rank * 7)).await;
+                for step in 1.. {
+                    file.truncate(step * 8 + rank).await?;
+                    let tag = create_tag(&format!("step-{step}-{rank}"));
+                    file.add_tag(tag, VersionSelector::Latest).await?;
+                }
+                Ok::<_, Error>(())
+            }
+        };
+        let tag_and_restore = async {
+            let tagged = slow_client.add_tag("/file", create_tag("ready")).await.unwrap();
+            assert!(tagged > Version(0));
+            slow_client.restore_path("/file@step-*", true).await.unwrap()
+        };
+        let (version, results) = futures::join!(tag_and_restore, join_all((0..8).map(write_steps)));
+        assert!(results.into_iter().all(|result| result.unwrap_err().kind == ErrorKind::Fenced));
+        let newest_step = client.pin("/file@step-*").await.unwrap();
+        let status = file.stat().await.unwrap();
+        assert_eq!((status.version, status.size), (version, newest_step.size()));
+    });
+}
+
+#[test]
+fn a_repeated_restore_of_a_renamed_path_returns_its_first_result() {
+    run_cluster(3, async |cluster, client| {
+        let file = client.create("/file", false).await.unwrap();
+        let (slow_client, machine) = connect_slow_client(cluster, "/file").await;
+        let lose_response = async {
+            file.wait_for_version(VersionSelector::Number(Version(1)), None).await.unwrap();
+            client.rename("/file", "/moved", false).await.unwrap();
+            cluster.simulation.network.reset_connections(machine.host());
+        };
+        let (result, ()) = futures::join!(slow_client.restore_path("/file@0", true), lose_response);
+        assert_eq!((result, file.stat().await.unwrap().version), (Ok(Version(1)), Version(1)));
     });
 }
 
