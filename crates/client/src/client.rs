@@ -1,14 +1,16 @@
 //! The connection to a cluster, and the operations on its namespace.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::{MappedMutexGuard, MutexGuard};
 use piecelog_proto::log::{FileStatus, GetFileStatus, VersionSelector};
 use piecelog_proto::namespace::{
-    ChangeNamespace, ChangeNamespaceIf, ChangeOptions, DirectoryPage, Entry, EntryKind,
-    ExpectedEntry, GetNamespaceRevision, Inode, ListDirectory, ListDirectoryIf, LookupChild,
-    LookupInode, LookupPath, LookupStalePath, NamespaceChange, Precondition, StaleEntry,
+    ChangeNamespace, ChangeNamespaceIf, ChangeOptions, ChangeUnderLeases, DirectoryPage, Entry,
+    EntryKind, ExpectedEntry, GetNamespaceRevision, Inode, ListDirectory, ListDirectoryIf,
+    LookupChild, LookupInode, LookupPath, LookupStalePath, NamespaceChange, Precondition,
+    StaleEntry,
 };
 use piecelog_proto::path::StorePath;
 use piecelog_proto::{Error, ErrorKind, FileKey, GroupId, Request, Result, format_error};
@@ -248,6 +250,25 @@ impl Client {
         options: ChangeOptions,
     ) -> Result<Entry> {
         self.send_change(change, |request| ChangeNamespaceIf { request, options }).await
+    }
+
+    /// Like [`Self::change_namespace_if`], but fails with `Fenced` if the bound lease of one of
+    /// `locked_files` ends before the request arrives. Below format version 3, it checks no lease.
+    pub async fn change_namespace_under_leases(
+        &self,
+        change: NamespaceChange,
+        options: ChangeOptions,
+        locked_files: &[File],
+    ) -> Result<Entry> {
+        let leases = locked_files.iter().filter_map(|file| file.bound_lease.as_ref());
+        let leases = BTreeMap::from_iter(leases.map(|lease| ((lease.group, lease.id), lease)));
+        if leases.is_empty() || !self.router().get_map().has_format_version(3) {
+            return self.change_namespace_if(change, options).await;
+        }
+        let leases = leases.into_values().map(|lease| (lease.group, lease.get_handle())).collect();
+        let build_request =
+            |request| ChangeUnderLeases { request: ChangeNamespaceIf { request, options }, leases };
+        self.send_change(change, build_request).await
     }
 
     /// Like [`Self::lookup`], but also returns the mode and the modification time.

@@ -117,7 +117,7 @@ impl Lease {
         }
     }
 
-    fn get_handle(&self) -> LeaseHandle {
+    pub(crate) fn get_handle(&self) -> LeaseHandle {
         LeaseHandle { id: self.id, secret: self.secret }
     }
 

@@ -58,34 +58,39 @@ impl Mount {
     }
 
     /// Fails with `ESTALE` if an expired lock forbids writes to the file `key`. The root group does
-    /// not know the leases, so this must precede each change of a name or of attributes.
-    pub(crate) async fn confirm_locks(&self, key: FileKey) -> Result<()> {
+    /// not know the leases, so this must precede each change of a name or of attributes. Returns a
+    /// handle that is bound to the lease of the file's locks.
+    pub(crate) async fn confirm_locks(&self, key: FileKey) -> Result<File> {
         let file = self.locks.select_write_handle(&self.client.attach_file(key, 0), None);
-        file.confirm_lease().await.map_err(convert_error)
+        file.confirm_lease().await.map(|()| file).map_err(convert_error)
     }
 
     /// Must precede a call that moves, replaces or removes `path`. A file that `is_moved` gets its
-    /// new name with all writes that have returned.
-    pub(crate) async fn prepare_name_change(&self, path: &StorePath, is_moved: bool) -> Result<()> {
+    /// new name with all writes that have returned. Returns the handle of [`Self::confirm_locks`].
+    pub(crate) async fn prepare_name_change(
+        &self,
+        path: &StorePath,
+        is_moved: bool,
+    ) -> Result<Option<File>> {
         let needs_commit = is_moved && self.options.batch_writes;
         if self.locks.is_empty() && !needs_commit {
-            return Ok(());
+            return Ok(None);
         }
         match self.client.lookup(path.as_str()).await {
             Ok(EntryKind::File(key)) => {
                 if needs_commit {
                     self.commit_batches(Some(key)).await?;
                 }
-                self.confirm_locks(key).await?;
+                let file = self.confirm_locks(key).await?;
                 if !is_moved && self.locks.has_holders(key) {
                     self.add_removal_marker(key).await?;
                 }
-                Ok(())
+                Ok(Some(file))
             }
             Err(error) if !matches!(error.kind, ErrorKind::NotFound | ErrorKind::NotADirectory) => {
                 Err(convert_error(error))
             }
-            _ => Ok(()),
+            _ => Ok(None),
         }
     }
 }

@@ -166,7 +166,8 @@ impl AsyncFilesystem for Dispatcher {
     async fn unlink(&self, context: &RequestContext, parent: INodeNo, name: &OsStr) -> Result<()> {
         let child = self.0.build_path(parent, name)?;
         let (path, tagged_file) = (child.path.clone(), self.0.hold_tagged_file(&child.path).await?);
-        let removal = self.0.remove_path(child, ExpectedEntry::AnyFile);
+        let locked_files = self.0.list_process_locks(context.pid());
+        let removal = self.0.remove_path(child, ExpectedEntry::AnyFile, locked_files);
         self.0.run_under_process_locks(context.pid(), removal).await?;
         if let Some(file) = tagged_file {
             self.0.removed_files.insert_file(context.pid(), path, file);
@@ -178,7 +179,7 @@ impl AsyncFilesystem for Dispatcher {
         let child = self.0.build_path(parent, name)?;
         let expected =
             self.0.directory_lookups.find_expected_entry(context.pid(), child.path.as_str());
-        self.0.remove_path(child, expected).await
+        self.0.remove_path(child, expected, Vec::new()).await
     }
 
     async fn rename(
@@ -193,9 +194,9 @@ impl AsyncFilesystem for Dispatcher {
     ) -> Result<()> {
         let source = self.0.build_path(parent, name)?;
         let target = self.0.build_path(new_parent, new_name)?;
-        self.0
-            .run_under_process_locks(context.pid(), self.0.rename_path(source, target, flags))
-            .await
+        let locked_files = self.0.list_process_locks(context.pid());
+        let rename = self.0.rename_path(source, target, flags, locked_files);
+        self.0.run_under_process_locks(context.pid(), rename).await
     }
 
     async fn opendir(&self, _: &RequestContext, _: INodeNo, _: OpenFlags) -> Result<OpenResponse> {

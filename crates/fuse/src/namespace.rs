@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use fuser::asynchronous::EntryResponse;
 use fuser::{Errno, FileAttr, Generation, INodeNo, Mode, RenameFlags};
-use piecelog_client::{EntryKind, VersionSelector, parse_selector};
+use piecelog_client::{EntryKind, File, VersionSelector, parse_selector};
 use piecelog_proto::limits::MAX_NAME_BYTES;
 use piecelog_proto::namespace::{
     ChangeOptions, Entry, ExpectedEntry, LookupChild, LookupDetails, NamespaceChange, Owner,
@@ -98,6 +98,18 @@ impl Mount {
         self.client.change_namespace_if(change, options).await.map_err(convert_namespace_error)
     }
 
+    /// The root leader confirms the locks again, because the network may delay the request.
+    async fn apply_change_under_locks(
+        &self,
+        change: NamespaceChange,
+        preconditions: Vec<Precondition>,
+        locked_files: &[File],
+    ) -> Result<Entry> {
+        let options = ChangeOptions { preconditions, creation_mode: None };
+        let result = self.client.change_namespace_under_leases(change, options, locked_files).await;
+        result.map_err(convert_namespace_error)
+    }
+
     /// Returns the owner to store for an entry that `creator` adds to the directory `parent`.
     fn select_owner(&self, parent: &Node, creator: fuser::Owner) -> Option<Owner> {
         let inherits_group = parent.entry.mode & SETGID_BIT != 0;
@@ -160,11 +172,12 @@ impl Mount {
         &self,
         ChildPath { parent, path }: ChildPath,
         expected: ExpectedEntry,
+        mut locked_files: Vec<File>,
     ) -> Result<()> {
-        self.prepare_name_change(&path, false).await?;
+        locked_files.extend(self.prepare_name_change(&path, false).await?);
         let preconditions = vec![parent, Precondition { path: path.clone(), expected }];
-        let entry =
-            self.apply_change(NamespaceChange::Remove { path }, preconditions, None).await?;
+        let change = NamespaceChange::Remove { path };
+        let entry = self.apply_change_under_locks(change, preconditions, &locked_files).await?;
         self.invalidate_attributes(|node| node.entry.kind == entry.kind);
         Ok(())
     }
@@ -174,18 +187,20 @@ impl Mount {
         source: ChildPath,
         target: ChildPath,
         flags: RenameFlags,
+        mut locked_files: Vec<File>,
     ) -> Result<()> {
         if !RenameFlags::RENAME_NOREPLACE.contains(flags) {
             return Err(Errno::EINVAL);
         }
-        self.prepare_name_change(&source.path, true).await?;
-        self.prepare_name_change(&target.path, false).await?;
+        locked_files.extend(self.prepare_name_change(&source.path, true).await?);
+        locked_files.extend(self.prepare_name_change(&target.path, false).await?);
         let change = NamespaceChange::Rename {
             source: source.path.clone(),
             target: target.path.clone(),
             replace: flags.is_empty(),
         };
-        self.apply_change(change, vec![source.parent, target.parent], None).await?;
+        self.apply_change_under_locks(change, vec![source.parent, target.parent], &locked_files)
+            .await?;
         self.invalidate_attributes(|node| node.path == target.path.as_str());
         self.directory_lookups.record_rename(source.path.as_str(), target.path.as_str());
         self.nodes.lock().record_rename(source.path.as_str(), target.path.as_str());

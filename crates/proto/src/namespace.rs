@@ -2,9 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::log::Consistency;
+use crate::log::{Consistency, LeaseHandle};
 use crate::path::StorePath;
-use crate::{ByteRange, FileId, FileKey, Version, define_methods};
+use crate::{ByteRange, FileId, FileKey, GroupId, Version, define_methods};
 
 define_methods! {
     200, Reader: LookupPath => Entry;
@@ -20,6 +20,7 @@ define_methods! {
     212, Reader: LookupDetails => (Inode, InodeDetails);
     213, Reader: ListChildren => ChildrenPage;
     217, Reader: LookupStalePath => StaleEntry;
+    218, Writer: ChangeUnderLeases => Entry;
 }
 
 /// The most files in one [`HoldFiles`] request.
@@ -28,6 +29,8 @@ pub const MAX_HELD_FILES: usize = 65_536;
 pub const MAX_FIND_FILES: usize = 1024;
 /// The most preconditions in one [`ChangeOptions`].
 pub const MAX_PRECONDITIONS: usize = 4;
+/// The most leases in one [`ChangeUnderLeases`] request: two for each log group.
+pub const MAX_CHANGE_LEASES: usize = 2048;
 /// The writer of a temporary file holds an `Fcntl` lock on this range, or the root group removes the file.
 /// No `off_t` reaches it, so it conflicts with no lock of a mount.
 pub const WRITER_LOCK_RANGE: ByteRange = ByteRange { start: (1 << 63) + 1, end: u64::MAX };
@@ -280,6 +283,14 @@ pub struct ListDirectoryIf {
 pub struct ChangeNamespaceIf {
     pub request: ChangeNamespace,
     pub options: ChangeOptions,
+}
+
+/// Like `request`, but fails with `Fenced` if one of `leases` has ended before it arrives. Needs
+/// format version 3.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ChangeUnderLeases {
+    pub request: ChangeNamespaceIf,
+    pub leases: Vec<(GroupId, LeaseHandle)>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

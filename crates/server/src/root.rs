@@ -8,6 +8,7 @@ mod controller;
 mod gateway_requests;
 mod idle_timers;
 mod intents;
+mod lease_checks;
 mod machine;
 mod membership;
 mod namespace;

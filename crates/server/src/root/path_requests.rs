@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use piecelog_proto::limits::MAX_NAME_BYTES;
 use piecelog_proto::namespace::{
-    ChangeNamespace, ChangeNamespaceIf, ChangeOptions, ChildrenPage, DirectoryPage, Entry,
-    EntryKind, FindPaths, GetNamespaceRevision, HoldFiles, Inode, InodeDetails, ListChildren,
-    ListDirectory, ListDirectoryIf, LookupChild, LookupDetails, LookupInode, LookupPath,
-    LookupStalePath, MAX_FIND_FILES, MAX_HELD_FILES, MAX_PRECONDITIONS, NamespaceChange,
-    Precondition, StaleEntry,
+    ChangeNamespace, ChangeNamespaceIf, ChangeOptions, ChangeUnderLeases, ChildrenPage,
+    DirectoryPage, Entry, EntryKind, FindPaths, GetNamespaceRevision, HoldFiles, Inode,
+    InodeDetails, ListChildren, ListDirectory, ListDirectoryIf, LookupChild, LookupDetails,
+    LookupInode, LookupPath, LookupStalePath, MAX_CHANGE_LEASES, MAX_FIND_FILES, MAX_HELD_FILES,
+    MAX_PRECONDITIONS, NamespaceChange, Precondition, StaleEntry,
 };
 use piecelog_proto::path::StorePath;
 use piecelog_proto::{FileKey, Result, RpcError};
@@ -40,7 +40,11 @@ impl RootService {
         router.add_async_handler(self, Self::get_revision);
         router.add_async_handler(self, Self::change_namespace);
         router.add_async_handler(self, |service, request| {
-            service.change_namespace(ChangeNamespaceIf { request, options: Default::default() })
+            service.change_namespace(ChangeUnderLeases { request, leases: Vec::new() })
+        });
+        router.add_async_handler(self, |service, request| {
+            let request = ChangeNamespaceIf { request, options: Default::default() };
+            service.change_namespace(ChangeUnderLeases { request, leases: Vec::new() })
         });
         router.add_async_handler(self, Self::hold_files);
     }
@@ -128,8 +132,14 @@ impl RootService {
 
     async fn change_namespace(
         self: Arc<Self>,
-        ChangeNamespaceIf { request, options }: ChangeNamespaceIf,
+        ChangeUnderLeases { request, leases }: ChangeUnderLeases,
     ) -> Result<Entry, RpcError> {
+        let ChangeNamespaceIf { request, options } = request;
+        let lease_count = leases.len();
+        require!(
+            lease_count <= MAX_CHANGE_LEASES,
+            "{lease_count} leases exceed the limit of {MAX_CHANGE_LEASES}"
+        );
         let precondition_count = options.preconditions.len();
         require!(
             precondition_count <= MAX_PRECONDITIONS,
@@ -147,6 +157,7 @@ impl RootService {
             }
         }
         loop {
+            self.confirm_leases(&request, &leases).await?;
             match self.propose_change(request.clone(), options.clone()).await? {
                 ChangeProgress::Applied { entry, unlinked_file } => {
                     if let Some(target) = unrecorded_target {

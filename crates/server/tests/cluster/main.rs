@@ -5,6 +5,7 @@ mod client;
 mod coded_groups;
 mod compaction;
 mod dead_chunks;
+mod delayed_changes;
 mod detours;
 mod failed_reads;
 mod fixture;
