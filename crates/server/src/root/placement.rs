@@ -9,7 +9,7 @@ pub(super) mod tests;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use piecelog_proto::cluster::{ClusterMap, NodeState, REPLICA_COUNT};
+use piecelog_proto::cluster::{ClusterMap, NodeState, QUORUM_COUNT, REPLICA_COUNT};
 use piecelog_proto::disks::LogDiskFault;
 use piecelog_proto::{GroupId, NodeId};
 
@@ -58,9 +58,10 @@ pub(super) fn plan_raft_commands(
             Some(LogDiskFault::Hung { duration }) => *duration > map.settings.replacement_timeout,
             None => false,
         };
-        has_unusable_disk
+        let is_unusable = has_unusable_disk
             || expired_nodes.contains(&node)
-            || map.nodes[&node].state != NodeState::Active
+            || map.nodes[&node].state != NodeState::Active;
+        is_unusable && !must_defer_replacement(map, group)
     });
     // A move for balance costs a snapshot transfer, so only one runs at a time.
     if commands.is_empty() && membership.voter_changes.is_empty() {
@@ -69,6 +70,19 @@ pub(super) fn plan_raft_commands(
             .map_or_else(|| placement.plan_leader_moves(), |step| vec![step]);
     }
     commands
+}
+
+/// Below format version 3, empty hosts would draw new files to a log group without a majority, which
+/// cannot change its voters anyway. If all absent voters are lost, it may have been recovered.
+fn must_defer_replacement(map: &ClusterMap, group: GroupId) -> bool {
+    let hosts = &map.raft_groups[&group];
+    let (up_hosts, down_hosts): (Vec<_>, Vec<NodeId>) =
+        hosts.iter().partition(|&&host| map.is_node_up(host));
+    !map.has_format_version(3)
+        && group != GroupId::ROOT
+        && hosts.len() == REPLICA_COUNT
+        && up_hosts.len() < QUORUM_COUNT
+        && down_hosts.iter().any(|host| map.nodes[host].state != NodeState::Lost)
 }
 
 #[derive(Clone, Copy, Default)]

@@ -1,4 +1,5 @@
 mod extreme_values;
+mod group_choice;
 mod replaced_files;
 
 use piecelog_proto::namespace::{ExpectedEntry, Precondition};
