@@ -11,11 +11,19 @@ bound to the lease in its own log group, so that a pause after the confirmation 
 unavailable. The kernel gives all processes outside the PID namespace the ID 0, so they are fenced together rather than not at all.
 Only a write names a lock owner, and not that of an OFD lock, so they cannot be told apart. `test_expired_lock_outside_the_pid_namespace_stops_no_other_process` is expected to fail.
 
-**Remains.** The root group knows no leases, so the mount itself suspends a creation, removal or rename one lease timeout after the confirmation, and confirms again.
+**Pauses.** The mount suspends a creation, removal or rename one lease timeout after the confirmation, and confirms again.
 It first failed the call at that point, and an independent test got `EIO` under a valid lock after an outage (`test_rename_under_a_valid_lock_survives_a_long_outage`).
 That fix returned `ESTALE` if the second confirmation failed, so the kernel repeated an applied rename, and reported `ENOENT`. It is now `EIO`
 (`test_applied_rename_under_an_expired_lock_fails_only_with_eio`).
-A request that the network delays for that long is not fenced, which no test shows. `flock` fences only its own file:
+
+**Delayed requests.** A rename or unlink that the network delayed for a lease timeout still took effect. From format version 3 it carries the leases of its locks,
+and the root leader renews them in their log groups just before it logs the change. If one has ended, the request gets its stored result or `Fenced`.
+That costs one more round trip, from the root leader, which must reach those groups. No stored format changes. A deadline on the root leader's clock was
+rejected, because it would not survive a failover. A delayed creation is not checked, because it replaces nothing.
+
+**Remains.** `flock` fences only its own file:
 every HDF5 writer holds one, and would lose all of its other output.
 
 **Test.** `test_process_with_an_expired_lock_changes_no_other_file` and `change_continues_after_a_pause_only_if_its_locks_are_valid`.
+`test_delayed_change_under_an_expired_lock_has_no_effect` delays the request in a proxy, and fails without the root leader's check. `cluster/delayed_changes.rs`
+also covers a shorter delay and a lost response.

@@ -10,7 +10,7 @@ reads and downloads without `--allow-stale`, and the status of a path. The test 
 
 `log`, `diff` and `pin release` were fixed later, in the same way.
 
-**Still open: `restore` and `tag add`.** A change cannot start again, so both stay with the file that they opened, like a write. Two attempts were
+**`restore` and `tag add`** cannot start again after their effect. Two attempts were
 built and undone, after an independent test of the fixes had shown worse bugs in plain use:
 
 - `restore` pinned a confirmed version and restored that number. Selection and fence were then no longer one commit, and `restore --fence PATH@step-*`
@@ -18,7 +18,20 @@ built and undone, after an independent test of the fixes had shown worse bugs in
 - `tag add` moved its tag back to a confirmed version if the path had changed. It could not tell a rename after the tagging from one before it, and so moved
   a tag that others had seen.
 
-A fix needs a transaction across the root group and the log group. `path_tags_no_version_that_its_file_got_after_a_replacement` is expected to fail.
+The third attempt moves the confirmation into the log leader. It notes the file's latest version, asks the root group for the path, and logs
+the change with that version as a bound. A selection beyond the bound has no effect. The leader then repeats these steps while it refuses the
+file's other commits, so a steady writer cannot starve the change. If the path names another file, the log records a refusal, and the client
+resolves the path again. Selection, fence and effect stay one commit, and no tag is moved afterwards.
+
+Rejected, and not built: a bound from the client starves a distant client, because its window is two of its round trips. Tagging a pinned version
+lets two concurrent `tag add --replace` move a tag backwards.
+
+Its tests are `path_tags_no_version_that_its_file_got_after_a_replacement` and `path_restores_no_version_that_its_file_got_after_a_replacement`,
+which were expected to fail before, `a_distant_client_tags_and_restores_the_newest_step_of_steady_writers` and
+`a_repeated_restore_of_a_renamed_path_returns_its_first_result`.
+
+It costs one query of the root group by the log leader, which must reach that group. If a commit overtakes the first attempt, the file's commits are refused
+as overload for two log entries and a second query, which is limited to 1 s. It needs a new command, so before `piecelog upgrade` both stay with the file that they opened.
 
 **Test.** `path_selects_no_version_that_its_file_got_after_a_replacement` fails without the fix.
 `path_selects_no_unpinned_version_from_after_a_replacement` covers the client call of `log` and `pin release`.
