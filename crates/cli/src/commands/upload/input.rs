@@ -6,7 +6,7 @@ use std::os::fd::AsFd;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use piecelog_client::{Bytes, find_data_ranges};
+use piecelog_client::Bytes;
 use piecelog_proto::limits::MAX_PIECE_BYTES;
 use rustix::fs::{SeekFrom, seek};
 use rustix::io::Errno;
