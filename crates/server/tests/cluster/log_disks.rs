@@ -38,7 +38,7 @@ fn set_disk_hung(cluster: &TestCluster, index: usize, is_hung: bool) {
 }
 
 fn assert_replaced(map: &ClusterMap, node: NodeId) {
-    assert_eq!(map.count_groups(node), 0, "node {node} was not replaced: {:?}", map.raft_groups);
+    assert_eq!(map.count_groups(node), 0, "node {node} was not replaced: {map:?}");
 }
 
 #[test]
@@ -90,4 +90,32 @@ fn a_stall_of_all_log_disks_moves_no_group() {
         }
         assert_eq!(cluster.get_map().raft_groups, groups);
     });
+}
+
+#[test]
+fn the_only_node_of_a_failure_domain_is_replaced_while_it_is_down_or_its_disk_hangs() {
+    for is_down in [false, true] {
+        let mut spec = create_spec(5);
+        for (index, node) in spec.nodes.iter_mut().enumerate() {
+            node.failure_domain = Some(format!("rack-{}", index / 2));
+        }
+        run_unstarted(1, spec, async |cluster| {
+            cluster.start_nodes(0..5).await;
+            cluster.wait_until_ready().await;
+            let node = cluster.get_node_id(4);
+            let group_count = cluster.get_map().count_groups(node);
+            match is_down {
+                true => cluster.cut_power(4),
+                false => set_disk_hung(cluster, 4, true),
+            }
+            sleep(6 * REPLACEMENT_TIMEOUT).await;
+            assert_replaced(&cluster.get_map(), node);
+            match is_down {
+                true => cluster.start_nodes([4]).await,
+                false => set_disk_hung(cluster, 4, false),
+            }
+            cluster.wait_for_map(|map| map.count_groups(node) == group_count).await;
+            cluster.wait_until_ready().await;
+        });
+    }
 }
