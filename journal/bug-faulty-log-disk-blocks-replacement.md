@@ -13,5 +13,6 @@ skips such nodes, replaces a full substitute, and replaces a voter that hangs fo
 node: it is durable, and has to be undone. Polling by the leader was rejected for its connections in a cluster of 1,000 nodes.
 
 **Tests.** `cluster/log_disks.rs`. Three of its four tests fail without the reports; the fourth guards against a stall of all disks. Both original scripts pass.
+`a_full_log_disk_is_reported_until_it_has_space` covers the line in `status`.
 
 **Cost.** One synced write per log node in 10 s. A root leader of an earlier release ignores the reports.

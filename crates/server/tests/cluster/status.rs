@@ -103,6 +103,23 @@ fn only_the_log_node_with_a_hung_disk_is_reported() {
 }
 
 #[test]
+fn a_full_log_disk_is_reported_until_it_has_space() {
+    run_with_separate_roles(3, async |cluster, client| {
+        let (disk, mut capacity_bytes) = (cluster.machines[1].disk(), 0);
+        disk.update_faults(|faults| {
+            std::mem::swap(&mut faults.capacity_bytes, &mut capacity_bytes)
+        });
+        sleep(Duration::from_secs(3)).await;
+        let status = collect_cluster_status(client).await;
+        assert_eq!(status.health, Health::Degraded);
+        let expected = "The log disk of server-1.test is full, so it takes no further Raft group.";
+        assert_eq!(status.problems, [expected]);
+        disk.update_faults(|faults| faults.capacity_bytes = capacity_bytes);
+        wait_until_healthy(client).await;
+    });
+}
+
+#[test]
 fn a_cluster_is_available_until_storage_groups_are_unreadable() {
     run_with_separate_roles(9, async |cluster, client| {
         let file = client.create("/file", false).await.unwrap();
