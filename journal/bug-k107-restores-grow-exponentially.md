@@ -27,6 +27,9 @@ version. The same remains possible if a replica has survived 2^31 entries in one
 The first version of the test had 35 restores and passed without the fix: the budget of a commit covers the analysis of the first ones.
 With 80 restores, the image variant fails at level 2 (595 MB charged), presumably because a block stays below the threshold.
 
+`server/tests/cluster/restore_chains.rs` covers the leader's checks on a log service at level 2: the delay, its timeout, and the refusal
+of writes and images. Each test fails without its check.
+
 On real processes limited to 3 GiB, b3dce38 accepted 58 restores, all nodes changed to the new binary, and a client wrote one byte. Without the
 leader's check, all three nodes aborted. With it, the write took 85 s in a test build, and they stayed below 560 MB (one run each).
 

@@ -31,6 +31,7 @@ mod recovery;
 mod rename_barriers;
 mod replaced_files;
 mod replaced_machines;
+mod restore_chains;
 mod root_partition;
 mod scale;
 mod security;
