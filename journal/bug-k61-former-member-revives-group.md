@@ -34,6 +34,7 @@ one only in the first.
 `crates/raft/src/recovery/membership_model.rs` runs the production `Recovery` type through three voter changes on five
 nodes, with deleted, reassigned, restored and wiped replicas, and finds a violation when any one of five rules is left
 out. It has no terms, which the restart model covers. The simulator has the episode `former-member-returns`.
+`a_revived_membership_does_not_replace_the_recorded_voters` covers `check_descent`, with block-level copies of the former voters.
 
 **Cost.** If one member was restored and another wiped, the root group no longer resumes by itself, but waits for
 `node remove --lost`. That is two losses at once, and it cannot be told from the fourth script. The test that expected
@@ -41,3 +42,5 @@ the resumption now expects the wait. An unassigned replica stays on its disk whi
 
 **Limit.** If a quorum of an old membership is restored from copies of that time, and the others still have their
 old disks or are declared lost by an operator, no node that they can reach knows better.
+
+A rollback that an earlier release has already caused can leave a [diverged voter](bug-diverged-voter.md).

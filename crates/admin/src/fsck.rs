@@ -2,6 +2,7 @@
 
 mod assessment;
 mod listing;
+mod replicas;
 mod verifier;
 
 use std::collections::BTreeMap;
@@ -18,6 +19,7 @@ use serde::Serialize;
 
 use self::assessment::{Condition, assess_piece};
 use self::listing::list_files;
+use self::replicas::ReplicaComparer;
 use self::verifier::{PieceCopies, Verifier};
 
 const CONCURRENT_FILE_COUNT: usize = 8;
@@ -40,6 +42,8 @@ pub struct FsckReport {
     pub full_nodes: BTreeMap<String, u64>,
     /// The damage by path.
     pub damaged_files: BTreeMap<String, FileDamage>,
+    /// The names of the log nodes that have another history than their leader, by path.
+    pub diverged_files: BTreeMap<String, Vec<String>>,
 }
 
 #[derive(Clone, Debug, Default, Serialize)]
@@ -73,17 +77,26 @@ pub async fn verify_path(
         on_progress(list_valid_lengths(&piece).sum());
         report.lock().add_piece(path, &piece, &router.get_map());
     };
-    let verify_file = async |(path, key): (String, FileKey)| match verifier
-        .verify_file(key, |piece| record_piece(&path, piece))
-        .await
-    {
-        Err(error) if error.kind == ErrorKind::NotFound => {
-            if is_linked(client, &path, key).await? {
-                report.lock().damaged_files.entry(path).or_default().is_history_missing = true;
+    let comparer = ReplicaComparer::new(client);
+    let verify_file = async |(path, key): (String, FileKey)| {
+        let (result, hosts) = futures::join!(
+            verifier.verify_file(key, |piece| record_piece(&path, piece)),
+            comparer.list_diverged_hosts(key)
+        );
+        let names =
+            Vec::from_iter(hosts?.into_iter().map(|host| get_node_name(&router.get_map(), host)));
+        let is_diverged = !names.is_empty();
+        report.lock().diverged_files.extend(is_diverged.then(|| (path.clone(), names)));
+        match result {
+            Err(error) if error.kind == ErrorKind::NotFound => {
+                // A diverged replica may have the history that the leader lacks.
+                if !is_diverged && is_linked(client, &path, key).await? {
+                    report.lock().damaged_files.entry(path).or_default().is_history_missing = true;
+                }
+                Ok(())
             }
-            Ok(())
+            result => result,
         }
-        result => result,
     };
     let results =
         stream::iter(files).map(|file| verify_file(file)).buffer_unordered(CONCURRENT_FILE_COUNT);
@@ -145,7 +158,9 @@ fn describe_piece(piece: &PieceCopies, map: &ClusterMap) -> String {
 
 impl FsckReport {
     pub fn is_success(&self) -> bool {
-        self.damaged_files.is_empty() && self.full_nodes.is_empty()
+        self.damaged_files.is_empty()
+            && self.diverged_files.is_empty()
+            && self.full_nodes.is_empty()
     }
 
     fn add_piece(&mut self, path: &str, piece: &PieceCopies, map: &ClusterMap) {
@@ -181,6 +196,10 @@ impl fmt::Display for FsckReport {
                  are unreadable"
             )?;
             examples.iter().try_for_each(|example| writeln!(formatter, "  {example}"))?;
+        }
+        for (path, names) in &self.diverged_files {
+            let names = names.join(", ");
+            writeln!(formatter, "{path:?}: the history on {names} differs from the log leader's")?;
         }
         for name in &self.unreachable_nodes {
             writeln!(formatter, "{name} did not answer, so its copies are unverified.")?;

@@ -38,7 +38,7 @@ define_methods! {
     309, Node: CreateHistory => ();
     310, Node: DeleteHistories => ();
     311, Node: CloneHistory => ();
-    317, Node: GetAppliedIndex => u64;
+    317, Reader: GetAppliedIndex => u64;
     318, Reader: SelectStaleVersions => [Version; 2];
     312, Node: CreateHistoryWithRetention => ();
     319, Reader: OpenProtectedLease => LeaseId;

@@ -25,6 +25,10 @@ impl FsckCommand {
         fields["raft_files"] = serde_json::to_value(&raft_files)?;
         let printed = options.print_report(&fields, format_args!("{raft_files}{report}"));
         ensure!(
+            report.diverged_files.is_empty(),
+            "the replicas of a log group have diverged; replace those with the false history"
+        );
+        ensure!(
             report.damaged_files.is_empty(),
             "some pieces are damaged; the nodes now repair those that have a valid copy"
         );

@@ -7,6 +7,7 @@ mod compaction;
 mod dead_chunks;
 mod delayed_changes;
 mod detours;
+mod diverged_replicas;
 mod failed_reads;
 mod fixture;
 mod formation;
