@@ -14,4 +14,8 @@ replace a clear error in a few.
 **Not built.** The parent could keep its pin until a pipe shows that the child has ended. The workers of a pool would then retain versions that they
 never read, and the pin would still end with the parent.
 
+A second review, without a prototype, found no better design. Nothing tells which child will read, so every complete fix retains each inherited version for
+the life of each child. A timed pin at the parent's `close` only moves the deadline, as a longer retention already does. A pipe per snapshot does not survive the
+parent's `Client.close` or exit, and a daemon that closes all descriptors would later close a reused one.
+
 **Test.** `test_inherited_snapshot_outlives_that_of_the_parent` is expected to fail.
