@@ -14,6 +14,6 @@ now do not count, because they form one run, and a regular file may use all runs
 **Still open.** A pipe may be as long as the largest version, which needs all but 32,768 runs for its pieces. A higher count would make such
 an upload fail at its end, although b3dce38 accepts it. `irregular_holes_of_a_pipe_are_all_omitted` is expected to fail.
 
-**Tests.** `put_stores_no_holes`, and those of `upload/holes.rs`.
+**Tests.** `put_stores_no_holes`, and those of `crates/client/src/holes.rs`.
 
 **Cost.** One comparison per block, which ends at the first byte that is not zero. It was not measured. Each omitted irregular hole takes an index entry.

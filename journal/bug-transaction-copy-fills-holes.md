@@ -14,5 +14,5 @@ Both now omit the chunks of a scan that have only zeros.
 
 **That fix was incomplete.** A copy onto an existing file still stored every hole that shared a chunk with data, and `put` and `get` wrote all
 zeros. `mv` and a copy to a new path move no data. The manual promised holes only for the CLI. All three now use the rule of `piecelog put`,
-`find_data_ranges`, which moved to the client crate. The tests are in `test_sparse_copies.py`. The cost is one comparison per 4 KiB, and one more
+`HoleFinder`, which moved to the client crate. The tests are in `test_sparse_copies.py`. The cost is one comparison per 4 KiB, and one more
 lookup for a directory in `get`; neither was measured. `put` still reads the zeros of a local hole.

@@ -27,12 +27,12 @@ __all__ = [
     "VERSION",
     "Client",
     "File",
+    "HoleFinder",
     "Scan",
     "Snapshot",
     "Transaction",
     "Watch",
     "connect",
-    "find_data_ranges",
     "is_temporary_name",
 ]
 
@@ -40,7 +40,6 @@ TEMPORARY_NAME_PREFIX: Final[str]
 VERSION: Final[str]
 
 def connect(config: str | PathLike[str] | None = None, timeout: float = 60.0) -> Client: ...
-def find_data_ranges(chunk: bytes, inner_hole_count: int) -> tuple[list[tuple[int, int]], int]: ...
 def is_temporary_name(name: str) -> bool: ...
 
 @final
@@ -171,3 +170,8 @@ class Scan:
 class Watch:
     def __iter__(self) -> Self: ...
     def __next__(self) -> int: ...
+
+@final
+class HoleFinder:
+    def __new__(cls, size: int | None) -> Self: ...
+    def find_data_ranges(self, chunk: bytes) -> list[tuple[int, int]]: ...

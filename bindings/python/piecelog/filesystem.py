@@ -224,11 +224,12 @@ class PiecelogFileSystem(BulkOperations):
         if os.path.isdir(lpath):
             self.makedirs(rpath, exist_ok=mode != "create")
             return
-        callback.set_size(os.path.getsize(lpath))
+        callback.set_size(size := os.path.getsize(lpath))
         open_mode = "xb" if mode == "create" else "wb"
         with open(lpath, "rb") as source, self.open(rpath, open_mode, **options) as writer:
             is_sparse = isinstance(writer, TransactionWriter)
-            write_chunks(writer, self._read_chunks(source, callback), is_sparse)
+            # A pipe reports the size 0.
+            write_chunks(writer, self._read_chunks(source, callback), size or None, is_sparse)
 
     def get_file(
         self,
@@ -244,9 +245,9 @@ class PiecelogFileSystem(BulkOperations):
             return
         os.makedirs(LocalFileSystem._parent(lpath), exist_ok=True)
         with self.open(rpath, "rb", **options) as source, open(lpath, "wb") as target:
-            callback.set_size(getattr(source, "size", None))
+            callback.set_size(size := getattr(source, "size", None))
             is_sparse = stat.S_ISREG(os.fstat(target.fileno()).st_mode)
-            write_chunks(target, self._read_chunks(source, callback), is_sparse)
+            write_chunks(target, self._read_chunks(source, callback), size, is_sparse)
 
     def open(
         self,

@@ -24,7 +24,7 @@ class PendingCopy:
                 snapshot.file.clone(self.target, snapshot.version)
                 return
             with self.fs.open(self.target, "wb", autocommit=True) as writer:
-                write_chunks(writer, snapshot.scan(), is_sparse=True)
+                write_chunks(writer, snapshot.scan(), snapshot.size, is_sparse=True)
 
     def discard(self) -> None:
         self.snapshot.close()

@@ -75,7 +75,7 @@ class PendingVersion:
             # Another writer has created the path meanwhile. Its versions and tags must stay.
             target = self._client.create(self._path, exist_ok=True)
         with file.pin() as snapshot, target.begin_transaction(self._mode) as transaction:
-            for offset, chunk in omit_zero_blocks(snapshot.scan()):
+            for offset, chunk in omit_zero_blocks(snapshot.scan(), snapshot.size):
                 transaction.write(offset, chunk)
             return transaction.commit()
 

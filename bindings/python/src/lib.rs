@@ -8,6 +8,7 @@ mod buffer;
 mod call;
 mod client;
 mod file;
+mod holes;
 mod results;
 mod snapshot;
 mod transaction;
@@ -18,6 +19,7 @@ mod native {
     use crate::{
         client::{Client, connect},
         file::{File, Watch},
+        holes::HoleFinder,
         snapshot::{Scan, Snapshot},
         transaction::Transaction,
     };
@@ -32,13 +34,5 @@ mod native {
     #[pyo3::pyfunction]
     fn is_temporary_name(name: &str) -> bool {
         piecelog_proto::path::is_temporary_name(name)
-    }
-
-    /// Return each `(start, end)` of `chunk` that a sparse copy writes, and the next chunk's
-    /// `inner_hole_count`.
-    #[pyo3::pyfunction]
-    fn find_data_ranges(chunk: &[u8], mut inner_hole_count: usize) -> (Vec<(usize, usize)>, usize) {
-        let ranges = piecelog_client::find_data_ranges(chunk, &mut inner_hole_count);
-        (ranges.into_iter().map(|range| (range.start, range.end)).collect(), inner_hole_count)
     }
 }

@@ -11,6 +11,7 @@ mod client;
 mod config;
 mod file;
 mod hedge;
+mod holes;
 mod lease;
 mod locks;
 mod observations;
@@ -24,7 +25,6 @@ mod publication;
 mod read;
 mod selector;
 mod session;
-mod sparse;
 mod upload_window;
 mod write;
 
@@ -32,6 +32,7 @@ pub use bytes::{BufMut, Bytes};
 pub use client::{Client, DirectoryEntry};
 pub use config::{CONFIG_FILE_NAME, find_config_path, get_default_cluster_directory, load_config};
 pub use file::File;
+pub use holes::HoleFinder;
 pub use lease::classify_failed_change;
 pub use observations::Observations;
 pub use options::{ClientOptions, MAX_TIMEOUT, describe_current_process};
@@ -48,7 +49,6 @@ pub use piecelog_runtime::Environment;
 pub use publication::Watch;
 pub use read::{ReadResult, Scan, Snapshot};
 pub use selector::parse_selector;
-pub use sparse::find_data_ranges;
 pub use write::{
     AppendResult, StagedData, Transaction, TransactionMode, WriteData, WriteRange, count_rows,
 };

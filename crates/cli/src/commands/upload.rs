@@ -2,7 +2,6 @@
 //!
 //! The input streams through a transaction, so memory does not grow with its size.
 
-mod holes;
 mod input;
 
 use std::path::{Path, PathBuf};

@@ -6,13 +6,12 @@ use std::os::fd::AsFd;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use piecelog_client::Bytes;
+use piecelog_client::{Bytes, HoleFinder};
 use piecelog_proto::limits::MAX_PIECE_BYTES;
 use rustix::fs::{SeekFrom, seek};
 use rustix::io::Errno;
 use tokio::sync::mpsc;
 
-use super::holes::HoleFinder;
 use crate::standard_streams::is_link_to_closed_input;
 
 /// The number of chunks that are read ahead of the upload.

@@ -2,21 +2,22 @@
 
 use std::ops::Range;
 
-use piecelog_client::ClientOptions;
 use piecelog_proto::limits::{MAX_PIECE_BYTES, MAX_RUNS_PER_VERSION};
+
+use crate::ClientOptions;
 
 const BLOCK_BYTES: usize = 4096;
 /// The runs that the largest version does not need for its pieces.
 const MIN_SPARE_RUN_COUNT: usize = 32_768;
 
-pub(super) struct HoleFinder {
+pub struct HoleFinder {
     /// The further runs that holes inside chunks may add.
     spare_run_count: usize,
 }
 
 impl HoleFinder {
     /// `size` is that of the input, if known.
-    pub(super) fn new(size: Option<u64>) -> Self {
+    pub fn new(size: Option<u64>) -> Self {
         let size = size.unwrap_or(u64::MAX) as usize;
         // Each chunk and each piece starts a run. Consecutive pieces together exceed `piece_bytes`.
         let piece_count = size.div_ceil(ClientOptions::default().piece_bytes / 2);
@@ -26,7 +27,7 @@ impl HoleFinder {
     }
 
     /// Returns ranges that cover every nonzero byte of `chunk`.
-    pub(super) fn find_data_ranges(&mut self, chunk: &[u8]) -> Vec<Range<usize>> {
+    pub fn find_data_ranges(&mut self, chunk: &[u8]) -> Vec<Range<usize>> {
         let mut ranges = Vec::<Range<usize>>::new();
         for range in find_nonzero_ranges(chunk) {
             let is_in_run = is_strided(&ranges, &range);
