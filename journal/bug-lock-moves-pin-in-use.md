@@ -14,11 +14,16 @@
 | A permission event or a `getattr` for every read | Not built. Each cached read would cost a round trip to the mount |
 | **fanotify's `FAN_ACCESS` notifications, which the kernel merges until a lock, unlock or close receives them** | Chosen. They name the process, and cause no false refusal |
 
-**Test.** `test_lock_keeps_the_version_whose_cached_pages_the_parent_has_read`.
+A mapping causes no notification. Before the lock of an inherited descriptor advances it, the mount therefore looks for resident pages in the `smaps` of the opener and its
+descendants. It skips those that have had a lock, because workers read their mappings under one.
+
+**Tests.** `test_lock_keeps_the_version_whose_cached_pages_the_parent_has_read` and `test_lock_keeps_the_version_of_a_mapping_once_the_parent_has_read_it`.
 
 **Cost.** The permission events have three groups instead of four, so that a machine still has 32 mounts. The effect on many concurrent reads of the latest version was not timed.
+The lock of an inherited descriptor makes one more round trip, and scans those processes if its version is superseded.
 
-**Remains.** The notifications need `CAP_SYS_ADMIN` and Linux 6.8, and follow the end of a call. A mapping causes none.
+**Remains.** The notifications need `CAP_SYS_ADMIN` and Linux 6.8, and follow the end of a call. A mapping is missed once it is removed, if its process has had a lock,
+or if the opener takes the lock.
 `test_lock_keeps_the_version_of_a_reader_without_events` is expected to fail.
 
 ## A copy on a mount without fanotify

@@ -82,7 +82,7 @@ pub(crate) struct OpenFile {
 }
 
 pub(crate) enum Access {
-    Snapshot(PinnedVersion),
+    Snapshot(Box<PinnedVersion>),
     Latest(Box<Writer>),
 }
 

@@ -34,6 +34,7 @@ mod listings;
 mod lock_table;
 mod locks;
 mod lookup_retries;
+mod mapped_readers;
 mod mount;
 mod mount_point;
 mod mount_root;

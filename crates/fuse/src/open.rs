@@ -133,7 +133,7 @@ impl Mount {
                 first.record_reopen();
                 version.record_reopen();
             }
-            (file, Access::Snapshot(version))
+            (file, Access::Snapshot(Box::new(version)))
         } else {
             let file = self.client.open_key(key).await.map_err(convert_error)?;
             if flags.0 & libc::O_TRUNC != 0 {

@@ -27,6 +27,8 @@ pub(crate) struct Readers {
     pub(crate) process_ids: FxHashSet<u32>,
     /// The processes whose current locks apply to this open.
     locking_process_ids: FxHashSet<u32>,
+    /// The processes that have had such a lock.
+    pub(crate) previous_locker_ids: FxHashSet<u32>,
     /// The processes that have read since their last such lock, or have had none.
     pub(crate) unlocked_process_ids: FxHashSet<u32>,
     /// The threads that wait in `pass_read_barrier`.
@@ -44,6 +46,7 @@ impl Readers {
 
     pub(crate) fn record_lock(&mut self, process_id: u32) {
         self.locking_process_ids.insert(process_id);
+        self.previous_locker_ids.insert(process_id);
         self.unlocked_process_ids.remove(&process_id);
     }
 

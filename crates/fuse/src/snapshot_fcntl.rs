@@ -120,6 +120,7 @@ impl Mount {
         {
             return Ok(true);
         }
+        self.record_mapped_reads(number, open_file, pinned, process_id).await?;
         let (has_read, unlocked_readers) = {
             let readers = pinned.readers.lock();
             (readers.process_ids.contains(&process_id), readers.unlocked_process_ids.clone())

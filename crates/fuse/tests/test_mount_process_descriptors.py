@@ -1,6 +1,7 @@
 """Several descriptors of one file in one process."""
 
 import fcntl
+import mmap
 import os
 import subprocess
 import sys
@@ -95,3 +96,20 @@ def test_workers_that_read_only_under_locks_share_a_descriptor(path, file):
             file.write(0, data)
             command = [sys.executable, "-c", LOCK_AND_READ, "0"]
             assert subprocess.check_output(command, stdin=reader) == data
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can follow the links of mappings")
+def test_lock_keeps_the_version_of_a_mapping_once_the_parent_has_read_it(path, file):
+    def read_in_child():
+        command = [sys.executable, "-c", LOCK_AND_READ, "0"]
+        return subprocess.run(command, stdin=reader, capture_output=True, check=False)
+
+    file.write(0, b"one")
+    with path.open("rb") as reader, mmap.mmap(reader.fileno(), 0, prot=mmap.PROT_READ) as mapping:
+        assert read_in_child().stdout == b"one"
+        file.write(0, b"two")
+        assert read_in_child().stdout == mapping[:] == b"two"
+        file.write(0, b"six")
+        child = read_in_child()
+        assert mapping[:] == b"two"
+        assert b"Stale file handle" in child.stderr
