@@ -19,7 +19,8 @@ descendants. It skips those that have had a lock, because workers read their map
 
 **Tests.** `test_lock_keeps_the_version_whose_cached_pages_the_parent_has_read` and `test_lock_keeps_the_version_of_a_mapping_once_the_parent_has_read_it`.
 
-**Cost.** The permission events have three groups instead of four, so that a machine still has 32 mounts. The effect on many concurrent reads of the latest version was not timed.
+**Cost.** A cached `pread` of 100 bytes from Python took 1.9-2.6 µs of CPU time instead of 0.9-1.5 µs (three alternating runs on a loaded machine).
+The permission events have three groups instead of four, so that a machine still has 32 mounts. The effect on many concurrent reads of the latest version was not timed.
 The lock of an inherited descriptor makes one more round trip, and scans those processes if its version is superseded.
 
 **Remains.** The notifications need `CAP_SYS_ADMIN` and Linux 6.8, and follow the end of a call. A mapping is missed once it is removed, if its process has had a lock,
