@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use piecelog_proto::cluster::{Endpoint, NodeState};
+use piecelog_proto::cluster::Endpoint;
 use piecelog_proto::file_listing::ListFiles;
 use piecelog_proto::membership::{
     AdminChange, AdminRevision, ApplyAdminChange, ChangeNode, CreateToken, ListTokens, NodeChange,
@@ -130,7 +130,7 @@ impl RootService {
         let command = match change {
             // The command would cancel a removal, which includes the drain.
             AdminChange::Node(ChangeNode { node, change: NodeChange::Drain })
-                if map.nodes.get(&node).is_some_and(|info| info.state == NodeState::Draining) =>
+                if replica.read_state().membership.is_drained_by_operator(node) =>
             {
                 return Ok(Ok(()));
             }

@@ -75,6 +75,12 @@ impl Membership {
         if self.pending_removals.contains(&node) { Standing::Removed } else { Standing::Lost }
     }
 
+    /// Returns whether `node` drains, and not merely because its disks have failed.
+    pub(crate) fn is_drained_by_operator(&self, node: NodeId) -> bool {
+        self.map.nodes.get(&node).is_some_and(|info| info.state == NodeState::Draining)
+            && !self.departed_nodes.contains_key(&node)
+    }
+
     /// Returns whether [`MembershipCommand::RegisterNode`] would change the map.
     pub(crate) fn needs_registration(&self, node: NodeId, info: &NodeInfo) -> bool {
         match self.get_standing(node) {

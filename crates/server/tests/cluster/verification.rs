@@ -378,6 +378,26 @@ fn a_restart_with_working_disks_cancels_only_the_own_drain_of_a_node() {
 }
 
 #[test]
+fn an_operators_drain_outlasts_the_own_drain_of_a_node() {
+    for has_new_disk in [false, true] {
+        run_with_file(4, async |cluster, client, _| {
+            let node = cluster.get_node_id(FIRST_STORAGE_INDEX);
+            match has_new_disk {
+                true => cluster.wipe_node(FIRST_STORAGE_INDEX),
+                false => cluster.cut_power(FIRST_STORAGE_INDEX),
+            }
+            for change in [NodeChange::DrainFailedDisks, NodeChange::Drain] {
+                change_node(client, node, change).await.unwrap();
+            }
+            cluster.start_nodes([FIRST_STORAGE_INDEX]).await;
+            sleep(Duration::from_secs(40)).await;
+            let node = cluster.get_node_id(FIRST_STORAGE_INDEX);
+            assert_eq!(cluster.get_map().nodes[&node].state, NodeState::Draining);
+        });
+    }
+}
+
+#[test]
 fn fsck_waits_for_slow_disks() {
     run_with_file(3, async |cluster, _, _| {
         let timeout = Duration::from_secs(600);
