@@ -1,5 +1,6 @@
 //! Requests that need an admin token: changes to nodes, settings and tokens.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::fmt::Display;
 use std::time::Duration;
@@ -10,12 +11,14 @@ use futures::stream::FuturesOrdered;
 use piecelog_client::{Client, Error, ErrorKind, Result, classify_failed_change};
 use piecelog_proto::cluster::{ClusterMap, ClusterSettings, Endpoint, NodeState};
 use piecelog_proto::membership::{
-    AdminChange, AdminRevision, ApplyAdminChange, ChangeNode, CreateToken, ListTokens, NodeChange,
-    RecoverGroups, RevokeToken, SetClusterSettings, TokenInfo,
+    AdminChange, AdminRevision, ApplyAdminChange, ChangeNode, CreateToken, ListConnectedTokens,
+    ListTokens, NodeChange, RecoverGroups, RevokeToken, SetClusterSettings, TokenInfo,
 };
 use piecelog_proto::{GroupId, NodeId, Request, Role, RpcError, format_error};
 use piecelog_rpc::Secret;
 use tokio::time::Instant;
+
+use crate::upgrade::MAX_CONCURRENT_NODES;
 
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 /// Within this time, a survivor that a just started seed does not know has contacted that seed.
@@ -179,8 +182,21 @@ pub async fn create_token(
     Ok(send_change(client, &CreateToken { id, name, role, lifetime }).await?.into())
 }
 
+/// Includes the tokens whose creation a recovery has lost, if they have connected to a node.
 pub async fn list_tokens(client: &Client) -> Result<Vec<TokenInfo>> {
-    Ok(client.router().call_group(GroupId::ROOT, &ListTokens, compute_deadline(client)).await?)
+    let (router, map) = (client.router(), client.router().get_map());
+    let nodes = map.list_member_nodes().filter(|&node| map.is_node_up(node));
+    let endpoints = Vec::from_iter(nodes.filter_map(|node| map.get_endpoint(node)));
+    let calls = futures::stream::iter(endpoints).map(|endpoint| async move {
+        let deadline = Instant::now() + PROBE_TIMEOUT;
+        router.call_node(&endpoint, &ListConnectedTokens, deadline).await.unwrap_or_default()
+    });
+    // These come first, so that the root group lists every one of them that it has registered.
+    let connected = calls.buffer_unordered(MAX_CONCURRENT_NODES).concat().await;
+    let mut unknown = BTreeMap::from_iter(connected.into_iter().map(|token| (token.id, token)));
+    let tokens = router.call_group(GroupId::ROOT, &ListTokens, compute_deadline(client)).await?;
+    tokens.iter().for_each(|token| drop(unknown.remove(&token.id)));
+    Ok(unknown.into_values().chain(tokens).collect())
 }
 
 pub async fn revoke_token(client: &Client, name: String) -> Result<()> {

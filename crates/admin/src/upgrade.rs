@@ -12,7 +12,7 @@ use tokio::time::Instant;
 
 use crate::operations::{fetch_settings, send_change};
 
-const MAX_CONCURRENT_NODES: usize = 256;
+pub(crate) const MAX_CONCURRENT_NODES: usize = 256;
 const NODE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Enables [`FORMAT_VERSION`] for good, and returns false if the cluster already had it.

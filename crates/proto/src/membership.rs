@@ -22,6 +22,7 @@ define_methods! {
     120, Admin: CreateToken => String;
     121, Admin: ListTokens => Vec<TokenInfo>;
     122, Admin: RevokeToken => ();
+    123, Admin: ListConnectedTokens => Vec<TokenInfo>;
 }
 
 /// Returns the changes from `known_version` to the recipient's map, if that is newer.
@@ -118,6 +119,11 @@ pub struct CreateToken {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListTokens;
 
+/// Returns the valid tokens that have connected to the recipient since its start, as
+/// [`TokenInfo::from_unknown_id`] describes them.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListConnectedTokens;
+
 /// Makes every node refuse the tokens called `name`, also on open connections.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RevokeToken {
@@ -132,4 +138,20 @@ pub struct TokenInfo {
     pub created_unix_ms: u64,
     pub expires_unix_ms: Option<u64>,
     pub is_revoked: bool,
+}
+
+const UNKNOWN_TOKEN_PREFIX: &str = "unknown-";
+
+impl TokenInfo {
+    /// Describes a token whose registration is lost. [`RevokeToken`] accepts its name.
+    pub fn from_unknown_id(id: u64) -> Self {
+        let (name, role) = (format!("{UNKNOWN_TOKEN_PREFIX}{id}"), Role::Reader);
+        Self { id, name, role, created_unix_ms: 0, expires_unix_ms: None, is_revoked: false }
+    }
+
+    /// Returns the result of [`Self::from_unknown_id`] that has `name`.
+    pub fn from_unknown_name(name: &str) -> Option<Self> {
+        let id = name.strip_prefix(UNKNOWN_TOKEN_PREFIX)?.parse().ok()?;
+        Some(Self::from_unknown_id(id)).filter(|token| token.name == name)
+    }
 }

@@ -6,8 +6,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use piecelog_proto::membership::{ListConnectedTokens, TokenInfo};
 use piecelog_proto::{FORMAT_VERSION, Result, Role, RpcError, format_error};
-use piecelog_rpc::{Authenticator, Grant, Secret};
+use piecelog_rpc::{Authenticator, Grant, Router, Secret};
 
 use crate::NodeContext;
 use crate::token::{TokenClaims, is_node_token};
@@ -24,6 +25,16 @@ pub(crate) struct TokenAuthenticator {
 impl TokenAuthenticator {
     pub(crate) fn new(context: NodeContext, node_token: Secret) -> Arc<Self> {
         Arc::new(Self { context, node_token, grants: Mutex::default() })
+    }
+
+    pub(crate) fn register(self: &Arc<Self>, router: &mut Router) {
+        router.add_handler(self, |authenticator, ListConnectedTokens, _, responder| {
+            let describe_token = |&TokenClaims { id, role, expires_unix_ms }: &TokenClaims| {
+                TokenInfo { role, expires_unix_ms, ..TokenInfo::from_unknown_id(id) }
+            };
+            let tokens = authenticator.grants.lock().keys().map(describe_token).collect();
+            responder.respond(Ok(tokens));
+        });
     }
 
     pub(crate) async fn run_revocations(&self) -> Infallible {

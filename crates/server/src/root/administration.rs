@@ -146,7 +146,13 @@ impl RootService {
                 );
                 RootCommand::Membership(MembershipCommand::SetSettings(settings))
             }
-            AdminChange::Revocation(RevokeToken { name }) => RootCommand::RevokeTokens { name },
+            AdminChange::Revocation(RevokeToken { name }) => {
+                let lost_token = replica.read_state().tokens.find_lost_token(&name);
+                if let Some(token) = lost_token {
+                    replica.execute_in_term(term, RootCommand::AddToken(token)).await??;
+                }
+                RootCommand::RevokeTokens { name }
+            }
         };
         let output = replica.execute_in_term(term, command).await?;
         self.publish_map(&replica);

@@ -91,17 +91,18 @@ impl TokenRegistry {
         Ok(())
     }
 
+    /// Returns the token that must be registered before `name` can be revoked, if any.
+    pub(crate) fn find_lost_token(&self, name: &str) -> Option<TokenInfo> {
+        let token = TokenInfo::from_unknown_name(name)?;
+        self.find_ids(|known| known.id == token.id || known.name == name)
+            .is_empty()
+            .then_some(token)
+    }
+
     /// Revokes `ids`, including those whose creation was lost in a recovery.
     pub(crate) fn restore_revocations(&mut self, ids: &BTreeSet<u64>) {
         for &id in ids {
-            let token = self.0.entry(id).or_insert_with(|| TokenInfo {
-                id,
-                name: format!("unknown-{id}"),
-                role: Role::Reader,
-                created_unix_ms: 0,
-                expires_unix_ms: None,
-                is_revoked: true,
-            });
+            let token = self.0.entry(id).or_insert_with(|| TokenInfo::from_unknown_id(id));
             token.is_revoked = true;
         }
     }

@@ -2,10 +2,12 @@
 
 use std::time::Duration;
 
+use piecelog_admin::{list_tokens, revoke_token};
 use piecelog_client::Client;
 use piecelog_proto::cluster::NodeRoles;
 use piecelog_proto::membership::{NodeChange, RecoverGroups};
-use piecelog_proto::{ErrorKind, GroupId, NodeId, RpcError};
+use piecelog_proto::{ErrorKind, GroupId, NodeId, Role, RpcError};
+use piecelog_rpc::ClusterAccess;
 use tokio::time::{Instant, sleep};
 
 use crate::fixture::{
@@ -13,6 +15,7 @@ use crate::fixture::{
 };
 use crate::log_service::create_tag;
 use crate::namespace::wait_for_history_count;
+use crate::security::create_access;
 
 async fn recover_groups(
     cluster: &TestCluster,
@@ -123,5 +126,53 @@ fn a_survivor_keeps_a_tag_that_was_compacted_in_its_absence() {
         recover_groups(cluster, &client, indexes[0], &hosts[1..]).await.unwrap();
         let snapshot = client.pin("/grid@step").await.unwrap();
         snapshot.read(0, 1_000_000).await.expect("the tagged version is unreadable");
+    });
+}
+
+/// Returns a new client, and the access of a token whose creation the survivor has missed.
+async fn lose_token(cluster: &mut TestCluster, client: &Client) -> (Client, ClusterAccess) {
+    let lost_nodes = [1, 2].map(|index| cluster.get_node_id(index));
+    cluster.cut_power(0);
+    let access = create_access(cluster, client, "job", Role::Writer, None).await.unwrap();
+    (1..3).for_each(|index| cluster.wipe_node(index));
+    cluster.start_nodes(0..3).await;
+    let client = cluster.connect_client().await;
+    recover_groups(cluster, &client, 0, &lost_nodes).await.unwrap();
+    cluster.wait_for_map(|map| lost_nodes.iter().all(|node| !map.nodes.contains_key(node))).await;
+    cluster.wait_until_ready().await;
+    (client, access)
+}
+
+#[test]
+fn a_token_whose_creation_was_lost_can_be_listed_and_revoked_once_it_is_used() {
+    run_cluster(3, async |cluster, client| {
+        let (admin, access) = lose_token(cluster, client).await;
+        let job = cluster.connect_with(access).await.unwrap();
+        job.create("/first", false).await.unwrap();
+        let tokens = list_tokens(&admin).await.unwrap();
+        assert_eq!(
+            Vec::from_iter(tokens.iter().map(|token| token.role)),
+            [Role::Writer, Role::Admin]
+        );
+        for _ in 0..2 {
+            revoke_token(&admin, tokens[0].name.clone()).await.unwrap();
+        }
+        sleep(Duration::from_secs(2)).await;
+        let error = job.create("/second", false).await.err().unwrap();
+        assert_eq!(error.kind, ErrorKind::PermissionDenied);
+        let tokens = list_tokens(&admin).await.unwrap();
+        assert_eq!(Vec::from_iter(tokens.iter().map(|token| token.is_revoked)), [true, false]);
+    });
+}
+
+/// A known bug: no node knows of the token before it connects, and each accepts its signature.
+#[test]
+#[should_panic(expected = "an unlisted token is accepted")]
+fn a_token_whose_creation_was_lost_is_listed_or_refused() {
+    run_cluster(3, async |cluster, client| {
+        let (admin, access) = lose_token(cluster, client).await;
+        let is_listed = list_tokens(&admin).await.unwrap().len() == 2;
+        let is_refused = cluster.connect_with(access).await.is_err();
+        assert!(is_listed || is_refused, "an unlisted token is accepted");
     });
 }
