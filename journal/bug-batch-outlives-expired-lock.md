@@ -12,3 +12,13 @@ call, either the data was stored or `fsync` and `close` failed. But two batches 
 **Test.** `test_batch_of_another_file_fails_after_the_expiry_of_its_lock`.
 
 **Cost.** One more round trip for such a batch, which fails if the log group of the locked file is unavailable, even after the unlock.
+
+## Writes without a batch
+
+An independent test overwrote the next holder's data with a large write that was in progress during the pause, while a failover extended the lease of its own log group.
+Every write, copy and truncation of another file now sends its commit only within one lease timeout of a confirmation, as a rename does. That replaces the confirmation
+at the start of the call, so it adds no round trip, but a large write is refused only after its upload. The test is
+`test_write_in_progress_does_not_commit_after_the_expiry_of_its_lock`.
+
+The leader of the written file does not check the lock. A commit that has left the mount and takes a whole lease timeout to arrive is stopped only by the end of its own lease.
+No run has shown one that passes.

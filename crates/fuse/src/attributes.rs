@@ -315,8 +315,9 @@ impl Mount {
             }
             None => self.client.open_key(node.get_file_key()?).await.map_err(convert_error)?,
         };
-        let file = self.bind_to_process_locks(caller.thread_id, &file).await?;
-        self.prepare_size_change(&file).await.truncate(size).await.map(drop).map_err(convert_error)
+        let (file, locks) = self.bind_to_process_locks(caller.thread_id, &file).await?;
+        let file = self.prepare_size_change(&file).await;
+        locks.run_change(async { file.truncate(size).await.map(drop).map_err(convert_error) }).await
     }
 }
 

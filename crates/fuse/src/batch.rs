@@ -1,18 +1,17 @@
 //! Collects writes that become one version: the parts of one call, or the calls of a batch.
 
-use std::collections::BTreeMap;
 use std::mem;
 
 use bytes::Bytes;
 use fuser::Errno;
-use piecelog_client::{ByteRange, File, GroupId, Transaction, TransactionMode};
+use piecelog_client::{ByteRange, File, Transaction, TransactionMode};
 use piecelog_proto::LeaseId;
 use piecelog_proto::limits::MAX_RUNS_PER_VERSION;
 use piecelog_proto::log::CommitResult;
 use rangemap::RangeSet;
 use rustc_hash::FxHashMap;
 
-use crate::change_checks::confirm_leases;
+use crate::change_checks::ProcessLocks;
 use crate::error::{Result, convert_error};
 use crate::thread_status::find_process_id;
 
@@ -53,8 +52,8 @@ impl PendingVersion {
 pub(crate) struct Batch {
     version: Option<PendingVersion>,
     ranges: RangeSet<u64>,
-    /// One file for each lease of the locks on other files under which the writes were made.
-    locked_files: BTreeMap<(GroupId, Option<LeaseId>), File>,
+    /// The locks on other files under which the writes were made.
+    locks: ProcessLocks,
     /// The process of each thread that has added a call.
     process_ids: FxHashMap<u32, Option<u32>>,
     /// Once writes that returned have been lost, every later write, fsync and close fails.
@@ -70,14 +69,14 @@ impl Batch {
         self.process_ids.values().any(|&id| id == process_id)
     }
 
-    /// Adds all parts of one call of `thread_id`, which the locks on `locked_files` protect.
+    /// Adds all parts of one call of `thread_id`, which `locks` protect.
     pub(crate) async fn add_call(
         &mut self,
         thread_id: u32,
         file: &File,
         mode: TransactionMode,
         parts: Vec<(u64, Bytes)>,
-        locked_files: Vec<File>,
+        locks: ProcessLocks,
     ) -> Result<()> {
         let has_room = |version: &PendingVersion| {
             version.mode == mode
@@ -88,9 +87,7 @@ impl Batch {
             self.commit().await?;
         }
         self.process_ids.entry(thread_id).or_insert_with(|| find_process_id(thread_id));
-        for file in locked_files {
-            self.locked_files.insert((file.key().group, file.get_bound_lease_id()), file);
-        }
+        self.locks.merge_locks(locks);
         let version = self.version.get_or_insert_with(|| PendingVersion::new(file, mode));
         for (offset, data) in parts {
             self.ranges.insert(offset..offset + data.len() as u64);
@@ -105,12 +102,7 @@ impl Batch {
             self.process_ids.clear();
             // This remains if the commit is cancelled.
             self.failure = Some(Errno::EIO);
-            let locked_files = Vec::from_iter(mem::take(&mut self.locked_files).into_values());
-            let commit = async {
-                confirm_leases(&locked_files).await?;
-                version.commit().await
-            };
-            self.failure = commit.await.err();
+            self.failure = mem::take(&mut self.locks).run_change(version.commit()).await.err();
         }
         self.failure.map_or(Ok(()), Err)
     }

@@ -9,12 +9,43 @@ use std::time::{Duration, Instant};
 
 use fuser::Errno;
 use futures::future::try_join_all;
-use piecelog_client::{EntryKind, ErrorKind, File, FileKey};
+use piecelog_client::{EntryKind, ErrorKind, File, FileKey, GroupId};
+use piecelog_proto::LeaseId;
 use piecelog_proto::path::StorePath;
 
 use crate::error::{Result, convert_error};
 use crate::mount::Mount;
 use crate::thread_status::find_process_id;
+
+/// The leases of the exclusive `fcntl` locks that protect a change.
+#[derive(Default)]
+pub(crate) struct ProcessLocks {
+    /// One locked file for each lease.
+    files: BTreeMap<(GroupId, Option<LeaseId>), File>,
+    lease_timeout: Duration,
+}
+
+impl ProcessLocks {
+    pub(crate) fn merge_locks(&mut self, other: Self) {
+        if !other.files.is_empty() {
+            self.files.extend(other.files);
+            self.lease_timeout = other.lease_timeout;
+        }
+    }
+
+    pub(crate) async fn confirm_leases(&self) -> Result<()> {
+        let confirmations = Vec::from_iter(self.files.values().map(File::confirm_lease));
+        try_join_all(confirmations).await.map(drop).map_err(convert_error)
+    }
+
+    /// Runs `change` only while the leases are known to be valid.
+    pub(crate) async fn run_change<T>(&self, change: impl Future<Output = Result<T>>) -> Result<T> {
+        if self.files.is_empty() {
+            return change.await;
+        }
+        run_while_confirmed(self.lease_timeout, || self.confirm_leases(), change).await
+    }
+}
 
 impl Mount {
     /// Runs `change` unless the process of `thread_id` has lost an exclusive `fcntl` lock, which gives
@@ -24,24 +55,33 @@ impl Mount {
         thread_id: u32,
         change: impl Future<Output = Result<T>>,
     ) -> Result<T> {
-        let locked_files = self.list_process_locks(thread_id);
-        if locked_files.is_empty() {
-            return change.await;
-        }
-        let lease_timeout = self.client.router().poll_lease_timeout();
-        run_while_confirmed(lease_timeout, || confirm_leases(&locked_files), change).await
+        self.collect_locks(self.list_process_locks(thread_id)).run_change(change).await
     }
 
-    /// Like [`Self::run_under_process_locks`], but returns the handle through which to change `file`.
-    pub(crate) async fn bind_to_process_locks(&self, thread_id: u32, file: &File) -> Result<File> {
+    /// Returns the handle through which `thread_id` changes `file`, and the locks under which that must run.
+    pub(crate) async fn bind_to_process_locks(
+        &self,
+        thread_id: u32,
+        file: &File,
+    ) -> Result<(File, ProcessLocks)> {
         let locked_files = self.list_process_locks(thread_id);
         // The commit itself checks a lock on `file`.
         if locked_files.is_empty() || locked_files.iter().any(|other| other.key() == file.key()) {
-            return Ok(file.clone());
+            return Ok((file.clone(), ProcessLocks::default()));
         }
-        // A pause that ends the locks after their confirmation also ends this lease.
-        let file = file.bind_lease().await.map_err(convert_error)?;
-        confirm_leases(&locked_files).await.map(|()| file)
+        // A pause or a partition that delays a request beyond the locks normally also ends this lease.
+        Ok((file.bind_lease().await.map_err(convert_error)?, self.collect_locks(locked_files)))
+    }
+
+    fn collect_locks(&self, locked_files: Vec<File>) -> ProcessLocks {
+        if locked_files.is_empty() {
+            return ProcessLocks::default();
+        }
+        let add_lease = |file: File| ((file.key().group, file.get_bound_lease_id()), file);
+        ProcessLocks {
+            files: locked_files.into_iter().map(add_lease).collect(),
+            lease_timeout: self.client.router().poll_lease_timeout(),
+        }
     }
 
     pub(crate) fn list_process_locks(&self, thread_id: u32) -> Vec<File> {
@@ -119,13 +159,6 @@ async fn run_while_confirmed<T, F: Future<Output = Result<()>>>(
             return result;
         }
     }
-}
-
-pub(crate) async fn confirm_leases(files: &[File]) -> Result<()> {
-    let leases = files.iter().map(|file| ((file.key().group, file.get_bound_lease_id()), file));
-    let confirmations =
-        Vec::from_iter(BTreeMap::from_iter(leases).into_values().map(File::confirm_lease));
-    try_join_all(confirmations).await.map(drop).map_err(convert_error)
 }
 
 /// Fails with `ESTALE` if a restore has fenced `file`.

@@ -296,25 +296,19 @@ impl AsyncFilesystem for Dispatcher {
         let (length, is_append) = (data.len() as u32, flags.0 & libc::O_APPEND != 0);
         let file = async {
             // An append overwrites nothing, and a process must be able to log that it has lost a lock.
-            let file = if is_append {
-                &open_file.file
+            let (file, locks) = if is_append {
+                (open_file.file.clone(), Default::default())
             } else {
-                &self.0.bind_to_process_locks(context.pid(), &open_file.file).await?
+                self.0.bind_to_process_locks(context.pid(), &open_file.file).await?
             };
-            Ok(self.0.locks.select_write_handle(file, owner))
+            Ok((self.0.locks.select_write_handle(&file, owner), locks))
         };
-        let mut locked_files = Vec::new();
-        if self.0.options.batch_writes && !is_append {
-            locked_files = self.0.list_process_locks(context.pid());
-            locked_files.retain(|other| other.key() != open_file.file.key());
-        }
         let part = WritePart {
             caller: self.0.identify_caller(context.pid(), number),
             offset,
             data: Bytes::from_owner(data),
             is_append,
             other_opens: self.0.list_other_batches(&open_file),
-            locked_files,
         };
         open_file
             .get_writer()

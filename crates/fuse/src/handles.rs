@@ -208,7 +208,7 @@ impl Mount {
             return Err(Errno::EINVAL);
         }
         let mut chunks = snapshot.scan(range.start, range.len());
-        let target_file = self.bind_to_process_locks(thread_id, &target.file).await?;
+        let (target_file, locks) = self.bind_to_process_locks(thread_id, &target.file).await?;
         let target_file = self.locks.select_write_handle(&target_file, None);
         let mut version = PendingVersion::new(&target_file, TransactionMode::Write);
         let mut byte_count = 0;
@@ -218,7 +218,7 @@ impl Mount {
             version.add_part(chunk_offset, chunk).await?;
         }
         if byte_count > 0 {
-            version.commit().await?;
+            locks.run_change(version.commit()).await?;
         }
         Ok(byte_count)
     }

@@ -138,11 +138,15 @@ impl Mount {
             let file = self.client.open_key(key).await.map_err(convert_error)?;
             if flags.0 & libc::O_TRUNC != 0 {
                 let _guard = self.shutdown.admit_request()?;
-                let file = self.bind_to_process_locks(thread_id, &file).await?;
+                let (file, locks) = self.bind_to_process_locks(thread_id, &file).await?;
                 let file = self.prepare_size_change(&file).await;
-                if file.stat().await.map_err(convert_error)?.size > 0 {
-                    file.truncate(0).await.map_err(convert_error)?;
-                }
+                let truncation = async {
+                    if file.stat().await.map_err(convert_error)?.size > 0 {
+                        file.truncate(0).await.map_err(convert_error)?;
+                    }
+                    Ok(())
+                };
+                locks.run_change(truncation).await?;
             }
             (file, Access::Latest(Box::new(Writer::new(self.options, *self.device.wait().await))))
         };

@@ -12,7 +12,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use bytes::Bytes;
 use fuser::Errno;
 use futures::future::OptionFuture;
-use futures::{Stream, StreamExt, TryStreamExt, stream};
+use futures::{Stream, StreamExt, TryFutureExt, TryStreamExt, stream};
 use piecelog_client::{ByteRange, File, TransactionMode, VersionSelector, WriteRange};
 
 use crate::append_position::AppendPosition;
@@ -21,6 +21,7 @@ use crate::batch::{Batch, PendingVersion};
 use crate::caller::Caller;
 use crate::caller_memory::CallerBuffers;
 use crate::caller_stop::CallerStop;
+use crate::change_checks::ProcessLocks;
 use crate::error::{Result, convert_error};
 use crate::handles::{OpenFile, settle_process_opens};
 use crate::mount::MountOptions;
@@ -46,8 +47,6 @@ pub(crate) struct WritePart {
     pub(crate) is_append: bool,
     /// Their batches precede this write wherever they overlap with it.
     pub(crate) other_opens: Vec<Arc<OpenFile>>,
-    /// The other files whose locks must still be valid when the batch of this write commits.
-    pub(crate) locked_files: Vec<File>,
 }
 
 pub(crate) struct Writer {
@@ -85,18 +84,11 @@ impl Writer {
     /// Only the first part of a call awaits `file`.
     pub(crate) async fn write_part(
         &self,
-        file: impl Future<Output = Result<File>>,
+        file: impl Future<Output = Result<(File, ProcessLocks)>>,
         part: WritePart,
         shutdown: &Shutdown,
     ) -> Result<()> {
-        let WritePart {
-            caller,
-            offset,
-            data,
-            is_append: has_append_flag,
-            other_opens,
-            locked_files,
-        } = part;
+        let WritePart { caller, offset, data, is_append: has_append_flag, other_opens } = part;
         let (direction, length) = (Direction::Write, data.len() as u64);
         let request = Request { caller, direction, offset, length, has_append_flag };
         if let Some(mut call) = self.calls.take_continued_call(request).await
@@ -107,7 +99,8 @@ impl Writer {
         }
         let _guard = shutdown.admit_request()?;
         let result = async {
-            self.store_call(&file.await?, request, data, &other_opens, locked_files, shutdown).await
+            let (file, locks) = file.await?;
+            self.store_call(&file, request, data, &other_opens, locks, shutdown).await
         }
         .await;
         self.has_failed_write.fetch_or(result.is_err(), Relaxed);
@@ -234,7 +227,7 @@ impl Writer {
         request: Request,
         data: Bytes,
         other_opens: &[Arc<OpenFile>],
-        locked_files: Vec<File>,
+        locks: ProcessLocks,
         shutdown: &Shutdown,
     ) -> Result<UnfinishedCall> {
         let Request { caller: Caller { thread_id, .. }, offset, length, .. } = request;
@@ -264,6 +257,7 @@ impl Writer {
         let mut chunks =
             chunks.inspect_ok(|(_, data)| call.chunks.extend(is_append.then(|| data.clone())));
         if let Some(batch) = &self.batch {
+            locks.confirm_leases().await?;
             let chunks: Vec<_> = chunks.try_collect().await?;
             let is_preallocation = !is_append && self.preallocation.record_write(range, &chunks);
             if is_append {
@@ -274,7 +268,7 @@ impl Writer {
             }
             let mut batch = batch.lock().await;
             let is_only_call = batch.is_empty();
-            batch.add_call(thread_id, file, mode, chunks, locked_files).await?;
+            batch.add_call(thread_id, file, mode, chunks, locks).await?;
             if is_preallocation && is_only_call {
                 batch.commit().await?;
             }
@@ -287,13 +281,13 @@ impl Writer {
         {
             let write = WriteRange::new(if is_append { 0 } else { offset }, data);
             let writes = [write.map_err(convert_error)?];
-            file.write_ranges(mode, &writes).await.map_err(convert_error)?
+            locks.run_change(file.write_ranges(mode, &writes).map_err(convert_error)).await?
         } else {
             let mut version = PendingVersion::new(file, mode);
             while let Some((offset, data)) = chunks.try_next().await? {
                 version.add_part(offset, data).await?;
             }
-            version.commit().await?
+            locks.run_change(version.commit()).await?
         };
         if let Some(descriptor) = append_descriptor {
             let (position, end) = (&self.append_position, commit.previous_size + range.len());

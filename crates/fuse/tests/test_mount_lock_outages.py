@@ -152,6 +152,45 @@ def test_batch_of_another_file_fails_after_the_expiry_of_its_lock(
     assert {path.read_bytes() for path in paths} == {prefix}
 
 
+def test_write_in_progress_does_not_commit_after_the_expiry_of_its_lock(start_mount, tmp_path):
+    """A failover during the pause makes the lease of the journal outlive that of the lock."""
+
+    def find_leader(name):
+        group_id = json.loads(cluster.run_command("stat", f"/{name}", "--json"))["log_group"]
+        groups = json.loads(cluster.run_command("status", "--json"))["raft_groups"]
+        return next(group["leader"] for group in groups if group["id"] == group_id)
+
+    def count_read_bytes():
+        return int(Path(f"/proc/{paused_mount.process.pid}/io").read_text().split()[1])
+
+    with ExitStack() as stack:
+        cluster = Cluster(tmp_path / "cluster", "--lease-timeout", "5s")
+        stack.callback(cluster.stop)
+        paused_mount, other_mount = (start_mount(cluster=cluster) for _ in range(2))
+        names = ["journal", *(f"db{index}" for index in range(3))]
+        for name in names:
+            (other_mount.path / name).touch()
+        leader = find_leader("journal")
+        name = next((name for name in names if find_leader(name) != leader), "db0")
+        database, successor, journal, other_journal = (
+            stack.enter_context((mount.path / name).open("wb", buffering=0))
+            for name in (name, "journal")
+            for mount in (paused_mount, other_mount)
+        )
+        fcntl.lockf(database, fcntl.LOCK_EX)
+        initial_count = count_read_bytes()
+        write = stack.enter_context(ThreadPoolExecutor()).submit(journal.write, bytes(64 * MIB))
+        wait_until(lambda: count_read_bytes() > initial_count + MIB // 2)
+        with pause_processes(paused_mount.process.pid):
+            time.sleep(2.5)
+            cluster.kill_node(int(leader.removeprefix("node-")))
+            fcntl.lockf(successor, fcntl.LOCK_EX)
+            other_journal.write(b"new")
+        write.exception()
+        with (other_mount.path / "journal").open("rb") as reader:
+            assert reader.read(3) == b"new"
+
+
 @pytest.mark.skipif(os.geteuid() != 0, reason="a PID namespace needs root")
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="both have the process ID 0")
 def test_expired_lock_outside_the_pid_namespace_stops_no_other_process(
