@@ -4,6 +4,7 @@ use std::ffi::OsStr;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Instant;
 
 use bytes::Bytes;
 use fuser::asynchronous::{
@@ -125,35 +126,45 @@ impl AsyncFilesystem for Dispatcher {
         name: &OsStr,
         mode: Mode,
         _umask: Mode,
-        mut flags: OpenFlags,
+        flags: OpenFlags,
         _kill_suid_gid: bool,
         creator: Owner,
         _: &[SecurityContext<'_>],
     ) -> Result<(EntryResponse, OpenResponse)> {
-        let (path, exist_ok) = (self.0.build_path(parent, name)?, flags.0 & libc::O_EXCL == 0);
+        let exist_ok = flags.0 & libc::O_EXCL == 0;
         if flags.acc_mode() == OpenAccMode::O_RDWR {
             self.0.require_read_guard()?;
         }
         self.0.held_files.require_capacity()?;
-        let creation = async {
-            self.0.link_backup(context.pid(), &path).await?;
-            self.0.create_file(&self.0.get_node(parent)?, path, mode, creator, exist_ok).await
+        let deadline = Instant::now() + self.0.client.options().timeout;
+        let (node, flags, (handle, response)) = loop {
+            let (path, mut flags) = (self.0.build_path(parent, name)?, flags);
+            let creation = async {
+                self.0.link_backup(context.pid(), &path).await?;
+                self.0.create_file(&self.0.get_node(parent)?, path, mode, creator, exist_ok).await
+            };
+            let (mut node, is_new) =
+                self.0.run_under_process_locks(context.pid(), creation).await?;
+            if is_new {
+                // Others may have written to the file since its creation.
+                flags.0 &= !libc::O_TRUNC;
+            } else if self.0.has_inode_details() {
+                let caller = namespace::Owner { user_id: creator.uid, group_id: creator.gid };
+                require_open_permission(
+                    context.pid(),
+                    caller,
+                    &self.0.get_node(parent)?,
+                    &node,
+                    flags,
+                )?;
+            }
+            match self.0.open_file(context.pid(), &mut node, flags).await {
+                // Another client has removed the file before its hold, and the kernel would retry only once.
+                Err(Errno::ENOENT) if Instant::now() < deadline => {}
+                Err(error) => return Err(self.0.request_new_lookup(&node, error)),
+                Ok(open) => break (node, flags, open),
+            }
         };
-        let (mut node, is_new) = self.0.run_under_process_locks(context.pid(), creation).await?;
-        if is_new {
-            // Others may have written to the file since its creation.
-            flags.0 &= !libc::O_TRUNC;
-        } else if self.0.has_inode_details() {
-            let caller = namespace::Owner { user_id: creator.uid, group_id: creator.gid };
-            require_open_permission(
-                context.pid(),
-                caller,
-                &self.0.get_node(parent)?,
-                &node,
-                flags,
-            )?;
-        }
-        let (handle, response) = self.0.open_node(context.pid(), &mut node, flags).await?;
         let status = match node.open_file.upgrade().filter(|file| file.is_snapshot()) {
             Some(file) => file.fetch_status().await?,
             None => VersionStatus::default(),

@@ -66,7 +66,7 @@ impl Mount {
     }
 
     /// Opens `node`, and records in it the open file that determines its attributes.
-    pub(crate) async fn open_node(
+    async fn open_node(
         &self,
         thread_id: u32,
         node: &mut Node,
@@ -100,7 +100,7 @@ impl Mount {
         self.shutdown.require_running()
     }
 
-    async fn open_file(
+    pub(crate) async fn open_file(
         &self,
         thread_id: u32,
         node: &mut Node,

@@ -5,7 +5,9 @@ import os
 import struct
 import subprocess
 import sys
+import time
 from concurrent.futures import FIRST_COMPLETED, ThreadPoolExecutor, wait
+from contextlib import suppress
 
 import pytest
 
@@ -80,3 +82,17 @@ def test_cycle_with_an_ofd_lock_is_no_deadlock(paths, mount_index, second_comman
                 request.result()
             set_lock(first, 1, fcntl.F_UNLCK)
             set_lock(second, 0, fcntl.F_UNLCK)
+
+
+def test_creating_open_succeeds_while_another_client_removes_its_path(path, client, file):
+    def create_repeatedly():
+        deadline = time.monotonic() + 4
+        while time.monotonic() < deadline:
+            os.close(os.open(path, os.O_WRONLY | os.O_CREAT))
+
+    with ThreadPoolExecutor() as executor:
+        creations = executor.submit(create_repeatedly)
+        while wait([creations], timeout=0.005).not_done:
+            with suppress(FileNotFoundError):
+                client.remove(file.path)
+        creations.result()
