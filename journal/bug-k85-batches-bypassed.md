@@ -9,3 +9,4 @@
 | SIGTERM after `umount -l` dropped the batches | The failed unmount returned before the commit | Commit first, and unmount only a directory that still has this mount |
 
 A rename had the same omission: it published a file without its batched writes. It now commits them, which costs one lookup with this option.
+The rename of a directory commits those below it (`test_rename_of_a_directory_follows_the_batched_writes_below_it`).

@@ -6,6 +6,7 @@
 
 **Fix.** Before a process with an exclusive `fcntl` lock changes another file or a name, the mount confirms the lease of that lock. A write or truncation is first
 bound to the lease in its own log group, so that a pause after the confirmation ends it too. `O_APPEND` is exempt: it overwrites nothing, and logs use it.
+`mkdir`, `rmdir` and changes of attributes lacked the check at first, as an independent test found by reading the code.
 
 **Cost.** One round trip for each such change, which was not timed. The process also cannot write unrelated files until it unlocks, or while the log group of the locked file is
 unavailable. The kernel gives all processes outside the PID namespace the ID 0, so they are fenced together rather than not at all.

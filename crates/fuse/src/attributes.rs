@@ -187,7 +187,8 @@ impl Mount {
         // A truncation sets the time by itself.
         let time = changes.mtime.filter(|_| changes.size.is_none());
         if owner.is_some() || mode.is_some() || time.is_some() {
-            let node = self.store_attributes(number, owner, mode, time).await?;
+            let change = self.store_attributes(number, owner, mode, time);
+            let node = self.run_under_process_locks(thread_id, change).await?;
             // After a later `ESTALE`, the kernel would repeat the change on another directory.
             if node.entry.kind == EntryKind::Directory {
                 let attributes = build_attributes(&node, Default::default());

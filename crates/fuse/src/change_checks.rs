@@ -8,7 +8,7 @@ use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use fuser::Errno;
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use piecelog_client::{EntryKind, ErrorKind, File, FileKey, GroupId};
 use piecelog_proto::LeaseId;
 use piecelog_proto::path::StorePath;
@@ -127,11 +127,25 @@ impl Mount {
                 }
                 Ok(Some(file))
             }
+            Ok(EntryKind::Directory) if needs_commit => {
+                self.commit_batches_below(path).await.map(|()| None)
+            }
             Err(error) if !matches!(error.kind, ErrorKind::NotFound | ErrorKind::NotADirectory) => {
                 Err(convert_error(error))
             }
             _ => Ok(None),
         }
+    }
+
+    /// Commits the batches of the files that were opened below `directory`.
+    async fn commit_batches_below(&self, directory: &StorePath) -> Result<()> {
+        let prefix = format!("{directory}/");
+        let mut files = self.files.list_items(|file| !file.is_snapshot());
+        files.retain(|file| {
+            let node = file.number.get().and_then(|&number| self.get_node(number).ok());
+            node.is_some_and(|node| node.path.starts_with(&prefix))
+        });
+        join_all(files.iter().map(|file| file.commit_batch())).await.into_iter().collect()
     }
 }
 

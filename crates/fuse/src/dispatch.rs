@@ -107,7 +107,7 @@ impl AsyncFilesystem for Dispatcher {
 
     async fn mkdir(
         &self,
-        _: &RequestContext,
+        context: &RequestContext,
         parent: INodeNo,
         name: &OsStr,
         mode: Mode,
@@ -116,7 +116,9 @@ impl AsyncFilesystem for Dispatcher {
         _: &[SecurityContext<'_>],
     ) -> Result<EntryResponse> {
         let path = self.0.build_path(parent, name)?;
-        self.0.create_directory(&self.0.get_node(parent)?, path, mode, creator).await
+        let directory = self.0.get_node(parent)?;
+        let creation = self.0.create_directory(&directory, path, mode, creator);
+        self.0.run_under_process_locks(context.pid(), creation).await
     }
 
     async fn create(
@@ -190,7 +192,8 @@ impl AsyncFilesystem for Dispatcher {
         let child = self.0.build_path(parent, name)?;
         let expected =
             self.0.directory_lookups.find_expected_entry(context.pid(), child.path.as_str());
-        self.0.remove_path(child, expected, Vec::new()).await
+        let removal = self.0.remove_path(child, expected, self.0.list_process_locks(context.pid()));
+        self.0.run_under_process_locks(context.pid(), removal).await
     }
 
     async fn rename(

@@ -101,6 +101,14 @@ def test_truncating_open_and_rename_follow_batched_writes(start_mount, file):
         assert file.read().data == b"newer"
 
 
+def test_rename_of_a_directory_follows_the_batched_writes_below_it(start_mount, file):
+    path = start_mount("--batch-writes").path / file.path[1:]
+    with path.open("wb", buffering=0) as stream:
+        stream.write(b"data")
+        path.parent.rename(path.parent.with_suffix(".published"))
+        assert file.read().data == b"data"
+
+
 @pytest.mark.skipif(os.geteuid() != 0, reason="umount needs root")
 def test_sigterm_after_a_lazy_unmount_commits_batches(start_mount, file):
     mount = start_mount("--batch-writes")

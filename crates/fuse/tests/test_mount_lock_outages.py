@@ -99,6 +99,7 @@ def test_process_with_an_expired_lock_changes_no_other_file(private_cluster, sta
         fcntl.lockf(database, fcntl.LOCK_EX)
         fcntl.lockf(database, fcntl.LOCK_UN, 1)
         journal.write(b"old")
+        path.with_name("empty").mkdir()
         paused_mount.process.send_signal(signal.SIGSTOP)
         try:
             fcntl.lockf(successor, fcntl.LOCK_EX)
@@ -115,6 +116,9 @@ def test_process_with_an_expired_lock_changes_no_other_file(private_cluster, sta
             lambda: path.rename(path.with_name("moved")),
             path.unlink,
             path.with_name("db-wal").touch,
+            lambda: path.chmod(0),
+            path.with_name("new").mkdir,
+            path.with_name("empty").rmdir,
         ):
             with expect_error(errno.ESTALE):
                 change_journal()
