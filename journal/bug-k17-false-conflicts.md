@@ -42,6 +42,17 @@ expected to fail pass, as does `pruning_stays_within_the_index_limit`. Its cost,
 | A restore of more than 32 writes | `restore_of_many_writes_does_not_conflict_with_their_gaps` |
 | More than 256 pruned writes, and a compacted change between the two versions | `diff_of_compacted_held_versions_omits_many_later_writes` |
 
+**Why they stay open.** Any set of a block's bytes can be written between two holds, so exact diffs need one bit per byte and hold: 128 KiB
+for each tag of each block, however few bytes compaction has left. No bound per block can serve them. Conditions need only the highest hold of
+each byte, which is bounded, but still at least 128 KiB. A bitmap would thus fix the first case for a single hold, with a new encoding; it was not built.
+Pruning and a restore's background copy cannot be refused, so their memory must fit what was reserved before the writes were counted.
+
+An error instead of the wider answer was rejected. Both answers err on the safe side, and callers complete their work with them: they read again
+and retry after `ConflictError`, or copy some unchanged bytes. Another error would stop those programs, and needs a mark on each merged range.
+
+A tester's model once saw diffs that were wider than documented below these limits. All three profiles pass on the 6,000 new seeds from 100,000.
+They check exactness only for intervals without a change that clears bytes, so they do not rule that out.
+
 ## The property test had been relaxed
 
 Below level 3, the first fix made a diff include every record of a later hold, because that may have replaced an earlier record. Seed 632 then
