@@ -56,7 +56,7 @@ impl From<HeldVersion> for VersionHolders {
         });
         let mut holders: Vec<_> = tags.chain(pins).collect();
         if holders.is_empty() {
-            holders.push("timed pin of a gateway URL".to_owned());
+            holders.push("a gateway URL, or a pending clone or restore".to_owned());
         }
         Self { version: held.version, held_bytes: held.held_bytes, holders }
     }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use piecelog_admin::{collect_cluster_status, collect_data_usage};
 use piecelog_client::{Client, File, VersionSelector};
 use piecelog_proto::ErrorKind;
 use piecelog_proto::storage::StorageStatus;
@@ -119,5 +120,23 @@ fn writes_resume_on_disks_that_overwrites_have_filled() {
             sleep(RETENTION + RELEASE_DELAY).await;
         }
         model.verify_content().await;
+    });
+}
+
+/// A known bug: the index counts whole pieces and entries, whatever the storage nodes have freed.
+#[test]
+#[should_panic(expected = "freed chunks count as retained")]
+fn the_status_counts_no_freed_chunks() {
+    run_cluster(3, async |cluster, client| {
+        let mut model = ModeledFile::create(client, 8 * MIB).await;
+        for index in 0..8 {
+            model.write_range(index * MIB, MIB / 2).await.unwrap();
+        }
+        sleep(RETENTION + RELEASE_DELAY).await;
+        assert_stored_mib(cluster, 8).await;
+        let status = collect_cluster_status(client).await;
+        let history_bytes = collect_data_usage(client, &status).await.total.history_bytes;
+        let sizes_mib = [status.space.retained_bytes, history_bytes].map(|size| size >> 20);
+        assert_eq!(sizes_mib, [8, 0], "freed chunks count as retained");
     });
 }
