@@ -3,6 +3,7 @@
 //! Lease IDs start at 1. An ended lease is removed once its results have expired and none of its
 //! pieces is live, so an absent ID that has been allocated is entirely dead.
 
+mod deferred_results;
 mod piece_set;
 mod results;
 mod sequence_map;
@@ -19,6 +20,7 @@ use piecelog_proto::{FileId, LeaseId, RpcError, Sequence, format_error};
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
+use self::deferred_results::DeferredResult;
 pub(crate) use self::piece_set::Liveness;
 use self::piece_set::PieceSet;
 use self::results::ResultMap;
@@ -142,6 +144,8 @@ pub(crate) struct LeaseTable {
     pub expired_count: u64,
     /// The value of the last `SetLeaseTimeout` command.
     pub timeout: Option<Duration>,
+    /// Empty between commands.
+    deferred_results: Vec<DeferredResult>,
 }
 
 impl LeaseTable {
@@ -163,6 +167,7 @@ impl LeaseTable {
     }
 
     pub fn get_mut(&mut self, id: LeaseId) -> Option<&mut Lease> {
+        self.update_lease(id);
         self.by_id.get_mut(id.0)
     }
 
@@ -183,6 +188,9 @@ impl LeaseTable {
 
     /// Returns the response to a repetition of a request, or `None` if it would be executed.
     pub fn find_response(&self, (id, sequence): SequenceKey) -> Option<Result<Output, RpcError>> {
+        if let Some(result) = self.find_deferred_result((id, sequence)) {
+            return Some(result.to_response());
+        }
         match self.get(id) {
             Some(lease) => lease.find_response(sequence),
             None => Some(Err(self.describe_absent_lease(id))),

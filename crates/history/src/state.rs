@@ -80,6 +80,19 @@ impl LogState {
 
     /// Validates and applies a command.
     pub fn apply(&mut self, command: Command) -> Result<Output, RpcError> {
+        let response = self.begin_command(command);
+        while self.continue_command() {}
+        response
+    }
+
+    /// Runs a short step of the work that [`Self::begin_command`] has left. Returns false if there
+    /// was none, which must precede the next command or snapshot.
+    pub fn continue_command(&mut self) -> bool {
+        self.context.leases.store_deferred_results()
+    }
+
+    /// Like [`Self::apply`], but may leave work that no query depends on.
+    pub fn begin_command(&mut self, command: Command) -> Result<Output, RpcError> {
         self.context.budget = Budget(self.context.options.maintenance_budget);
         match command {
             Command::CreateFile { file, retention } => self.create_file(file, retention),

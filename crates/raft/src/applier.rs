@@ -1,5 +1,6 @@
 //! The task that runs a replica's state machine. It performs the driver's jobs in order.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
@@ -42,7 +43,7 @@ pub(crate) async fn run_applier<S: StateMachine>(
         match job {
             ApplierJob::ApplyEntry { position, commands, completions } => {
                 let mut outputs = Vec::with_capacity(completions.len());
-                if let Err(error) = apply_commands(&replica, &commands, &mut outputs) {
+                if let Err(error) = apply_commands(&replica, &commands, &mut outputs).await {
                     replica.host.wal.report_invalid_entry(replica.group, position.index, &error);
                     return replica.driver.send_event(Event::Stop);
                 }
@@ -88,25 +89,47 @@ fn complete_requests<T: Send + 'static>(
     task.detach();
 }
 
-fn apply_commands<S: StateMachine>(
+/// Releases the lock and the thread between the steps of a long command. Readers would otherwise
+/// block all other threads, and the node would send no heartbeats.
+async fn apply_commands<S: StateMachine>(
     replica: &SharedReplica<S>,
     mut commands: &[u8],
     outputs: &mut Vec<S::Output>,
 ) -> postcard::Result<()> {
+    let mut decoded = VecDeque::with_capacity(COMMANDS_PER_PREFETCH);
+    while apply_until_step(replica, &mut commands, &mut decoded, outputs)? {
+        tokio::task::yield_now().await;
+    }
+    Ok(())
+}
+
+/// Applies `decoded` and then `commands`. Returns true if it stopped after a step of one of them.
+fn apply_until_step<S: StateMachine>(
+    replica: &SharedReplica<S>,
+    commands: &mut &[u8],
+    decoded: &mut VecDeque<S::Command>,
+    outputs: &mut Vec<S::Output>,
+) -> postcard::Result<bool> {
     let mut state = replica.state.write();
     let start_time = Instant::now();
-    let mut decoded = Vec::with_capacity(COMMANDS_PER_PREFETCH);
-    while !commands.is_empty() {
-        let (command, remaining) = postcard::take_from_bytes(commands)?;
-        decoded.push(command);
-        commands = remaining;
-        if decoded.len() == COMMANDS_PER_PREFETCH || commands.is_empty() {
-            state.prefetch_state(&decoded);
-            outputs.extend(decoded.drain(..).map(|command| state.apply(command)));
+    let has_run_step = loop {
+        if state.continue_command() {
+            break true;
+        } else if let Some(command) = decoded.pop_front() {
+            outputs.push(state.apply(command));
+        } else if commands.is_empty() {
+            break false;
+        } else {
+            while decoded.len() < COMMANDS_PER_PREFETCH && !commands.is_empty() {
+                let command;
+                (command, *commands) = postcard::take_from_bytes(commands)?;
+                decoded.push_back(command);
+            }
+            state.prefetch_state(decoded.make_contiguous());
         }
-    }
+    };
     replica.replay_nanoseconds.fetch_add(start_time.elapsed().as_nanos() as u64, Ordering::Relaxed);
-    Ok(())
+    Ok(has_run_step)
 }
 
 fn publish_position<S: StateMachine>(replica: &SharedReplica<S>, position: LogPosition) {

@@ -19,6 +19,12 @@ pub trait StateMachine: Send + Sync + 'static {
     /// Applies a committed command. The effect must depend only on the state and the command.
     fn apply(&mut self, command: Self::Command) -> Self::Output;
 
+    /// Runs a short step of the work that [`Self::apply`] has left, and returns false if there was
+    /// none. Between the steps the state can be read, so it must already show the command's effect.
+    fn continue_command(&mut self) -> bool {
+        false
+    }
+
     /// May load what the next few commands will use into the CPU cache.
     fn prefetch_state(&self, _commands: &[Self::Command]) {}
 

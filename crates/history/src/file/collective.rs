@@ -113,7 +113,7 @@ impl File {
         let result = result.map(Output::Tagged).map_or_else(Into::into, StoredResult::Succeeded);
         if let Some(attempt) = self.collective_tags.remove(&name) {
             self.tags.revision += 1;
-            attempt.requests.values().for_each(|&key| context.leases.replace_result(key, &result));
+            context.leases.replace_rank_results(attempt.requests, &result);
             self.timers.remove(&(0, Timer::CollectiveTag(name.clone())));
             self.timers.remove(&(attempt.deadline_ms, Timer::CollectiveTag(name)));
         }

@@ -78,6 +78,10 @@ impl ResultMap {
         }
     }
 
+    pub fn values_mut(&mut self) -> impl Iterator<Item = &mut StoredResult> {
+        self.older.values_mut().chain(self.newest.iter_mut().map(|(_, result)| result))
+    }
+
     /// Iterates over the sequence, file and version of each pin.
     pub fn iter_pins(&self) -> impl Iterator<Item = (Sequence, FileId, Version)> {
         let newest = self.newest.iter().map(|(sequence, result)| (*sequence, result));

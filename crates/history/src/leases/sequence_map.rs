@@ -59,6 +59,10 @@ impl<V> SequenceMap<V> {
         self.tree.iter().map(|(&sequence, value)| (sequence, value)).chain(window)
     }
 
+    pub fn values_mut(&mut self) -> impl Iterator<Item = &mut V> {
+        self.tree.values_mut().chain(self.window.iter_mut().flatten())
+    }
+
     /// Inserts an absent sequence.
     pub fn insert(&mut self, sequence: Sequence, value: V) {
         if sequence.0 < self.window_start {

@@ -10,6 +10,7 @@ mod feature_levels;
 mod harness;
 mod index_limit;
 mod inline_writes;
+mod large_collective_tags;
 mod leases;
 mod locks;
 mod model;

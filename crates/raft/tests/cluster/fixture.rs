@@ -11,14 +11,23 @@ use piecelog_proto::NodeId;
 use piecelog_proto::cluster::{ClusterMap, NodeInfo};
 use piecelog_proto::codec::{self, DecodeError};
 use piecelog_raft::{RaftOptions, Replica, SnapshotChunks, StateMachine};
+use piecelog_runtime::watch::read_watch;
 use piecelog_sim_platform::{Disk, DiskImage, Machine, Simulation};
+use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use crate::node::{FOUNDERS, GROUPS, Node, NodeSettings, create_map, start_node};
 
 /// Appends each number that exceeds the last, so that a repeated command has no effect.
 #[derive(Default)]
-pub struct NumberList(pub Vec<u64>);
+pub struct NumberList(
+    pub Vec<u64>,
+    /// The number of steps that the last command has left.
+    pub watch::Sender<u32>,
+);
+
+/// The command with this number leaves steps.
+pub const LONG_NUMBER: u64 = 1 << 60;
 
 impl StateMachine for NumberList {
     /// The number, and padding.
@@ -27,10 +36,18 @@ impl StateMachine for NumberList {
     type Output = usize;
 
     fn apply(&mut self, (number, _): Self::Command) -> usize {
+        assert_eq!(read_watch(&self.1), 0, "the previous command has steps left");
+        if number == LONG_NUMBER {
+            self.1.send_replace(100);
+        }
         if self.0.last() < Some(&number) {
             self.0.push(number);
         }
         self.0.len()
+    }
+
+    fn continue_command(&mut self) -> bool {
+        self.1.send_if_modified(|count| count.checked_sub(1).map(|left| *count = left).is_some())
     }
 
     fn create_snapshot(&mut self) -> SnapshotChunks {

@@ -6,9 +6,9 @@ use futures::future::{join, join_all};
 use piecelog_proto::{ErrorKind, NodeId, RpcError};
 use piecelog_raft::MAX_COMMAND_BYTES;
 use piecelog_sim_platform::DiskFaults;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
-use crate::fixture::{create_command, list_segments, run_cluster};
+use crate::fixture::{LONG_NUMBER, create_command, list_segments, run_cluster};
 use crate::node::FOUNDERS;
 
 #[test]
@@ -21,6 +21,24 @@ fn concurrent_commands_share_entries_and_receive_their_own_outputs() {
         assert!(*leader.watch_applied_index().borrow() < 100);
         assert_eq!(leader.wait_for_read_barrier().await, Ok(()));
         cluster.wait_for_numbers(&FOUNDERS, 5000).await;
+    });
+}
+
+#[test]
+fn other_tasks_read_the_state_between_the_steps_of_a_command() {
+    run_cluster(0, async |cluster| {
+        let leader = cluster.get_replica(cluster.wait_for_leader().await);
+        let mut step_counts = leader.read_state().1.subscribe();
+        let read_between_steps = async {
+            step_counts.wait_for(|&count| count > 0).await.unwrap();
+            leader.read_state().0.last().copied()
+        };
+        let numbers = LONG_NUMBER - 40..LONG_NUMBER + 40;
+        let executions = join_all(numbers.map(|number| leader.execute(create_command(number))));
+        let (outputs, last_number) =
+            join(executions, timeout(Duration::from_secs(1), read_between_steps)).await;
+        assert!(outputs.into_iter().eq((1..=80).map(Ok)));
+        assert_eq!(last_number, Ok(Some(LONG_NUMBER)));
     });
 }
 

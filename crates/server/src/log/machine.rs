@@ -67,7 +67,11 @@ impl StateMachine for LogMachine {
     type Output = Result<Output, RpcError>;
 
     fn apply(&mut self, command: Command) -> Self::Output {
-        self.0.apply(command)
+        self.0.begin_command(command)
+    }
+
+    fn continue_command(&mut self) -> bool {
+        self.0.continue_command()
     }
 
     fn prefetch_state(&self, commands: &[Command]) {
