@@ -13,5 +13,8 @@ b3dce38 and 69b6e34 ran alternately, three times each, on one otherwise idle mac
 | | Reads in the last 5 s, GB/s | 3.1, 3.2, 3.5 | 2.6, 2.4, 2.4 |
 | `--rate 0 --readers 0 --write-size 16..4KiB --duration 8s` | Writes/s | 93,108; 94,225; 94,363 | 94,126; 95,463; 94,707 |
 
-Writes show no cost. Reads were 16 to 31% slower in the last 5 s, and 19 to 26% in the same comparison with 594aad1; the cause is unknown.
+Writes show no cost. Reads were 16 to 31% slower in the last 5 s, and 19 to 26% in the same comparison with 594aad1.
+The cause is unknown. Nine more pairs of 16 to 20 s, up to f192838, show a step after about 8 s. With `--duration 20s`, the whole run read
+3.29, 2.99 and 3.33 GB/s against 2.71, 2.62 and 2.75. It is not the scrubber, which starts later, nor compaction, since `compaction_rate=0` has it too,
+and nothing is read from the disk. After the step, the nodes get half as many `FetchParts` requests, unevenly, for the same CPU time.
 The mount's added requests to the root group, `fsck` and the gateway's downloads were not timed.

@@ -39,6 +39,14 @@ fn find_identities(map: &ClusterMap, node: &str) -> Result<Vec<NodeId>> {
         return Err(format_error!(NotFound, "no node has the name, address or ID {node:?}"));
     }
     matches.sort_by_key(|(_, member)| member.state == NodeState::Lost);
+    let (_, first) = matches[0];
+    if let Some((_, other)) = matches
+        .iter()
+        .find(|(_, member)| member.state != NodeState::Lost && member.name != first.name)
+    {
+        let names = [&first.name, &other.name];
+        return Err(format_error!(InvalidArgument, "{node:?} matches both nodes {names:?}"));
+    }
     Ok(matches.into_iter().map(|(&id, _)| id).collect())
 }
 

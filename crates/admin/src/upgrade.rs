@@ -16,15 +16,20 @@ pub(crate) const MAX_CONCURRENT_NODES: usize = 256;
 const NODE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Enables [`FORMAT_VERSION`] for good, and returns false if the cluster already had it.
-pub async fn upgrade_format(client: &Client, redundancy: Redundancy) -> Result<bool> {
-    fetch_settings(client).await?;
+/// It also returns the resulting redundancy, which `None` leaves unchanged.
+pub async fn upgrade_format(
+    client: &Client,
+    redundancy: Option<Redundancy>,
+) -> Result<(bool, Redundancy)> {
+    let previous_redundancy = fetch_settings(client).await?.redundancy;
     let map = client.router().get_map();
     if map.has_format_version(FORMAT_VERSION) {
-        return Ok(false);
+        return Ok((false, map.settings.redundancy));
     }
+    let redundancy = redundancy.unwrap_or(previous_redundancy);
     let verified_nodes = verify_nodes(client, &map).await?;
     let request = UpgradeFormat { format_version: FORMAT_VERSION, redundancy, verified_nodes };
-    send_change(client, &request).await.map(|()| true)
+    send_change(client, &request).await.map(|()| (true, redundancy))
 }
 
 /// Returns all nodes that are not lost, provided that each supports [`FORMAT_VERSION`].

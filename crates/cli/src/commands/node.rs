@@ -74,6 +74,9 @@ impl NodeCommand {
         };
         options.run_with_client(async |client| {
             let mut id = find_node(client, &node).await?;
+            // Another node may take the address while the command waits.
+            let map = client.router().get_map();
+            let name = map.nodes.get(&id).map_or(&node, |member| &member.name);
             loop {
                 change_node(client, id, change).await?;
                 if change == NodeChange::DeclareLost {
@@ -90,7 +93,7 @@ impl NodeCommand {
                     wait_until_drained(client, id, change == NodeChange::Remove).await?;
                 }
                 // The node may have taken a new identity meanwhile.
-                match find_node(client, &node).await {
+                match find_node(client, name).await {
                     Ok(successor) if successor != id => id = successor,
                     _ => break,
                 }

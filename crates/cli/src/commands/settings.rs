@@ -112,9 +112,7 @@ pub struct UpgradeCommand {
 
 impl UpgradeCommand {
     pub async fn run(self, client: &Client, options: &GlobalOptions) -> Result<()> {
-        let redundancy = self.redundancy.unwrap_or(fetch_settings(client).await?.redundancy);
-        let has_changed = upgrade_format(client, redundancy).await?;
-        let redundancy = fetch_settings(client).await?.redundancy;
+        let (has_changed, redundancy) = upgrade_format(client, self.redundancy).await?;
         let report = json!({ "format_version": FORMAT_VERSION, "redundancy": redundancy });
         let adverb = if has_changed { "now" } else { "already" };
         let text = format!(

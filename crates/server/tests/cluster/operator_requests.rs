@@ -102,6 +102,22 @@ fn a_name_is_resolved_in_the_newest_map() {
 }
 
 #[test]
+fn an_address_that_two_nodes_have_selects_neither() {
+    run_cluster(4, async |cluster, client| {
+        cluster.cut_power(3);
+        let mut config = cluster.configs.nodes[3].clone();
+        (config.name, config.failure_domain) = ("other".into(), None);
+        cluster.configs.nodes[3] = config.clone();
+        cluster.wipe_node(3);
+        cluster.start_nodes([3]).await;
+        cluster.wait_for_map(|map| map.nodes.len() == 5).await;
+        let result = find_node(client, &config.address).await;
+        assert_eq!(result.map_err(|error| error.kind), Err(ErrorKind::InvalidArgument));
+        assert_eq!(find_node(client, "other").await, Ok(cluster.get_node_id(3)));
+    });
+}
+
+#[test]
 fn concurrent_changes_of_different_settings_both_take_effect() {
     run_cluster(3, async |_, client| {
         let duration = Duration::from_secs(77);
