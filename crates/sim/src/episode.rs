@@ -78,6 +78,8 @@ pub enum Episode {
     OverwritesUnderLoad,
     /// Like `full-cluster-growth`, with smaller stores and writes, and with all clients running.
     GrowthUnderLoad,
+    /// Like `growth-under-load`, but the clients run only while the nodes are added.
+    GrowthOfSmallStores,
 }
 
 impl Episode {
@@ -109,6 +111,7 @@ impl Episode {
             Self::FormerMemberReturns => script.return_former_member().await?,
             Self::OverwritesUnderLoad => script.fill_disks_under_load().await?,
             Self::GrowthUnderLoad => script.add_nodes_under_load().await?,
+            Self::GrowthOfSmallStores => script.add_nodes_to_small_stores().await?,
         }
         tracing::info!(episode = ?self, "episode ends");
         Ok(())

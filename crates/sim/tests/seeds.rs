@@ -80,7 +80,8 @@ define_tests! {
     a_former_member_revives_no_group: Some(Episode::FormerMemberReturns);
 }
 
-/// Known issue. These seeds have the heaviest workloads, so one of them fails whatever its timing.
+/// Known issue. Any change of timing changes which seeds fail, so the test runs until one does. It
+/// starts with seeds whose parameters make that likely.
 #[test]
 #[should_panic(expected = "timed out waiting until the stores are balanced")]
 fn added_nodes_balance_a_full_cluster_under_load() {
@@ -88,4 +89,11 @@ fn added_nodes_balance_a_full_cluster_under_load() {
         [60, 63, 67, 68, 77, 83, 84, 113].into_iter().chain(0..60),
         Some(Episode::GrowthUnderLoad),
     );
+}
+
+/// Known issue. The seeds are chosen as above.
+#[test]
+#[should_panic(expected = "timed out waiting until the stores are balanced")]
+fn one_added_node_relieves_a_full_cluster_of_small_stores() {
+    check_seeds([11, 17, 16, 21, 36].into_iter().chain(0..100), Some(Episode::GrowthOfSmallStores));
 }

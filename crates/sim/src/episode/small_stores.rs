@@ -1,15 +1,16 @@
-//! Episodes in which small writes fill stores of a few MiB while all clients keep running.
+//! Episodes in which small writes fill stores of a few MiB without a pause.
 
 use anyhow::Result;
 
 use super::Script;
+use crate::inspector::Filler;
 
 /// The capacity that a limited store has beyond the space that the fullest store uses.
 const ADDED_CAPACITY_BYTES: u64 = 2 << 20;
 
 impl Script<'_> {
     /// Restarts the storage nodes with a small capacity, and returns it.
-    async fn limit_capacities_under_load(&self) -> Result<u64> {
+    async fn limit_capacities_above_usage(&self) -> Result<u64> {
         let statuses = self.inspector.fetch_storage_statuses().await?;
         let used_bytes = statuses.values().map(|status| status.used_bytes).max();
         let capacity_bytes = used_bytes.unwrap_or(0) + ADDED_CAPACITY_BYTES;
@@ -19,7 +20,7 @@ impl Script<'_> {
     }
 
     pub(super) async fn fill_disks_under_load(&self) -> Result<()> {
-        self.limit_capacities_under_load().await?;
+        self.limit_capacities_above_usage().await?;
         let write_bytes = self.cluster.random().choose_value(&[8_000, 20_000, 50_000]);
         let filler = self.inspector.fill_stores(write_bytes, write_bytes / 8, None).await?;
         self.check_resumption(filler, write_bytes).await?;
@@ -27,15 +28,35 @@ impl Script<'_> {
     }
 
     pub(super) async fn add_nodes_under_load(&self) -> Result<()> {
-        let Self { cluster, inspector, .. } = self;
+        let filler = self.fill_and_add_nodes(|| {}).await?;
+        self.check_growth(filler).await
+    }
+
+    /// The clients run only while the nodes are added.
+    pub(super) async fn add_nodes_to_small_stores(&self) -> Result<()> {
+        let clients = &self.cluster.clients;
+        clients.kill_processes();
+        let filler = self.fill_and_add_nodes(|| clients.start_processes()).await?;
+        clients.kill_processes();
+        self.check_growth(filler).await?;
+        clients.start_processes();
+        Ok(())
+    }
+
+    async fn fill_and_add_nodes(&self, on_full_stores: impl FnOnce()) -> Result<Filler> {
         let (random, capacity_bytes) =
-            (cluster.random(), self.limit_capacities_under_load().await?);
-        let filler = inspector.fill_stores(32 << 10, 32 << 10, None).await?;
+            (self.cluster.random(), self.limit_capacities_above_usage().await?);
+        let filler = self.inspector.fill_stores(32 << 10, 32 << 10, None).await?;
         let node_count = self.list_storage_nodes().count();
         let added_count = if node_count <= 6 { random.choose_value(&[1, node_count]) } else { 1 };
+        on_full_stores();
         self.add_limited_nodes(added_count, capacity_bytes).await?;
+        Ok(filler)
+    }
+
+    async fn check_growth(&self, filler: Filler) -> Result<()> {
         filler.check_content().await?;
-        inspector.check_balance(cluster).await?;
+        self.inspector.check_balance(self.cluster).await?;
         filler.check_content().await?;
         self.remove_capacity_limits().await
     }
