@@ -1,58 +1,103 @@
-# The simulations of full stores were weakened after they failed
+# The simulations of full stores were weakened after they failed (partly open)
 
-**Found by** a review of the history. Five commits had changed `overwrites-fill-disks` and `full-cluster-growth`.
+**Found by** two reviews of the history.
 
-| | Weakened | Now, as originally |
+1. Before the release b3dce38, five commits had eased `overwrites-fill-disks` and `full-cluster-growth`.
+2. The first attempt to undo that replaced the release's episodes with the original ones, and loosened three checks when seeds failed.
+
+## The three loosened checks
+
+| Check | Loosened | Now |
 |---|---|---|
-| Capacity (86c34d7, 490afa9) | 6 MiB | 2 MiB above the fullest store |
-| Fill writes (86c34d7) | 30 to 200 KB | 8 to 50 KB |
-| Fill rate (4a0040e) | 1 MB/s, after the garbage was gone | No pause and no wait |
-| Workload while the stores fill (c591864) | None | All clients |
-| Workload during growth (86c34d7) | One slow client | All clients |
-| Workload during the balance (c591864) | None | All clients, with the exception below |
-| Added nodes (490afa9) | One per six, or doubled | One, or doubled |
-| Balance (490afa9) | 10 points plus 4 KiB per piece | 10 points |
+| Final reclamation | The timeout grew with the fill data | 120 s, as in b3dce38 |
+| `wait_for_stores_below` | Deleted | 4 MiB within 120 s, as in b3dce38 |
+| Balance under load | Repeated without clients, and then with up to four further nodes | One wait of 120 s, without exceptions |
 
-Of 658277e, the content check before the balance was already back. Its sleep in `draining_the_sixth_node_converts_shards_to_copies` is
-removed. The test passes without it on seeds 1 to 100; we did not search for the commit that made it unnecessary.
+## The episodes
 
-## What the original tests showed
+All three historical workloads now exist side by side.
 
-No seed lost data, returned wrong content or left a version unreadable. `overwrites-fill-disks` passed 32 of 32 seeds before any fix, and 100 of
-100 afterwards. Of about 14 seeds of `full-cluster-growth`, 5 timed out waiting for the balance. Two causes were bugs of the planner, which are fixed
-(bug-k48-spread-under-overwrites.md). The others needed changes of the test.
+| | `overwrites-fill-disks`, `full-cluster-growth` | `growth-of-small-stores` | `overwrites-under-load`, `growth-under-load` |
+|---|---|---|---|
+| As at | b3dce38 | c591864, the parent of 86c34d7 | afb469c, the first version |
+| Capacity | 6 MiB | 2 MiB above the fullest store | The same |
+| Overwrites / appends | 30 to 200 KB / 128 KiB | None / 32 KiB | 8 to 50 KB / 32 KiB |
+| Fill rate | 1 MB/s, after the garbage is gone | No pause | No pause |
+| Clients while the stores fill | None | None | All |
+| Clients during growth | One slow client | All | All |
+| Clients during the balance | None | None | All |
+| Added nodes | One per six, or doubled | One, or doubled | One, or doubled |
 
-## Differences from the original
+To verify the first column, run `git diff b3dce38 -- crates/sim/src/episode/disks.rs crates/sim/src/inspector.rs`. In the first file, it only
+extracts shared functions. The second has further checks, and no changed limit.
 
-**Utilization is the space of the pieces, as the manual defines it, and not their length.** A piece in a volume takes whole blocks of 4 KiB, so
-a shard of one byte takes 4,096. Nodes with equal space thus have unequal lengths, and only the space fills a disk. The test takes the space
-from the node's usage report, and checks that report against the lengths and the configured capacity.
+`check_balance` requires two conditions at once. `check_length_spread` is the release's, unchanged. The other is 10 points by the space of the pieces,
+as the manual defines utilization, from usage reports that it checks against the lengths and capacities. **This differs from afb469c and c591864,** which
+required 10 points by the lengths. A shard of one byte takes a block of 4 KiB, so nodes with equal space have unequal lengths, and only the space fills a disk.
 
-**The workload stops 10 s after an added node has become full.** Its pins, tags, clones and retained versions have no limit that relates to the capacity,
-and an added node has as little as 1.5 MiB. In one seed, it filled three added nodes to 0, 5 and 1% free, with the old ones at 8 to 11%. A move needs
-space for a further copy, so none is possible then. The same balance is required after the stop. The trigger is wider than this argument, because
-garbage or an excessive move can also fill a node. Continuing the workload for the whole timeout was too slow: 13 seeds finished in 577 CPU seconds.
+The sleep that 658277e added to `draining_the_sixth_node_converts_shards_to_copies` is removed too. Two bugs of the planner that these episodes
+showed are in bug-k48-spread-under-overwrites.md.
 
-**If the balance still times out while the emptiest node has less than 6% free, another node is added,** up to four times. That node is full at
-a lower utilization than the others. In the case that we examined, it had 2.3 MB, of which 47% were pieces and 5% free. A store uses 1/32 of its
-capacity per file, so it had 45 volumes of about 18 blocks, each with its own header and directory blocks. We attribute the other 48% to those, without
-having counted them. Large disks have volumes of 16,384 blocks.
+## Metadata filled small stores (fixed)
 
-Seeds 0 to 99 have 300 episodes. The workload stopped in 67, and a further node was added in 8. Seeds 46 and 80 failed while only one further
-node was allowed, and pass now. Among the 12 episodes of CI's seeds, the counts were 4 and 1; they change with each commit.
+**Symptom.** Without its exceptions, `growth-under-load` failed 6 of the seeds 0 to 19. In the five that failed by their spread, 24 to 53% of each store was neither
+pieces nor free. The added nodes were therefore full at a low utilization, and could take nothing.
 
-With these two exceptions, growth is only partly restored. Stopping the workload only once the emptiest node is full would be stricter, and was not tried.
+**Cause.** A volume had 1/32 of the capacity, which on 2 MiB is 17 blocks. Two superblocks, two directories and a table take 5 of them. The first
+header of a batch also took 16 blocks away from the data. The planner was right to give such a node nothing.
 
-**The final wait for reclamation grows with the fill data.** Of seeds 100 to 179, one timed out there, with 76 of 775 pieces left on a node and
-the count still falling steadily. Each capacity includes what earlier episodes left, so its third fill had 47 MB, or 11,552 blocks of 4 KiB. The seed's
-maintenance budget of 33, against a default of 8,192, deletes about 100 blocks a second, which alone takes 116 of the 120 s. The timeout is now that
-time for the last fill plus 30 s, if that exceeds 120 s, and the seed passes.
+**Fix.** The capacity reduces a volume to no less than 512 KiB, and headers take at most 1/128 of a volume at a time. The reserves keep their sizes.
+Stores that hold their pieces in volumes now have 6 to 15% of overhead, including their open segments. With the first change alone, 1 of the 20 seeds failed, and with both none.
+
+**Tests.** `metadata_takes_little_of_a_small_store` fails without the fix, with 70% of pieces instead of at least 90%. The existing tests of power losses
+at each step cover the changed allocation, because their volumes have 1 MiB.
+
+**A test was replaced.** `a_store_that_overhead_fills_is_balanced` gave the seventh node of a model an overhead of one third, which no planner could balance. Six nodes at
+90% hold 5.4 disks, the seventh takes at most 0.667, and so another keeps at least (5.4 - 0.667) / 6 = 0.789, which is 12 points more. The model now has the
+overhead of one quarter that the store's test allows for the smallest simulated volumes, and the same limit of 10 points. Counting overhead as utilization would also
+have passed, but only by changing the promise.
+
+## The latency limited the deletion of files (fixed)
+
+**Symptom.** One seed had needed over 120 s to reclaim a file of 11,552 blocks.
+
+**Cause.** Maintenance has a budget per `AdvanceClock`, which bounds how long other commands wait. The leader proposed the next only after the last was applied,
+so a budget of 0.2 ms was spent once per round trip, however idle the group was.
+
+**Fix.** While a backlog lasts, the leader proposes one more command in each round, up to one per 2 ms of the round trip and at most 8. The state machine is unchanged.
+
+**Test.** `the_deletion_of_many_blocks_takes_few_round_trips` deletes 100,000 blocks with latencies of up to 100 ms. It takes 6.7 simulated seconds, and 44 with one command at
+a time. The original seed could not be rerun, because its random stream has changed. No seed below timed out during reclamation.
+
+## Results with both fixes
+
+| Episode | Seeds | Failed |
+|---|---|---|
+| `overwrites-fill-disks` | 0 to 99 | 0 |
+| `full-cluster-growth` | 0 to 99 | 0 |
+| `overwrites-under-load` | 0 to 99 | 0 |
+| `growth-under-load` | 0 to at least 113; the sweep was then stopped | 8 |
+| `growth-of-small-stores` | 0 to at least 36; the sweep was then stopped | 5 |
+
+The seeds 0 to 59 of `growth-under-load` ran on a prototype of the same fixes. The random episodes passed on the seeds 0 to 119.
+Every failure was a timeout of the balance. No seed lost data or returned wrong content.
 
 ## Still open
 
-The need for further nodes is a limit of the product too: the planner gives a full node nothing, whatever its utilization, and nothing reduces a store's
-metadata. No fix was tried. `a_store_that_overhead_fills_is_balanced` is expected to fail.
+We could not prove for any failing seed that no system could pass, so the checks have no precondition. Both episodes are left out of the random choice of episodes.
+Their tests run seeds until one fails, because any change of timing changes which do.
+
+**`added_nodes_balance_a_full_cluster_under_load`.** In seed 84, one node gained 26 points in 0.7 s, which is less than the interval of the usage reports. We attribute that to steering.
+The averages over 20 s were within 9 points, but the planner followed the momentary values and kept moving groups. In three seeds, stores with many segments of small pieces also had up to 41% of overhead.
+Two attempts were tried on the 8 failing seeds, and not kept. Without steering while over 5% of the capacity is overwritten in 20 s, 4 still failed. With a tolerance of four
+times that share in addition, 5 did.
+
+**`one_added_node_relieves_a_full_cluster_of_small_stores`.** The fill uses the last 5% of every store, and leaves pieces without their last copy or shard. In the four seeds
+that we examined, the added node filled up too, and no node had over 7.1% free. A member that lacks pieces then finds no successor, so its group's change never completes.
+Letting such moves use the last 5% down to 1% left 1 failure in the seeds 0 to 49. It was not kept: it does not end the failures, and it takes from all nodes the
+margin that keeps a nearly full cluster writable, which we had no time to test on real processes.
 
 ## Cost
 
-CI's four seeds of growth took 71 CPU seconds in an optimized build, both before and after. They now run in parallel.
+No format or message changed. Only disks below 256 MiB, or volumes below 8 MiB, are affected by the store's fix. Below 16 MiB, an open volume can hold more dead space than before.
+During a backlog, a log group with round trips of 4 ms or more applies up to 8 budgets in a row, which is about 1.6 ms by the budget's units. Neither was measured on real processes.
