@@ -28,3 +28,18 @@ the selected version. The test is `a_pattern_selects_no_former_version_of_a_move
 which tag a pattern selects. Refusing every lower version would have refused `step-3` after each read of `step-*`. The client instead has one replica
 apply the name and the pattern to the same state, and checks both. That costs one request per such pattern, and needs a majority below
 format version 3. The test is `a_stale_read_by_tag_name_respects_what_a_pattern_has_selected`.
+
+## A tag that was lowered before the client first saw it
+
+**Found by** another independent test of the core. A reader saw `published` at version 1 after a rollback, and a stale read then returned the withdrawn version 2.
+
+**Cause.** The client accepted any higher version than it had seen, unless it knew that the tag had been lowered.
+
+**Fix.** Only the same version agrees with an observation. That alone would refuse the newest step to every reader that had seen an earlier one, which is
+the main use of stale reads. After it has seen a tag, the client therefore fetches the file's latest version in the background. A replica with a higher
+version is provably newer, and may give any answer.
+
+**Cost.** Up to one status query for each call that sees a tag, at most one per file at a time; not timed. Without a majority, a changed tag is refused
+if the file has not been written since the client last saw one of its tags, or if that query had failed.
+
+**Tests.** `cluster/stale_tags.rs` has both directions. The unit tests of `observations/tags.rs` that accepted a higher version now refuse it.

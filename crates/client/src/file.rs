@@ -57,6 +57,7 @@ impl File {
 
     pub(crate) fn observe_tag(&self, name: &str, state: TagState, start_time: LogicalTime) {
         self.session.observations.lock().tags.record_state(self.key.id, name, state, start_time);
+        self.refresh_version_bound();
     }
 
     /// Records the version that `selector` has selected, or its absence.
@@ -69,7 +70,7 @@ impl File {
         let state = match result {
             Ok(version) => {
                 self.session.observe_version(self.key, version);
-                TagState::AtLeast(version)
+                TagState::Exactly(version)
             }
             Err(error) if error.kind == ErrorKind::VersionNotFound => TagState::ABSENT,
             Err(_) => return,

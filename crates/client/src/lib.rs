@@ -26,6 +26,7 @@ mod read;
 mod selector;
 mod session;
 mod upload_window;
+mod version_bounds;
 mod write;
 
 pub use bytes::{BufMut, Bytes};

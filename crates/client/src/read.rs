@@ -183,16 +183,17 @@ impl File {
             request.consistency = ResolveRead::COMPACTION_CONSISTENCY;
         }
         let (mut extents, mut inline_data) = (Vec::new(), Vec::new());
+        let mut needs_tag_check = allow_stale;
         loop {
             let start_time = self.begin_tag_call();
             let call = self.session.router.call_group(self.key.group, &request, deadline);
             let result = call.await.map_err(Error::from);
             let version = result.as_ref().map(|plan| plan.version);
             if let (Ok(version), VersionSelector::Tag(name)) = (version, &request.selector)
-                && request.consistency != Consistency::Linearizable
+                && std::mem::take(&mut needs_tag_check)
                 && Box::pin(self.may_be_outdated(name, version, deadline)).await
             {
-                request.consistency = Consistency::Linearizable;
+                request.consistency = self.get_newer_tag_consistency();
                 continue;
             }
             self.observe_selection(&request.selector, version, start_time);

@@ -5,9 +5,10 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use piecelog_proto::log::{Consistency, FileStatus, GetFileStatus};
 use piecelog_proto::publication::MAX_POLL_TIMEOUT;
-use piecelog_proto::{FileKey, GroupId, NodeId, Request, Result, Version};
+use piecelog_proto::{FileId, FileKey, GroupId, NodeId, Request, Result, Version};
 use piecelog_rpc::{ClusterRouter, compute_backoff};
 use piecelog_runtime::{Environment, Task};
+use rustc_hash::FxHashSet;
 use tokio::time::Instant;
 
 use crate::ClientOptions;
@@ -30,6 +31,8 @@ pub(crate) struct Session {
     pub(crate) hedge_policy: Mutex<HedgePolicy>,
     pub(crate) upload_window: UploadWindow,
     pub(crate) observations: Mutex<Observations>,
+    /// The files for which a task fetches a version bound. It is locked after `observations`.
+    pub(crate) bound_queries: Mutex<FxHashSet<FileId>>,
     _config_watcher: Option<Task>,
 }
 
@@ -45,6 +48,7 @@ impl Session {
             peers: Mutex::default(),
             upload_window: UploadWindow::new(),
             observations: Mutex::default(),
+            bound_queries: Mutex::default(),
             environment,
             router,
             options,

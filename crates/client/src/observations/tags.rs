@@ -11,57 +11,33 @@ use super::{ENTRY_BYTES, LogicalTime, MAX_TABLE_BYTES};
 /// What a tag name or pattern may select in a stale answer.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub(crate) enum TagState {
-    AtLeast(Version),
-    /// The tag may have moved to a lower version, so a higher one can be outdated too.
+    /// The tag may have had a higher version before, so no other one is known to be newer.
     Exactly(Version),
     Absent {
-        former_version: Option<Version>,
+        has_existed: bool,
     },
     /// Overlapping calls disagreed.
     Unknown,
 }
 
 impl TagState {
-    pub(crate) const ABSENT: Self = Self::Absent { former_version: None };
-
-    /// Returns the highest version that the tag had before, as far as this state tells.
-    fn get_max_version(self) -> Option<Version> {
-        match self {
-            Self::AtLeast(version) => Some(version),
-            Self::Absent { former_version } => former_version,
-            Self::Exactly(_) | Self::Unknown => Some(Version(u64::MAX)),
-        }
-    }
+    pub(crate) const ABSENT: Self = Self::Absent { has_existed: false };
 
     fn apply_later_state(self, later: Self) -> Self {
-        match (self, later) {
-            (Self::AtLeast(old), Self::AtLeast(new)) if old <= new => later,
-            (Self::ABSENT, _) => later,
-            (_, Self::AtLeast(new)) => Self::Exactly(new),
-            (Self::AtLeast(old) | Self::Exactly(old), Self::ABSENT) => {
-                Self::Absent { former_version: Some(old) }
-            }
-            (_, Self::ABSENT) => self,
+        match later {
+            Self::ABSENT => Self::Absent { has_existed: self != Self::ABSENT },
             _ => later,
         }
     }
 
     fn merge_overlapping_state(self, other: Self) -> Self {
-        match (self, other) {
-            (Self::AtLeast(left), Self::AtLeast(right)) => Self::AtLeast(left.max(right)),
-            (Self::AtLeast(left), Self::Exactly(right)) if left == right => other,
-            (Self::Exactly(left), Self::AtLeast(right)) if left == right => self,
-            _ if self == other => self,
-            _ => Self::Unknown,
-        }
+        if self == other { self } else { Self::Unknown }
     }
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Observation {
     state: TagState,
-    /// The highest result of [`TagState::get_max_version`] so far.
-    max_version: Option<Version>,
     /// The latest start and end of the calls that saw the name or pattern.
     start_time: LogicalTime,
     end_time: LogicalTime,
@@ -69,19 +45,22 @@ struct Observation {
 
 impl Observation {
     fn permits_version(&self, version: Version) -> bool {
-        match self.state {
-            TagState::AtLeast(min_version) => version >= min_version,
-            TagState::Exactly(expected) => version == expected,
-            // A replica may have the removed tag at any of its former versions.
-            TagState::Absent { .. } => Some(version) > self.max_version,
-            TagState::Unknown => false,
-        }
+        // A replica may have a removed tag at any of its former versions.
+        self.state == TagState::Exactly(version) || self.state == TagState::ABSENT
     }
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
+struct FileTags {
+    by_selector: FxHashMap<Box<str>, Observation>,
+    last_end_time: LogicalTime,
+    /// The file's latest version at some time after `last_end_time`.
+    version_bound: Option<Version>,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct ObservedTags {
-    by_file: FxHashMap<FileId, FxHashMap<Box<str>, Observation>>,
+    by_file: FxHashMap<FileId, FileTags>,
     byte_count: usize,
     discard_time: LogicalTime,
     clock: LogicalTime,
@@ -96,7 +75,7 @@ impl ObservedTags {
     /// Returns whether a stale answer agrees with everything that was recorded.
     pub(crate) fn permits_answer(&self, file: FileId, selector: &str, version: Version) -> bool {
         let agrees = |observation: &Observation| observation.permits_version(version);
-        let own = self.by_file.get(&file).and_then(|tags| tags.get(selector));
+        let own = self.by_file.get(&file).and_then(|tags| tags.by_selector.get(selector));
         let start_time = own.map(|own| own.start_time).unwrap_or_default();
         if own.is_some_and(|own| matches!(own.state, TagState::Absent { .. }) || !agrees(own))
             || start_time < self.discard_time
@@ -111,7 +90,7 @@ impl ObservedTags {
             .filter(|(name, other)| other.end_time > start_time && pattern.matches(name))
             .collect();
         let get_tag_version = |name: &str, observation: &Observation| match observation.state {
-            TagState::AtLeast(seen) | TagState::Exactly(seen) if !name.contains('*') => Some(seen),
+            TagState::Exactly(seen) if !name.contains('*') => Some(seen),
             _ => None,
         };
         // A pattern selects its highest tag, so one that was seen at `version` hides all lower ones.
@@ -133,7 +112,7 @@ impl ObservedTags {
         selector: &str,
         version: Version,
     ) -> Vec<String> {
-        let own = self.by_file.get(&file).and_then(|tags| tags.get(selector));
+        let own = self.by_file.get(&file).and_then(|tags| tags.by_selector.get(selector));
         let patterns = self.list_observations(file).filter(|&(pattern, other)| {
             own.is_none_or(|own| other.end_time > own.start_time)
                 && !other.permits_version(version)
@@ -153,13 +132,15 @@ impl ObservedTags {
         if self.byte_count > MAX_TABLE_BYTES {
             self.discard_entries();
         }
-        let (end_time, max_version) = (self.clock.advance(), state.get_max_version());
+        let end_time = self.clock.advance();
         let tags = self.by_file.entry(file).or_insert_with(|| {
             self.byte_count += 2 * ENTRY_BYTES;
-            FxHashMap::default()
+            FileTags::default()
         });
+        (tags.last_end_time, tags.version_bound) = (end_time, None);
+        let tags = &mut tags.by_selector;
         let Some(previous) = tags.get_mut(selector) else {
-            tags.insert(selector.into(), Observation { state, max_version, start_time, end_time });
+            tags.insert(selector.into(), Observation { state, start_time, end_time });
             self.byte_count += ENTRY_BYTES + selector.len();
             return;
         };
@@ -169,8 +150,25 @@ impl ObservedTags {
             previous.state.apply_later_state(state)
         };
         let start_time = previous.start_time.max(start_time);
-        let max_version = previous.max_version.max(max_version);
-        *previous = Observation { state, max_version, start_time, end_time };
+        *previous = Observation { state, start_time, end_time };
+    }
+
+    /// A replica with a higher version than the result is newer than all observed tags of `file`.
+    pub(crate) fn get_version_bound(&self, file: FileId) -> Option<Version> {
+        self.by_file.get(&file)?.version_bound
+    }
+
+    /// Records the latest version of `file`. Returns false if a tag was observed after `start_time`.
+    pub(crate) fn record_version_bound(
+        &mut self,
+        file: FileId,
+        version: Version,
+        start_time: LogicalTime,
+    ) -> bool {
+        let Some(tags) = self.by_file.get_mut(&file) else { return true };
+        let is_current = tags.last_end_time < start_time && self.discard_time < start_time;
+        tags.version_bound = is_current.then_some(version);
+        is_current
     }
 
     /// Records all of the file's `tags`, which are ordered by name.
@@ -184,7 +182,7 @@ impl ObservedTags {
             self.record_state(file, &name, TagState::ABSENT, start_time);
         }
         for tag in tags {
-            self.record_state(file, &tag.name, TagState::AtLeast(tag.version), start_time);
+            self.record_state(file, &tag.name, TagState::Exactly(tag.version), start_time);
         }
     }
 
@@ -193,8 +191,15 @@ impl ObservedTags {
         if other.discard_time > LogicalTime::default() {
             self.discard_entries();
         }
+        let has_no_tags =
+            !self.by_file.contains_key(&file) && self.discard_time == LogicalTime::default();
+        let own_bound = if has_no_tags { Some(Version(0)) } else { self.get_version_bound(file) };
         for (selector, observation) in other.list_observations(file) {
             self.record_state(file, selector, observation.state, LogicalTime::default());
+        }
+        if let Some((own_bound, other_bound)) = own_bound.zip(other.get_version_bound(file)) {
+            let start_time = self.begin_call();
+            self.record_version_bound(file, own_bound.max(other_bound), start_time);
         }
     }
 
@@ -205,14 +210,14 @@ impl ObservedTags {
     }
 
     fn list_observations(&self, file: FileId) -> impl Iterator<Item = (&str, &Observation)> {
-        let tags = self.by_file.get(&file).into_iter().flatten();
+        let tags = self.by_file.get(&file).into_iter().flat_map(|tags| &tags.by_selector);
         tags.map(|(selector, observation)| (&**selector, observation))
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use super::TagState::{Absent, AtLeast, Exactly};
+    use super::TagState::{Absent, Exactly};
     use super::*;
 
     /// Returns the versions from 1 to 4 that `selector` may select after `history`.
@@ -229,9 +234,9 @@ mod tests {
 
     #[test]
     fn a_tag_constrains_only_its_own_name_and_the_patterns_that_match_it() {
-        let history = [("step-2", AtLeast(Version(3)))];
-        assert_eq!(list_permitted(&history, "step-2"), [3, 4]);
-        assert_eq!(list_permitted(&history, "step-*"), [3, 4]);
+        let history = [("step-2", Exactly(Version(3)))];
+        assert_eq!(list_permitted(&history, "step-2"), [3]);
+        assert_eq!(list_permitted(&history, "step-*"), [3]);
         assert_eq!(list_permitted(&history, "step-1"), [1, 2, 3, 4]);
         assert_eq!(list_permitted(&history, "run-*"), [1, 2, 3, 4]);
     }
@@ -240,7 +245,7 @@ mod tests {
     fn a_pattern_may_select_the_highest_of_several_replaced_tags() {
         let history = [("step-1", Exactly(Version(1))), ("step-2", Exactly(Version(2)))];
         assert_eq!(list_permitted(&history, "step-*"), [2]);
-        let history = [("step-1*", AtLeast(Version(3))), ("step-1", Exactly(Version(1)))];
+        let history = [("step-1*", Exactly(Version(3))), ("step-1", Exactly(Version(1)))];
         assert!(!list_permitted(&history, "step-*").contains(&3));
     }
 
@@ -248,16 +253,33 @@ mod tests {
     fn a_pattern_selects_no_former_version_of_a_moved_and_removed_tag() {
         let mut history = vec![("step-2", Exactly(Version(2))), ("step-2", TagState::ABSENT)];
         assert_eq!(list_permitted(&history, "step-*"), [0; 0]);
-        history.insert(0, ("step-1", AtLeast(Version(1))));
+        history.insert(0, ("step-1", Exactly(Version(1))));
         assert_eq!(list_permitted(&history, "step-*"), [1]);
     }
 
     #[test]
     fn a_removed_or_lowered_tag_does_not_return() {
-        let removal = ("step-2", Absent { former_version: Some(Version(3)) });
+        let removal = ("step-2", Absent { has_existed: true });
         assert_eq!(list_permitted(&[removal], "step-2"), [0; 0]);
-        assert_eq!(list_permitted(&[removal], "step-*"), [4]);
-        let history = [("step-*", AtLeast(Version(3))), removal, ("step-*", AtLeast(Version(2)))];
+        assert_eq!(list_permitted(&[removal], "step-*"), [0; 0]);
+        let history = [("step-*", Exactly(Version(3))), removal, ("step-*", Exactly(Version(2)))];
         assert_eq!(list_permitted(&history, "step-*"), [2]);
+    }
+
+    #[test]
+    fn a_version_bound_covers_only_earlier_observations_and_survives_a_merge() {
+        let (mut tags, file) = (ObservedTags::default(), FileId(1));
+        let early_time = tags.begin_call();
+        tags.record_state(file, "step-1", Exactly(Version(1)), early_time);
+        assert!(!tags.record_version_bound(file, Version(1), early_time));
+        assert_eq!(tags.get_version_bound(file), None);
+        let late_time = tags.begin_call();
+        assert!(tags.record_version_bound(file, Version(2), late_time));
+        let mut merged = ObservedTags::default();
+        merged.merge_file(file, &tags);
+        assert_eq!(merged.get_version_bound(file), Some(Version(2)));
+        tags.record_state(file, "step-2", Exactly(Version(3)), late_time);
+        merged.merge_file(file, &tags);
+        assert_eq!([tags, merged].map(|tags| tags.get_version_bound(file)), [None, None]);
     }
 }

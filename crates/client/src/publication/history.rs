@@ -38,7 +38,7 @@ impl File {
             self.session.observe_version(self.key, newest.version);
         }
         for VersionSummary { version, tags, .. } in &summaries {
-            let state = TagState::AtLeast(*version);
+            let state = TagState::Exactly(*version);
             tags.iter().for_each(|name| self.observe_tag(name, state, start_time));
         }
         Ok(summaries)

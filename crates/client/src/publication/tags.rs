@@ -86,7 +86,7 @@ impl File {
         let start_time = self.begin_tag_call();
         let version = self.send_fenced_request(build_request).await?;
         self.session.observe_version(self.key, version);
-        self.observe_tag(name, TagState::Absent { former_version: Some(version) }, start_time);
+        self.observe_tag(name, TagState::Absent { has_existed: true }, start_time);
         Ok(version)
     }
 
@@ -105,6 +105,7 @@ impl File {
                     &tags,
                     start_time,
                 );
+                self.refresh_version_bound();
                 return Ok(tags);
             }
         }
@@ -112,7 +113,6 @@ impl File {
 
     pub(crate) fn observe_new_tag(&self, tag: &NewTag, version: Version, start_time: LogicalTime) {
         self.session.observe_version(self.key, version);
-        let build_state = if tag.replace { TagState::Exactly } else { TagState::AtLeast };
-        self.observe_tag(&tag.name, build_state(version), start_time);
+        self.observe_tag(&tag.name, TagState::Exactly(version), start_time);
     }
 }

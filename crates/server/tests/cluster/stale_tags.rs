@@ -1,0 +1,70 @@
+//! Stale reads of a tag that has changed since the state of the only running replica, or of the reader.
+
+use std::time::Duration;
+
+use piecelog_client::File;
+use piecelog_proto::log::VersionSelector;
+use piecelog_proto::publication::NewTag;
+use piecelog_proto::{ErrorKind, Version};
+use tokio::time::sleep;
+
+use crate::fixture::run_cluster;
+use crate::log_service::create_tag;
+
+const SELECTORS: [&str; 2] = ["published", "step-*"];
+
+async fn select_tag(file: &File, name: &str, allow_stale: bool) -> Result<Version, ErrorKind> {
+    let result = file.open_unpinned(VersionSelector::Tag(name.into()), allow_stale).await;
+    result.map(|snapshot| snapshot.version()).map_err(|error| error.kind)
+}
+
+async fn publish_version(file: &File, version: u64) {
+    for name in ["published".into(), format!("step-{version}")] {
+        let tag = NewTag { replace: true, ..create_tag(&name) };
+        file.add_tag(tag, VersionSelector::Number(Version(version))).await.unwrap();
+    }
+}
+
+#[test]
+fn a_stale_read_returns_no_version_that_was_withdrawn_before_an_earlier_read() {
+    for name in SELECTORS {
+        run_cluster(3, async move |cluster, client| {
+            let file = client.create("/file", false).await.unwrap();
+            for _ in 0..3 {
+                file.truncate(0).await.unwrap();
+            }
+            publish_version(&file, 2).await;
+            sleep(Duration::from_secs(2)).await;
+            cluster.shut_down_node(0).await;
+            publish_version(&file, 1).await;
+            file.remove_tag("step-2").await.unwrap();
+            let reader = cluster.connect_client().await.open("/file").await.unwrap();
+            assert_eq!(select_tag(&reader, name, false).await, Ok(Version(1)));
+            sleep(Duration::from_secs(2)).await;
+            (1..3).for_each(|index| cluster.cut_power(index));
+            cluster.start_nodes([0]).await;
+            assert_eq!(select_tag(&reader, name, true).await, Err(ErrorKind::Unavailable));
+            cluster.start_nodes(1..3).await;
+        });
+    }
+}
+
+#[test]
+fn a_stale_read_of_a_step_that_followed_an_earlier_read_needs_no_majority() {
+    for name in SELECTORS {
+        run_cluster(3, async move |cluster, client| {
+            let file = client.create("/file", false).await.unwrap();
+            let reader = cluster.connect_client().await.open("/file").await.unwrap();
+            publish_version(&file, file.truncate(0).await.unwrap().0).await;
+            assert_eq!(select_tag(&reader, name, false).await, Ok(Version(1)));
+            sleep(Duration::from_secs(2)).await;
+            publish_version(&file, file.truncate(0).await.unwrap().0).await;
+            sleep(Duration::from_secs(2)).await;
+            (1..3).for_each(|index| cluster.cut_power(index));
+            for _ in 0..2 {
+                assert_eq!(select_tag(&reader, name, true).await, Ok(Version(2)));
+            }
+            cluster.start_nodes(1..3).await;
+        });
+    }
+}
