@@ -12,4 +12,7 @@ The `ENOENT` did not repeat in the 5,031 calls of the original script, but in 9 
 which 26,000 calls of the Python client did not show. `strace` of the mount then showed a `getattr` that failed after a successful `create`.
 With the fix, none of 78,097 calls failed. The wait ends after 2 s or a quarter of the lease timeout, so the race remains if the log group is unavailable for longer.
 
+That wait at first covered every file of the holder. An independent test showed that one replaced file in a log group without a majority then delayed all opens of
+its mount by 2 s. It now covers only the files that a request adds (`a_new_hold_does_not_wait_for_the_replacement_of_an_earlier_one`).
+
 **Cost.** After `umount`, the process runs until 1.5 s after the last close, or until it has removed all marks.

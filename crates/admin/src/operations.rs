@@ -14,7 +14,8 @@ use piecelog_proto::membership::{
     AdminChange, AdminRevision, ApplyAdminChange, ChangeNode, CreateToken, ListConnectedTokens,
     ListTokens, NodeChange, RecoverGroups, RevokeToken, SetClusterSettings, TokenInfo,
 };
-use piecelog_proto::{GroupId, NodeId, Request, Role, RpcError, format_error};
+use piecelog_proto::namespace::RepeatDeletions;
+use piecelog_proto::{FileId, GroupId, NodeId, Request, Role, RpcError, format_error};
 use piecelog_rpc::Secret;
 use tokio::time::Instant;
 
@@ -99,7 +100,22 @@ pub async fn recover_groups(client: &Client, lost_nodes: &[String]) -> Result<Ve
             .await
             .map_err(describe_incomplete_recovery)?;
     }
+    if map.has_format_version(3) {
+        for &group in groups.iter().filter(|&&group| group != GroupId::ROOT) {
+            repeat_deletions(client, group).await.map_err(describe_incomplete_recovery)?;
+        }
+    }
     Ok(groups)
+}
+
+/// The survivor of `group` may have missed deletions that the root group counts as complete.
+async fn repeat_deletions(client: &Client, group: GroupId) -> Result<()> {
+    let mut next_start = Some(FileId(0));
+    while let Some(start) = next_start {
+        let (request, deadline) = (RepeatDeletions { group, start }, compute_deadline(client));
+        next_start = client.router().call_group(GroupId::ROOT, &request, deadline).await?;
+    }
+    Ok(())
 }
 
 /// Also searches the seeds, because a root group without a majority records no new address.

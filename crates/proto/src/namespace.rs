@@ -21,6 +21,7 @@ define_methods! {
     213, Reader: ListChildren => ChildrenPage;
     217, Reader: LookupStalePath => StaleEntry;
     218, Writer: ChangeUnderLeases => Entry;
+    219, Admin: RepeatDeletions => Option<FileId>;
 }
 
 /// The most files in one [`HoldFiles`] request.
@@ -312,4 +313,12 @@ pub struct HoldFiles {
     /// Increases whenever `files` changes, so that a delayed request has no effect.
     pub revision: u64,
     pub files: Vec<FileKey>,
+}
+
+/// Deletes again the histories of the removed files of `group` from the ID `start`, and returns the
+/// `start` of the next request, if one is needed. Idempotent. Needs format version 3.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RepeatDeletions {
+    pub group: GroupId,
+    pub start: FileId,
 }

@@ -9,6 +9,7 @@ mod gateway_requests;
 mod idle_timers;
 mod intents;
 mod lease_checks;
+mod lost_deletions;
 mod machine;
 mod membership;
 mod namespace;

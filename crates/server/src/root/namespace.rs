@@ -6,6 +6,7 @@
 //! existing history, and every history has a path, a hold or an intent. Both commands check the
 //! preconditions of the request.
 
+mod deleted_files;
 mod holds;
 mod preconditions;
 mod rename_barriers;

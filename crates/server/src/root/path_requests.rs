@@ -47,6 +47,7 @@ impl RootService {
             service.change_namespace(ChangeUnderLeases { request, leases: Vec::new() })
         });
         router.add_async_handler(self, Self::hold_files);
+        router.add_async_handler(self, Self::repeat_deletions);
     }
 
     async fn look_up_path(self: Arc<Self>, request: LookupPath) -> Result<Entry, RpcError> {
@@ -237,7 +238,8 @@ impl RootService {
         self.get_leading_replica()?;
         self.holder_timers.set_idle_time(request.holder, Duration::ZERO);
         if !self.query_latest(|state| state.namespace.holds.is_applied(&request)).await? {
-            let mut files = request.files.clone();
+            let mut files =
+                self.read_namespace(|namespace| namespace.holds.list_added_files(&request))?;
             let command = NamespaceCommand::HoldFiles(request);
             self.execute_command(RootCommand::Namespace(command)).await?;
             // A hold stops no deletion that has begun, so the holder must find that file gone.

@@ -36,6 +36,7 @@ mod restore_chains;
 mod root_partition;
 mod scale;
 mod security;
+mod separate_log_group;
 mod stale_tags;
 mod status;
 mod unavailable_group;

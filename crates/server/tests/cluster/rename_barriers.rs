@@ -2,30 +2,20 @@
 
 use std::time::Duration;
 
-use piecelog_proto::{ErrorKind, GroupId, Version};
+use piecelog_proto::{ErrorKind, Version};
 use tokio::time::sleep;
 
-use crate::fixture::{create_spec, run_unstarted};
+use crate::separate_log_group::run_with_separate_log_group;
 
 #[test]
 fn a_rename_restricts_stale_opens_only_below_its_own_directory() {
-    let mut spec = create_spec(6);
-    (spec.settings.log_group_count, spec.settings.replacement_timeout) =
-        (1, Duration::from_secs(3600));
-    run_unstarted(1, spec, async |cluster| {
-        cluster.start_nodes(0..6).await;
-        cluster.wait_until_ready().await;
-        let client = cluster.connect_client().await;
+    run_with_separate_log_group(async |cluster, client, log_indexes| {
         let early_file = client.create("/draft/grid", false).await.unwrap();
         let late_file = client.create("/other/grid", false).await.unwrap();
         early_file.truncate(7).await.unwrap();
         client.rename("/draft", "/early", false).await.unwrap();
         early_file.truncate(8).await.unwrap();
         sleep(Duration::from_secs(2)).await;
-        let root_hosts = cluster.get_map().raft_groups[&GroupId::ROOT].clone();
-        let log_indexes = Vec::from_iter(
-            (0..6).filter(|&index| !root_hosts.contains(&cluster.get_node_id(index))),
-        );
 
         cluster.shut_down_node(log_indexes[0]).await;
         late_file.truncate(7).await.unwrap();

@@ -46,6 +46,17 @@ impl Holds {
         self.by_holder.get(&request.holder).is_some_and(|held| held.revision >= request.revision)
     }
 
+    /// Returns the files of `request` that its holder does not hold yet.
+    pub(crate) fn list_added_files(&self, request: &HoldFiles) -> Vec<FileKey> {
+        let held = self.by_holder.get(&request.holder);
+        let files = request.files.iter().copied();
+        files.filter(|file| held.is_none_or(|held| !held.files.contains(file))).collect()
+    }
+
+    pub(super) fn list_unlinked_files(&self) -> impl Iterator<Item = FileKey> {
+        self.unlinked_files.iter().copied()
+    }
+
     pub(super) fn is_unlinked(&self, file: FileKey) -> bool {
         self.unlinked_files.contains(&file)
     }

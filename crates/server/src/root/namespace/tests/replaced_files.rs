@@ -141,3 +141,26 @@ fn a_shortened_backup_name_follows_the_highest_number_from_feature_level_3() {
         assert_eq!(fixture.get_kind(&expected), Ok(EntryKind::File(file)));
     }
 }
+
+#[test]
+fn deleted_files_exclude_every_file_that_can_still_be_used() {
+    let mut fixture = Fixture::new();
+    fixture.map.raft_groups.retain(|group, _| group.0 <= 1);
+    let [first, held, second, third] =
+        ["/0", "/1", "/2", "/3"].map(|path| fixture.create_file(path));
+    let hold = HoldFiles { holder: 1, revision: 1, files: vec![held] };
+    fixture.apply_command(NamespaceCommand::HoldFiles(hold));
+    for (path, file) in [("/0", first), ("/1", held), ("/2", second), ("/3", third)] {
+        fixture.apply_change(NamespaceChange::Remove { path: parse_path(path) }).unwrap();
+        fixture.apply_command(NamespaceCommand::FinishDeletion { file });
+    }
+    let backup = fixture.replace_file("/tagged");
+    fixture.finish_closing(backup, 0, false);
+    fixture.replace_file("/undecided");
+    let request = fixture.create_request(build_create("/pending", false));
+    fixture.begin_creation(&request);
+    let list_files = |start| fixture.namespace.list_deleted_files(first.group, start);
+    assert_eq!(list_files(FileId(0)), [first.id..=first.id, second.id..=third.id]);
+    assert_eq!(list_files(third.id), [third.id..=third.id]);
+    assert_eq!(list_files(FileId(u64::MAX)), []);
+}

@@ -1,0 +1,78 @@
+//! Outages of a log group while the root group keeps its majority.
+
+use std::time::Duration;
+
+use piecelog_client::{Client, File};
+use piecelog_proto::namespace::HoldFiles;
+use piecelog_proto::{ErrorKind, GroupId};
+use tokio::time::{Instant, sleep};
+
+use crate::fixture::{TestCluster, call_root, create_spec, run_unstarted};
+
+/// The scenario gets the indexes of the hosts of the only log group, which host no root replica.
+pub fn run_with_separate_log_group(
+    scenario: impl AsyncFnOnce(&mut TestCluster, Client, Vec<usize>),
+) {
+    let mut spec = create_spec(6);
+    (spec.settings.log_group_count, spec.settings.replacement_timeout) =
+        (1, Duration::from_secs(3600));
+    run_unstarted(1, spec, async |cluster| {
+        cluster.start_nodes(0..6).await;
+        cluster.wait_until_ready().await;
+        let root_hosts = cluster.get_map().raft_groups[&GroupId::ROOT].clone();
+        let log_indexes =
+            (0..6).filter(|&index| !root_hosts.contains(&cluster.get_node_id(index))).collect();
+        let client = cluster.connect_client().await;
+        scenario(cluster, client, log_indexes).await;
+    });
+}
+
+fn build_hold(revision: u64, files: &[&File]) -> HoldFiles {
+    HoldFiles { holder: 1, revision, files: files.iter().map(|file| file.key()).collect() }
+}
+
+#[test]
+fn a_new_hold_does_not_wait_for_the_replacement_of_an_earlier_one() {
+    run_with_separate_log_group(async |cluster, client, log_indexes| {
+        let old_file = client.create("/file", false).await.unwrap();
+        let new_file = client.create("/new", false).await.unwrap();
+        call_root(&client, build_hold(1, &[&old_file])).await.unwrap();
+        log_indexes[1..].iter().for_each(|&index| cluster.cut_power(index));
+        let add_hold = async {
+            while client.lookup("/new").await.is_ok() {
+                sleep(Duration::from_millis(100)).await;
+            }
+            let start_time = Instant::now();
+            call_root(&client, build_hold(2, &[&old_file, &new_file])).await.unwrap();
+            assert!(start_time.elapsed() < Duration::from_millis(500));
+        };
+        let (rename, ()) = futures::join!(client.rename("/new", "/file", true), add_hold);
+        assert_eq!(rename.unwrap_err().kind, ErrorKind::OutcomeUnknown);
+    });
+}
+
+#[test]
+fn a_recovery_deletes_exactly_the_removed_files_that_its_survivor_still_has() {
+    run_with_separate_log_group(async |cluster, client, log_indexes| {
+        // The removed files form more ranges than one request covers.
+        let paths = Vec::from_iter((0..2101).map(|index| format!("/{index}")));
+        let mut files = Vec::new();
+        for path in &paths {
+            files.push(client.create(path, false).await.unwrap());
+        }
+        sleep(Duration::from_secs(2)).await;
+        cluster.shut_down_node(log_indexes[0]).await;
+        for path in paths.iter().step_by(2) {
+            client.remove(path).await.unwrap();
+        }
+        let lost_nodes = [1, 2].map(|index| cluster.get_node_id(log_indexes[index]).to_string());
+        log_indexes[1..].iter().for_each(|&index| cluster.wipe_node(index));
+        cluster.start_nodes([log_indexes[0]]).await;
+        piecelog_admin::recover_groups(&client, &lost_nodes).await.unwrap();
+        for (index, file) in files.iter().enumerate() {
+            let expected = if index % 2 == 0 { Err(ErrorKind::NotFound) } else { Ok(()) };
+            assert_eq!(file.stat().await.map(drop).map_err(|error| error.kind), expected);
+        }
+        client.create("/later", false).await.unwrap().truncate(7).await.unwrap();
+    });
+}
