@@ -324,12 +324,26 @@ impl Client {
     }
 
     async fn send_lookup(&self, request: &LookupPath) -> Result<StaleEntry> {
-        if request.allow_stale && self.router().get_map().has_format_version(3) {
-            let request = LookupStalePath { path: request.path.clone() };
-            return Box::pin(self.session.query_group(GroupId::ROOT, &request)).await;
+        if request.allow_stale {
+            return Box::pin(self.send_stale_lookup(request)).await;
         }
         let entry = self.session.query_group(GroupId::ROOT, request).await?;
         Ok(StaleEntry { entry, required_consistency: None })
+    }
+
+    /// An upgraded replica answers `request` with `StaleMap` if the path has a rename barrier.
+    async fn send_stale_lookup(&self, request: &LookupPath) -> Result<StaleEntry> {
+        let mut maps = self.router().subscribe_map();
+        let upgrade = async { maps.wait_for(|map| map.has_format_version(3)).await.map(drop) };
+        tokio::select! {
+            biased;
+            _ = upgrade => {}
+            entry = self.session.query_group(GroupId::ROOT, request) => {
+                return Ok(StaleEntry { entry: entry?, required_consistency: None });
+            }
+        }
+        let request = LookupStalePath { path: request.path.clone() };
+        self.session.query_group(GroupId::ROOT, &request).await
     }
 
     /// Applies `change`, or fails with `NotADirectory` if `directory` is the path of a file.

@@ -15,7 +15,6 @@ use crate::handles::OpenFile;
 use crate::mount::Mount;
 use crate::nodes::Node;
 
-const FORMAT_POLL_INTERVAL: Duration = Duration::from_secs(10);
 /// After this time without the root group, `fstat` shows the last known entry of its file.
 const OPEN_ENTRY_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -33,14 +32,6 @@ impl Node {
 impl Mount {
     pub(crate) fn has_inode_details(&self) -> bool {
         self.client.router().get_map().has_format_version(3)
-    }
-
-    /// Returns once the cluster has been upgraded. A mount without failures fetches no map otherwise.
-    pub(crate) async fn wait_for_inode_details(&self) {
-        while !self.has_inode_details() {
-            sleep(FORMAT_POLL_INTERVAL).await;
-            self.client.router().request_map_refresh(None);
-        }
     }
 
     pub(crate) async fn query_root<R: Request>(

@@ -6,7 +6,6 @@ use std::{fs, io};
 
 use fuser::asynchronous::AsyncAdapter;
 use fuser::{Config, MountOption, Session, SessionACL};
-use futures::future::join;
 use piecelog_client::Client;
 use rustix::fs::CWD;
 use tokio::runtime::Handle;
@@ -57,7 +56,7 @@ pub async fn serve_mount(
     tokio::select! {
         result = requests => return commit_batches().await.and(result?),
         () = termination => mount.prepare_unmount().await,
-        _ = join(mount.held_files.renew_holds(), mount.wait_for_inode_details()) => {}
+        _ = mount.held_files.renew_holds() => {}
     }
     let result = commit_batches().await;
     result.and(spawn_blocking(move || mount_point.unmount(device, unmounter)).await?)

@@ -52,10 +52,9 @@ impl RootService {
 
     async fn look_up_path(self: Arc<Self>, request: LookupPath) -> Result<Entry, RpcError> {
         if request.allow_stale {
-            return Ok(self
-                .look_up_stale_path(LookupStalePath { path: request.path })
-                .await?
-                .entry);
+            let stale = self.look_up_stale_path(LookupStalePath { path: request.path }).await?;
+            // The client has missed the upgrade, and this response cannot carry a rename barrier.
+            return stale.required_consistency.map_or(Ok(stale.entry), |_| Err(RpcError::StaleMap));
         }
         Ok(self.query_latest(|state| state.namespace.tree.get_entry(&request.path)).await??)
     }

@@ -2,10 +2,32 @@
 
 use std::time::Duration;
 
+use piecelog_client::Client;
+use piecelog_proto::cluster::ClusterMap;
 use piecelog_proto::{ErrorKind, Version};
+use piecelog_rpc::ClusterRouter;
 use tokio::time::sleep;
 
 use crate::separate_log_group::run_with_separate_log_group;
+
+/// Returns a client whose map still has format version 2.
+fn copy_client_before_upgrade(client: &Client) -> Client {
+    let (router, map) =
+        (ClusterRouter::new(client.router().pool().clone()), client.router().get_map());
+    router.install_map(
+        ClusterMap { version: 1, format_version: 2, ..ClusterMap::clone(&map) }.into(),
+    );
+    Client::from_router(router, client.options().clone()).unwrap()
+}
+
+#[test]
+fn an_idle_client_learns_of_an_upgrade() {
+    run_with_separate_log_group(async |_, client, _| {
+        let idle_client = copy_client_before_upgrade(&client);
+        sleep(Duration::from_secs(11)).await;
+        assert!(idle_client.router().get_map().has_format_version(3));
+    });
+}
 
 #[test]
 fn a_rename_restricts_stale_opens_only_below_its_own_directory() {
@@ -24,6 +46,9 @@ fn a_rename_restricts_stale_opens_only_below_its_own_directory() {
         cluster.start_nodes([log_indexes[0]]).await;
 
         let reader = cluster.connect_client().await;
+        let result = copy_client_before_upgrade(&reader).open_stale("/late/grid").await;
+        assert_eq!(result.unwrap_err().kind, ErrorKind::Unavailable);
+        copy_client_before_upgrade(&reader).open_stale("/early/grid").await.unwrap();
         let file = reader.open_stale("/early/grid").await.unwrap();
         assert_eq!(file.read_stale(0, 100).await.unwrap().version, Version(2));
         assert_eq!(reader.open_stale("/late/grid").await.unwrap_err().kind, ErrorKind::Unavailable);
