@@ -14,6 +14,6 @@ Refusing every request of fsspec once the URL has changed needed no record, but 
 
 **A custom `User-Agent`** was not recognized at first. The gateway now also matches the `Accept`, `Accept-Encoding` and `Connection` of an fsspec file. Those are less specific, so each such `User-Agent` has its own record, and one program's ranges refuse no other program's downloads. The same test covers it. At first this also refused `fetch` behind a proxy, which replaces `Connection`, so a request with `Accept-Language` no longer matches. A caller that overrides those headers too cannot be told from curl.
 
-**That match was too narrow.** An independent test of the connectors noted that a custom `User-Agent` with `Accept-Language` escaped it, and so did one with another `Accept` or `Accept-Encoding`. The rule is now inverted: every request may be fsspec's unless its headers show another client. The same test covers these headers, and `test_other_client_gets_the_current_version_after_a_range` the exceptions. A first version exempted curl by its `User-Agent` alone, which would have ended the protection of fsspec with that `User-Agent`. The cost is that a program with its own `User-Agent` and no `Connection: keep-alive`, as behind a proxy, gets 409 for downloads once its own unconditional ranges get 409.
+**That match was too narrow.** An independent test of the connectors noted that a custom `User-Agent` with `Accept-Language` escaped it, and so did one with another `Accept` or `Accept-Encoding`. The rule is now inverted: every request may be fsspec's unless its headers show another client. The same test covers these headers, and `test_other_client_gets_the_current_version_after_a_range` the exceptions. A first version exempted curl by its `User-Agent` alone, which would have ended the protection of fsspec with that `User-Agent`. The cost is that a program with its own `User-Agent` and no `Connection: keep-alive`, as behind a proxy, gets 409 for downloads once its own unconditional ranges get 409. An independent test met that with `curl -A app --compressed`. The rule stays, because fsspec can send the same headers, and the alternative is a wrong answer.
 
 **Still open.** fsspec with all headers of requests sends the same bytes as requests, whose download must get the current version. `test_fsspec_with_the_headers_of_another_client_mixes_no_versions` is expected to fail.

@@ -16,3 +16,6 @@ Both now omit the chunks of a scan that have only zeros.
 zeros. `mv` and a copy to a new path move no data. The manual promised holes only for the CLI. All three now use the rule of `piecelog put`,
 `HoleFinder`, which moved to the client crate. The tests are in `test_sparse_copies.py`. The cost is one comparison per 4 KiB, and one more
 lookup for a directory in `get`; neither was measured. `put` still reads the zeros of a local hole.
+
+**That made `get` into a mount 20 to 30 times slower** for alternating blocks of data and zeros, as an independent test of the fix found: each
+range was a commit. `get` now keeps only holes of 1 MiB or more inside a chunk. The test is `test_small_holes_cause_no_further_local_writes`.

@@ -25,3 +25,6 @@ the transaction (`test_discarded_simplecache_writer_causes_no_partial_transactio
 exception from that frame. Only the direct caller counts. A rule for every `__exit__` on the stack was rejected, because it would discard the log or
 checkpoint that a user's context manager closes on purpose. The tests are `test_exception_discards_a_stream_that_contextlib_closes` and
 `test_close_method_commits_its_own_writes_after_an_exception`. The fix has no cost.
+
+An independent test of that fix found `ExitStack.callback(file.close)` and the streams of `codecs`, which now follow the same rule
+(`test_exception_discards_a_file_that_a_callback_or_codec_closes`). Any other code that calls `close` asks for a commit, and gets one.

@@ -31,7 +31,7 @@ from piecelog.compression import install_compression_hooks
 from piecelog.fsspec_hooks import install_fsspec_hooks
 from piecelog.pending_copy import PendingCopy
 from piecelog.reader import ContentId, SnapshotReader, describe_file, find_commit_time
-from piecelog.sparse import write_chunks
+from piecelog.sparse import MIN_LOCAL_HOLE_BYTES, write_chunks
 from piecelog.writer import EncodingWriter, TextWriter, TransactionWriter
 from piecelog.xarray_tokens import install_token_hook
 
@@ -247,7 +247,8 @@ class PiecelogFileSystem(BulkOperations):
         with self.open(rpath, "rb", **options) as source, open(lpath, "wb") as target:
             callback.set_size(size := getattr(source, "size", None))
             is_sparse = stat.S_ISREG(os.fstat(target.fileno()).st_mode)
-            write_chunks(target, self._read_chunks(source, callback), size, is_sparse)
+            chunks = self._read_chunks(source, callback)
+            write_chunks(target, chunks, size, is_sparse, MIN_LOCAL_HOLE_BYTES)
 
     def open(
         self,

@@ -225,6 +225,13 @@ class TransactionWriter(AbstractBufferedFile):
         return id(self)
 
 
+# The parameter with the type of a block's exception, for `ExitStack.callback` and codec streams.
+_EXCEPTION_PARAMETERS: dict[tuple[object, str], str] = {
+    ("contextlib", "_exit_wrapper"): "exc_type",
+    ("codecs", "__exit__"): "type",
+}
+
+
 def _is_called_by(function: Callable[..., object]) -> bool:
     frames = traceback.walk_stack(sys._getframe())
     return any(frame.f_code is function.__code__ for frame, _ in frames)
@@ -244,6 +251,9 @@ def _is_ending_failed_block(frame: FrameType | None) -> bool:
         return False
     if frame.f_code is closing.__exit__.__code__:
         return any(frame.f_locals["exc_info"][:1])
+    name = (frame.f_globals.get("__name__"), frame.f_code.co_name)
+    if name in _EXCEPTION_PARAMETERS:
+        return frame.f_locals[_EXCEPTION_PARAMETERS[name]] is not None
     if frame.f_code in (ExitStack.__exit__.__code__, AsyncExitStack.__aexit__.__code__):
         # From Python 3.12, `exc` instead of `exc_details` follows the results of the callbacks.
         return frame.f_locals.get("exc", frame.f_locals["exc_details"][1]) is not None

@@ -59,3 +59,16 @@ def test_streams_receive_the_zeros(fs, file, local_path, tmp_path):
         received = executor.submit(fifo_path.read_bytes)
         fs.get_file(file.path, fifo_path)
         assert received.result() == CONTENT
+
+
+def test_small_holes_cause_no_further_local_writes(fs, file, tmp_path):
+    def count_writes():
+        with open("/proc/thread-self/io") as counters:
+            return int(dict(line.split(":") for line in counters)["syscw"])
+
+    content = (b"x" * 4096 + bytes(4096)) * 1000
+    fs.pipe(file.path, content)
+    initial_count = count_writes()
+    fs.get_file(file.path, tmp_path / "target")
+    assert count_writes() - initial_count < 500
+    assert (tmp_path / "target").read_bytes() == content

@@ -1,5 +1,6 @@
 """fsspec publishes nothing of interrupted work."""
 
+import codecs
 import gc
 import io
 import json
@@ -127,6 +128,25 @@ def test_exception_discards_a_stream_that_contextlib_closes(
             stream.write(data[2:])
 
     target_fs = fsspec.filesystem(protocol, fs=fs) if protocol else fs
+    try:
+        write_file(is_failing=True)
+    except KeyError:
+        assert file.stat().version == 0
+        write_file(is_failing=False)
+    assert file.read() == (1, b"data")
+
+
+@pytest.mark.parametrize("manager", ["callback", "codec"])
+def test_exception_discards_a_file_that_a_callback_or_codec_closes(fs, file, manager):
+    def write_file(is_failing):
+        stream = fs.open(file.path, "wb")
+        with ExitStack() if manager == "callback" else codecs.getwriter("utf8")(stream) as block:
+            if manager == "callback":
+                block.callback(stream.close)
+            stream.write(b"data")
+            if is_failing:
+                raise KeyError
+
     try:
         write_file(is_failing=True)
     except KeyError:
