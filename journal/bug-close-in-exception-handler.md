@@ -12,3 +12,5 @@ propagates.
 itself, `close` is still postponed, because it may come from cleanup code.
 
 **Test.** `test_close_commits_in_a_block_inside_an_exception_handler`.
+
+**Cost.** None in speed, availability or formats.

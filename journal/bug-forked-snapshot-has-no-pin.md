@@ -19,3 +19,5 @@ the life of each child. A timed pin at the parent's `close` only moves the deadl
 parent's `Client.close` or exit, and a daemon that closes all descriptors would later close a reused one.
 
 **Test.** `test_inherited_snapshot_outlives_that_of_the_parent` is expected to fail.
+
+**Cost.** None, because nothing was changed.

@@ -29,3 +29,5 @@ with `bind(c)`. `class(*)` tells them apart, but passes `cells%level` with the a
 
 A third probe added `volatile`, `asynchronous`, `contiguous` and `optional` to the dummy argument, and the descriptors stayed equal. `type(*) x(:)` gives
 an empty expression the bounds 1 to 0, but is the first failed attempt. With equal arguments, the module can only refuse both or accept both, and accepting `x(0:*)` loses data.
+
+**Cost.** None in speed or formats.

@@ -19,3 +19,5 @@ first. The log can then be neither truncated nor extended.
 A complete fix must reserve space as the state grows, and refuse commands beyond that.
 
 **Test,** expected to fail: `commits_continue_while_another_program_keeps_two_disks_full`.
+
+**Cost.** None, because nothing was changed.

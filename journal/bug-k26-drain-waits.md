@@ -13,3 +13,5 @@ intact ones. Assembling a piece from the intact chunks of several corrupt copies
 
 **Tests.** `a_drain_names_an_unreadable_piece_and_ends_when_its_file_is_removed`.
 `a_drain_ends_although_every_copy_of_a_piece_is_corrupt` is expected to fail.
+
+**Cost.** A stalled drain queries the status of the cluster every 10 s.

@@ -25,3 +25,5 @@ back together with them, or they are from the last 100 ms or so.
 
 **Tests,** both expected to fail: `a_disk_that_ignored_its_last_flushes_waits_for_the_third_member` and
 `two_members_that_had_no_contact_resume_after_a_power_loss`.
+
+**Cost.** The wait of K25 is the cost of limiting K4.

@@ -9,3 +9,5 @@ all readers. With `O_CREAT`, SQLite's default open of `db@tag` would do so, and 
 Create another name, and rename it.
 
 **Test.** `test_name_of_a_version_can_be_created`, expected to fail.
+
+**Cost.** None, because nothing was changed.

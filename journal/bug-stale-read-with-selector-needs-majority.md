@@ -12,3 +12,5 @@ the same answer in both cases. Asking the majority first only narrows the wrong 
 must forbid such names, and both would change the interface.
 
 **Still open.** `a_stale_open_with_a_selector_needs_no_majority` is expected to fail. The libraries can open the path, and pass the selector to the read.
+
+**Cost.** None, because the change was undone.

@@ -18,3 +18,5 @@ The used and free space were right.
 **Test,** expected to fail: `the_status_counts_no_freed_chunks`.
 
 **Also fixed.** A version that only a pending clone or restore held was attributed to a gateway URL. The report cannot tell them apart, and now names both.
+
+**Cost.** None in speed or formats.
