@@ -24,18 +24,20 @@ use self::direct_write::WriteRing;
 use self::file_system::LocalFileSystem;
 use crate::{AbortHandle, Environment, FileSystem, Network, Platform};
 
-/// A busy pool never shrinks, and each of its threads holds about 1 MB. Reads take at most 32.
+/// For each disk, so that disks that hang leave threads to the others. A busy pool never shrinks, and
+/// each of its threads holds about 1 MB. The reads of one disk take at most 32.
 const MAX_BLOCKING_THREAD_COUNT: usize = 56;
 
 /// Runs `main` on the calling thread, with an environment that writes through io_uring. Its tasks run
 /// on `thread_count` threads until the process ends.
 pub fn run_node_runtime<T>(
     thread_count: NonZero<usize>,
+    disk_count: usize,
     main: impl AsyncFnOnce(Environment) -> T,
 ) -> io::Result<T> {
     let runtime = Builder::new_multi_thread()
         .worker_threads(thread_count.get())
-        .max_blocking_threads(MAX_BLOCKING_THREAD_COUNT)
+        .max_blocking_threads(MAX_BLOCKING_THREAD_COUNT * disk_count.max(1))
         .enable_all()
         .build()?;
     // Dropping the runtime would wait for any thread that a failed disk blocks.

@@ -4,7 +4,7 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use std::{fs, io};
 
 use bytes::Bytes;
-use rustix::fs::{OFlags, fcntl_setfl};
+use rustix::fs::{OFlags, fcntl_getfl, fcntl_setfl};
 use rustix::io::Errno;
 
 use super::file_read::list_disk_requests;
@@ -14,7 +14,7 @@ const MIN_ALIGNMENT_BYTES: u64 = 4 << 10;
 const MAX_ALIGNMENT_BYTES: u64 = 64 << 10;
 
 pub(super) fn disable_page_cache(file: &fs::File) -> io::Result<()> {
-    match fcntl_setfl(file, OFlags::DIRECT) {
+    match fcntl_setfl(file, fcntl_getfl(file)? | OFlags::DIRECT) {
         // A file system in memory has nothing besides the page cache.
         Err(Errno::INVAL) => Ok(()),
         result => Ok(result?),

@@ -1,7 +1,7 @@
 //! Durable `O_DIRECT` writes through io_uring.
 //!
-//! A buffered write and its fdatasync wake a thread four times in sequence. Here the kernel issues
-//! the write and the cache flush by itself, and wakes only the thread that takes the result.
+//! A buffered write and its fdatasync wake a thread four times in sequence. Here a kernel thread
+//! issues the write and the cache flush, and wakes only the thread that takes the result.
 
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::OpenOptionsExt;
@@ -10,7 +10,7 @@ use std::time::Duration;
 use std::{fs, io};
 
 use bytes::{Buf, Bytes};
-use io_uring::{IoUring, opcode, types};
+use io_uring::{IoUring, opcode, squeue, types};
 use parking_lot::Mutex;
 use rustix::fs::OFlags;
 use rustix::io::ReadWriteFlags;
@@ -129,6 +129,8 @@ impl WriteRing {
             .offset(offset)
             .rw_flags(ReadWriteFlags::DSYNC.bits() as _)
             .build()
+            // Otherwise the submitting thread updates the modification time, which waits for ext4's journal.
+            .flags(squeue::Flags::ASYNC)
             .user_data(Box::into_raw(write) as u64);
         // SAFETY: The leaked `PendingWrite` keeps the file and the data until the completion.
         unsafe { queue.push(&entry) }.expect("the submission queue is not full");
@@ -175,11 +177,31 @@ mod tests {
     use super::*;
     use crate::{OpenMode, run_node_runtime};
 
+    /// It passes trivially without I/O accounting, or without a block device.
+    #[test]
+    fn the_submitting_thread_does_not_perform_a_direct_write() {
+        let read_written_bytes = || {
+            let counters = fs::read_to_string("/proc/thread-self/io").unwrap_or_default();
+            counters.lines().find(|line| line.starts_with("write_bytes")).map(str::to_owned)
+        };
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("file");
+        run_node_runtime(NonZero::<usize>::MIN, 1, async |environment| {
+            let file = environment.file_system().open_file(&path, OpenMode::Create).await.unwrap();
+            let expected = read_written_bytes();
+            for _ in 0..3 {
+                file.write_direct_at(0, vec![vec![1; BLOCK_BYTES].into()]).await.unwrap();
+            }
+            assert_eq!(read_written_bytes(), expected);
+        })
+        .unwrap();
+    }
+
     #[test]
     fn a_read_sees_a_direct_write_over_cached_data() {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join("file");
-        run_node_runtime(NonZero::<usize>::MIN, async |environment| {
+        run_node_runtime(NonZero::<usize>::MIN, 1, async |environment| {
             let open_file = || environment.file_system().open_file(&path, OpenMode::Create);
             let (writer, reader) = (open_file().await.unwrap(), open_file().await.unwrap());
             let mut expected = vec![0; 3 * BLOCK_BYTES];

@@ -214,6 +214,29 @@ mod tests {
 
     use super::*;
 
+    #[test]
+    fn the_reads_of_two_hung_disks_leave_threads_for_a_third() {
+        let (file, stall) = (tempfile::tempfile().unwrap(), Arc::new(tokio::sync::RwLock::new(())));
+        let disks = [(); 2].map(|()| LimitedFile::new(&file, DiskReadLimit::new(1)).unwrap());
+        let result = crate::run_node_runtime(NonZero::<usize>::MIN, 3, async |_| {
+            let _guard = stall.write().await;
+            let reads = disks.iter().cycle().take(200).map(|disk| {
+                let stall = stall.clone();
+                run_read(Some(disk), move || {
+                    drop(stall.blocking_read());
+                    Ok(())
+                })
+            });
+            let reads =
+                Vec::from_iter(reads.map(|read| Box::pin(tokio::task::unconstrained(read))));
+            for read in reads {
+                assert!(futures::poll!(read).is_pending());
+            }
+            tokio::time::timeout(Duration::from_secs(15), run_system_call(|| Ok(()))).await
+        });
+        result.unwrap().expect("a thread is free").unwrap();
+    }
+
     #[tokio::test]
     async fn a_burst_of_reads_starts_few_threads() {
         let read_slowly = || {

@@ -1,23 +1,29 @@
 //! Buffered files, with blocking system calls on Tokio's blocking thread pool.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::io::{self, IoSlice};
 use std::ops::Range;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use rustix::fs::{AtFlags, FallocateFlags, StatxFlags, fallocate, statx};
+use parking_lot::Mutex;
+use rustix::fs::{AtFlags, FallocateFlags, OFlags, StatxFlags, fallocate, fcntl_setfl, statx};
 use rustix::io::{Errno, retry_on_intr};
+use tokio::sync::Semaphore;
 
 use super::direct_read::disable_page_cache;
 use super::direct_write::{DirectWriter, WriteRing};
 use super::file_read::{self, DiskReadLimit, LimitedFile};
 use super::writeback::write_in_steps;
 use crate::{DiskSpace, File, FileMetadata, FileSystem, OpenMode, Writeback};
+
+/// For each directory. An `open` on a disk that hangs keeps its thread after its caller's timeout.
+const MAX_OPEN_THREAD_COUNT: usize = 8;
 
 pub(super) async fn run_system_call<T: Send + 'static>(
     call: impl FnOnce() -> io::Result<T> + Send + 'static,
@@ -41,11 +47,19 @@ async fn run_on_path<T: Send + 'static>(
 
 pub(super) struct LocalFileSystem {
     ring: Option<Arc<WriteRing>>,
+    open_permits: Mutex<BTreeMap<Option<PathBuf>, Arc<Semaphore>>>,
 }
 
 impl LocalFileSystem {
     pub(super) fn new(ring: Option<Arc<WriteRing>>) -> Self {
-        Self { ring }
+        Self { ring, open_permits: Mutex::default() }
+    }
+
+    fn get_open_permits(&self, path: &Path) -> Arc<Semaphore> {
+        let mut directories = self.open_permits.lock();
+        directories.retain(|_, permits| Arc::strong_count(permits) > 1);
+        let entry = directories.entry(path.parent().map(Path::to_owned));
+        entry.or_insert_with(|| Arc::new(Semaphore::new(MAX_OPEN_THREAD_COUNT))).clone()
     }
 }
 
@@ -55,7 +69,14 @@ impl FileSystem for LocalFileSystem {
         let mut options = fs::OpenOptions::new();
         let is_uncached = mode == OpenMode::Uncached;
         options.read(true).write(!is_uncached).create(mode == OpenMode::Create).mode(0o600);
-        let file = run_on_path(path, move |path| options.open(path)).await?;
+        let permit = self.get_open_permits(path).acquire_owned().await;
+        let permit = permit.expect("the semaphore is never closed");
+        let file = run_on_path(path, move |path| {
+            let _permit = permit;
+            options.open(path)
+        })
+        .await?;
+        disable_access_time(&file);
         if is_uncached {
             disable_page_cache(&file)?;
         }
@@ -115,6 +136,13 @@ impl FileSystem for LocalFileSystem {
             available_bytes: status.f_bavail * status.f_frsize,
         })
     }
+}
+
+/// An update of the access time waits for the file system's journal. `mmap`, `sendfile` and cached
+/// reads would do that on a runtime thread, and `mmap` while it locks the process's address space.
+fn disable_access_time(file: &fs::File) {
+    // Only the owner of the file may set the flag, so it is not a flag of `open`.
+    let _ = fcntl_setfl(file, OFlags::NOATIME);
 }
 
 fn sync_path(path: &Path) -> io::Result<()> {
@@ -260,6 +288,44 @@ pub(super) fn write_buffers(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// A file system that updates no access times, such as one with `noatime`, passes trivially.
+    #[tokio::test]
+    async fn mapping_and_reading_a_file_keep_its_access_time() {
+        let (file_system, directory) = (LocalFileSystem::new(None), tempfile::tempdir().unwrap());
+        let path = directory.path().join("file");
+        fs::write(&path, "data").unwrap();
+        let times = fs::FileTimes::new().set_accessed(std::time::UNIX_EPOCH);
+        fs::File::open(&path).unwrap().set_times(times).unwrap();
+        for mode in [OpenMode::Existing, OpenMode::Create, OpenMode::Uncached] {
+            let file = file_system.open_file(&path, mode).await.unwrap();
+            file.set_read_limit(&DiskReadLimit::new(1 << 20)).unwrap();
+            assert_eq!(file.read_at(0, 4).await.unwrap(), "data");
+            assert_eq!(fs::metadata(&path).unwrap().atime(), 0, "{mode:?}");
+        }
+    }
+
+    #[test]
+    fn opens_that_hang_leave_threads_for_another_directory() {
+        let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let [fifo, path] = directories.each_ref().map(|directory| directory.path().join("file"));
+        rustix::fs::mkfifoat(rustix::fs::CWD, &fifo, rustix::fs::Mode::RWXU).unwrap();
+        let result =
+            crate::run_node_runtime(std::num::NonZero::<usize>::MIN, 1, async |environment| {
+                let file_system = environment.file_system();
+                // An open for reading waits until the FIFO has a writer.
+                for _ in 0..100 {
+                    assert!(
+                        futures::poll!(file_system.open_file(&fifo, OpenMode::Uncached))
+                            .is_pending()
+                    );
+                }
+                let opening = file_system.open_file(&path, OpenMode::Create);
+                tokio::time::timeout(std::time::Duration::from_secs(15), opening).await
+            });
+        fs::OpenOptions::new().read(true).write(true).open(&fifo).unwrap();
+        result.unwrap().expect("a thread is free").unwrap();
+    }
 
     /// As on an XFS that has shut down, `mkdir` gives `EEXIST`, and `stat` another error.
     #[tokio::test]

@@ -53,7 +53,8 @@ impl RunCommand {
         let core_count = std::thread::available_parallelism()?;
         let thread_count = self.thread_count.map_or(core_count, Into::into);
         let run_node = async |environment| self.run_node(environment, path).await;
-        match run_node_runtime(thread_count, run_node)?? {
+        let disk_count = self.load_config(path)?.data_directories.len();
+        match run_node_runtime(thread_count, disk_count, run_node)?? {
             None => Ok(()),
             Some(failure @ NodeError::Removed) => {
                 tracing::warn!("{failure}");
