@@ -18,7 +18,7 @@ use piecelog_runtime::control_file::{
     ControlValue, overwrite_control_file, read_control_file, write_control_file,
 };
 use piecelog_runtime::{Environment, File, FileSystem, OpenMode};
-use piecelog_storage::{is_disk_failure, report_unusable_disk};
+use piecelog_storage::{is_disk_failure, report_slow_opening, report_unusable_disk};
 use serde::{Deserialize, Serialize};
 
 use crate::protocol::FoundingRecord;
@@ -120,7 +120,7 @@ impl DataDirectories {
                 Ok(LockedDirectory { path: path.clone(), label, _lock: lock })
             };
             let has_alternative = failed_disks.len() + 1 < config.data_directories.len();
-            match opening.await {
+            match report_slow_opening(path, opening).await {
                 Ok(directory) => directories.push(directory),
                 Err(NodeError::Disk(error)) if has_alternative && is_disk_failure(&error) => {
                     failed_disks.push(report_unusable_disk(path, &error));

@@ -33,6 +33,7 @@ const PROBE_TIMEOUT_SECONDS: u32 = 10;
 /// A read fails after this time, so that its piece is replaced.
 const READ_TIMEOUT_SECONDS: u32 = 30;
 const FAILED_DISK_READ_TIMEOUT_SECONDS: u32 = 2;
+const OPENING_REPORT_INTERVAL: Duration = Duration::from_secs(30);
 /// While this many pieces wait for repair, further ones are marked slowly, which bounds the memory.
 const MAX_MARKED_PIECE_COUNT: usize = 1 << 16;
 
@@ -50,6 +51,19 @@ pub fn report_unusable_disk(directory: &Path, error: &io::Error) -> DiskStatus {
     let directory = directory.display().to_string();
     tracing::error!(directory, %error, "a disk has failed, and the node starts without it");
     DiskStatus { directory, failure: Some(error.to_string()), ..Default::default() }
+}
+
+/// Awaits `opening`, and logs `directory` while that takes long. A start without a disk that is only
+/// late could lose its pieces, so there is no timeout.
+pub async fn report_slow_opening<T>(directory: &Path, opening: impl Future<Output = T>) -> T {
+    let (mut opening, start_time) = (pin!(opening), Instant::now());
+    loop {
+        if let Ok(output) = timeout(OPENING_REPORT_INTERVAL, &mut opening).await {
+            return output;
+        }
+        let (directory, seconds) = (directory.display(), start_time.elapsed().as_secs());
+        tracing::warn!(%directory, seconds, "the start is still waiting for a disk");
+    }
 }
 
 #[derive(Default)]

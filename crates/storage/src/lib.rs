@@ -32,7 +32,7 @@ mod verification;
 mod volume;
 mod writer;
 
-pub use health::{is_disk_failure, report_unusable_disk};
+pub use health::{is_disk_failure, report_slow_opening, report_unusable_disk};
 pub use options::StoreOptions;
 pub use piece::{Piece, PieceError, PieceInfo, PutCause, VerifiedChunks};
 pub use store::{PieceStore, SlotFragment, StoreStatistics};

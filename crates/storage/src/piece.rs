@@ -63,6 +63,9 @@ pub enum PieceError {
     Corrupt,
     #[error("the node lacks the file descriptors or the memory to read the piece")]
     Overloaded,
+    /// The piece may be intact. It is replaced like a corrupt one, unless a later read succeeds.
+    #[error("the disk has not completed the read of the piece within the timeout")]
+    TimedOut,
 }
 
 impl Piece {

@@ -63,7 +63,7 @@ impl SpanRead {
 pub(crate) enum ReadError {
     /// The piece was moved, deleted or partly released, so the caller must look it up again.
     Moved,
-    /// After `Corrupt`, the piece is marked as corrupt.
+    /// After `Corrupt` or `TimedOut`, the piece is marked as corrupt.
     Failed(PieceError),
 }
 
@@ -182,13 +182,16 @@ async fn read_container(
             results.extend(chunks.into_iter().map(|chunks| chunks.ok_or(PieceError::Corrupt)))
         }
         Err(error) if error.kind() == io::ErrorKind::TimedOut => {
-            results.resize(reads.len(), Err(PieceError::Corrupt))
+            results.resize(reads.len(), Err(PieceError::TimedOut))
         }
         // One unreadable block must not mark the other pieces as corrupt.
         Err(_) => {
             for &read in &reads {
                 results.push(match read_file(catalog, &[read]).await {
                     Err(error) if is_out_of_resources(&error) => Err(PieceError::Overloaded),
+                    Err(error) if error.kind() == io::ErrorKind::TimedOut => {
+                        Err(PieceError::TimedOut)
+                    }
                     result => result
                         .ok()
                         .and_then(|mut chunks| chunks.remove(0))
@@ -202,7 +205,7 @@ async fn read_container(
         return vec![Err(ReadError::Moved); reads.len()];
     }
     let classify_result = |(result, read): (Result<VerifiedChunks, PieceError>, &SpanRead)| {
-        if matches!(result, Err(PieceError::Corrupt)) {
+        if matches!(result, Err(PieceError::Corrupt | PieceError::TimedOut)) {
             if !catalog.is_current(&read.piece)
                 || catalog.list_released(&read.piece, read.get_chunks()) != read.released
             {

@@ -13,7 +13,7 @@ use piecelog_runtime::Environment;
 use crate::StoreOptions;
 use crate::catalog::{ContainerState, SharedCatalog, count_used_bytes};
 use crate::disk::{ContainerKind, ContainerName, Disk};
-use crate::health::{is_disk_failure, report_unusable_disk};
+use crate::health::{is_disk_failure, report_slow_opening, report_unusable_disk};
 use crate::index::{ContainerId, Location, StoredPiece};
 use crate::reader::{ReadSource, read_pieces};
 use crate::segment::recovery::read_segment;
@@ -71,7 +71,7 @@ pub(crate) async fn recover_store(
             store.open_volumes.extend(recover_disk(&disk, names, &store.catalog).await?);
             io::Result::Ok(disk)
         };
-        match recovery.await {
+        match report_slow_opening(path, recovery).await {
             Ok(disk) => store.disks.push(disk),
             Err(error) if directories.len() > 1 && is_disk_failure(&error) => {
                 let directory = directories.remove(store.disks.len());

@@ -135,7 +135,8 @@ impl PieceStore {
         self.writers.flush()
     }
 
-    /// Returns the status of each fragment, and the data of those that were found.
+    /// Returns the status of each fragment, and the data of those that were found. It fails with
+    /// `Overloaded` if a read times out, because no status says that a piece may be intact.
     pub async fn read_fragments(
         &self,
         fragments: &[SlotFragment],
@@ -163,7 +164,7 @@ impl PieceStore {
                         statuses[index] = FragmentStatus::Found { checksum };
                         buffers[index] = Some(data);
                     }
-                    Err(ReadError::Failed(PieceError::Overloaded)) => {
+                    Err(ReadError::Failed(PieceError::Overloaded | PieceError::TimedOut)) => {
                         return Err(RpcError::Overloaded);
                     }
                     Err(ReadError::Failed(_)) => statuses[index] = FragmentStatus::Corrupt,
@@ -293,6 +294,11 @@ impl PieceStore {
 
     pub fn get_piece_info(&self, id: PieceId) -> Option<PieceInfo> {
         self.catalog.lock().index().get(id).map(|piece| piece.info)
+    }
+
+    pub fn is_on_failed_disk(&self, id: PieceId) -> bool {
+        let catalog = self.catalog.lock();
+        catalog.index().get(id).is_some_and(|piece| catalog.get_disk(&piece).health.has_failed())
     }
 
     /// Deletes pieces without any I/O. They may reappear after a restart.

@@ -49,7 +49,8 @@ pub(crate) async fn verify_piece(
         }
         if result.is_err() || catalog.containers[&container].is_unrecoverable {
             catalog.mark_corrupt(&stored_piece);
-            return Err(PieceError::Corrupt);
+            let is_timeout = result.is_err_and(|error| error.kind() == io::ErrorKind::TimedOut);
+            return Err(if is_timeout { PieceError::TimedOut } else { PieceError::Corrupt });
         }
         catalog.mark_intact(&stored_piece);
         return Ok(piece);

@@ -128,7 +128,7 @@ async fn read_stripes(
         }
         Ok(_) | Err(PieceError::NotFound) => (FragmentStatus::NotFound, Bytes::new()),
         Err(PieceError::Corrupt) => (FragmentStatus::Corrupt, Bytes::new()),
-        Err(PieceError::Overloaded) => return Err(RpcError::Overloaded),
+        Err(PieceError::Overloaded | PieceError::TimedOut) => return Err(RpcError::Overloaded),
     };
     Ok((status, DataSource::Memory(data)))
 }

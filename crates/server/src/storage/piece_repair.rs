@@ -68,6 +68,7 @@ pub struct PieceRepair<'a> {
     pub target: Part,
     /// All holders of `group`, in order of preference.
     holders: &'a [NodeId],
+    postponed_holders: BTreeSet<NodeId>,
     answers: BTreeMap<NodeId, Answer>,
     /// The number of shards from which decoding has failed.
     inconsistent_count: usize,
@@ -75,7 +76,13 @@ pub struct PieceRepair<'a> {
 
 impl<'a> PieceRepair<'a> {
     pub fn new(group: &'a StorageGroup, target: Part, holders: &'a [NodeId]) -> Self {
-        Self { group, target, holders, answers: BTreeMap::new(), inconsistent_count: 0 }
+        let (postponed_holders, answers) = Default::default();
+        Self { group, target, holders, postponed_holders, answers, inconsistent_count: 0 }
+    }
+
+    /// Asks `holder`, whose disk may hang, only if the parts of all others do not suffice.
+    pub fn postpone_holder(&mut self, holder: NodeId) {
+        self.postponed_holders.insert(holder);
     }
 
     pub fn record_answer(&mut self, holder: NodeId, answer: Answer) {
@@ -97,6 +104,9 @@ impl<'a> PieceRepair<'a> {
             return Step::Decode;
         }
         let unasked = self.holders.iter().copied().filter(|node| !self.answers.contains_key(node));
+        let is_preferred = |node: &NodeId| !self.postponed_holders.contains(node);
+        let has_preferred = unasked.clone().any(|node| is_preferred(&node));
+        let unasked = unasked.filter(|node| is_preferred(node) || !has_preferred);
         let has_target =
             |&node: &NodeId| Part::find_expected(self.group, node) == Some(self.target);
         let sources = match unasked.clone().find(has_target) {

@@ -52,6 +52,11 @@ pub async fn repair_pieces(
     let start_index = holders.iter().position(|&holder| holder == first_source).unwrap_or(0);
     holders.rotate_left(start_index);
     let mut batch = Batch::new(&map, origin, group, target, &holders, pieces);
+    for (&id, PendingPiece { repair, .. }) in &mut batch.pending {
+        if node.store.is_on_failed_disk(id) {
+            repair.postpone_holder(node.id);
+        }
+    }
     while !batch.pending.is_empty() {
         let start_time = Instant::now();
         let byte_count = batch.run_round(node).await;
@@ -221,6 +226,12 @@ impl<'a> Batch<'a> {
             match result {
                 Ok(transfer) => {
                     byte_count += transfer.byte_count;
+                    // The read may have timed out, which would delay each further round too.
+                    if transfer.results.iter().any(is_unreadable) {
+                        self.pending
+                            .values_mut()
+                            .for_each(|piece| piece.repair.postpone_holder(holder));
+                    }
                     for (id, result) in pieces.iter().zip(transfer.results) {
                         let pending = self.pending.get_mut(id).expect("the piece was requested");
                         let result = result.and_then(|part| {
@@ -283,6 +294,10 @@ impl<'a> Batch<'a> {
     }
 }
 
+fn is_unreadable(result: &Result<Piece, PieceError>) -> bool {
+    matches!(result, Err(PieceError::Corrupt | PieceError::TimedOut))
+}
+
 impl PendingPiece<'_> {
     fn record_result(
         &mut self,
@@ -290,7 +305,7 @@ impl PendingPiece<'_> {
         listing: Listing,
         result: Result<Piece, PieceError>,
     ) {
-        let is_corrupt = result == Err(PieceError::Corrupt);
+        let is_corrupt = is_unreadable(&result);
         let part = result.as_ref().ok().map(|piece| piece.shard.into());
         self.repair.record_answer(holder, Answer { listing, part, is_corrupt });
         self.parts.extend(result.map(|piece| (holder, piece)));

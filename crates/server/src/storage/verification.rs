@@ -39,7 +39,13 @@ pub async fn verify_parts(
         .take_while(|&index| index == 0 || start_time.elapsed() < MAX_REQUEST_DURATION);
     let verifications =
         stream::iter(indexes).map(|index| node.store.verify_piece(pieces[index], min_time));
-    let results = verifications.buffered(MAX_CONCURRENT_PIECE_COUNT).boxed().collect().await;
+    let mut results: Vec<_> =
+        verifications.buffered(MAX_CONCURRENT_PIECE_COUNT).boxed().collect().await;
+    // A timeout has no status, so the response ends before it.
+    match results.iter().position(|result| *result == Err(PieceError::TimedOut)) {
+        Some(0) => return Err(RpcError::Overloaded),
+        index => results.truncate(index.unwrap_or(usize::MAX)),
+    }
     let convert_result = |result| match result {
         Ok(Piece { shard: Some(shard), released, .. }) => (CopyStatus::ValidShard(shard), released),
         Ok(piece) => (CopyStatus::Valid { length: piece.data.len() as u32 }, piece.released),

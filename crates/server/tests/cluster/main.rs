@@ -12,6 +12,7 @@ mod failed_reads;
 mod fixture;
 mod formation;
 mod former_members;
+mod hung_disks;
 mod inline_writes;
 mod intents;
 mod log_disks;

@@ -35,7 +35,8 @@ fn a_read_that_hangs_fails() {
             .disk()
             .set_directory_fault(Some(("/pieces".into(), DirectoryFault::HungReads)));
         let result = timeout(Duration::from_secs(40), fixture.store.read_piece(build_id(0))).await;
-        assert_eq!(result, Ok(Err(PieceError::Corrupt)));
+        assert_eq!(result, Ok(Err(PieceError::TimedOut)));
+        assert_eq!(fixture.store.list_corrupt_pieces().len(), 1);
     });
 }
 

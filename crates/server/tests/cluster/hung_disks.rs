@@ -1,0 +1,175 @@
+//! Disks whose reads hang: what clients, `fsck` and repair conclude, and how long they wait.
+
+use std::time::Duration;
+
+use piecelog_admin::verify_path;
+use piecelog_client::{Bytes, Client, ClientOptions, File};
+use piecelog_proto::cluster::NodeRoles;
+use piecelog_sim_platform::DirectoryFault;
+use tokio::time::{sleep, timeout};
+
+use crate::fixture::{TestCluster, create_spec, run_unstarted, wait_until_resolved};
+
+/// The nodes before this one have only the log role, and the others only the storage role.
+const FIRST_STORAGE_INDEX: usize = 3;
+const PIECE_BYTES: usize = 1 << 20;
+/// The time within which a node notices a disk that hangs.
+const DETECTION_TIME: Duration = Duration::from_secs(15);
+
+fn create_piece_content() -> Bytes {
+    (0..PIECE_BYTES).map(|index| (index % 251) as u8).collect()
+}
+
+/// Each storage node has the disks `/data` and `/second`.
+fn run_with_storage_nodes(
+    storage_node_count: usize,
+    scenario: impl AsyncFnOnce(&mut TestCluster, &Client, &File),
+) {
+    let node_count = FIRST_STORAGE_INDEX + storage_node_count;
+    let mut spec = create_spec(node_count);
+    for (index, node) in spec.nodes.iter_mut().enumerate() {
+        let storage = index >= FIRST_STORAGE_INDEX;
+        node.roles = NodeRoles { log: !storage, storage };
+        node.data_directories.extend(storage.then(|| "/second".into()));
+        node.limits.compaction_rate = Some(Default::default());
+    }
+    run_unstarted(1, spec, async |cluster| {
+        cluster.start_nodes(0..node_count).await;
+        cluster.wait_until_ready().await;
+        let options = ClientOptions { timeout: Duration::from_secs(300), ..Default::default() };
+        let (environment, access) = (cluster.environment.clone(), cluster.configs.client.clone());
+        let client = Client::connect(environment, access, options).await.unwrap();
+        let file = client.create("/grid", false).await.unwrap();
+        scenario(cluster, &client, &file).await;
+    });
+}
+
+async fn append_pieces(file: &File, piece_count: usize) {
+    let content = create_piece_content();
+    for _ in 0..piece_count {
+        file.append(content.clone()).await.unwrap();
+    }
+    sleep(Duration::from_secs(5)).await;
+}
+
+/// Makes the reads below `directory` hang, or ends that for `None`.
+fn set_hung_directory(
+    cluster: &TestCluster,
+    indexes: impl IntoIterator<Item = usize>,
+    directory: Option<&str>,
+) {
+    for index in indexes {
+        let fault = directory.map(|directory| (directory.into(), DirectoryFault::HungReads));
+        cluster.machines[index].disk().set_directory_fault(fault);
+    }
+}
+
+async fn wait_for_all_parts(client: &Client) {
+    wait_until_resolved(async || {
+        let report = verify_path(client, "/", drop).await.unwrap();
+        (report.pending_piece_count > 0 || !report.is_success()).then(|| report.to_string())
+    })
+    .await;
+}
+
+#[test]
+fn a_read_waits_while_all_disks_stall() {
+    for storage_node_count in [3, 6] {
+        run_with_storage_nodes(storage_node_count, async |cluster, _, file| {
+            append_pieces(file, 1).await;
+            let indexes = FIRST_STORAGE_INDEX..cluster.machines.len();
+            set_hung_directory(cluster, indexes.clone(), Some("/"));
+            let end_stall = async {
+                sleep(Duration::from_secs(100)).await;
+                set_hung_directory(cluster, indexes, None);
+            };
+            let result = tokio::join!(file.read(0, PIECE_BYTES as u64), end_stall).0;
+            assert!(result.unwrap().data == create_piece_content());
+        });
+    }
+}
+
+#[test]
+fn fsck_reports_the_copies_on_stalled_disks_as_unverified() {
+    run_with_storage_nodes(3, async |cluster, client, file| {
+        append_pieces(file, 1).await;
+        set_hung_directory(cluster, FIRST_STORAGE_INDEX..6, Some("/"));
+        let report = verify_path(client, "/", drop).await.unwrap();
+        assert!(!report.to_string().contains("corrupt"), "{report}");
+        assert!(report.unreachable_nodes.len() == 3 && !report.is_success(), "{report}");
+    });
+}
+
+#[test]
+fn repair_skips_no_piece_while_the_disks_of_its_holders_stall() {
+    run_with_storage_nodes(3, async |cluster, client, file| {
+        cluster.shut_down_node(5).await;
+        append_pieces(file, 1).await;
+        set_hung_directory(cluster, FIRST_STORAGE_INDEX..5, Some("/"));
+        sleep(DETECTION_TIME).await;
+        cluster.start_nodes([5]).await;
+        sleep(Duration::from_secs(100)).await;
+        set_hung_directory(cluster, FIRST_STORAGE_INDEX..5, None);
+        wait_for_all_parts(client).await;
+    });
+}
+
+#[test]
+fn the_pieces_of_a_hung_disk_are_replaced_without_a_timeout_each() {
+    for storage_node_count in [3, 6] {
+        run_with_storage_nodes(storage_node_count, async |cluster, client, file| {
+            append_pieces(file, 64).await;
+            set_hung_directory(cluster, [FIRST_STORAGE_INDEX], Some("/second"));
+            sleep(DETECTION_TIME + Duration::from_secs(5)).await;
+            let report = verify_path(client, "/", drop).await.unwrap();
+            assert!(report.is_success() && report.pending_piece_count == 0, "{report}");
+        });
+    }
+}
+
+#[test]
+fn a_returning_member_does_not_await_a_timeout_of_its_peer_for_each_piece() {
+    for hung_index in FIRST_STORAGE_INDEX..5 {
+        run_with_storage_nodes(3, async |cluster, client, file| {
+            cluster.shut_down_node(5).await;
+            append_pieces(file, 64).await;
+            set_hung_directory(cluster, [hung_index], Some("/"));
+            sleep(DETECTION_TIME).await;
+            cluster.start_nodes([5]).await;
+            sleep(Duration::from_secs(10)).await;
+            cluster.cut_power(hung_index);
+            let report = verify_path(client, "/", drop).await.unwrap();
+            assert!(report.is_success(), "{report}");
+        });
+    }
+}
+
+/// Known issue: a start without a disk that is only late could lose its pieces.
+#[test]
+#[should_panic(expected = "the node has not started")]
+fn a_node_starts_while_its_second_disk_hangs() {
+    run_with_storage_nodes(3, async |cluster, _, _| {
+        cluster.shut_down_node(FIRST_STORAGE_INDEX).await;
+        set_hung_directory(cluster, [FIRST_STORAGE_INDEX], Some("/second"));
+        let start = cluster.start_nodes([FIRST_STORAGE_INDEX]);
+        timeout(Duration::from_secs(300), start).await.expect("the node has not started");
+    });
+}
+
+#[test]
+fn nodes_that_start_during_a_stall_of_their_second_disks_lose_no_piece() {
+    run_with_storage_nodes(3, async |cluster, client, file| {
+        append_pieces(file, 8).await;
+        let indexes = FIRST_STORAGE_INDEX..6;
+        indexes.clone().for_each(|index| cluster.cut_power(index));
+        let disks =
+            Vec::from_iter(indexes.clone().map(|index| cluster.machines[index].disk().clone()));
+        set_hung_directory(cluster, indexes.clone(), Some("/second"));
+        let end_stall = async {
+            sleep(Duration::from_secs(200)).await;
+            disks.iter().for_each(|disk| disk.set_directory_fault(None));
+        };
+        tokio::join!(cluster.start_nodes(indexes), end_stall);
+        wait_for_all_parts(client).await;
+    });
+}
