@@ -129,19 +129,20 @@ fn the_pieces_of_a_hung_disk_are_replaced_without_a_timeout_each() {
 
 #[test]
 fn a_returning_member_does_not_await_a_timeout_of_its_peer_for_each_piece() {
-    for hung_index in FIRST_STORAGE_INDEX..5 {
-        run_with_storage_nodes(3, async |cluster, client, file| {
-            cluster.shut_down_node(5).await;
-            append_pieces(file, 64).await;
-            set_hung_directory(cluster, [hung_index], Some("/"));
-            sleep(DETECTION_TIME).await;
-            cluster.start_nodes([5]).await;
-            sleep(Duration::from_secs(10)).await;
-            cluster.cut_power(hung_index);
-            let report = verify_path(client, "/", drop).await.unwrap();
-            assert!(report.is_success(), "{report}");
-        });
-    }
+    run_with_storage_nodes(3, async |cluster, client, file| {
+        cluster.shut_down_node(5).await;
+        append_pieces(file, 128).await;
+        set_hung_directory(cluster, [3], Some("/"));
+        sleep(DETECTION_TIME).await;
+        // The pause makes node 3 the first source, because its listing arrives first.
+        cluster.machines[4].pause_process();
+        cluster.start_nodes([5]).await;
+        sleep(Duration::from_secs(1)).await;
+        cluster.machines[4].resume_process();
+        sleep(Duration::from_secs(5)).await;
+        let report = verify_path(client, "/", drop).await.unwrap();
+        assert!(report.is_success(), "{report}");
+    });
 }
 
 /// Known issue: a start without a disk that is only late could lose its pieces.
