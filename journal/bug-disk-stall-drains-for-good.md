@@ -17,7 +17,7 @@ failure. A restarted node cancels its own drain after 30 s with a working disk.
 **Tests.** `a_node_is_active_again_when_its_disk_stops_hanging`, `a_stall_of_many_disks_drains_no_node_and_converts_no_group` and
 `a_restart_with_working_disks_cancels_only_the_own_drain_of_a_node`.
 
-**Cost.** With six storage nodes, coded groups wait with five shards for a hung node, as for one that is down. So did the groups
+**Cost.** With six storage nodes, coded groups wait with five shards for a hung node, as for one that is down. So do the groups
 of the [only node in one of three failure domains](bug-only-node-of-domain-is-not-replaced.md). Before `piecelog upgrade`,
 a drain for failing writes needs `node activate`, because the root group cannot tell it from an operator's. That is as in the releases,
 and `a_node_cancels_its_own_drain_at_format_version_2` is expected to fail. The same test passes with format version 3. A node could

@@ -51,7 +51,8 @@ An error instead of the wider answer was rejected. Both answers err on the safe 
 and retry after `ConflictError`, or copy some unchanged bytes. Another error would stop those programs, and needs a mark on each merged range.
 
 A tester's model once saw diffs that were wider than documented below these limits. All three profiles pass on the 6,000 new seeds from 100,000.
-They check exactness only for intervals without a change that clears bytes, so they do not rule that out.
+They check exactness only for intervals of writes and appends. A temporary check of the documented bounds for truncations and restores of at most ten
+runs, at level 3, found no wider diff in about 17,000 such intervals. Replacements and clones remain unchecked.
 
 ## The property test had been relaxed
 

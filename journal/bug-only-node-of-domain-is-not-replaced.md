@@ -1,4 +1,4 @@
-# The only node of a failure domain was never replaced
+# The only node of a failure domain is not replaced (open)
 
 **Found by** a review of the [fix for stalled disks](bug-disk-stall-drains-for-good.md).
 
@@ -9,13 +9,14 @@ separate domains, and does replace such a voter.
 **Cause.** A group may have two members in one domain only if fewer than three domains have an active node. A hung node used to drain
 itself, which lowered that count. It now stays active, like a dead node, for which the groups had always waited.
 
-**Fix.** If no node is eligible, a replicated group takes a substitute as if the domain of such an expired node were absent, whether
-it is down or hangs. The existing rule for shared domains moves the copies back.
+**Failed attempt (111f8fb, undone).** If no node was eligible, a replicated group took a substitute in another member's domain, up to a
+utilization of 80%. The existing rule for shared domains was to move the copies back. An independent test of the fix showed that it does so only
+if the returning node has space for a whole group. Otherwise the group stayed in too few domains, the node deleted its copies, and neither `status`
+nor `fsck` said so. With two domains, the loss of one then made 4 to 6 of 60 older files unreadable. Waiting is better: `status` reports it, and the
+absent node keeps its copies.
 
-Omitting every expired domain from the count was rejected. The outage of one of three racks would then copy a third of all data twice, and
-could fill the other two. For the same reason a substitute is filled only to 80%.
+Limiting the attempt to three domains would still leave groups in two of them unreported. A complete fix must also return parts of groups, and
+report those that cannot return. Omitting every expired domain from the count has the same fault, and copies a third of all data twice in each outage of a rack.
 
-**Tests.** `the_only_node_of_a_failure_domain_is_replaced_while_it_is_down_or_its_disk_hangs` fails without the fix. Two tests in
-`placement/tests.rs` cover the limits.
-
-**Cost.** Such a node's data moves twice if it is absent for longer than the replacement timeout. Coded groups still wait.
+**Tests.** `the_only_node_of_a_failure_domain_is_replaced_in_its_storage_groups` is expected to fail.
+`the_only_node_of_a_failure_domain_leaves_its_raft_groups_and_can_be_drained` covers the Raft groups and the operator's remedy.

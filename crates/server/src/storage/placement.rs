@@ -34,8 +34,6 @@ use super::commands::{apply_storage_commands, may_take_slot};
 
 /// The number of eligible nodes, least loaded first, that an optional move tries.
 const MAX_OPTIONAL_TARGET_COUNT: usize = 16;
-/// A substitute in another member's domain is filled at most to this, so that writes continue.
-const MAX_SUBSTITUTE_UTILIZATION: f64 = 0.8;
 
 /// Returns the next changes to the storage groups of `map`, at most one new epoch per group.
 /// `expired_nodes` have been down for longer than the replacement timeout.
@@ -156,8 +154,6 @@ struct Planner<'a, 'b> {
     map: &'a ClusterMap,
     scheme: RedundancyScheme,
     expired_nodes: &'a BTreeSet<NodeId>,
-    /// See [`Domains::compute_substitute_limit`].
-    substitute_limit: Option<usize>,
     candidates: Candidates<'a>,
     /// The members that each subset of a coded group should have.
     target_members: BTreeMap<StorageGroupId, &'a [NodeId]>,
@@ -179,8 +175,7 @@ impl<'a, 'b> Planner<'a, 'b> {
                 group.subsets.iter().copied().zip(group.current.members.chunks(REPLICA_COUNT))
             })
             .collect();
-        let substitute_limit = domains.compute_substitute_limit(map, expired_nodes);
-        Self { map, scheme, expired_nodes, substitute_limit, candidates, target_members, plan }
+        Self { map, scheme, expired_nodes, candidates, target_members, plan }
     }
 
     fn list_groups(&self) -> impl Iterator<Item = (StorageGroupId, &'a StorageGroup)> + use<'a> {
@@ -295,24 +290,6 @@ impl<'a, 'b> Planner<'a, 'b> {
         }
     }
 
-    /// Keeps three copies while the only node of a failure domain is expired, with more of them in
-    /// another domain.
-    fn choose_substitute(
-        &self,
-        id: StorageGroupId,
-        group: &StorageGroup,
-        others: &[NodeId],
-    ) -> Option<NodeId> {
-        let (domains, space) = (self.candidates.domains, &self.plan.space);
-        let limit = self.substitute_limit.filter(|_| !group.scheme.is_coded())?;
-        self.candidates.iter().map(|candidate| candidate.node).find(|&node| {
-            !group.current.members.contains(&node)
-                && domains.count_members(others, node) < limit
-                && space.has_space(id, node)
-                && space.predict_utilization(id, node) <= MAX_SUBSTITUTE_UTILIZATION
-        })
-    }
-
     fn choose_replacement(
         &self,
         id: StorageGroupId,
@@ -340,9 +317,7 @@ impl<'a, 'b> Planner<'a, 'b> {
                 .or_else(|| list_nodes(usize::MAX).min_by_key(predict_utilization))
         };
         match reason {
-            Reason::Departure => {
-                find_best_node().or_else(|| self.choose_substitute(id, group, &others))
-            }
+            Reason::Departure => find_best_node(),
             Reason::SharedDomain => find_best_node().filter(|&node| space.has_space(id, node)),
             _ if !space.may_lose_slot(id, old_member) => None,
             Reason::Subset => list_nodes(0).find(keeps_balance),

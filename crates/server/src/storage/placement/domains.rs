@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use piecelog_proto::NodeId;
-use piecelog_proto::cluster::{ClusterMap, REPLICA_COUNT, RedundancyScheme};
+use piecelog_proto::cluster::{ClusterMap, RedundancyScheme};
 use rustc_hash::FxHashMap;
 
 use super::candidates::list_active_nodes;
@@ -49,22 +49,6 @@ impl Domains {
         self.count_members(members, member) > self.get_limit(scheme)
     }
 
-    /// Returns how many members a replicated group may have in one domain, if `expired_nodes` raise
-    /// that limit. A domain of several nodes still counts, because its outage would move much data.
-    pub fn compute_substitute_limit(
-        &self,
-        map: &ClusterMap,
-        expired_nodes: &BTreeSet<NodeId>,
-    ) -> Option<usize> {
-        let active_nodes = Vec::from_iter(list_active_nodes(map));
-        let is_alone = |&&node: &&NodeId| {
-            expired_nodes.contains(&node) && self.count_members(&active_nodes, node) == 1
-        };
-        let absent_count = active_nodes.iter().filter(is_alone).count();
-        let limit = REPLICA_COUNT.div_ceil((self.active_count - absent_count).max(1));
-        (limit > self.get_limit(RedundancyScheme::REPLICATED)).then_some(limit)
-    }
-
     /// Returns how many of `nodes` each of their failure domains has.
     pub fn list_sizes(&self, nodes: impl Iterator<Item = NodeId>) -> impl Iterator<Item = usize> {
         let mut sizes = BTreeMap::new();
@@ -76,7 +60,7 @@ impl Domains {
         scheme.member_count().div_ceil(self.active_count.max(1))
     }
 
-    pub fn count_members(&self, members: &[NodeId], node: NodeId) -> usize {
+    fn count_members(&self, members: &[NodeId], node: NodeId) -> usize {
         members.iter().filter(|&&member| self.get_index(member) == self.get_index(node)).count()
     }
 }

@@ -126,44 +126,6 @@ fn a_node_that_is_down_is_replaced_only_once_it_has_expired() {
 }
 
 #[test]
-fn an_expired_domain_is_replaced_only_if_it_has_one_node() {
-    // The domains have the nodes 1 and 4, 2 and 5, and 3.
-    let mut map = create_cluster(5, 3);
-    assert_eq!(settle_map(&mut map, &[1, 4]), 0);
-    settle_map(&mut map, &[3]);
-    assert_eq!(count_groups(&map, NodeId(3)), 0);
-    assert_domain_count(&map, 2);
-    get_node(&mut map, 1).state = NodeState::Draining;
-    settle_map(&mut map, &[3]);
-    assert_eq!(count_groups(&map, NodeId(1)), 0);
-    settle_map(&mut map, &[]);
-    assert_domain_count(&map, 3);
-}
-
-#[test]
-fn the_substitutes_of_the_only_node_of_a_domain_keep_space_for_writes() {
-    let mut map = create_cluster(5, 3);
-    get_node(&mut map, 3).is_up = false;
-    let (expired_nodes, slot_bytes) = (BTreeSet::from([NodeId(3)]), 1000);
-    let measure_usage = |map: &ClusterMap, node| {
-        let groups =
-            map.storage_groups.iter().filter(|(_, group)| group.current.members.contains(&node));
-        let group_bytes = BTreeMap::from_iter(groups.map(|(&id, _)| (id, slot_bytes)));
-        let capacity_bytes = slot_bytes * if node == NodeId(3) { 20 } else { 8 };
-        let free_bytes = capacity_bytes - group_bytes.values().sum::<u64>();
-        (node, NodeUsage { capacity_bytes, free_bytes, group_bytes, ..NodeUsage::default() })
-    };
-    for _ in 0..10 {
-        let usage = map.nodes.keys().map(|&node| measure_usage(&map, node)).collect();
-        let commands = plan_storage_commands(&map, &expired_nodes, &usage);
-        apply_storage_commands(&mut map, &commands);
-        map.storage_groups.values_mut().for_each(|group| group.previous.clear());
-    }
-    let group_counts = [1, 2, 3, 4, 5].map(|number| count_groups(&map, NodeId(number)));
-    assert_eq!(group_counts, [6, 6, 6, 6, 6]);
-}
-
-#[test]
 fn a_wiped_node_of_three_is_replaced_by_its_successor() {
     let mut map = create_cluster(3, 3);
     get_node(&mut map, 2).state = NodeState::Lost;
