@@ -80,6 +80,31 @@ define_tests! {
     a_former_member_revives_no_group: Some(Episode::FormerMemberReturns);
 }
 
+/// The known issues below must not hide another failure, or one of every seed.
+fn check_seeds_except_for_balance(episode: Episode) {
+    let mut success_count = 0;
+    for seed in 0..LONG_SEED_COUNT {
+        match run_seed(seed, Some(episode), false, None).map_err(|error| format!("{error:#}")) {
+            Ok(_) => success_count += 1,
+            Err(error) => assert!(
+                error.contains("timed out waiting until the stores are balanced"),
+                "seed {seed} failed: {error}"
+            ),
+        }
+    }
+    assert!(success_count > 0, "no seed has balanced the stores");
+}
+
+#[test]
+fn growth_under_load_breaks_no_other_promise() {
+    check_seeds_except_for_balance(Episode::GrowthUnderLoad);
+}
+
+#[test]
+fn growth_of_small_stores_breaks_no_other_promise() {
+    check_seeds_except_for_balance(Episode::GrowthOfSmallStores);
+}
+
 /// Known issue. Any change of timing changes which seeds fail, so the test runs until one does. It
 /// starts with seeds whose parameters make that likely.
 #[test]

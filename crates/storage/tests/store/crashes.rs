@@ -18,10 +18,19 @@ fn cut_power_during_cleaning(setup: Setup, prepare: impl AsyncFn(&mut Fixture), 
         let operations = disk.wait_for_operation_count(disk.count_operations() + step);
         let was_interrupted = timeout(Duration::from_secs(6), operations).await.is_ok();
         assert!(was_interrupted || fixture.store.get_statistics().moved_bytes > 0);
+        let mut is_disk_limited = false;
+        disk.update_faults(|faults| {
+            is_disk_limited = faults.capacity_bytes < DiskFaults::default().capacity_bytes;
+        });
         fixture.machine.cut_power();
-        fixture.machine.disk().set_faults(DiskFaults::default());
         fixture.restart_process().await;
         fixture.verify_pieces().await;
+        if is_disk_limited {
+            // The store measures the free space at its start, and then only periodically.
+            fixture.machine.disk().set_faults(DiskFaults::default());
+            fixture.restart_process().await;
+            fixture.verify_pieces().await;
+        }
         assert_eq!(fixture.put_pieces(150..250).await, []);
         wait_for_cleaner().await;
         fixture.verify_pieces().await;

@@ -34,7 +34,12 @@ async fn put_forecast_pieces(fixture: &mut Fixture, numbers: Range<u64>) {
 
 #[test]
 fn an_idle_store_returns_its_garbage() {
-    (1..=8).for_each(assert_garbage_returns);
+    for seed in 1..=8 {
+        assert_garbage_returns(seed, async |fixture, numbers| {
+            assert_eq!(fixture.put_pieces(numbers).await, []);
+        });
+    }
+    assert_garbage_returns(1, put_forecast_pieces);
 }
 
 #[test]
@@ -71,9 +76,9 @@ fn a_large_piece_in_a_segment_returns_its_released_chunks() {
     });
 }
 
-fn assert_garbage_returns(seed: u64) {
+fn assert_garbage_returns(seed: u64, put_pieces: impl AsyncFn(&mut Fixture, Range<u64>)) {
     Setup::default().run(seed, async |mut fixture| {
-        assert_eq!(fixture.put_pieces(0..3000).await, []);
+        put_pieces(&mut fixture, 0..3000).await;
         for divisor in [4, 2, 1] {
             fixture.delete_pieces(|number| number % divisor == 0);
             wait_for_cleaner().await;
