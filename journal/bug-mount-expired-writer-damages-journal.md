@@ -19,7 +19,7 @@ That fix returned `ESTALE` if the second confirmation failed, so the kernel repe
 
 **Delayed requests.** A rename or unlink that the network delayed for a lease timeout still took effect. From format version 3 it carries the leases of its locks,
 and the root leader renews them in their log groups just before it logs the change. If one has ended, the request gets its stored result or `Fenced`.
-That costs one more round trip, from the root leader, which must reach those groups. No stored format changes. A deadline on the root leader's clock was
+That costs one more round trip, from the root leader. No stored format changes. A deadline on the root leader's clock was
 rejected, because it would not survive a failover. A delayed creation is not checked, because it replaces nothing.
 
 **Remains.** `flock` fences only its own file:

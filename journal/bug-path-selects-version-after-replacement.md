@@ -30,7 +30,7 @@ Its tests are `path_tags_no_version_that_its_file_got_after_a_replacement` and `
 which were expected to fail before, `a_distant_client_tags_and_restores_the_newest_step_of_steady_writers` and
 `a_repeated_restore_of_a_renamed_path_returns_its_first_result`.
 
-It costs one query of the root group by the log leader, which must reach that group. If a commit overtakes the first attempt, the file's commits are refused
+It costs one query of the root group by the log leader. If a commit overtakes the first attempt, the file's commits are refused
 as overload for two log entries and a second query, which is limited to 1 s. It needs a new command, so before `piecelog upgrade` both stay with the file that they opened.
 
 **Test.** `path_selects_no_version_that_its_file_got_after_a_replacement` fails without the fix.

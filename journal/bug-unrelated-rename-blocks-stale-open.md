@@ -19,3 +19,6 @@ would bring the bug back for all directories once a replica lags by 256 renames.
 
 **Cost.** Up to 4 KiB per log group in the root group's state. The snapshot chunk of the indexes changes, which no release has written.
 After more than 256 renames, a replica may need the commits up to a slightly later rename than the directory's own.
+
+**A regression,** which an independent test of this fix found: after `node recover`, a barrier kept an index of the lost log for good, where the next rename
+used to replace it. A new index now replaces all higher ones, and `node recover` records one. The test is `a_barrier_needs_no_index_that_a_recovery_has_lost`.

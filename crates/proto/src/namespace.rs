@@ -316,7 +316,8 @@ pub struct HoldFiles {
 }
 
 /// Deletes again the histories of the removed files of `group` from the ID `start`, and returns the
-/// `start` of the next request, if one is needed. Idempotent. Needs format version 3.
+/// `start` of the next request, if one is needed. It also lowers the indexes of rename barriers to
+/// the length of the recovered log. Idempotent. Needs format version 3.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RepeatDeletions {
     pub group: GroupId,

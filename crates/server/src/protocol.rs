@@ -4,6 +4,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use piecelog_proto::cluster::{ClusterMap, Endpoint, MapUpdate, NodeInfo};
+use piecelog_proto::log::RenewLease;
+use piecelog_proto::namespace::{Entry, LookupPath};
 use piecelog_proto::{GroupId, NodeId, define_methods};
 use serde::{Deserialize, Serialize};
 
@@ -24,7 +26,19 @@ define_methods! {
     165, Node: ReportUsage => ();
     168, Node: ReportDiskFault => ();
     179, Node: ListDiskFaults => DiskFaults;
+    186, Node: ForwardedLookup => Entry;
+    187, Node: ForwardedRenewal => ();
 }
+
+/// Makes a host of the root group send `request` to the leader of `group`. Needs format version 3.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Forwarded<R> {
+    pub(crate) group: GroupId,
+    pub(crate) request: R,
+}
+
+pub(crate) type ForwardedLookup = Forwarded<LookupPath>;
+pub(crate) type ForwardedRenewal = Forwarded<RenewLease>;
 
 /// A node with a `fault` notifies each host of the root group once a second.
 #[derive(Clone, Debug, Serialize, Deserialize)]

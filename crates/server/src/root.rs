@@ -5,6 +5,7 @@
 mod administration;
 mod backups;
 mod controller;
+mod forwarded_calls;
 mod gateway_requests;
 mod idle_timers;
 mod intents;
@@ -25,6 +26,8 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
 use piecelog_proto::cluster::ClusterMap;
+use piecelog_proto::log::RenewLease;
+use piecelog_proto::namespace::LookupPath;
 use piecelog_proto::{NodeId, RpcError};
 use piecelog_raft::{RaftHost, Replica};
 use piecelog_rpc::{Router, Secret};
@@ -113,6 +116,8 @@ impl RootService {
         self.register_path_requests(router);
         self.register_administration(router);
         router.add_async_handler(self, Self::record_served_version);
+        router.add_async_handler(self, Self::forward_call::<LookupPath>);
+        router.add_async_handler(self, Self::forward_call::<RenewLease>);
         router.add_handler(self, |_, GetRootFeatureLevel, _, responder| {
             responder.respond(Ok(RootMachine::MAX_LEVEL));
         });

@@ -75,8 +75,8 @@ impl LogGroup {
     /// Returns whether `path` names `file`.
     async fn confirm_path(&self, path: &StorePath, file: FileKey) -> Result<bool, RpcError> {
         let lookup = LookupPath { path: path.clone(), allow_stale: false };
-        let (router, deadline) = (&self.context.cluster_router, Instant::now() + LOOKUP_TIMEOUT);
-        match router.call_group(GroupId::ROOT, &lookup, deadline).await.map_err(|call| call.error) {
+        let deadline = Instant::now() + LOOKUP_TIMEOUT;
+        match self.context.call_group_by_any_route(GroupId::ROOT, lookup, deadline).await {
             Ok(entry) => Ok(entry.kind == EntryKind::File(file)),
             Err(RpcError::Failed(error))
                 if matches!(error.kind, ErrorKind::NotFound | ErrorKind::NotADirectory) =>

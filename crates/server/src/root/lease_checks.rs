@@ -10,6 +10,7 @@ use piecelog_proto::{GroupId, RpcError, format_error};
 use tokio::time::Instant;
 
 use super::RootService;
+use crate::context::CALL_TIMEOUT;
 
 impl RootService {
     /// Succeeds if all `leases` are valid when it returns, or if `request` already has a result.
@@ -26,7 +27,9 @@ impl RootService {
             Instant::now() + self.context.cluster_router.get_map().settings.lease_timeout;
         let renewals = leases.iter().map(|&(group, lease)| async move {
             let renewal = RenewLease { group, lease, settled: Default::default() };
-            self.context.call_group(group, &renewal).await
+            self.context
+                .call_group_by_any_route(group, renewal, Instant::now() + CALL_TIMEOUT)
+                .await
         });
         let error = match try_join_all(Vec::from_iter(renewals)).await {
             Ok(_) if Instant::now() < deadline => return Ok(()),

@@ -7,11 +7,11 @@
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use piecelog_proto::RpcError;
 use piecelog_proto::cluster::QUORUM_COUNT;
 use piecelog_proto::log::{Consistency, GetAppliedIndex, GetFileStatus};
 use piecelog_proto::namespace::{Entry, EntryKind, ModificationTime};
 use piecelog_proto::path::StorePath;
+use piecelog_proto::{GroupId, RpcError};
 use tokio::time::Instant;
 
 use super::RootService;
@@ -62,6 +62,17 @@ impl RootService {
                 tracing::debug!(%error, "the indexes of a rename barrier will be requested again");
             }
         }
+    }
+
+    /// Replaces the indexes that the recovery of `group` has removed from its log.
+    pub(super) async fn lower_barrier_indexes(&self, group: GroupId) -> Result<(), RpcError> {
+        let barrier = self.read_namespace(|namespace| namespace.barrier_indexes.last_barrier)?;
+        if barrier == 0 {
+            return Ok(());
+        }
+        let applied_index = self.context.call_group(group, &GetAppliedIndex { group }).await?;
+        let command = NamespaceCommand::RecordBarrierIndex { group, barrier, applied_index };
+        self.execute_command(RootCommand::Namespace(command)).await.map(drop)
     }
 
     async fn record_barrier_indexes(&self, deadline: Instant) -> Result<(), RpcError> {

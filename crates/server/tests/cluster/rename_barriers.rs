@@ -4,10 +4,14 @@ use std::time::Duration;
 
 use piecelog_client::Client;
 use piecelog_proto::cluster::ClusterMap;
+use piecelog_proto::log::{Consistency, GetAppliedIndex};
+use piecelog_proto::namespace::LookupStalePath;
+use piecelog_proto::path::StorePath;
 use piecelog_proto::{ErrorKind, Version};
 use piecelog_rpc::ClusterRouter;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
+use crate::fixture::call_root;
 use crate::separate_log_group::run_with_separate_log_group;
 
 /// Returns a client whose map still has format version 2.
@@ -52,5 +56,32 @@ fn a_rename_restricts_stale_opens_only_below_its_own_directory() {
         let file = reader.open_stale("/early/grid").await.unwrap();
         assert_eq!(file.read_stale(0, 100).await.unwrap().version, Version(2));
         assert_eq!(reader.open_stale("/late/grid").await.unwrap_err().kind, ErrorKind::Unavailable);
+    });
+}
+
+#[test]
+fn a_barrier_needs_no_index_that_a_recovery_has_lost() {
+    run_with_separate_log_group(async |cluster, client, log_indexes| {
+        let file = client.create("/draft/grid", false).await.unwrap();
+        sleep(Duration::from_secs(2)).await;
+        cluster.shut_down_node(log_indexes[0]).await;
+        for size in 0..2000 {
+            file.truncate(size).await.unwrap();
+        }
+        client.rename("/draft", "/final", false).await.unwrap();
+        let lost_nodes = [1, 2].map(|index| cluster.get_node_id(log_indexes[index]).to_string());
+        log_indexes[1..].iter().for_each(|&index| cluster.wipe_node(index));
+        cluster.start_nodes([log_indexes[0]]).await;
+        piecelog_admin::recover_groups(&client, &lost_nodes).await.unwrap();
+
+        let lookup = LookupStalePath { path: StorePath::parse("/final/grid").unwrap() };
+        let consistency = call_root(&client, lookup).await.unwrap().required_consistency;
+        let Some(Consistency::Applied { min_index }) = consistency else {
+            panic!("{consistency:?}")
+        };
+        let (request, deadline) =
+            (GetAppliedIndex { group: file.key().group }, Instant::now() + Duration::from_secs(20));
+        let applied_index = client.router().call_group(request.group, &request, deadline).await;
+        assert!(min_index <= applied_index.unwrap());
     });
 }

@@ -1,8 +1,56 @@
-//! The root leader reaches only one member of a log group.
+//! The root leader reaches only one member of a log group, or none.
 
-use piecelog_proto::GroupId;
+use std::time::Duration;
+
+use piecelog_client::{Client, File};
+use piecelog_proto::namespace::NamespaceChange;
+use piecelog_proto::path::StorePath;
+use piecelog_proto::{GroupId, Version};
+use tokio::time::sleep;
 
 use crate::fixture::{run_cluster, wait_until_resolved};
+use crate::log_service::create_tag;
+use crate::separate_log_group::run_with_separate_log_group;
+
+/// Cuts the root leader off from all hosts of the only log group, which has `/run/file`.
+fn run_without_links_to_log_group(scenario: impl AsyncFnOnce(&Client, File)) {
+    run_with_separate_log_group(async |cluster, client, log_indexes| {
+        // The root group gets its preferred leader meanwhile.
+        sleep(Duration::from_secs(30)).await;
+        let file = client.create("/run/file", false).await.unwrap();
+        let leader = client.router().get_presumed_leader(GroupId::ROOT).unwrap();
+        let (map, network) = (cluster.get_map(), &cluster.simulation.network);
+        for host in log_indexes.iter().map(|&index| cluster.machines[index].host()) {
+            network.set_link_blocked(&map.nodes[&leader].name, host, true);
+            network.set_link_blocked(host, &map.nodes[&leader].name, true);
+        }
+        sleep(Duration::from_secs(10)).await;
+        scenario(&client, file).await;
+    });
+}
+
+#[test]
+fn paths_and_leases_are_confirmed_without_a_link_to_the_root_leader() {
+    run_without_links_to_log_group(async |client, file| {
+        assert_eq!(client.add_tag("/run/file", create_tag("step")).await, Ok(Version(0)));
+        assert_eq!(client.restore_path("/run/file@step", false).await, Ok(Version(1)));
+        let [source, target] = ["/run", "/moved"].map(|path| StorePath::parse(path).unwrap());
+        let change = NamespaceChange::Rename { source, target, replace: false };
+        let locked_files = [file.bind_lease().await.unwrap()];
+        client
+            .change_namespace_under_leases(change, Default::default(), &locked_files)
+            .await
+            .unwrap();
+    });
+}
+
+#[test]
+#[should_panic(expected = "the creation needs a link")]
+fn a_file_is_created_without_a_link_to_the_root_leader() {
+    run_without_links_to_log_group(async |client, _| {
+        client.create("/other", false).await.expect("the creation needs a link");
+    });
+}
 
 #[test]
 fn the_only_member_that_the_root_leader_reaches_becomes_the_leader() {

@@ -32,10 +32,15 @@ impl BarrierIndexes {
     }
 
     pub(super) fn record_index(&mut self, group: GroupId, barrier: u64, applied_index: u64) {
-        if self.find_index(group, barrier).is_some() {
+        let records = Arc::make_mut(self.by_group.entry(group).or_default());
+        if records.last().is_some_and(|record| record.0 > barrier) {
             return;
         }
-        let records = Arc::make_mut(self.by_group.entry(group).or_default());
+        // After a recovery, the group's log may be shorter than it was.
+        records.retain(|record| record.1 <= applied_index);
+        if records.last().is_some_and(|record| record.0 == barrier) {
+            return;
+        }
         if records.len() == MAX_INDEXES_PER_GROUP {
             // The next record covers the barriers of a removed one. The gaps thereby stay
             // proportional to their age, so an old barrier never needs a recent index.
