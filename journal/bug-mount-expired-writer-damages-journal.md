@@ -22,7 +22,11 @@ and the root leader renews them in their log groups just before it logs the chan
 That costs one more round trip, from the root leader. No stored format changes. A deadline on the root leader's clock was
 rejected, because it would not survive a failover. A delayed creation is not checked, because it replaces nothing.
 
-**Remains.** `flock` fences only its own file:
+**Remains.** The commit of a write is checked only against the lease in its own log group. If the network delays it, and the mount renews that lease but not that of
+the lock, it still takes effect. The mount cannot recall a request, so the leader would have to confirm the other leases, as the root leader does. That needs new variants of the
+commit requests, and was not attempted for lack of time. `test_delayed_commit_under_an_expired_lock_has_no_effect` is expected to fail.
+
+`flock` fences only its own file:
 every HDF5 writer holds one, and would lose all of its other output.
 
 **Test.** `test_process_with_an_expired_lock_changes_no_other_file` and `change_continues_after_a_pause_only_if_its_locks_are_valid`.

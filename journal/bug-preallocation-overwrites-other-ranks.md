@@ -13,6 +13,10 @@ its `ftruncate` commits the batch. It doubles a file that already has the reques
 | Commit after every write of zeros | Not built. It splits any step that has an empty field, and misses the data that is written back |
 | **After a seek to the end, commit at once the writes that repeat the range of the last read or add only zeros** | Chosen. The first other write ends that, and a batch that has other writes is never split |
 
+**Ranks of one mount.** A second independent test showed that this was incomplete: rank 0 read zeros where the batch of rank 1 had data, and its write then committed that batch and
+overwrote it. A read now commits the mount's other batches that it overlaps, and a seek to the end those that extend the file. `NAME@` does neither, because it cannot write back, and
+would split the steps that it follows. Such a seek costs a second status request if the file has another writable open. `test_writable_descriptor_observes_the_batches_that_it_could_overwrite`.
+
 **Tests.** `test_batched_preallocation_keeps_the_data_of_other_ranks` and `test_zeros_stay_in_their_batch_unless_they_follow_a_seek_to_the_end`.
 
 **Cost.** Each such write is a version of its own. Any other overlapping writes of two machines still take effect in the order of their commits, as the option says.

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant, SystemTime};
 use fuser::asynchronous::{AttrResponse, StatfsResponse};
 use fuser::{Errno, FileAttr, FileHandle, FileType, INodeNo, SetAttr, TimeOrNow};
 use piecelog_admin::collect_cluster_status;
-use piecelog_client::{EntryKind, FileStatus, Snapshot, Version, VersionSelector};
+use piecelog_client::{ByteRange, EntryKind, FileStatus, Snapshot, Version, VersionSelector};
 use piecelog_proto::cluster::RedundancyScheme;
 use piecelog_proto::limits::MAX_FILE_BYTES;
 use piecelog_proto::namespace::{Entry, ModificationTime, NamespaceChange, Owner};
@@ -112,11 +112,17 @@ impl Mount {
                     self.refresh_open_entry(number, &file).await?;
                     node = self.get_node(number)?;
                 }
-                let status = file.fetch_status().await?;
+                let mut status = file.fetch_status().await?;
                 if let Some(writer) = file.get_writer()
                     && is_seek
                     && !is_own_thread(thread_id)
                 {
+                    let other_opens = self.list_other_batches(&file);
+                    if other_opens.iter().any(|other| !other.is_snapshot()) {
+                        let extension = ByteRange::new(status.size, u64::MAX);
+                        writer.settle_other_batches(&other_opens, extension).await;
+                        status = file.fetch_status().await?;
+                    }
                     writer.preallocation.record_seek(status.size);
                 }
                 status

@@ -117,6 +117,13 @@ impl Batch {
         }
     }
 
+    /// Commits the batch if it writes to `range` at fixed offsets.
+    pub(crate) async fn commit_overlap(&mut self, range: ByteRange) {
+        if self.version.as_ref().is_some_and(|version| version.mode == TransactionMode::Write) {
+            self.commit_before(TransactionMode::Write, range).await;
+        }
+    }
+
     /// Returns the size that a file of `size` bytes has after the commit.
     pub(crate) fn predict_size(&self, size: u64) -> u64 {
         match &self.version {

@@ -22,6 +22,8 @@ use crate::thread_status::find_process_id;
 pub(crate) struct ProcessLocks {
     /// One locked file for each lease.
     files: BTreeMap<(GroupId, Option<LeaseId>), File>,
+    /// All locked files of a call. A merge omits them.
+    pub(crate) file_keys: Vec<FileKey>,
     lease_timeout: Duration,
 }
 
@@ -79,6 +81,7 @@ impl Mount {
         }
         let add_lease = |file: File| ((file.key().group, file.get_bound_lease_id()), file);
         ProcessLocks {
+            file_keys: locked_files.iter().map(File::key).collect(),
             files: locked_files.into_iter().map(add_lease).collect(),
             lease_timeout: self.client.router().poll_lease_timeout(),
         }

@@ -277,9 +277,8 @@ impl AsyncFilesystem for Dispatcher {
         }
         let caller = self.0.identify_caller(context.pid(), number);
         let file = self.0.locks.select_read_handle(&open_file, handle, owner);
-        let data = open_file
-            .read_range(&file, caller, is_direct, offset, size.into(), &self.0.shutdown)
-            .await;
+        let data =
+            open_file.read_range(&file, caller, is_direct, offset, size.into(), &self.0).await;
         if data.is_err() && open_file.is_snapshot() {
             self.0
                 .fail_whole_read(context.pid(), number, open_file.fetch_status().await?.size)

@@ -21,7 +21,6 @@ use crate::mount::Mount;
 use crate::mount_root::MountRoot;
 use crate::parallel_readahead::ParallelReadahead;
 use crate::pinned_version::PinnedVersion;
-use crate::shutdown::Shutdown;
 use crate::system_call::{Activity, find_activity, is_copy_shortened};
 use crate::thread_status::find_process_id;
 use crate::writer::Writer;
@@ -123,7 +122,7 @@ impl OpenFile {
         is_direct: bool,
         offset: u64,
         length: u64,
-        shutdown: &Shutdown,
+        mount: &Mount,
     ) -> Result<Bytes> {
         if let Access::Snapshot(version) = &self.access {
             version.record_reader(caller.thread_id);
@@ -143,7 +142,8 @@ impl OpenFile {
                     .await
             }
             Access::Latest(writer) if is_direct => {
-                writer.read_part(read_handle, caller, offset, length, shutdown).await
+                let (other_opens, shutdown) = (mount.list_other_batches(self), &mount.shutdown);
+                writer.read_part(read_handle, caller, offset, length, &other_opens, shutdown).await
             }
             // In some kernels, splicing ignores `FOPEN_DIRECT_IO`, and would return these pages
             // again after they are overwritten. `EINVAL` makes callers fall back to `read`.
@@ -153,7 +153,7 @@ impl OpenFile {
                 Err(Errno::EINVAL)
             }
             Access::Latest(_) => {
-                shutdown.require_running()?;
+                mount.shutdown.require_running()?;
                 Ok(self.file.read(offset, length).await.map_err(convert_error)?.data)
             }
         }
@@ -235,6 +235,17 @@ impl Mount {
     /// Orders the batched writes to the file `key` before a call. Their descriptors report any failure.
     pub(crate) async fn settle_batches(&self, key: FileKey) {
         let _ = self.commit_batches(Some(key)).await;
+    }
+
+    /// Like [`Self::settle_batches`], for the writes to other files under a lock on the file `key`.
+    /// It must precede the release of that lock, whose lease their commit confirms.
+    pub(crate) async fn settle_protected_batches(&self, key: FileKey) {
+        if self.options.batch_writes {
+            let files = self.files.list_items(|file| !file.is_snapshot());
+            let writers = files.iter().filter_map(|file| file.get_writer());
+            join_all(Vec::from_iter(writers.map(|writer| writer.settle_protected_batch(key))))
+                .await;
+        }
     }
 
     /// Like [`Self::settle_batches`], for the process of `thread_id` and the opens that satisfy `is_selected`.

@@ -23,6 +23,7 @@ mod dispatch;
 mod error;
 mod event_marks;
 mod failed_reads;
+mod fill_values;
 mod guard_holder;
 mod handles;
 mod helper_threads;

@@ -36,6 +36,11 @@ pub(crate) struct Holder {
 }
 
 impl Holder {
+    fn has_exclusive_range(&self) -> bool {
+        self.last_request.kind == LockKind::Fcntl
+            && self.ranges.iter().any(|(_, &held_type)| held_type == LockType::Write)
+    }
+
     fn is_sender_of(&self, request: &LockRequest) -> bool {
         (self.last_request.kind, self.last_request.owner) == (request.kind, request.owner)
             && self.last_request.inode_number == request.inode_number
@@ -81,10 +86,7 @@ impl LockTable {
     /// Returns the process and the handle of each holder of an exclusive `fcntl` lock.
     pub(crate) fn list_exclusive_holders(&self) -> Vec<(u32, File)> {
         (self.holders.lock().values().flatten())
-            .filter(|holder| holder.last_request.kind == LockKind::Fcntl)
-            .filter(|holder| {
-                holder.ranges.iter().any(|(_, &held_type)| held_type == LockType::Write)
-            })
+            .filter(|holder| holder.has_exclusive_range())
             .map(|holder| (holder.process_id, holder.file.clone()))
             .collect()
     }
@@ -167,6 +169,17 @@ impl LockTable {
         (self.holders.lock().get(&key).into_iter().flatten()).any(|holder| {
             holder.last_request.kind == LockKind::Fcntl && holder.process_id == process_id
         })
+    }
+
+    /// Returns whether a holder whose last request satisfies `is_selected` has an exclusive `fcntl` lock
+    /// on the file `key`.
+    pub(crate) fn has_exclusive_range(
+        &self,
+        key: FileKey,
+        is_selected: impl Fn(&LockRequest) -> bool,
+    ) -> bool {
+        (self.holders.lock().get(&key).into_iter().flatten())
+            .any(|holder| is_selected(&holder.last_request) && holder.has_exclusive_range())
     }
 
     pub(crate) fn has_holders(&self, key: FileKey) -> bool {

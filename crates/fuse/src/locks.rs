@@ -142,6 +142,13 @@ impl Mount {
         is_blocking: bool,
     ) -> Result<()> {
         self.settle_batches(open_file.file.key()).await;
+        if request.lock_type != LockType::Write
+            && self
+                .locks
+                .has_exclusive_range(open_file.file.key(), |last| last.owner == request.owner)
+        {
+            self.settle_protected_batches(open_file.file.key()).await;
+        }
         open_file.commit_batch().await?;
         if request.is_redundant(open_file) {
             return Ok(());
@@ -192,6 +199,9 @@ impl Mount {
         key: FileKey,
         is_released: impl Fn(&LockRequest) -> bool,
     ) {
+        if self.locks.has_exclusive_range(key, &is_released) {
+            self.settle_protected_batches(key).await;
+        }
         for (file, unlock) in self.locks.take_waiting_ranges(key, &is_released) {
             self.settle_batches(key).await;
             // A repetition could release a later lock. After a failure, the next close releases all.

@@ -9,6 +9,7 @@ use nix::mount::{MntFlags, umount2};
 use rustix::fs::{CWD, Mode, OFlags, open};
 
 use crate::mount::find_device;
+use crate::mount_root::find_mount_directory;
 
 pub(crate) struct MountPoint {
     /// Leads through `_parent`. It is also valid in helper threads, which lack that descriptor.
@@ -29,11 +30,10 @@ impl MountPoint {
 
     /// Removes the mount of `device`. After `umount -l`, the directory has none, or that of a successor.
     pub(crate) fn unmount(&self, device: u64, mut unmounter: SessionUnmounter) -> io::Result<()> {
-        let has_mount = |path| find_device(CWD, path).is_ok_and(|other| other == device);
-        if has_mount(&self.original_path) {
+        if find_device(CWD, &self.original_path).is_ok_and(|other| other == device) {
             unmounter.unmount()?;
-        } else if has_mount(&self.path) {
-            umount2(&self.path, MntFlags::MNT_DETACH)?;
+        } else if let Some(directory) = find_mount_directory(&self.path, device) {
+            umount2(&directory, MntFlags::MNT_DETACH)?;
         }
         Ok(())
     }

@@ -53,7 +53,7 @@ impl MountRoot {
 }
 
 /// Returns a path of the root of the file system `device`. That is `directory` until `mount --move`.
-fn find_mount_directory(directory: &Path, device: u64) -> Option<PathBuf> {
+pub(crate) fn find_mount_directory(directory: &Path, device: u64) -> Option<PathBuf> {
     let has_mount = |path: &PathBuf| find_device(CWD, path).is_ok_and(|other| other == device);
     Some(directory.to_owned()).filter(has_mount).or_else(|| {
         let table = fs::read("/proc/self/mountinfo").ok()?;

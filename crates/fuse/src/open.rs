@@ -148,7 +148,9 @@ impl Mount {
                 };
                 locks.run_change(truncation).await?;
             }
-            (file, Access::Latest(Box::new(Writer::new(self.options, *self.device.wait().await))))
+            let is_writable = flags.0 & libc::O_ACCMODE != libc::O_RDONLY;
+            let writer = Writer::new(self.options, *self.device.wait().await, is_writable);
+            (file, Access::Latest(Box::new(writer)))
         };
         let version = match &access {
             Access::Snapshot(pinned) => pinned.get_status().version,

@@ -257,14 +257,17 @@ pub(crate) async fn find_calling_library(thread_id: u32) -> Option<String> {
     read_arguments(thread_id).await.ok()?;
     let stack_pointer = parse_address(read_call_line(thread_id).ok()?.split(' ').nth(7)?)?;
     let address = read_words(thread_id, stack_pointer, 1).await.ok()?[0];
-    // The read can wait for a page fault, which this process may have to serve.
-    let mappings =
-        spawn_blocking(move || fs::read(format!("/proc/{thread_id}/maps"))).await.ok()?.ok()?;
-    String::from_utf8_lossy(&mappings).lines().find_map(|line| {
+    read_mappings(thread_id).await?.lines().find_map(|line| {
         let (start, end) = line.split(' ').next()?.split_once('-')?;
         let name = line.rsplit_once('/')?.1;
         (parse_address(start)?..parse_address(end)?).contains(&address).then(|| name.to_owned())
     })
+}
+
+pub(crate) async fn read_mappings(thread_id: u32) -> Option<String> {
+    // The read can wait for a page fault, which this process may have to serve.
+    let mappings = spawn_blocking(move || fs::read(format!("/proc/{thread_id}/maps"))).await;
+    Some(String::from_utf8_lossy(&mappings.ok()?.ok()?).into_owned())
 }
 
 /// Returns whether `thread_id` is known to request a lock for an open file description.

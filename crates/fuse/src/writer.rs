@@ -13,7 +13,9 @@ use bytes::Bytes;
 use fuser::Errno;
 use futures::future::OptionFuture;
 use futures::{Stream, StreamExt, TryFutureExt, TryStreamExt, stream};
-use piecelog_client::{ByteRange, File, TransactionMode, VersionSelector, WriteRange};
+use parking_lot::Mutex;
+use piecelog_client::{ByteRange, File, FileKey, TransactionMode, VersionSelector, WriteRange};
+use rustc_hash::FxHashSet;
 
 use crate::append_position::AppendPosition;
 use crate::attributes::VersionStatus;
@@ -23,6 +25,7 @@ use crate::caller_memory::CallerBuffers;
 use crate::caller_stop::CallerStop;
 use crate::change_checks::ProcessLocks;
 use crate::error::{Result, convert_error};
+use crate::fill_values::FillDetector;
 use crate::handles::{OpenFile, settle_process_opens};
 use crate::mount::MountOptions;
 use crate::preallocation::Preallocation;
@@ -54,8 +57,12 @@ pub(crate) struct Writer {
     calls: UnfinishedCalls,
     has_failed_write: AtomicBool,
     batch: Option<tokio::sync::Mutex<Batch>>,
+    /// The other files whose locks may protect the batch. It is readable while a commit waits.
+    locked_file_keys: Mutex<FxHashSet<FileKey>>,
+    is_writable: bool,
     pub(crate) append_position: Arc<AppendPosition>,
     pub(crate) preallocation: Preallocation,
+    fill_detector: FillDetector,
 }
 
 /// Reads `range` from the latest version. It fails if the locks that bind `file` were lost by then.
@@ -70,14 +77,17 @@ async fn fetch_chunks(file: &File, range: ByteRange) -> piecelog_client::Result<
 }
 
 impl Writer {
-    pub(crate) fn new(options: MountOptions, device: u64) -> Self {
+    pub(crate) fn new(options: MountOptions, device: u64, is_writable: bool) -> Self {
         Self {
             options,
             calls: UnfinishedCalls::default(),
             has_failed_write: AtomicBool::new(false),
             batch: options.batch_writes.then(Default::default),
+            locked_file_keys: Mutex::default(),
+            is_writable,
             append_position: Arc::new(AppendPosition::new(device)),
             preallocation: Preallocation::default(),
+            fill_detector: FillDetector::default(),
         }
     }
 
@@ -135,6 +145,7 @@ impl Writer {
         caller: Caller,
         offset: u64,
         length: u64,
+        other_opens: &[Arc<OpenFile>],
         shutdown: &Shutdown,
     ) -> Result<Bytes> {
         let request =
@@ -146,6 +157,7 @@ impl Writer {
                 self.commit_batch().await?;
                 let arguments = self.describe_call(request).await?;
                 let remainder = ByteRange::new(offset, offset + arguments.byte_count);
+                self.settle_other_batches(other_opens, remainder).await;
                 self.preallocation.record_read(remainder);
                 let call = UnfinishedCall {
                     first_request: request,
@@ -175,6 +187,31 @@ impl Writer {
         match &self.batch {
             Some(batch) => batch.lock().await.commit().await,
             None => Ok(()),
+        }
+    }
+
+    /// Commits the batch if a lock on the file `key` protects it. Its own descriptor reports a failure.
+    pub(crate) async fn settle_protected_batch(&self, key: FileKey) {
+        if let Some(batch) = &self.batch
+            && self.locked_file_keys.lock().contains(&key)
+        {
+            let mut batch = batch.lock().await;
+            let _ = batch.commit().await;
+            self.locked_file_keys.lock().clear();
+        }
+    }
+
+    /// Commits the batches of `other_opens` that write to `range`, before this descriptor observes it.
+    /// It could otherwise overwrite them with what it has observed.
+    pub(crate) async fn settle_other_batches(
+        &self,
+        other_opens: &[Arc<OpenFile>],
+        range: ByteRange,
+    ) {
+        if self.is_writable {
+            for other in other_opens.iter().filter_map(|other| other.get_writer()?.batch.as_ref()) {
+                other.lock().await.commit_overlap(range).await;
+            }
         }
     }
 
@@ -260,6 +297,9 @@ impl Writer {
             locks.confirm_leases().await?;
             let chunks: Vec<_> = chunks.try_collect().await?;
             let is_preallocation = !is_append && self.preallocation.record_write(range, &chunks);
+            let is_fill = !is_append
+                && call.arguments.moved_descriptor.is_none()
+                && self.fill_detector.is_fill(thread_id, &chunks).await;
             if is_append {
                 settle_process_opens(thread_id, other_opens).await;
             }
@@ -268,8 +308,9 @@ impl Writer {
             }
             let mut batch = batch.lock().await;
             let is_only_call = batch.is_empty();
+            self.locked_file_keys.lock().extend(&locks.file_keys);
             batch.add_call(thread_id, file, mode, chunks, locks).await?;
-            if is_preallocation && is_only_call {
+            if is_fill || is_preallocation && is_only_call {
                 batch.commit().await?;
             }
             drop(batch);

@@ -171,3 +171,39 @@ def test_zeros_stay_in_their_batch_unless_they_follow_a_seek_to_the_end(start_mo
         for data in (bytes(4), b"data", bytes(4)):
             stream.write(data)
         assert file.stat().version == 0
+
+
+@pytest.mark.parametrize("release", ["unlock", "downgrade", "close"])
+def test_release_of_a_lock_commits_the_batches_that_it_protects(start_mount, file, release):
+    path = start_mount("--batch-writes").path / file.path[1:]
+    with path.open("r+b", buffering=0) as stream, path.with_name("lock").open("w+b") as lock_file:
+        stream.write(b"un")
+        fcntl.lockf(lock_file, fcntl.LOCK_EX)
+        fcntl.lockf(lock_file, fcntl.LOCK_UN)
+        assert file.stat().version == 0
+        fcntl.lockf(lock_file, fcntl.LOCK_EX)
+        stream.write(b"locked")
+        assert b"locked" not in file.read().data
+        if release == "close":
+            lock_file.close()
+        else:
+            fcntl.lockf(lock_file, fcntl.LOCK_UN if release == "unlock" else fcntl.LOCK_SH)
+        assert file.read().data == b"unlocked"
+
+
+def test_writable_descriptor_observes_the_batches_that_it_could_overwrite(start_mount, file):
+    file.write(0, b"----")
+    path = start_mount("--batch-writes").path / file.path[1:]
+    with (
+        path.open("r+b", buffering=0) as first,
+        path.open("r+b", buffering=0) as second,
+        open(f"{path}@", "rb", buffering=0) as follower,
+    ):
+        first.write(b"ab")
+        assert second.seek(0, os.SEEK_END) == 4
+        assert os.pread(second.fileno(), 2, 2) == os.pread(follower.fileno(), 2, 0) == b"--"
+        assert file.stat().version == 1
+        assert os.pread(second.fileno(), 4, 0) == b"ab--"
+        first.write(b"cdef")
+        assert follower.seek(0, os.SEEK_END) == 4
+        assert second.seek(0, os.SEEK_END) == 6

@@ -1,13 +1,15 @@
-"""A rename or unlink that the network delays until the lock of its process has expired."""
+"""A rename, unlink or commit that the network delays until the lock of its process has expired."""
 
 import errno
 import fcntl
+import json
 import signal
 import socket
+import struct
 import threading
 import tomllib
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 
 import pytest
 from cluster_fixtures import Cluster
@@ -59,11 +61,73 @@ class DelayingProxy:
             destination.shutdown(socket.SHUT_WR)
 
 
+class CommitDelayingProxy(DelayingProxy):
+    """Delays the first commit once it is armed, and the renewals of one lease until its response.
+
+    That is the last lease of `lock_group` that was renewed before the commit.
+    """
+
+    # See docs/formats/wire.md. The prefix of each of these bodies identifies its lease.
+    HEADER = struct.Struct("<IIIHQQ")
+    RENEW_LEASE, COMMITS, LEASE_PREFIX_LENGTH = 301, (303, 360), 8
+
+    def __init__(self):
+        super().__init__()
+        self.lock_group = self.lock_lease = self.commit_lease = self.held_call = None
+
+    def copy_bytes(self, source, destination):
+        def send_frame(frame, event):
+            if event:
+                event.wait()
+            with suppress(OSError), send_lock:
+                destination.sendall(frame)
+
+        send_lock = threading.Lock()
+        with suppress(OSError, struct.error), source.makefile("rb") as stream:
+            destination.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            while header := stream.read(self.HEADER.size):
+                _, body_length, payload_length, method, call_id, _ = self.HEADER.unpack(header)
+                frame = header + stream.read(body_length + payload_length)
+                lease = frame[self.HEADER.size :][: self.LEASE_PREFIX_LENGTH]
+                event = None
+                if method in self.COMMITS and self.armed.is_set():
+                    self.armed.clear()
+                    self.commit_lease, self.held_call = lease, (destination, call_id)
+                    self.held.set()
+                elif method == self.RENEW_LEASE and lease[0] == self.lock_group:
+                    if not self.held.is_set():
+                        self.lock_lease = lease
+                    elif lease == self.lock_lease:
+                        event = self.answered
+                elif (source, call_id) == self.held_call:
+                    self.answered.set()
+                if method in self.COMMITS and lease == self.commit_lease:
+                    event = self.released
+                if event:
+                    threading.Thread(target=send_frame, args=(frame, event), daemon=True).start()
+                else:
+                    send_frame(frame, None)
+        with suppress(OSError):
+            destination.shutdown(socket.SHUT_WR)
+
+
 @pytest.fixture(scope="module")
 def proxied_cluster(tmp_path_factory):
-    cluster = Cluster(tmp_path_factory.mktemp("proxied"), "--no-tls", "--lease-timeout", "2s")
+    with run_proxied_cluster(tmp_path_factory.mktemp("proxied"), DelayingProxy()) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def commit_proxied_cluster(tmp_path):
+    with run_proxied_cluster(tmp_path / "cluster", CommitDelayingProxy()) as cluster:
+        yield cluster
+
+
+@contextmanager
+def run_proxied_cluster(directory, proxy):
+    cluster = Cluster(directory, "--no-tls", "--lease-timeout", "2s")
     cluster.stop()
-    cluster.proxy = DelayingProxy()
+    cluster.proxy = proxy
     for path in cluster.directory.glob("nodes/*.toml"):
         text = path.read_text()
         host, port = tomllib.loads(text)["address"].split(":")
@@ -113,3 +177,35 @@ def test_delayed_change_under_an_expired_lock_has_no_effect(
         assert other_journal.read_bytes() == b"new"
         # The mount may notice the end of its lease before it reads the refusal.
         assert error.errno in (errno.ESTALE, errno.EIO)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a known issue")
+def test_delayed_commit_under_an_expired_lock_has_no_effect(commit_proxied_cluster, start_mount):
+    def create_file(name):
+        (mount.path / name).touch()
+        return json.loads(cluster.run_command("stat", f"/{name}", "--json"))["log_group"]
+
+    cluster, proxy = commit_proxied_cluster, commit_proxied_cluster.proxy
+    mount, other_mount = (start_mount(cluster=cluster) for _ in range(2))
+    proxy.lock_group = create_file("db")
+    name = next(name for name in map(str, range(100)) if create_file(name) != proxy.lock_group)
+    with (
+        (mount.path / "db").open("wb") as database,
+        (mount.path / name).open("wb", buffering=0) as journal,
+        ThreadPoolExecutor() as executor,
+    ):
+        fcntl.lockf(database, fcntl.LOCK_EX)
+        proxy.armed.set()
+        executor.submit(journal.write, b"old")
+        try:
+            assert proxy.held.wait(TIMEOUT_SECONDS)
+            with (other_mount.path / "db").open("r+b") as successor:
+                fcntl.lockf(successor, fcntl.LOCK_EX)
+                (other_mount.path / name).write_bytes(b"new")
+            proxy.released.set()
+            assert proxy.answered.wait(TIMEOUT_SECONDS)
+        finally:
+            proxy.released.set()
+            proxy.answered.set()
+    if (other_mount.path / name).read_bytes() != b"new":
+        pytest.fail("the delayed commit has overwritten the data of the next holder")

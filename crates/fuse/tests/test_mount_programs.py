@@ -54,6 +54,25 @@ def test_batched_preallocation_keeps_the_data_of_other_ranks(
     assert file.read().data.count(b"n") == size
 
 
+LONG_FILL_VALUE = pytest.param(
+    3, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+)
+
+
+@pytest.mark.parametrize("member_count", [1, LONG_FILL_VALUE])
+def test_batched_fill_values_keep_the_data_of_other_ranks(
+    cluster, start_mount, file, tmp_path, member_count
+):
+    paths = [start_mount("--batch-writes").path / file.path[1:] for _ in range(2)]
+    flags = run_command("pkg-config", "--cflags", "--libs", "hdf5-mpich").split()
+    source = Path(__file__).with_name("programs") / "fill_value.c"
+    run_command("mpicc.mpich", source, *flags, cwd=tmp_path)
+    command = ["mpiexec.mpich", "-n", "2", tmp_path / "a.out", str(member_count), *paths]
+    run_command(*command, env=cluster.get_environment())
+    with h5py.File(paths[0]) as result:
+        assert np.array_equal(result["values"][:].ravel(), np.arange(1000 * member_count))
+
+
 def test_fortran_direct_access_with_halos(write_grid):
     path = write_grid("mpich", "direct_access.f90", "independent")
     assert path.read_bytes() == EXPECTED_GRID.tobytes()

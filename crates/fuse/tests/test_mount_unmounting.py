@@ -69,6 +69,17 @@ def test_mount_updates_open_files_after_a_move(start_mount, file, tmp_path, laun
     assert mount.process.wait(60) == 0
 
 
+def test_sigterm_removes_a_moved_mount(start_mount, tmp_path):
+    with ExitStack() as stack:
+        subprocess.check_call(["mount", "--bind", "--make-private", tmp_path, tmp_path])
+        stack.callback(subprocess.check_call, ["umount", "--lazy", tmp_path])
+        mount, target = start_mount(), tmp_path / "target"
+        target.mkdir()
+        subprocess.check_call(["mount", "--move", mount.path, target])
+        mount.stop()
+        assert str(target) not in Path("/proc/self/mountinfo").read_text()
+
+
 def test_removal_of_a_mark_does_not_make_the_mount_busy(start_mount, file, tmp_path):
     """A lookup makes its mount busy, so no removal may use the mount point."""
 
