@@ -5,10 +5,12 @@ use std::time::Duration;
 use piecelog_admin::verify_path;
 use piecelog_client::{Bytes, Client, ClientOptions, File};
 use piecelog_proto::cluster::NodeRoles;
+use piecelog_proto::membership::NodeChange;
+use piecelog_proto::storage::GetStorageStatus;
 use piecelog_sim_platform::DirectoryFault;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
-use crate::fixture::{TestCluster, create_spec, run_unstarted, wait_until_resolved};
+use crate::fixture::{TestCluster, change_node, create_spec, run_unstarted, wait_until_resolved};
 
 /// The nodes before this one have only the log role, and the others only the storage role.
 const FIRST_STORAGE_INDEX: usize = 3;
@@ -172,5 +174,99 @@ fn nodes_that_start_during_a_stall_of_their_second_disks_lose_no_piece() {
         };
         tokio::join!(cluster.start_nodes(indexes), end_stall);
         wait_for_all_parts(client).await;
+    });
+}
+
+/// Restarts the nodes at `indexes`, with `fault` on their second disks.
+async fn restart_nodes(
+    cluster: &mut TestCluster,
+    indexes: &[usize],
+    fault: Option<DirectoryFault>,
+) {
+    for &index in indexes {
+        cluster.shut_down_node(index).await;
+        let fault = fault.map(|fault| ("/second".into(), fault));
+        cluster.machines[index].disk().set_directory_fault(fault);
+    }
+    cluster.start_nodes(indexes.iter().copied()).await;
+}
+
+/// Replaces the storage nodes with `new_count` others, and returns the indexes of the drained nodes.
+async fn replace_storage_nodes(
+    cluster: &mut TestCluster,
+    client: &Client,
+    new_count: usize,
+) -> Vec<usize> {
+    let indexes = Vec::from_iter(FIRST_STORAGE_INDEX..cluster.machines.len());
+    for _ in 0..new_count {
+        let index = cluster.add_machine();
+        cluster.configs.nodes[index].roles = NodeRoles { log: false, storage: true };
+        cluster.start_nodes([index]).await;
+    }
+    cluster.wait_for_map(|map| map.nodes.len() == cluster.machines.len()).await;
+    let nodes = Vec::from_iter(indexes.iter().map(|&index| cluster.get_node_id(index)));
+    for &node in &nodes {
+        change_node(client, node, NodeChange::Drain).await.unwrap();
+    }
+    cluster.wait_for_map(|map| nodes.iter().all(|&node| map.count_groups(node) == 0)).await;
+    sleep(Duration::from_secs(10)).await;
+    indexes
+}
+
+/// Fails unless fsck finds every part, and the nodes at `drained_indexes` delete all of theirs.
+async fn check_handover(cluster: &TestCluster, client: &Client, drained_indexes: &[usize]) {
+    sleep(Duration::from_secs(60)).await;
+    let report = verify_path(client, "/", drop).await.unwrap();
+    assert!(report.is_success() && report.pending_piece_count == 0, "pieces are lost: {report}");
+    for &index in drained_indexes {
+        let endpoint = cluster.get_map().get_endpoint(cluster.get_node_id(index)).unwrap();
+        let deadline = Instant::now() + DETECTION_TIME;
+        let status = client.router().pool().call(&endpoint, &GetStorageStatus, deadline).await;
+        assert_eq!(status.unwrap().piece_count, 0);
+    }
+}
+
+fn drain_without_second_disks(old_count: usize, new_count: usize) {
+    run_with_storage_nodes(old_count, async |cluster, client, file| {
+        append_pieces(file, 32).await;
+        let indexes = Vec::from_iter(FIRST_STORAGE_INDEX..cluster.machines.len());
+        restart_nodes(cluster, &indexes, Some(DirectoryFault::Dead)).await;
+        replace_storage_nodes(cluster, client, new_count).await;
+        restart_nodes(cluster, &indexes, None).await;
+        check_handover(cluster, client, &indexes).await;
+    });
+}
+
+#[test]
+#[should_panic(expected = "pieces are lost")]
+fn disks_that_return_after_a_drain_lose_no_copy() {
+    drain_without_second_disks(3, 3);
+}
+
+#[test]
+#[should_panic(expected = "pieces are lost")]
+fn disks_that_return_after_a_drain_lose_no_shard() {
+    drain_without_second_disks(6, 6);
+}
+
+#[test]
+#[should_panic(expected = "pieces are lost")]
+fn disks_that_return_after_a_conversion_lose_no_shard() {
+    drain_without_second_disks(6, 3);
+}
+
+#[test]
+fn a_drain_without_one_disk_loses_no_piece_that_has_two_copies() {
+    run_with_storage_nodes(3, async |cluster, client, file| {
+        cluster.shut_down_node(5).await;
+        append_pieces(file, 32).await;
+        cluster.shut_down_node(4).await;
+        restart_nodes(cluster, &[3], Some(DirectoryFault::Dead)).await;
+        cluster.start_nodes([5]).await;
+        sleep(Duration::from_secs(100)).await;
+        assert!(cluster.get_map().storage_groups.values().all(|group| !group.previous.is_empty()));
+        cluster.start_nodes([4]).await;
+        let indexes = replace_storage_nodes(cluster, client, 3).await;
+        check_handover(cluster, client, &indexes).await;
     });
 }
