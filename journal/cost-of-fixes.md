@@ -18,3 +18,17 @@ The cause is unknown. Nine more pairs of 16 to 20 s, up to f192838, show a step 
 3.29, 2.99 and 3.33 GB/s against 2.71, 2.62 and 2.75. It is not the scrubber, which starts later, nor compaction, since `compaction_rate=0` has it too,
 and nothing is read from the disk. After the step, the nodes get half as many `FetchParts` requests, unevenly, for the same CPU time.
 The mount's added requests to the root group, `fsck` and the gateway's downloads were not timed.
+
+## At c82bb01
+
+The same method, with three alternating runs. This commit also submits direct writes from a kernel thread, for disks that hang.
+
+| `piecelog bench forecast` | Figure | b3dce38 | c82bb01 |
+|---|---|---|---|
+| `--rate 3000 --duration 20s` | Write p99, ms | 7.93, 7.12, 7.54 | 7.60, 7.97, 6.94 |
+| | Read p99, ms | 5.10, 4.50, 5.12 | 4.95, 4.54, 4.56 |
+| | Reads, GB/s | 3.31, 3.45, 3.23 | 2.93, 2.64, 2.85 |
+| `--rate 0 --readers 0 --write-size 16..4KiB --duration 8s` | Writes/s | 101,598; 96,833; 93,719 | 93,380; 88,866; 98,601 |
+| The same with `--clients 1 --duration 5s` | Median write, ms | 0.65, 0.84, 0.79 | 0.76, 0.96, 0.79 |
+
+By the medians, reads are 14% slower and small writes 4% slower. The ranges of the writes overlap.

@@ -31,6 +31,17 @@ pub async fn find_node(client: &Client, node: &str) -> Result<NodeId> {
     Ok(find_identities(&*client.router().fetch_newest_map().await, node)?[0])
 }
 
+/// Like [`find_node`], but only for a node called `name`, because another may take an address.
+pub async fn find_node_with_name(
+    client: &Client,
+    node: &str,
+    name: Option<&str>,
+) -> Option<NodeId> {
+    let map = client.router().fetch_newest_map().await;
+    let id = find_identities(&map, node).ok()?[0];
+    (Some(map.nodes[&id].name.as_str()) == name).then_some(id)
+}
+
 /// Returns one or more identities, of which the lost ones come last.
 fn find_identities(map: &ClusterMap, node: &str) -> Result<Vec<NodeId>> {
     let mut matches = Vec::from_iter(map.nodes.iter().filter(|(id, member)| {

@@ -11,7 +11,9 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use clap::{Args, Subcommand};
 use indicatif::{ProgressBar, ProgressFinish};
-use piecelog_admin::{change_node, collect_cluster_status, fetch_settings, find_node};
+use piecelog_admin::{
+    change_node, collect_cluster_status, fetch_settings, find_node, find_node_with_name,
+};
 use piecelog_client::Client;
 use piecelog_proto::cluster::NodeState;
 use piecelog_proto::membership::NodeChange;
@@ -74,9 +76,7 @@ impl NodeCommand {
         };
         options.run_with_client(async |client| {
             let mut id = find_node(client, &node).await?;
-            // Another node may take the address while the command waits.
-            let map = client.router().get_map();
-            let name = map.nodes.get(&id).map_or(&node, |member| &member.name);
+            let name = client.router().get_map().nodes.get(&id).map(|member| member.name.clone());
             loop {
                 change_node(client, id, change).await?;
                 if change == NodeChange::DeclareLost {
@@ -93,8 +93,8 @@ impl NodeCommand {
                     wait_until_drained(client, id, change == NodeChange::Remove).await?;
                 }
                 // The node may have taken a new identity meanwhile.
-                match find_node(client, name).await {
-                    Ok(successor) if successor != id => id = successor,
+                match find_node_with_name(client, &node, name.as_deref()).await {
+                    Some(successor) if successor != id => id = successor,
                     _ => break,
                 }
             }

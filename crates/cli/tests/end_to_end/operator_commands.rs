@@ -1,6 +1,8 @@
 //! Backups, configuration files and exit codes, at their edges.
 
 use std::fs::{self, File};
+use std::io::Write;
+use std::net::TcpStream;
 use std::os::unix::fs::{FileExt, PermissionsExt};
 
 use bytesize::ByteSize;
@@ -86,4 +88,16 @@ fn a_clone_keeps_the_name_and_a_download_keeps_the_mode() {
     File::create(&path).unwrap().set_permissions(fs::Permissions::from_mode(0o666)).unwrap();
     cluster.cli.run(&format!("get /copies/file {path}"));
     assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o777, 0o666);
+}
+
+#[test]
+fn a_node_reads_its_configuration_from_a_pipe() {
+    let cluster = TemporaryCluster::create(get_binary_path(), &ClusterOptions::default()).unwrap();
+    let node = &cluster.nodes()[0];
+    let mut process = Cli::new("/dev/stdin").spawn("node run --config /dev/stdin");
+    process.0.stdin.take().unwrap().write_all(&fs::read(&node.config_file).unwrap()).unwrap();
+    wait_until("the node listens", || {
+        assert_eq!(process.0.try_wait().unwrap(), None);
+        TcpStream::connect(&*node.address).is_ok()
+    });
 }

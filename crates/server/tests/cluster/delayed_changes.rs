@@ -9,7 +9,7 @@ use piecelog_proto::{ErrorKind, Result};
 use tokio::time::sleep;
 
 use crate::fixture::run_cluster;
-use crate::path_races::connect_slow_client;
+use crate::path_races::{connect_slow_client, use_format_version_2};
 
 async fn remove_journal(client: &Client, database: File) -> Result<()> {
     let change = NamespaceChange::Remove { path: StorePath::parse("/journal").unwrap() };
@@ -18,6 +18,16 @@ async fn remove_journal(client: &Client, database: File) -> Result<()> {
 
 #[test]
 fn a_delayed_removal_applies_only_if_its_lease_is_valid() {
+    check_delayed_removals(|_| {});
+}
+
+#[test]
+#[should_panic(expected = "after a delay of 15 s")]
+fn a_delayed_removal_needs_a_valid_lease_at_format_version_2() {
+    check_delayed_removals(use_format_version_2);
+}
+
+fn check_delayed_removals(prepare_client: fn(&Client)) {
     // The lease timeout is 10 s.
     for (delay_seconds, expected) in [(2, Ok(())), (15, Err(ErrorKind::Fenced))] {
         run_cluster(3, async move |cluster, client| {
@@ -25,6 +35,7 @@ fn a_delayed_removal_applies_only_if_its_lease_is_valid() {
             client.create("/journal", false).await.unwrap();
             let (writer, machine) = connect_slow_client(cluster, "/database").await;
             let database = writer.open("/database").await.unwrap().bind_lease().await.unwrap();
+            prepare_client(&writer);
             // The query of the revision returns after 2 s, and the removal follows it.
             let delay_removal = async {
                 let network = &cluster.simulation.network;
@@ -34,7 +45,11 @@ fn a_delayed_removal_applies_only_if_its_lease_is_valid() {
                 network.set_added_latency(machine.host(), Duration::ZERO);
             };
             let (result, ()) = futures::join!(remove_journal(&writer, database), delay_removal);
-            assert_eq!(result.map_err(|error| error.kind), expected);
+            assert_eq!(
+                result.map_err(|error| error.kind),
+                expected,
+                "after a delay of {delay_seconds} s"
+            );
             sleep(Duration::from_secs(30)).await;
             assert_eq!(client.lookup("/journal").await.is_ok(), expected.is_err());
         });

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use piecelog_admin::{
-    create_token, fetch_settings, find_node, list_tokens, recover_groups, revoke_token,
-    update_settings,
+    create_token, fetch_settings, find_node, find_node_with_name, list_tokens, recover_groups,
+    revoke_token, update_settings,
 };
 use piecelog_proto::cluster::NodeRoles;
 use piecelog_proto::membership::{AdminChange, ApplyAdminChange, NodeChange, RevokeToken};
@@ -114,6 +114,21 @@ fn an_address_that_two_nodes_have_selects_neither() {
         let result = find_node(client, &config.address).await;
         assert_eq!(result.map_err(|error| error.kind), Err(ErrorKind::InvalidArgument));
         assert_eq!(find_node(client, "other").await, Ok(cluster.get_node_id(3)));
+    });
+}
+
+#[test]
+fn a_command_follows_only_a_successor_that_its_argument_selects() {
+    run_cluster(4, async |cluster, client| {
+        let (former, config) = (cluster.get_node_id(3), cluster.configs.nodes[3].clone());
+        cluster.wipe_node(3);
+        cluster.start_nodes([3]).await;
+        let successor = cluster.get_node_id(3);
+        cluster.wait_for_map(|map| map.nodes.contains_key(&successor)).await;
+        let find = async |node: &str, name| find_node_with_name(client, node, Some(name)).await;
+        assert_eq!(find(&config.address, &config.name).await, Some(successor));
+        assert_ne!(find(&former.to_string(), &config.name).await, Some(successor));
+        assert_eq!(find(&config.address, "other").await, None);
     });
 }
 

@@ -52,8 +52,9 @@ impl RunCommand {
         })?;
         let core_count = std::thread::available_parallelism()?;
         let thread_count = self.thread_count.map_or(core_count, Into::into);
-        let run_node = async |environment| self.run_node(environment, path).await;
-        let disk_count = self.load_config(path)?.data_directories.len();
+        let config = self.load_config(path)?;
+        let disk_count = config.data_directories.len();
+        let run_node = async |environment| self.run_node(environment, path, config).await;
         match run_node_runtime(thread_count, disk_count, run_node)?? {
             None => Ok(()),
             Some(failure @ NodeError::Removed) => {
@@ -69,9 +70,13 @@ impl RunCommand {
     }
 
     /// Returns the reason for which the node stopped, unless that was a signal.
-    async fn run_node(&self, environment: Environment, path: &Path) -> Result<Option<NodeError>> {
+    async fn run_node(
+        &self,
+        environment: Environment,
+        path: &Path,
+        mut config: NodeConfig,
+    ) -> Result<Option<NodeError>> {
         let mut hangup = signal(SignalKind::hangup())?;
-        let mut config = self.load_config(path)?;
         let mut options = NodeOptions::default();
         if let Some(limit) = getrlimit(Resource::Nofile).current {
             options.apply_descriptor_limit(limit as usize, config.data_directories.len());
