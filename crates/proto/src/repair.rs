@@ -17,6 +17,16 @@ define_methods! {
     809, Reader: GetShardBytes => u64;
     810, Reader: VerifyParts => Vec<(CopyStatus, ChunkRanges)>;
     811, Reader: RestoreChunks => ();
+    812, Node: OfferPieces => Vec<bool>;
+}
+
+/// Asks a member whether it stores its part of each of `pieces`, which were uploaded to `origin`. It
+/// repairs the missing ones afterwards, also from `source`, which has left their group.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct OfferPieces {
+    pub source: NodeId,
+    pub origin: StorageGroupId,
+    pub pieces: Vec<PieceId>,
 }
 
 /// Asks a node whose part of `piece` has released some of `live_chunks` to obtain them from the other

@@ -13,6 +13,7 @@ mod decoding;
 mod disk_health;
 mod epoch_gate;
 mod handlers;
+mod handover;
 mod membership;
 mod node;
 mod options;
@@ -45,7 +46,7 @@ use crate::NodeContext;
 /// Dropping the service stops its background work.
 pub struct StorageService {
     node: Arc<StorageNode>,
-    _tasks: [Task; 5],
+    _tasks: [Task; 6],
 }
 
 impl StorageService {
@@ -59,6 +60,7 @@ impl StorageService {
             environment.spawn(scrub::scrub_pieces(node.clone())),
             environment.spawn(scrub::replace_corrupt_pieces(node.clone())),
             environment.spawn(disk_health::drain_on_disk_failure(node.clone())),
+            environment.spawn(handover::repair_offered_pieces(node.clone())),
         ];
         Ok(Self { node, _tasks: tasks })
     }

@@ -17,7 +17,7 @@ use super::reclamation::query_piece_states;
 use super::repair::{Deferral, repair_pieces};
 
 /// Unless the map changes, this limits the retries of deferred pieces to 100 a second.
-const RETRY_DELAY_PER_PIECE: Duration = Duration::from_millis(10);
+pub const RETRY_DELAY_PER_PIECE: Duration = Duration::from_millis(10);
 
 pub struct Backlog {
     node: Arc<StorageNode>,
@@ -81,7 +81,7 @@ impl Backlog {
                 release.await;
                 continue;
             }
-            let result = repair_pieces(&self.node, self.origin, first_source, &batch).await;
+            let result = repair_pieces(&self.node, self.origin, first_source, &[], &batch).await;
             let result = result.map(|deferred| self.update_deferred_pieces(&batch, deferred));
             self.release_pieces(&batch);
             result?;

@@ -20,6 +20,7 @@ use super::StorageOptions;
 use super::arrivals::Arrivals;
 use super::disk_health::PutOutcomes;
 use super::epoch_gate::EpochGate;
+use super::handover::Offers;
 use super::synchronizer::Synchronizer;
 use crate::NodeContext;
 
@@ -38,6 +39,7 @@ pub struct StorageNode {
     pub epoch_gate: Arc<EpochGate>,
     pub arrivals: Arc<Mutex<Arrivals>>,
     pub synchronizers: Mutex<BTreeMap<StorageGroupId, Weak<Synchronizer>>>,
+    pub offers: Offers,
     /// One permit per byte that is being read.
     pub read_permits: Semaphore,
     pub repair_throttle: Throttle,
@@ -58,6 +60,7 @@ impl StorageNode {
             epoch_gate: Arc::new(EpochGate::new(context.node_id, context.cluster_router.clone())),
             arrivals: Arc::default(),
             synchronizers: Mutex::default(),
+            offers: Offers::default(),
             read_permits: Semaphore::new(options.max_concurrent_read_bytes as usize),
             repair_throttle: Throttle::new(options.repair_bytes_per_second),
             repaired_bytes: AtomicU64::new(0),

@@ -34,11 +34,13 @@ pub enum Deferral {
 
 /// Durably stores the node's part of each of `pieces` that can be recovered, at the repair rate.
 /// Returns the deferred pieces, which need a holder that did not answer. `pieces` is not empty, and
-/// all were uploaded to `origin` and are in one of its successors.
+/// all were uploaded to `origin` and are in one of its successors. Those of `former_members` that
+/// are no longer holders are asked last.
 pub async fn repair_pieces(
     node: &StorageNode,
     origin: StorageGroupId,
     first_source: NodeId,
+    former_members: &[NodeId],
     pieces: &[PieceId],
 ) -> Result<Vec<(PieceId, Deferral)>, RpcError> {
     let map = node.cluster_router.get_map();
@@ -51,6 +53,7 @@ pub async fn repair_pieces(
     let mut holders = group.list_holders();
     let start_index = holders.iter().position(|&holder| holder == first_source).unwrap_or(0);
     holders.rotate_left(start_index);
+    holders.extend(former_members.iter().filter(|&&id| group.find_slot(id).is_none()));
     let mut batch = Batch::new(&map, origin, group, target, &holders, pieces);
     for (&id, PendingPiece { repair, .. }) in &mut batch.pending {
         if node.store.is_on_failed_disk(id) {

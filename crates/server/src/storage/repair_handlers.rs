@@ -6,12 +6,13 @@ use std::sync::{Arc, Weak};
 use piecelog_proto::RpcError;
 use piecelog_proto::cluster::Endpoint;
 use piecelog_proto::repair::{
-    GetShardBytes, ListPieces, ListRecentPieces, PiecePage, RecentPieces,
+    GetShardBytes, ListPieces, ListRecentPieces, OfferPieces, PiecePage, RecentPieces,
 };
 use piecelog_proto::storage::{GetStorageStatus, StorageStatus};
 use piecelog_rpc::Router;
 
 use super::handlers::add_payload_handler;
+use super::handover::receive_offer;
 use super::node::StorageNode;
 use super::repair::restore_chunks;
 use super::transfer::{serve_copies, serve_stored_parts};
@@ -28,6 +29,9 @@ pub fn register_handlers(node: &Arc<StorageNode>, router: &mut Router) {
             tracing::warn!(%error, "cannot restore the released chunks of a piece");
         }
         Ok(())
+    });
+    router.add_handler(node, |node, request: OfferPieces, _, responder| {
+        responder.respond(Ok(receive_offer(node, request)));
     });
     router.add_handler(node, |node, GetShardBytes, _, responder| {
         responder.respond(Ok(estimate_shard_bytes(node)));

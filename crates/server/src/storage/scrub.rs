@@ -70,7 +70,7 @@ pub async fn replace_corrupt_pieces(node: Arc<StorageNode>) {
         }
         for ((storage_group, _), pieces) in damaged_groups {
             for batch in pieces.chunks(MAX_PIECES_PER_READ) {
-                if let Err(error) = repair_pieces(&node, storage_group, node.id, batch).await {
+                if let Err(error) = repair_pieces(&node, storage_group, node.id, &[], batch).await {
                     tracing::debug!(%storage_group, %error, "repair failed");
                     break;
                 }

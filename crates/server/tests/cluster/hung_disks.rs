@@ -238,19 +238,16 @@ fn drain_without_second_disks(old_count: usize, new_count: usize) {
 }
 
 #[test]
-#[should_panic(expected = "pieces are lost")]
 fn disks_that_return_after_a_drain_lose_no_copy() {
     drain_without_second_disks(3, 3);
 }
 
 #[test]
-#[should_panic(expected = "pieces are lost")]
 fn disks_that_return_after_a_drain_lose_no_shard() {
     drain_without_second_disks(6, 6);
 }
 
 #[test]
-#[should_panic(expected = "pieces are lost")]
 fn disks_that_return_after_a_conversion_lose_no_shard() {
     drain_without_second_disks(6, 3);
 }
