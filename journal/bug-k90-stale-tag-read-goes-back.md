@@ -43,3 +43,31 @@ version is provably newer, and may give any answer.
 if the file has not been written since the client last saw one of its tags, or if that query had failed.
 
 **Tests.** `cluster/stale_tags.rs` has both directions. The unit tests of `observations/tags.rs` that accepted a higher version now refuse it.
+
+## A tag that was removed before the client first looked
+
+**Found by** an independent test of the preceding fix, with random tag histories.
+
+**Symptom.** `list_tags` lacked `step-2`, or a read of it failed. A later stale read of `step-2` or `step-*` returned its withdrawn version.
+
+**Cause.** A listing recorded absence only for names that the client knew, and an absent tag was assumed never to have existed.
+
+**Fix.** The client records the time of each listing, which excludes all other names. Every absence counts as a removal.
+
+**Cost.** Without a majority, a stale read is refused if it may select a tag that the client saw absent, unless the file has been written since.
+
+**Tests.** `a_stale_read_returns_no_tag_whose_absence_was_observed`, and `a_listing_excludes_unlisted_names_after_a_merge_or_an_overlapping_call`.
+
+## In an outage, a stale read of one tag made the others unreadable
+
+**Found by** the same test. The version bound caused this regression.
+
+**Symptom.** `published` and `step-*` had moved to a new version. Without a majority, only the first one to be read was available.
+
+**Cause.** Each observation cleared the file's version bound, and only a majority could restore it.
+
+**Fix.** The bound stays, with the time of its query. The answer of a replica above it is checked against the observations that ended later.
+
+**Cost.** A third request, to a majority, if that check fails too; not timed.
+
+**Tests.** `stale_reads_of_several_advanced_tags_need_no_majority`, and `a_version_bound_does_not_cover_a_tag_that_was_observed_after_its_query`.

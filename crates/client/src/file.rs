@@ -72,7 +72,7 @@ impl File {
                 self.session.observe_version(self.key, version);
                 TagState::Exactly(version)
             }
-            Err(error) if error.kind == ErrorKind::VersionNotFound => TagState::ABSENT,
+            Err(error) if error.kind == ErrorKind::VersionNotFound => TagState::Absent,
             Err(_) => return,
         };
         if let VersionSelector::Tag(name) = selector {

@@ -10,10 +10,9 @@ use piecelog_proto::FileId;
 use serde::{Deserialize, Serialize};
 
 use crate::observed_versions::ObservedVersions;
-use tags::ObservedTags;
 
 pub(crate) use paths::ObservedPaths;
-pub(crate) use tags::TagState;
+pub(crate) use tags::{ObservedTags, TagState};
 
 /// The approximate memory limit of the observed paths, and that of the observed tags.
 const MAX_TABLE_BYTES: usize = 8 << 20;

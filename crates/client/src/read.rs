@@ -27,6 +27,7 @@ use piecelog_proto::{ByteRange, Error, ErrorKind, Result, Version, format_error}
 use tokio::time::Instant;
 
 use crate::File;
+use crate::observations::ObservedTags;
 use fetch::fetch_fragments;
 use inline_data::{INLINE_PIECE, extract_inline_data};
 use layout::FragmentLayout;
@@ -183,7 +184,7 @@ impl File {
             request.consistency = ResolveRead::COMPACTION_CONSISTENCY;
         }
         let (mut extents, mut inline_data) = (Vec::new(), Vec::new());
-        let mut needs_tag_check = allow_stale;
+        let (mut needs_tag_check, mut later_tags) = (allow_stale, None);
         loop {
             let start_time = self.begin_tag_call();
             let call = self.session.router.call_group(self.key.group, &request, deadline);
@@ -191,9 +192,16 @@ impl File {
             let version = result.as_ref().map(|plan| plan.version);
             if let (Ok(version), VersionSelector::Tag(name)) = (version, &request.selector)
                 && std::mem::take(&mut needs_tag_check)
-                && Box::pin(self.may_be_outdated(name, version, deadline)).await
+                && Box::pin(self.may_be_outdated(name, version, later_tags.as_ref(), deadline))
+                    .await
             {
-                request.consistency = self.get_newer_tag_consistency();
+                request.consistency = Consistency::Linearizable;
+                if later_tags.is_none()
+                    && let Some((consistency, tags)) = self.get_newer_tag_consistency()
+                {
+                    (request.consistency, later_tags) = (consistency, Some(tags));
+                    needs_tag_check = true;
+                }
                 continue;
             }
             self.observe_selection(&request.selector, version, start_time);
@@ -216,13 +224,24 @@ impl File {
     }
 
     /// Returns whether a replica may have selected `version` by older tags than the client has seen.
-    async fn may_be_outdated(&self, name: &str, version: Version, deadline: Instant) -> bool {
+    /// If `later_tags` is set, the replica is known to be newer than all other observations.
+    async fn may_be_outdated(
+        &self,
+        name: &str,
+        version: Version,
+        later_tags: Option<&ObservedTags>,
+        deadline: Instant,
+    ) -> bool {
         let (router, observations, file) =
             (&self.session.router, &self.session.observations, self.key);
         let permits_answer = |selector: &str, version| {
-            observations.lock().tags.permits_answer(file.id, selector, version)
+            later_tags
+                .unwrap_or(&observations.lock().tags)
+                .permits_answer(file.id, selector, version)
         };
-        let patterns = observations.lock().tags.list_differing_patterns(file.id, name, version);
+        let patterns = later_tags
+            .unwrap_or(&observations.lock().tags)
+            .list_differing_patterns(file.id, name, version);
         if !permits_answer(name, version)
             || !(patterns.is_empty() || router.get_map().has_format_version(3))
         {

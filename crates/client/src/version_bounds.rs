@@ -12,6 +12,7 @@ use piecelog_proto::{FileKey, Version};
 use tokio::time::Instant;
 
 use crate::File;
+use crate::observations::ObservedTags;
 use crate::session::Session;
 
 /// Without a bound, only the stale reads that contradict an observed tag need a majority.
@@ -26,14 +27,14 @@ impl File {
         }
     }
 
-    /// Returns a consistency whose answer is at least as new as all observed tags and versions.
-    pub(crate) fn get_newer_tag_consistency(&self) -> Consistency {
+    /// Returns a consistency whose answer is at least as new as all observed versions and tags,
+    /// except for the returned tags.
+    pub(crate) fn get_newer_tag_consistency(&self) -> Option<(Consistency, ObservedTags)> {
         let observations = self.session.observations.lock();
-        let Some(Version(bound)) = observations.tags.get_version_bound(self.key.id) else {
-            return Consistency::Linearizable;
-        };
+        let (Version(bound), later_tags) = observations.tags.select_after_bound(self.key.id)?;
         let min_version = observations.versions.get_min_version(self.key.id);
-        Consistency::Stale { min_version: min_version.max(Version(bound.saturating_add(1))) }
+        let min_version = min_version.max(Version(bound.saturating_add(1)));
+        Some((Consistency::Stale { min_version }, later_tags))
     }
 }
 

@@ -13,23 +13,13 @@ use super::{ENTRY_BYTES, LogicalTime, MAX_TABLE_BYTES};
 pub(crate) enum TagState {
     /// The tag may have had a higher version before, so no other one is known to be newer.
     Exactly(Version),
-    Absent {
-        has_existed: bool,
-    },
+    /// The tag may have existed before, at any version.
+    Absent,
     /// Overlapping calls disagreed.
     Unknown,
 }
 
 impl TagState {
-    pub(crate) const ABSENT: Self = Self::Absent { has_existed: false };
-
-    fn apply_later_state(self, later: Self) -> Self {
-        match later {
-            Self::ABSENT => Self::Absent { has_existed: self != Self::ABSENT },
-            _ => later,
-        }
-    }
-
     fn merge_overlapping_state(self, other: Self) -> Self {
         if self == other { self } else { Self::Unknown }
     }
@@ -45,8 +35,7 @@ struct Observation {
 
 impl Observation {
     fn permits_version(&self, version: Version) -> bool {
-        // A replica may have a removed tag at any of its former versions.
-        self.state == TagState::Exactly(version) || self.state == TagState::ABSENT
+        self.state == TagState::Exactly(version)
     }
 }
 
@@ -54,8 +43,11 @@ impl Observation {
 struct FileTags {
     by_selector: FxHashMap<Box<str>, Observation>,
     last_end_time: LogicalTime,
-    /// The file's latest version at some time after `last_end_time`.
+    /// The end of the latest listing. It lacked every name that is not in `by_selector`.
+    listing_time: LogicalTime,
+    /// The file's latest version at some time after `bound_time`.
     version_bound: Option<Version>,
+    bound_time: LogicalTime,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -77,13 +69,12 @@ impl ObservedTags {
         let agrees = |observation: &Observation| observation.permits_version(version);
         let own = self.by_file.get(&file).and_then(|tags| tags.by_selector.get(selector));
         let start_time = own.map(|own| own.start_time).unwrap_or_default();
-        if own.is_some_and(|own| matches!(own.state, TagState::Absent { .. }) || !agrees(own))
-            || start_time < self.discard_time
-        {
+        if own.is_some_and(|own| !agrees(own)) || start_time < self.discard_time {
             return false;
         }
+        let has_later_listing = self.get_listing_time(file) > start_time;
         if !selector.contains('*') {
-            return true;
+            return own.is_some() || !has_later_listing;
         }
         let pattern = WildMatchPattern::<'*', '\0'>::new(selector);
         let matches: Vec<_> = (self.list_observations(file))
@@ -97,9 +88,12 @@ impl ObservedTags {
         let is_tagged = self.list_observations(file).any(|(name, other)| {
             get_tag_version(name, other) == Some(version) && pattern.matches(name)
         });
+        if has_later_listing && !is_tagged {
+            return false;
+        }
         matches.iter().all(|(name, other)| {
             let is_hidden = get_tag_version(name, other).is_some_and(|seen| seen < version)
-                || (matches!(other.state, TagState::Absent { .. }) && !name.contains('*'));
+                || (other.state == TagState::Absent && !name.contains('*'));
             agrees(other) || (is_tagged && is_hidden)
         })
     }
@@ -129,17 +123,14 @@ impl ObservedTags {
         state: TagState,
         start_time: LogicalTime,
     ) {
-        if self.byte_count > MAX_TABLE_BYTES {
-            self.discard_entries();
-        }
-        let end_time = self.clock.advance();
-        let tags = self.by_file.entry(file).or_insert_with(|| {
-            self.byte_count += 2 * ENTRY_BYTES;
-            FileTags::default()
-        });
-        (tags.last_end_time, tags.version_bound) = (end_time, None);
-        let tags = &mut tags.by_selector;
+        let FileTags { by_selector: tags, last_end_time, listing_time, .. } = self.end_call(file);
+        let end_time = *last_end_time;
         let Some(previous) = tags.get_mut(selector) else {
+            let state = if *listing_time > start_time && !selector.contains('*') {
+                TagState::Absent.merge_overlapping_state(state)
+            } else {
+                state
+            };
             tags.insert(selector.into(), Observation { state, start_time, end_time });
             self.byte_count += ENTRY_BYTES + selector.len();
             return;
@@ -147,15 +138,33 @@ impl ObservedTags {
         let state = if previous.end_time > start_time {
             previous.state.merge_overlapping_state(state)
         } else {
-            previous.state.apply_later_state(state)
+            state
         };
         let start_time = previous.start_time.max(start_time);
         *previous = Observation { state, start_time, end_time };
     }
 
     /// A replica with a higher version than the result is newer than all observed tags of `file`.
-    pub(crate) fn get_version_bound(&self, file: FileId) -> Option<Version> {
-        self.by_file.get(&file)?.version_bound
+    fn get_version_bound(&self, file: FileId) -> Option<Version> {
+        self.by_file.get(&file).filter(|tags| tags.last_end_time < tags.bound_time)?.version_bound
+    }
+
+    /// Returns the last version bound of `file`, and the observations that ended after its query began.
+    /// A replica with a higher version is newer than all other observations.
+    pub(crate) fn select_after_bound(&self, file: FileId) -> Option<(Version, Self)> {
+        let tags = self.by_file.get(&file)?;
+        let bound = tags.version_bound?;
+        let mut later_tags = FileTags::default();
+        later_tags.by_selector.extend(
+            (self.list_observations(file))
+                .filter(|(_, observation)| observation.end_time > tags.bound_time)
+                .map(|(selector, observation)| (selector.into(), *observation)),
+        );
+        if tags.listing_time > tags.bound_time {
+            later_tags.listing_time = tags.listing_time;
+        }
+        let by_file = FxHashMap::from_iter([(file, later_tags)]);
+        Some((bound, Self { by_file, ..Self::default() }))
     }
 
     /// Records the latest version of `file`. Returns false if a tag was observed after `start_time`.
@@ -167,23 +176,38 @@ impl ObservedTags {
     ) -> bool {
         let Some(tags) = self.by_file.get_mut(&file) else { return true };
         let is_current = tags.last_end_time < start_time && self.discard_time < start_time;
-        tags.version_bound = is_current.then_some(version);
+        if is_current {
+            (tags.version_bound, tags.bound_time) = (Some(version), start_time);
+        }
         is_current
     }
 
     /// Records all of the file's `tags`, which are ordered by name.
     pub(crate) fn record_listing(&mut self, file: FileId, tags: &[Tag], start_time: LogicalTime) {
-        let is_listed = |name| tags.binary_search_by_key(&name, |tag| tag.name.as_str()).is_ok();
+        for tag in tags {
+            self.record_state(file, &tag.name, TagState::Exactly(tag.version), start_time);
+        }
+        let is_listed =
+            |name: &str| tags.binary_search_by(|tag| tag.name.as_str().cmp(name)).is_ok();
+        self.record_unlisted_names(file, is_listed, start_time);
+    }
+
+    /// Records the absence of every name for which `is_listed` returns false.
+    fn record_unlisted_names(
+        &mut self,
+        file: FileId,
+        is_listed: impl Fn(&str) -> bool,
+        start_time: LogicalTime,
+    ) {
         let removed_names: Vec<_> = (self.list_observations(file))
             .filter(|(name, _)| !name.contains('*') && !is_listed(name))
             .map(|(name, _)| name.to_owned())
             .collect();
         for name in removed_names {
-            self.record_state(file, &name, TagState::ABSENT, start_time);
+            self.record_state(file, &name, TagState::Absent, start_time);
         }
-        for tag in tags {
-            self.record_state(file, &tag.name, TagState::Exactly(tag.version), start_time);
-        }
+        let tags = self.end_call(file);
+        tags.listing_time = tags.last_end_time;
     }
 
     /// The calls of another client count as overlapping with all calls of this one.
@@ -197,6 +221,10 @@ impl ObservedTags {
         for (selector, observation) in other.list_observations(file) {
             self.record_state(file, selector, observation.state, LogicalTime::default());
         }
+        if other.get_listing_time(file) > LogicalTime::default() {
+            let is_listed = |name: &str| other.by_file[&file].by_selector.contains_key(name);
+            self.record_unlisted_names(file, is_listed, LogicalTime::default());
+        }
         if let Some((own_bound, other_bound)) = own_bound.zip(other.get_version_bound(file)) {
             let start_time = self.begin_call();
             self.record_version_bound(file, own_bound.max(other_bound), start_time);
@@ -207,6 +235,23 @@ impl ObservedTags {
     pub(super) fn discard_entries(&mut self) {
         let now = self.clock.advance();
         *self = Self { discard_time: now, clock: now, ..Self::default() };
+    }
+
+    /// Returns the entry of `file`, with `last_end_time` set to the current time.
+    fn end_call(&mut self, file: FileId) -> &mut FileTags {
+        if self.byte_count > MAX_TABLE_BYTES {
+            self.discard_entries();
+        }
+        let tags = self.by_file.entry(file).or_insert_with(|| {
+            self.byte_count += 2 * ENTRY_BYTES;
+            FileTags::default()
+        });
+        tags.last_end_time = self.clock.advance();
+        tags
+    }
+
+    fn get_listing_time(&self, file: FileId) -> LogicalTime {
+        self.by_file.get(&file).map(|tags| tags.listing_time).unwrap_or_default()
     }
 
     fn list_observations(&self, file: FileId) -> impl Iterator<Item = (&str, &Observation)> {
@@ -251,7 +296,7 @@ mod tests {
 
     #[test]
     fn a_pattern_selects_no_former_version_of_a_moved_and_removed_tag() {
-        let mut history = vec![("step-2", Exactly(Version(2))), ("step-2", TagState::ABSENT)];
+        let mut history = vec![("step-2", Exactly(Version(2))), ("step-2", Absent)];
         assert_eq!(list_permitted(&history, "step-*"), [0; 0]);
         history.insert(0, ("step-1", Exactly(Version(1))));
         assert_eq!(list_permitted(&history, "step-*"), [1]);
@@ -259,11 +304,25 @@ mod tests {
 
     #[test]
     fn a_removed_or_lowered_tag_does_not_return() {
-        let removal = ("step-2", Absent { has_existed: true });
+        let removal = ("step-2", Absent);
         assert_eq!(list_permitted(&[removal], "step-2"), [0; 0]);
         assert_eq!(list_permitted(&[removal], "step-*"), [0; 0]);
         let history = [("step-*", Exactly(Version(3))), removal, ("step-*", Exactly(Version(2)))];
         assert_eq!(list_permitted(&history, "step-*"), [2]);
+    }
+
+    #[test]
+    fn a_listing_excludes_unlisted_names_after_a_merge_or_an_overlapping_call() {
+        let (mut tags, file) = (ObservedTags::default(), FileId(1));
+        let start_time = tags.begin_call();
+        tags.record_listing(file, &[], start_time);
+        let mut merged = ObservedTags::default();
+        merged.merge_file(file, &tags);
+        tags.record_state(file, "step-1", Exactly(Version(1)), start_time);
+        for selector in ["step-1", "step-*"] {
+            assert!(!tags.permits_answer(file, selector, Version(1)));
+            assert!(!merged.permits_answer(file, selector, Version(1)));
+        }
     }
 
     #[test]

@@ -86,7 +86,7 @@ impl File {
         let start_time = self.begin_tag_call();
         let version = self.send_fenced_request(build_request).await?;
         self.session.observe_version(self.key, version);
-        self.observe_tag(name, TagState::Absent { has_existed: true }, start_time);
+        self.observe_tag(name, TagState::Absent, start_time);
         Ok(version)
     }
 

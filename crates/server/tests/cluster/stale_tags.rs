@@ -68,3 +68,77 @@ fn a_stale_read_of_a_step_that_followed_an_earlier_read_needs_no_majority() {
         });
     }
 }
+
+#[test]
+fn a_stale_read_returns_no_tag_whose_absence_was_observed() {
+    // Without `absent_name`, the reader observes the absence in a listing.
+    for (absent_name, name) in
+        [(None, "step-1"), (None, "step-*"), (Some("step-1"), "step-*"), (Some("step-*"), "step-1")]
+    {
+        run_cluster(3, async move |cluster, client| {
+            let file = client.create("/file", false).await.unwrap();
+            publish_version(&file, file.truncate(0).await.unwrap().0).await;
+            sleep(Duration::from_secs(2)).await;
+            cluster.shut_down_node(0).await;
+            file.remove_tag("step-1").await.unwrap();
+            let reader = cluster.connect_client().await.open("/file").await.unwrap();
+            if let Some(absent_name) = absent_name {
+                let result = select_tag(&reader, absent_name, false).await;
+                assert_eq!(result, Err(ErrorKind::VersionNotFound));
+            } else {
+                assert_eq!(reader.list_tags().await.unwrap().len(), 1);
+            }
+            sleep(Duration::from_secs(2)).await;
+            (1..3).for_each(|index| cluster.cut_power(index));
+            cluster.start_nodes([0]).await;
+            assert_eq!(select_tag(&reader, name, true).await, Err(ErrorKind::Unavailable));
+            assert_eq!(select_tag(&reader, "published", true).await, Ok(Version(1)));
+            cluster.start_nodes(1..3).await;
+        });
+    }
+}
+
+#[test]
+fn stale_reads_of_several_advanced_tags_need_no_majority() {
+    run_cluster(3, async move |cluster, client| {
+        let file = client.create("/file", false).await.unwrap();
+        let reader = cluster.connect_client().await.open("/file").await.unwrap();
+        publish_version(&file, file.truncate(0).await.unwrap().0).await;
+        reader.list_tags().await.unwrap();
+        for name in SELECTORS {
+            assert_eq!(select_tag(&reader, name, false).await, Ok(Version(1)));
+        }
+        sleep(Duration::from_secs(2)).await;
+        publish_version(&file, file.truncate(0).await.unwrap().0).await;
+        sleep(Duration::from_secs(2)).await;
+        (1..3).for_each(|index| cluster.cut_power(index));
+        for name in ["published", "step-2", "step-*", "published"] {
+            assert_eq!(select_tag(&reader, name, true).await, Ok(Version(2)), "{name}");
+        }
+        cluster.start_nodes(1..3).await;
+    });
+}
+
+#[test]
+fn a_version_bound_does_not_cover_a_tag_that_was_observed_after_its_query() {
+    run_cluster(3, async move |cluster, client| {
+        let file = client.create("/file", false).await.unwrap();
+        let reader = cluster.connect_client().await.open("/file").await.unwrap();
+        publish_version(&file, file.truncate(0).await.unwrap().0).await;
+        assert_eq!(select_tag(&reader, "step-1", false).await, Ok(Version(1)));
+        sleep(Duration::from_secs(2)).await;
+        publish_version(&file, file.truncate(0).await.unwrap().0).await;
+        sleep(Duration::from_secs(2)).await;
+        cluster.shut_down_node(0).await;
+        publish_version(&file, 1).await;
+        sleep(Duration::from_secs(2)).await;
+        cluster.cut_power(1);
+        sleep(Duration::from_secs(2)).await;
+        assert_eq!(select_tag(&reader, "published", true).await, Ok(Version(1)));
+        sleep(Duration::from_secs(2)).await;
+        cluster.cut_power(2);
+        cluster.start_nodes([0]).await;
+        assert_eq!(select_tag(&reader, "published", true).await, Err(ErrorKind::Unavailable));
+        cluster.start_nodes(1..3).await;
+    });
+}
