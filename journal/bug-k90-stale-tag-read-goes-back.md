@@ -71,3 +71,9 @@ if the file has not been written since the client last saw one of its tags, or i
 **Cost.** A third request, to a majority, if that check fails too; not timed.
 
 **Tests.** `stale_reads_of_several_advanced_tags_need_no_majority`, and `a_version_bound_does_not_cover_a_tag_that_was_observed_after_its_query`.
+
+## Open: a tag that only a listing of versions lacked
+
+**Found by** a search for the same mistake in other calls. `list_versions` records the tags that it returns, but not the absence of others, so a stale
+read can still return a removed tag. A fix must record which versions were listed; none was attempted, for lack of time.
+`a_stale_read_returns_no_tag_that_a_version_listing_lacked` is expected to fail.

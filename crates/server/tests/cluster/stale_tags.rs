@@ -142,3 +142,22 @@ fn a_version_bound_does_not_cover_a_tag_that_was_observed_after_its_query() {
         cluster.start_nodes(1..3).await;
     });
 }
+
+#[test]
+#[should_panic(expected = "a stale read returned the removed tag")]
+fn a_stale_read_returns_no_tag_that_a_version_listing_lacked() {
+    run_cluster(3, async move |cluster, client| {
+        let file = client.create("/file", false).await.unwrap();
+        publish_version(&file, file.truncate(0).await.unwrap().0).await;
+        sleep(Duration::from_secs(2)).await;
+        cluster.shut_down_node(0).await;
+        file.remove_tag("step-1").await.unwrap();
+        let reader = cluster.connect_client().await.open("/file").await.unwrap();
+        assert_eq!(reader.list_versions(None, 1).await.unwrap()[0].tags, ["published"]);
+        (1..3).for_each(|index| cluster.cut_power(index));
+        cluster.start_nodes([0]).await;
+        let result = select_tag(&reader, "step-1", true).await;
+        assert!(result.is_err(), "a stale read returned the removed tag: {result:?}");
+        cluster.start_nodes(1..3).await;
+    });
+}
