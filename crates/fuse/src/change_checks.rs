@@ -14,6 +14,7 @@ use piecelog_proto::LeaseId;
 use piecelog_proto::path::StorePath;
 
 use crate::error::{Result, convert_error};
+use crate::handles::OpenFile;
 use crate::mount::Mount;
 use crate::thread_status::find_process_id;
 
@@ -66,13 +67,24 @@ impl Mount {
         thread_id: u32,
         file: &File,
     ) -> Result<(File, ProcessLocks)> {
-        let locked_files = self.list_process_locks(thread_id);
+        let mut locked_files = self.list_process_locks(thread_id);
+        let lock_count = locked_files.len();
         // The commit itself checks a lock on `file`.
-        if locked_files.is_empty() || locked_files.iter().any(|other| other.key() == file.key()) {
-            return Ok((file.clone(), ProcessLocks::default()));
+        locked_files.retain(|other| other.key() != file.key());
+        if lock_count == 0 || locked_files.len() < lock_count {
+            return Ok((file.clone(), self.collect_locks(locked_files)));
         }
         // A pause or a partition that delays a request beyond the locks normally also ends this lease.
         Ok((file.bind_lease().await.map_err(convert_error)?, self.collect_locks(locked_files)))
+    }
+
+    /// Returns the locks whose release commits a batched append of `thread_id`. It needs none of their leases.
+    pub(crate) fn collect_append_locks(&self, thread_id: u32) -> ProcessLocks {
+        if !self.options.batch_writes {
+            return ProcessLocks::default();
+        }
+        let file_keys = self.list_process_locks(thread_id).iter().map(File::key).collect();
+        ProcessLocks { file_keys, ..Default::default() }
     }
 
     fn collect_locks(&self, locked_files: Vec<File>) -> ProcessLocks {
@@ -122,7 +134,9 @@ impl Mount {
         match self.client.lookup(path.as_str()).await {
             Ok(EntryKind::File(key)) => {
                 if needs_commit {
-                    self.commit_batches(Some(key)).await?;
+                    let files = self.files.list_items(|other| other.file.key() == key);
+                    let commits = files.iter().map(|file| commit_unless_fenced(file));
+                    join_all(commits).await.into_iter().collect::<Result<()>>()?;
                 }
                 let file = self.confirm_locks(key).await?;
                 if !is_moved && self.locks.has_holders(key) {
@@ -140,15 +154,41 @@ impl Mount {
         }
     }
 
-    /// Commits the batches of the files that were opened below `directory`.
+    /// Commits the batches of the files that may be below `directory`.
     async fn commit_batches_below(&self, directory: &StorePath) -> Result<()> {
         let prefix = format!("{directory}/");
-        let mut files = self.files.list_items(|file| !file.is_snapshot());
-        files.retain(|file| {
-            let node = file.number.get().and_then(|&number| self.get_node(number).ok());
-            node.is_some_and(|node| node.path.starts_with(&prefix))
-        });
-        join_all(files.iter().map(|file| file.commit_batch())).await.into_iter().collect()
+        let files = self.files.list_items(|file| !file.is_snapshot());
+        let commits = files.iter().map(|file| self.commit_batch_below(file, &prefix));
+        join_all(commits).await.into_iter().collect()
+    }
+
+    async fn commit_batch_below(&self, open_file: &OpenFile, prefix: &str) -> Result<()> {
+        let Some(node) = open_file.number.get().and_then(|&number| self.get_node(number).ok())
+        else {
+            return Ok(());
+        };
+        match self.client.lookup(&node.path).await {
+            Ok(kind) if kind == EntryKind::File(open_file.file.key()) => {
+                if node.path.starts_with(prefix) {
+                    commit_unless_fenced(open_file).await?;
+                }
+            }
+            Err(error) if !matches!(error.kind, ErrorKind::NotFound | ErrorKind::NotADirectory) => {
+                return Err(convert_error(error));
+            }
+            // The file was removed, or moved to an unknown path. Its own descriptor reports a failure.
+            _ => open_file.commit_batch().await.unwrap_or(()),
+        }
+        Ok(())
+    }
+}
+
+/// Commits the batch of `open_file`. A restore that has fenced it discards its writes on purpose, so
+/// only its own descriptor reports that failure.
+async fn commit_unless_fenced(open_file: &OpenFile) -> Result<()> {
+    match open_file.commit_batch().await {
+        Err(_) if confirm_fence(&open_file.file).await == Err(Errno::ESTALE) => Ok(()),
+        result => result,
     }
 }
 

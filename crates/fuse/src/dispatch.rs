@@ -310,7 +310,7 @@ impl AsyncFilesystem for Dispatcher {
         let file = async {
             // An append overwrites nothing, and a process must be able to log that it has lost a lock.
             let (file, locks) = if is_append {
-                (open_file.file.clone(), Default::default())
+                (open_file.file.clone(), self.0.collect_append_locks(context.pid()))
             } else {
                 self.0.bind_to_process_locks(context.pid(), &open_file.file).await?
             };

@@ -109,6 +109,41 @@ def test_rename_of_a_directory_follows_the_batched_writes_below_it(start_mount, 
         assert file.read().data == b"data"
 
 
+def test_rename_commits_the_batches_of_a_directory_that_another_client_has_moved(
+    start_mount, client, directory, file
+):
+    path = start_mount("--batch-writes").path / file.path[1:]
+    path.with_name("run").mkdir()
+    with (
+        path.open("wb", buffering=0) as unrelated,
+        (path.parent / "run/grid").open("wb", buffering=0) as stream,
+    ):
+        unrelated.write(b"data")
+        stream.write(b"data")
+        client.rename(f"{directory}/run", f"{directory}/moved")
+        path.with_name("moved").rename(path.with_name("published"))
+        assert client.open(f"{directory}/published/grid").read().data == b"data"
+        assert file.stat().version == 0
+
+
+@pytest.mark.parametrize("source", ["file", "directory", "new_directory"])
+def test_fenced_batch_blocks_no_rename(start_mount, client, directory, file, source):
+    path = start_mount("--batch-writes").path / file.path[1:]
+    descriptor = os.open(path, os.O_WRONLY)
+    try:
+        os.write(descriptor, b"old")
+        file.restore(0, fence=True)
+        if source == "new_directory":
+            client.remove(file.path)
+            client.remove(directory)
+            client.create_directory(directory)
+        source_path = path if source == "file" else path.parent
+        source_path.rename(source_path.with_suffix(".old"))
+    finally:
+        with expect_error(errno.ESTALE):
+            os.close(descriptor)
+
+
 @pytest.mark.skipif(os.geteuid() != 0, reason="umount needs root")
 def test_sigterm_after_a_lazy_unmount_commits_batches(start_mount, file):
     mount = start_mount("--batch-writes")
@@ -189,6 +224,44 @@ def test_release_of_a_lock_commits_the_batches_that_it_protects(start_mount, fil
         else:
             fcntl.lockf(lock_file, fcntl.LOCK_UN if release == "unlock" else fcntl.LOCK_SH)
         assert file.read().data == b"unlocked"
+
+
+@pytest.mark.parametrize("mode", ["r+b", "ab"])
+def test_unlock_commits_an_append_and_a_write_under_a_second_lock(start_mount, file, mode):
+    path = start_mount("--batch-writes").path / file.path[1:]
+    with path.open(mode, buffering=0) as stream, path.with_name("lock").open("w+b") as lock_file:
+        if mode == "r+b":
+            fcntl.lockf(stream, fcntl.LOCK_EX, 1, MIB)
+        fcntl.lockf(lock_file, fcntl.LOCK_EX)
+        stream.write(b"locked")
+        assert file.stat().version == 0
+        fcntl.lockf(lock_file, fcntl.LOCK_UN)
+        assert file.read().data == b"locked"
+
+
+def test_valid_lock_on_the_written_file_hides_no_expired_lock(private_cluster, start_mount):
+    paused_mount, other_mount = (start_mount(cluster=private_cluster) for _ in range(2))
+    with (
+        (paused_mount.path / "lock").open("wb") as first,
+        (other_mount.path / "lock").open("wb") as second,
+    ):
+        fcntl.lockf(first, fcntl.LOCK_EX)
+        paused_mount.process.send_signal(signal.SIGSTOP)
+        try:
+            fcntl.lockf(second, fcntl.LOCK_EX)
+        finally:
+            paused_mount.process.send_signal(signal.SIGCONT)
+        # The leases of the other log groups may have expired too, so this lock follows the pause.
+        (other_mount.path / "data").write_bytes(b"new")
+        with (paused_mount.path / "data").open("r+b", buffering=0) as stream:
+            with expect_error(errno.ESTALE):
+                stream.write(b"old")
+            fcntl.lockf(stream, fcntl.LOCK_EX, 1, MIB)
+            with expect_error(errno.ESTALE):
+                stream.write(b"old")
+            fcntl.lockf(first, fcntl.LOCK_UN)
+            stream.write(b"N")
+    assert (other_mount.path / "data").read_bytes() == b"New"
 
 
 def test_writable_descriptor_observes_the_batches_that_it_could_overwrite(start_mount, file):
