@@ -73,6 +73,18 @@ def test_batched_fill_values_keep_the_data_of_other_ranks(
         assert np.array_equal(result["values"][:].ravel(), np.arange(1000 * member_count))
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a known issue")
+def test_batch_of_a_serial_program_that_links_mpi_is_one_version(start_mount, file, tmp_path):
+    path = start_mount("--batch-writes").path / file.path[1:]
+    run_command(
+        "mpicc.mpich", Path(__file__).with_name("programs") / "serial_zeros.c", cwd=tmp_path
+    )
+    run_command(tmp_path / "a.out", path)
+    assert file.read().data == b"head" + bytes(64) + b"tail"
+    if (version_count := file.stat().version) != 1:
+        pytest.fail(f"the batch became {version_count} versions")
+
+
 def test_fortran_direct_access_with_halos(write_grid):
     path = write_grid("mpich", "direct_access.f90", "independent")
     assert path.read_bytes() == EXPECTED_GRID.tobytes()
