@@ -55,6 +55,19 @@ fn path_tags_no_version_that_its_file_got_after_a_replacement() {
     }
 }
 
+/// `read --allow-stale` makes the same call.
+#[test]
+#[should_panic(expected = "the path never had the version")]
+fn a_stale_read_selects_no_version_from_after_a_replacement() {
+    let version = run_during_replacement(1500, async |client| {
+        let open = |key, selector| async move {
+            client.attach_file(key, 0).pin_if_possible(selector, true).await
+        };
+        client.run_on_version("/file", true, open).await.unwrap().version()
+    });
+    assert_eq!(version, Version(0), "the path never had the version");
+}
+
 #[test]
 fn path_selects_no_unpinned_version_from_after_a_replacement() {
     for delay_ms in [1500, 3500, 5500, 7500] {

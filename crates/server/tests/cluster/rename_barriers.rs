@@ -85,3 +85,24 @@ fn a_barrier_needs_no_index_that_a_recovery_has_lost() {
         assert!(min_index <= applied_index.unwrap());
     });
 }
+
+#[test]
+#[should_panic(expected = "a stale read needs a lost version")]
+fn a_renamed_file_needs_no_version_that_a_recovery_has_lost() {
+    run_with_separate_log_group(async |cluster, client, log_indexes| {
+        let file = client.create("/draft", false).await.unwrap();
+        sleep(Duration::from_secs(2)).await;
+        cluster.shut_down_node(log_indexes[0]).await;
+        file.truncate(7).await.unwrap();
+        client.rename("/draft", "/final", false).await.unwrap();
+        let lost_nodes = [1, 2].map(|index| cluster.get_node_id(log_indexes[index]).to_string());
+        log_indexes[1..].iter().for_each(|&index| cluster.wipe_node(index));
+        cluster.start_nodes([log_indexes[0]]).await;
+        piecelog_admin::recover_groups(&client, &lost_nodes).await.unwrap();
+
+        let reader = cluster.connect_client().await;
+        let min_version = reader.lookup_entry("/final", true).await.unwrap().modified.version;
+        let version = reader.stat("/final").await.unwrap().version;
+        assert!(min_version <= version, "a stale read needs a lost version");
+    });
+}
