@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
+use futures::future::join_all;
 use piecelog_client::{Client, File};
 use piecelog_proto::namespace::NamespaceChange;
 use piecelog_proto::path::StorePath;
 use piecelog_proto::{GroupId, Version};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::fixture::{run_cluster, wait_until_resolved};
 use crate::log_service::create_tag;
@@ -41,6 +42,26 @@ fn paths_and_leases_are_confirmed_without_a_link_to_the_root_leader() {
             .change_namespace_under_leases(change, Default::default(), &locked_files)
             .await
             .unwrap();
+    });
+}
+
+#[test]
+#[should_panic(expected = "the tags delay a write")]
+fn tags_delay_no_write_without_a_link_to_the_root_leader() {
+    run_without_links_to_log_group(async |client, file| {
+        let add_tag = |index| client.add_tag("/run/file", create_tag(&format!("step-{index}")));
+        let write_steadily = async {
+            for size in 0.. {
+                let result = timeout(Duration::from_secs(2), file.truncate(size)).await;
+                result.expect("the tags delay a write").unwrap();
+                sleep(Duration::from_millis(10)).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            results = join_all((0..32).map(add_tag)) => assert!(results.iter().all(Result::is_ok)),
+            () = write_steadily => {}
+        }
     });
 }
 

@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use piecelog_client::{Client, File};
+use piecelog_proto::membership::{NodeChange, RecoverGroups};
 use piecelog_proto::namespace::HoldFiles;
 use piecelog_proto::{ErrorKind, GroupId};
 use tokio::time::{Instant, sleep};
 
-use crate::fixture::{TestCluster, call_root, create_spec, run_unstarted};
+use crate::fixture::{TestCluster, call_root, change_node, create_spec, run_unstarted};
 
 /// The scenario gets the indexes of the hosts of the only log group, which host no root replica.
 pub fn run_with_separate_log_group(
@@ -74,5 +75,32 @@ fn a_recovery_deletes_exactly_the_removed_files_that_its_survivor_still_has() {
             assert_eq!(file.stat().await.map(drop).map_err(|error| error.kind), expected);
         }
         client.create("/later", false).await.unwrap().truncate(7).await.unwrap();
+    });
+}
+
+#[test]
+#[should_panic(expected = "the removed file remains")]
+fn a_repeated_recovery_deletes_the_removed_files() {
+    run_with_separate_log_group(async |cluster, client, log_indexes| {
+        let file = client.create("/file", false).await.unwrap();
+        sleep(Duration::from_secs(2)).await;
+        cluster.shut_down_node(log_indexes[0]).await;
+        client.remove("/file").await.unwrap();
+        let lost_nodes = [1, 2].map(|index| cluster.get_node_id(log_indexes[index]));
+        log_indexes[1..].iter().for_each(|&index| cluster.wipe_node(index));
+        cluster.start_nodes([log_indexes[0]]).await;
+        // The first command ends after it has rebuilt the group, which the drains make regrow.
+        let survivor = client.router().get_endpoint(cluster.get_node_id(log_indexes[0])).unwrap();
+        let request = RecoverGroups { lost_nodes: lost_nodes.into() };
+        sleep(Duration::from_secs(10)).await;
+        let deadline = Instant::now() + Duration::from_secs(60);
+        client.router().call_node(&survivor, &request, deadline).await.unwrap();
+        for node in lost_nodes {
+            change_node(&client, node, NodeChange::Drain).await.unwrap();
+        }
+        sleep(Duration::from_secs(60)).await;
+        let names = lost_nodes.map(|node| node.to_string());
+        piecelog_admin::recover_groups(&client, &names).await.unwrap();
+        assert!(file.stat().await.is_err(), "the removed file remains");
     });
 }
