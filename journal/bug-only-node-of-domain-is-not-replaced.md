@@ -20,3 +20,5 @@ report those that cannot return. Omitting every expired domain from the count ha
 
 **Tests.** `the_only_node_of_a_failure_domain_is_replaced_in_its_storage_groups` is expected to fail.
 `the_only_node_of_a_failure_domain_leaves_its_raft_groups_and_can_be_drained` covers the Raft groups and the operator's remedy.
+
+**Cost.** None, because the change was undone.

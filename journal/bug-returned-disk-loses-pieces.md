@@ -29,3 +29,5 @@ keeps its pieces, and each member that does not answer delays its usage report b
 
 With the fix, the planted bug `storage-change-completes-without-copying` showed only as failed reads during the episode, and not as a
 violation in the history, so its `symptom` names those reads.
+An independent review rates that as weaker, because an unanswered holder gives the same text. Restoring the violation needs a second planted edit,
+of the filter in `offer_pieces`, and the script applies only one.

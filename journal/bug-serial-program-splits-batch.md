@@ -12,3 +12,5 @@ any launcher that the list omits, fill values would again overwrite the data of 
 same effect under all of them. Lost data is worse than an early commit, which every write has without the option.
 
 **Test.** `test_batch_of_a_serial_program_that_links_mpi_is_one_version`, which is expected to fail.
+
+**Cost.** This is a cost of the fix for fill values, which stays.

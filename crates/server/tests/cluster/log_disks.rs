@@ -94,7 +94,7 @@ fn a_stall_of_all_log_disks_moves_no_group() {
 }
 
 /// Runs `scenario` long after the only node of one of three domains has failed, with its ID.
-fn run_without_third_domain(is_down: bool, scenario: impl AsyncFnOnce(&TestCluster, NodeId)) {
+fn run_without_third_domain(is_down: bool, scenario: impl AsyncFnOnce(&mut TestCluster, NodeId)) {
     let mut spec = create_spec(5);
     for (index, node) in spec.nodes.iter_mut().enumerate() {
         node.failure_domain = Some(format!("rack-{}", index / 2));
@@ -119,6 +119,21 @@ fn the_only_node_of_a_failure_domain_leaves_its_raft_groups_and_can_be_drained()
             assert!(cluster.get_map().raft_groups.values().all(|hosts| !hosts.contains(&node)));
             change_node(&cluster.connect_client().await, node, NodeChange::Drain).await.unwrap();
             cluster.wait_for_map(|map| map.count_groups(node) == 0).await;
+        });
+    }
+}
+
+#[test]
+fn the_only_node_of_a_failure_domain_regains_its_groups() {
+    for is_down in [true, false] {
+        run_without_third_domain(is_down, async |cluster, node| {
+            match is_down {
+                true => cluster.start_nodes([4]).await,
+                false => set_disk_hung(cluster, 4, false),
+            }
+            let group_count = |map: &ClusterMap| map.raft_groups.len() + map.storage_groups.len();
+            cluster.wait_for_map(|map| map.count_groups(node) == group_count(map)).await;
+            cluster.wait_until_ready().await;
         });
     }
 }

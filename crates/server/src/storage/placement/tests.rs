@@ -143,3 +143,9 @@ fn a_draining_node_also_leaves_groups_whose_change_is_incomplete() {
     settle_map(&mut map, &[]);
     assert_eq!(count_groups(&map, NodeId(1)), 0);
 }
+
+#[test]
+fn an_expired_domain_of_two_nodes_is_not_replaced() {
+    // The domains have the nodes 1 and 4, 2 and 5, and 3.
+    assert_eq!(settle_map(&mut create_cluster(5, 3), &[1, 4]), 0);
+}
