@@ -31,3 +31,14 @@ With the fix, the planted bug `storage-change-completes-without-copying` showed 
 violation in the history, so its `symptom` names those reads.
 An independent review rates that as weaker, because an unanswered holder gives the same text. Restoring the violation needs a second planted edit,
 of the filter in `offer_pieces`, and the script applies only one.
+
+## Still open
+
+An independent test of the fix found three remainders on real processes. All are outside the fault model. None has a test in the project, and no fix was tried.
+Each run had 24 files, and lost none with all disks present.
+
+| Steps | Files lost | Cause |
+|---|---|---|
+| Eight storage nodes start without their second disks. Four rounds drain and activate two nodes each. The disks return. `status` is healthy, and `fsck` shows repeated shards | 5, 2, 2 | By the code, `Step::Copy` in storage/repair.rs stores the shard of a new slot over that of an earlier one, without evidence that another node has it. Only former members wait for a confirmation |
+| Three nodes are drained without their second disks, restart with them, and are removed at once (or with `repair_rate=1MiB`, a little later). The bytes stay on the disks, but a removed node does not start | 10, 20, 17 | `list_droppable_nodes` and `follow_drain` count only groups, and the backlog omits offers |
+| The same drain to three nodes of b3dce38, and a restart with the disks | 12, 20 | handover.rs counts an old member's refusal of `OfferPieces` as a confirmation. It could keep the pieces, or ask with `ListPieces` |

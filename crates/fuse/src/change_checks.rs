@@ -14,7 +14,6 @@ use piecelog_proto::LeaseId;
 use piecelog_proto::path::StorePath;
 
 use crate::error::{Result, convert_error};
-use crate::handles::OpenFile;
 use crate::mount::Mount;
 use crate::thread_status::find_process_id;
 
@@ -134,9 +133,7 @@ impl Mount {
         match self.client.lookup(path.as_str()).await {
             Ok(EntryKind::File(key)) => {
                 if needs_commit {
-                    let files = self.files.list_items(|other| other.file.key() == key);
-                    let commits = files.iter().map(|file| commit_unless_fenced(file));
-                    join_all(commits).await.into_iter().collect::<Result<()>>()?;
+                    self.commit_batches(Some(key)).await?;
                 }
                 let file = self.confirm_locks(key).await?;
                 if !is_moved && self.locks.has_holders(key) {
@@ -154,41 +151,15 @@ impl Mount {
         }
     }
 
-    /// Commits the batches of the files that may be below `directory`.
+    /// Commits the batches of the files that were opened below `directory`.
     async fn commit_batches_below(&self, directory: &StorePath) -> Result<()> {
         let prefix = format!("{directory}/");
-        let files = self.files.list_items(|file| !file.is_snapshot());
-        let commits = files.iter().map(|file| self.commit_batch_below(file, &prefix));
-        join_all(commits).await.into_iter().collect()
-    }
-
-    async fn commit_batch_below(&self, open_file: &OpenFile, prefix: &str) -> Result<()> {
-        let Some(node) = open_file.number.get().and_then(|&number| self.get_node(number).ok())
-        else {
-            return Ok(());
-        };
-        match self.client.lookup(&node.path).await {
-            Ok(kind) if kind == EntryKind::File(open_file.file.key()) => {
-                if node.path.starts_with(prefix) {
-                    commit_unless_fenced(open_file).await?;
-                }
-            }
-            Err(error) if !matches!(error.kind, ErrorKind::NotFound | ErrorKind::NotADirectory) => {
-                return Err(convert_error(error));
-            }
-            // The file was removed, or moved to an unknown path. Its own descriptor reports a failure.
-            _ => open_file.commit_batch().await.unwrap_or(()),
-        }
-        Ok(())
-    }
-}
-
-/// Commits the batch of `open_file`. A restore that has fenced it discards its writes on purpose, so
-/// only its own descriptor reports that failure.
-async fn commit_unless_fenced(open_file: &OpenFile) -> Result<()> {
-    match open_file.commit_batch().await {
-        Err(_) if confirm_fence(&open_file.file).await == Err(Errno::ESTALE) => Ok(()),
-        result => result,
+        let mut files = self.files.list_items(|file| !file.is_snapshot());
+        files.retain(|file| {
+            let node = file.number.get().and_then(|&number| self.get_node(number).ok());
+            node.is_some_and(|node| node.path.starts_with(&prefix))
+        });
+        join_all(files.iter().map(|file| file.commit_batch())).await.into_iter().collect()
     }
 }
 

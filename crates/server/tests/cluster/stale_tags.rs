@@ -161,3 +161,39 @@ fn a_stale_read_returns_no_tag_that_a_version_listing_lacked() {
         cluster.start_nodes(1..3).await;
     });
 }
+
+#[test]
+#[should_panic(expected = "a stale read returned the removed tag")]
+fn a_stale_read_returns_no_tag_that_an_overlapping_pattern_lacked() {
+    run_cluster(3, async move |cluster, client| {
+        let file = client.create("/file", false).await.unwrap();
+        publish_version(&file, file.truncate(0).await.unwrap().0).await;
+        sleep(Duration::from_secs(2)).await;
+        cluster.shut_down_node(0).await;
+        file.remove_tag("step-1").await.unwrap();
+        let reader = cluster.connect_client().await.open("/file").await.unwrap();
+        assert_eq!(select_tag(&reader, "*-1", false).await, Err(ErrorKind::VersionNotFound));
+        (1..3).for_each(|index| cluster.cut_power(index));
+        cluster.start_nodes([0]).await;
+        let result = select_tag(&reader, "step-*", true).await;
+        assert!(result.is_err(), "a stale read returned the removed tag: {result:?}");
+        cluster.start_nodes(1..3).await;
+    });
+}
+
+#[test]
+#[should_panic(expected = "the pattern needs a majority")]
+fn a_stale_read_of_a_pattern_needs_no_majority_after_a_poll_of_the_next_step() {
+    run_cluster(3, async move |cluster, client| {
+        let file = client.create("/file", false).await.unwrap();
+        publish_version(&file, file.truncate(0).await.unwrap().0).await;
+        let reader = cluster.connect_client().await.open("/file").await.unwrap();
+        assert_eq!(select_tag(&reader, "step-*", false).await, Ok(Version(1)));
+        assert_eq!(select_tag(&reader, "step-2", false).await, Err(ErrorKind::VersionNotFound));
+        sleep(Duration::from_secs(2)).await;
+        (1..3).for_each(|index| cluster.cut_power(index));
+        let result = select_tag(&reader, "step-*", true).await;
+        assert_eq!(result, Ok(Version(1)), "the pattern needs a majority");
+        cluster.start_nodes(1..3).await;
+    });
+}
