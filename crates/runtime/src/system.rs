@@ -13,7 +13,7 @@ use std::io;
 use std::mem::ManuallyDrop;
 use std::num::NonZero;
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use futures::future::BoxFuture;
 use rand::TryRngCore;
@@ -24,9 +24,11 @@ use self::direct_write::WriteRing;
 use self::file_system::LocalFileSystem;
 use crate::{AbortHandle, Environment, FileSystem, Network, Platform};
 
-/// For each disk, so that disks that hang leave threads to the others. A busy pool never shrinks, and
+/// For each disk, so that disks that hang leave threads to the others. The pool never shrinks, and
 /// each of its threads holds about 1 MB. The reads of one disk take at most 32.
 const MAX_BLOCKING_THREAD_COUNT: usize = 56;
+/// Tokio panics if its blocking pool is empty while the process cannot create a thread.
+const BLOCKING_THREAD_IDLE_TIMEOUT: Duration = Duration::from_secs(365 * 24 * 3600);
 
 /// Runs `main` on the calling thread, with an environment that writes through io_uring. Its tasks run
 /// on `thread_count` threads until the process ends.
@@ -38,6 +40,7 @@ pub fn run_node_runtime<T>(
     let runtime = Builder::new_multi_thread()
         .worker_threads(thread_count.get())
         .max_blocking_threads(MAX_BLOCKING_THREAD_COUNT * disk_count.max(1))
+        .thread_keep_alive(BLOCKING_THREAD_IDLE_TIMEOUT)
         .enable_all()
         .build()?;
     // Dropping the runtime would wait for any thread that a failed disk blocks.

@@ -131,11 +131,16 @@ impl LogState {
             blocks.chunks(blocks.len().div_ceil(MAX_THREAD_COUNT).max(MIN_BLOCKS_PER_THREAD));
         let first_chunk = chunks.next().unwrap_or_default();
         thread::scope(|scope| {
-            let threads =
-                Vec::from_iter(chunks.map(|chunk| scope.spawn(|| self.validate_blocks(chunk))));
+            let threads = Vec::from_iter(chunks.map(|chunk| {
+                (chunk, thread::Builder::new().spawn_scoped(scope, || self.validate_blocks(chunk)))
+            }));
             let mut total = self.validate_blocks(first_chunk)?;
-            for thread in threads {
-                let counts = thread.join().expect("validation does not panic")?;
+            for (chunk, thread) in threads {
+                let counts = match thread {
+                    Ok(thread) => thread.join().expect("validation does not panic")?,
+                    // The process has reached its limit of threads.
+                    Err(_) => self.validate_blocks(chunk)?,
+                };
                 total.block_count += counts.block_count;
                 total.entry_count += counts.entry_count;
                 total.reference_digest =

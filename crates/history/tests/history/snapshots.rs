@@ -116,3 +116,24 @@ fn count_agreed_conflicts(feature_level: u32) -> usize {
     }
     conflict_count
 }
+
+#[test]
+fn a_large_snapshot_is_validated_without_new_threads() {
+    const UNALLOCATABLE_STACK_BYTES: &str = "1152921504606846976";
+    // No thread can start in the child process, so the test runs on its main thread.
+    if std::env::var("RUST_MIN_STACK").as_deref() != Ok(UNALLOCATABLE_STACK_BYTES) {
+        let output = std::process::Command::new(std::env::current_exe().unwrap())
+            .args(["--exact", "snapshots::a_large_snapshot_is_validated_without_new_threads"])
+            .arg("--test-threads=1")
+            .env("RUST_MIN_STACK", UNALLOCATABLE_STACK_BYTES)
+            .output()
+            .unwrap();
+        return assert!(String::from_utf8_lossy(&output.stdout).contains("1 passed"), "{output:?}");
+    }
+    assert!(std::thread::Builder::new().spawn(|| ()).is_err());
+    let mut harness = Harness::new(create_options());
+    let record =
+        harness.create_record(&[StridedRange { offset: 0, length: 1, stride: 64, count: 6000 }]);
+    harness.commit_change(FILE, create_write(record)).unwrap();
+    assert_eq!(harness.state.validate_snapshot(), Ok(()));
+}

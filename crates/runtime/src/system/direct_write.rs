@@ -13,7 +13,7 @@ use bytes::{Buf, Bytes};
 use io_uring::{IoUring, opcode, squeue, types};
 use parking_lot::Mutex;
 use rustix::fs::OFlags;
-use rustix::io::ReadWriteFlags;
+use rustix::io::{Errno, ReadWriteFlags};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 use tokio::sync::{OnceCell, oneshot};
@@ -56,6 +56,8 @@ impl DirectWriter {
         match self.ring.write_buffers(file, offset, buffers).await {
             // The disk has larger blocks, or the kernel lacks the operation. Nothing was written.
             Err(error) if error.kind() == io::ErrorKind::InvalidInput => Ok(false),
+            // The kernel could not start its thread, because of RLIMIT_NPROC or a cgroup's `pids.max`.
+            Err(error) if Errno::from_io_error(&error) == Some(Errno::CANCELED) => Ok(false),
             result => result.map(|()| true),
         }
     }
