@@ -5,7 +5,9 @@ use std::time::Duration;
 use std::{env, fs};
 
 use piecelog_proto::{ErrorKind, Result, format_error};
-use piecelog_rpc::{ClusterAccess, ClusterRouter, ConnectionPool, Secret, parse_private_toml};
+use piecelog_rpc::{
+    ClusterAccess, ClusterRouter, ConnectionPool, Secret, check_reloadable_file, parse_private_toml,
+};
 use piecelog_runtime::library_threads::spawn_thread;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
@@ -51,12 +53,9 @@ pub fn load_config(path: Option<&Path>) -> Result<ClusterAccess> {
     })
 }
 
-/// Like [`load_config`], but refuses a pipe, which a second read would find empty or wait for,
-/// and values with which no connection can succeed.
+/// Like [`load_config`], but refuses a pipe, and values with which no connection can succeed.
 pub(crate) fn load_config_again(path: &Path) -> Result<ClusterAccess> {
-    if !path.is_file() {
-        return Err(format_error!(InvalidArgument, "{path:?} is missing or not a regular file"));
-    }
+    check_reloadable_file(path)?;
     let access = load_config(Some(path))?;
     if access.seeds.is_empty() || access.token.as_str().is_empty() {
         return Err(format_error!(InvalidArgument, "seeds or token is empty in {path:?}"));

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow};
 use parking_lot::Mutex;
+use piecelog_rpc::check_reloadable_file;
 use ring::digest::{SHA256, digest};
 use rustls::ServerConfig;
 use rustls::pki_types::pem::{self, PemObject};
@@ -64,6 +65,8 @@ impl TlsIdentity {
 
     pub(crate) fn reload(&self) -> Result<()> {
         if let Some(files) = &self.files {
+            check_reloadable_file(&files.certificate_chain)?;
+            check_reloadable_file(&files.private_key)?;
             *self.acceptor.lock() = files.load_acceptor()?;
         }
         Ok(())

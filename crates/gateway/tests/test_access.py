@@ -1,10 +1,12 @@
 """Tokens, signed URLs and TLS."""
 
 import contextlib
+import os
 import resource
 import signal
 import socket
 import subprocess
+import threading
 from urllib.parse import urlsplit
 
 import requests
@@ -80,3 +82,24 @@ def test_certificate_is_replaced_without_a_restart(cluster, start_gateway, tmp_p
     assert is_trusted(old_authority) and not is_trusted(new_authority)
     gateway.process.send_signal(signal.SIGHUP)
     wait_until(lambda: is_trusted(new_authority))
+
+
+def test_gateway_with_a_certificate_from_a_fifo_survives_a_reload(
+    cluster, start_gateway, tmp_path, capfd
+):
+    authority = trustme.CA()
+    identity = authority.issue_cert("127.0.0.1")
+    fifo, key_path, authority_path = (tmp_path / name for name in ["fifo", "key", "authority"])
+    authority.cert_pem.write_to_path(authority_path)
+    identity.private_key_pem.write_to_path(key_path)
+    os.mkfifo(fifo)
+    certificate = identity.cert_chain_pems[0].bytes()
+    threading.Thread(target=fifo.write_bytes, args=[certificate], daemon=True).start()
+    gateway = start_gateway(cluster, "--tls-certificate", fifo, "--tls-key", key_path)
+    gateway.process.send_signal(signal.SIGHUP)
+    try:
+        wait_until(lambda: "not a regular file" in capfd.readouterr().err)
+    finally:
+        # Ends a reload that waits for a writer.
+        os.close(os.open(fifo, os.O_RDWR))
+    assert gateway.send_request("/api/status", verify=authority_path).ok

@@ -35,7 +35,9 @@ pub use first_ready::poll_first_ready;
 pub use frame::{Payload, inspect_frame};
 pub use group_call::CallError;
 pub use pool::{ConnectionPool, PoolOptions};
-pub use private_toml::{describe_toml_error, parse_private_toml, redact_secrets};
+pub use private_toml::{
+    check_reloadable_file, describe_toml_error, parse_private_toml, redact_secrets,
+};
 pub use relay::register_relay;
 pub use responder::Responder;
 pub use router::Router;

@@ -1,10 +1,20 @@
 //! Parses configuration files that contain secrets.
 
+use std::path::Path;
+
 use piecelog_proto::{Result, format_error};
 use serde::de::DeserializeOwned;
 
 /// Tokens, and the lines of a PEM key, are longer runs of base64 characters than this.
 const MAX_WORD_LENGTH: usize = 31;
+
+/// Refuses a pipe, which a second read would find empty or wait for.
+pub fn check_reloadable_file(path: &Path) -> Result<()> {
+    if !path.is_file() {
+        return Err(format_error!(InvalidArgument, "{path:?} is missing or not a regular file"));
+    }
+    Ok(())
+}
 
 /// An error names the line and the key, but does not quote the line, which may hold a secret.
 pub fn parse_private_toml<T: DeserializeOwned>(text: &str) -> Result<T> {

@@ -9,9 +9,11 @@ use bytesize::ByteSize;
 use piecelog_launcher::config_files::{read_node_config, write_node_config};
 use piecelog_launcher::{ClusterOptions, PortAllocator, TemporaryCluster};
 use predicates::str::contains;
+use rustix::fs::{CWD, Mode, mkfifoat};
+use rustix::process::{Pid, Signal, kill_process};
 
 use crate::support::{
-    Cli, TestCluster, assert_bytes_equal, generate_data, get_binary_path, wait_until,
+    ChildGuard, Cli, TestCluster, assert_bytes_equal, generate_data, get_binary_path, wait_until,
 };
 
 #[test]
@@ -100,4 +102,24 @@ fn a_node_reads_its_configuration_from_a_pipe() {
         assert_eq!(process.0.try_wait().unwrap(), None);
         TcpStream::connect(&*node.address).is_ok()
     });
+}
+
+#[test]
+fn a_node_with_its_configuration_from_a_fifo_stops_after_a_reload() {
+    let cluster = TemporaryCluster::create(get_binary_path(), &ClusterOptions::default()).unwrap();
+    let (fifo, log_path) = (cluster.directory().join("fifo"), cluster.directory().join("log"));
+    mkfifoat(CWD, &fifo, Mode::RWXU).unwrap();
+    let mut command = Cli::new(&fifo).build_process("node run --config");
+    command.arg(&fifo).stderr(File::create(&log_path).unwrap());
+    let mut process = ChildGuard(command.spawn().unwrap());
+    let node = &cluster.nodes()[0];
+    fs::write(&fifo, fs::read(&node.config_file).unwrap()).unwrap();
+    wait_until("the node listens", || TcpStream::connect(&*node.address).is_ok());
+    kill_process(Pid::from_child(&process.0), Signal::HUP).unwrap();
+    wait_until("the node refuses the reload", || {
+        fs::read_to_string(&log_path).unwrap().contains("not a regular file")
+    });
+    kill_process(Pid::from_child(&process.0), Signal::TERM).unwrap();
+    wait_until("the node exits", || process.0.try_wait().unwrap().is_some());
+    assert!(process.0.wait().unwrap().success());
 }

@@ -8,6 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use clap::Args;
 use piecelog_launcher::config_files::read_node_config;
+use piecelog_rpc::check_reloadable_file;
 use piecelog_runtime::{Environment, run_node_runtime};
 use piecelog_server::{Node, NodeConfig, NodeError, NodeOptions, compute_formation_deadline};
 use rustix::process::{Resource, getrlimit};
@@ -102,6 +103,7 @@ impl RunCommand {
     }
 
     fn reload_config(&self, node: &Node, path: &Path) -> Result<()> {
+        check_reloadable_file(path)?;
         Ok(node.reload_config(&self.load_config(path)?)?)
     }
 
