@@ -55,6 +55,14 @@ def test_exception_discards_the_file_of_fsspec_open(cluster, file, mode, data):
     assert file.read() == (1, b"data")
 
 
+def test_exit_discards_the_file_of_fsspec_open(cluster, file):
+    url, config = f"piecelog://{file.path}", str(cluster.config)
+    with pytest.raises(SystemExit), fsspec.open(url, "wb", config=config) as writer:
+        writer.write(b"half")
+        raise SystemExit(0)
+    assert file.stat().version == 0
+
+
 def test_handled_exception_discards_only_its_own_file_of_a_transaction(fs, directory):
     with fs.transaction:
         fs.pipe(f"{directory}/1", b"1")
