@@ -91,7 +91,8 @@ An independent review confirmed that the release's episodes and limits are back,
 failures alone would hide any other regression of these two episodes. The tests `growth_*_breaks_no_other_promise` therefore run four seeds each, accept only the
 timeout of the balance, and require one success. It also found that `an_idle_store_returns_its_garbage` had lost the release's large pieces, which are back beside
 the small ones. The overhead of 41% with small pieces has no test of its own. A second review noted that the accepted timeout also covers missing copies and
-contradicting usage reports, and skips the rest of that seed.
+contradicting usage reports, and skips the rest of that seed. A failed balance is therefore reported only after all later episodes and checks of the seed have passed,
+and the two tests accept only unequal utilizations or a storage group whose change is incomplete. The failing seeds 17 and 67 pass those later checks.
 
 **`added_nodes_balance_a_full_cluster_under_load`.** In seed 84, one node gained 26 points in 0.7 s, which is less than the interval of the usage reports. We attribute that to steering.
 The averages over 20 s were within 9 points, but the planner followed the momentary values and kept moving groups. In three seeds, stores with many segments of small pieces also had up to 41% of overhead.

@@ -27,10 +27,8 @@ keeps its pieces, and each member that does not answer delays its usage report b
 **Tests.** `disks_that_return_after_a_drain_lose_no_copy`, `disks_that_return_after_a_drain_lose_no_shard` and
 `disks_that_return_after_a_conversion_lose_no_shard` fail without the fix.
 
-With the fix, the planted bug `storage-change-completes-without-copying` showed only as failed reads during the episode, and not as a
-violation in the history, so its `symptom` names those reads.
-An independent review rates that as weaker, because an unanswered holder gives the same text. Restoring the violation needs a second planted edit,
-of the filter in `offer_pieces`, and the script applies only one.
+The fix masked the planted bug `storage-change-completes-without-copying`, which then showed only as failed reads. An independent review
+rated that symptom as weaker. The planted bug now also disables the filter in `offer_pieces`, and seed 8 again violates P1.
 
 ## Still open
 

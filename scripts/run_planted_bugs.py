@@ -17,6 +17,7 @@ from contextlib import contextmanager
 from dataclasses import dataclass
 from functools import cache
 from pathlib import Path
+from typing import Any
 
 REPOSITORY = Path(__file__).resolve().parent.parent
 SOURCE_COPY = REPOSITORY / "target" / "planted-bugs"
@@ -25,27 +26,38 @@ PYTHON_DIRECTORY = SOURCE_COPY / "bindings" / "python"
 
 
 @dataclass(frozen=True)
-class Bug:
-    name: str
+class Edit:
     file: str
     correct: str
     planted: str
+
+    def apply_to(self, source: str) -> str:
+        if (match_count := source.count(self.correct)) != 1:
+            sys.exit(f"{self.correct!r} occurs {match_count} times in {self.file}")
+        return source.replace(self.correct, self.planted)
+
+
+@dataclass(frozen=True)
+class Bug:
+    name: str
+    edits: list[Edit]
     episode: str | None = None
     interface: str | None = None
     test: str | None = None
     symptom: str = "the history violates"
 
-    def apply_to(self, source: str) -> str:
-        if (match_count := source.count(self.correct)) != 1:
-            sys.exit(f"{self.name}: {self.correct!r} occurs {match_count} times in {self.file}")
-        return source.replace(self.correct, self.planted)
+
+def parse_bug(name: str, fields: dict[str, Any]) -> Bug:
+    edits = [Edit(fields.pop("file"), fields.pop("correct"), fields.pop("planted"))]
+    edits += [Edit(**edit) for edit in fields.pop("further_edits", [])]
+    return Bug(name, edits, **fields)
 
 
 def load_bugs() -> dict[str, Bug]:
     tables = [
         tomllib.loads(path.read_text()) for path in REPOSITORY.glob("crates/*/planted-bugs.toml")
     ]
-    return {name: Bug(name, **fields) for table in tables for name, fields in table.items()}
+    return {name: parse_bug(name, fields) for table in tables for name, fields in table.items()}
 
 
 def build_packages(*names: str) -> None:
@@ -109,11 +121,13 @@ def run_test(test: str) -> str | None:
 
 @contextmanager
 def plant_bug(bug: Bug) -> Iterator[None]:
-    path = SOURCE_COPY / bug.file
-    source = path.read_text()
-    path.write_text(bug.apply_to(source))
+    sources = {edit.file: (SOURCE_COPY / edit.file).read_text() for edit in bug.edits}
+    for edit in bug.edits:
+        path = SOURCE_COPY / edit.file
+        path.write_text(edit.apply_to(path.read_text()))
     yield
-    path.write_text(source)
+    for file, source in sources.items():
+        (SOURCE_COPY / file).write_text(source)
 
 
 def find_symptom(bug: Bug, seed_count: int) -> str | None:
@@ -153,7 +167,8 @@ def main() -> None:
     arguments = parser.parse_args()
     selected = [bugs[name] for name in arguments.bug or bugs]
     for bug in selected:
-        bug.apply_to((REPOSITORY / bug.file).read_text())
+        for edit in bug.edits:
+            edit.apply_to((REPOSITORY / edit.file).read_text())
     if arguments.dry_run:
         return
 

@@ -82,7 +82,8 @@ async fn run_episodes(cluster: &Cluster, episode: Option<Episode>) -> Result<()>
     read_back(&inspector.environment, &inspector.client, &clients.recorder, &clients.workload)
         .await;
     inspector.check_replication().await?;
-    inspector.check_reclamation(cluster).await
+    inspector.check_reclamation(cluster).await?;
+    inspector.deferred_error.take().map_or(Ok(()), Err)
 }
 
 /// Runs the clients until the cluster has recovered from the last episode.

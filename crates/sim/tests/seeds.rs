@@ -80,16 +80,21 @@ define_tests! {
     a_former_member_revives_no_group: Some(Episode::FormerMemberReturns);
 }
 
+/// The known issues below show as unequal utilizations, or as a storage group that keeps changing.
+fn is_known_imbalance(error: &str) -> bool {
+    let cause = error.strip_prefix("timed out waiting until the stores are balanced: ");
+    cause.is_some_and(|cause| {
+        cause.starts_with("the utilizations are") || cause.starts_with("storage group")
+    })
+}
+
 /// The known issues below must not hide another failure, or one of every seed.
 fn check_seeds_except_for_balance(episode: Episode) {
     let mut success_count = 0;
     for seed in 0..LONG_SEED_COUNT {
         match run_seed(seed, Some(episode), false, None).map_err(|error| format!("{error:#}")) {
             Ok(_) => success_count += 1,
-            Err(error) => assert!(
-                error.contains("timed out waiting until the stores are balanced"),
-                "seed {seed} failed: {error}"
-            ),
+            Err(error) => assert!(is_known_imbalance(&error), "seed {seed} failed: {error}"),
         }
     }
     assert!(success_count > 0, "no seed has balanced the stores");

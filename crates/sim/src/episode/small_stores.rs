@@ -56,7 +56,10 @@ impl Script<'_> {
 
     async fn check_growth(&self, filler: Filler) -> Result<()> {
         filler.check_content().await?;
-        self.inspector.check_balance(self.cluster).await?;
+        // Known issue: the balance fails for some seeds, which must not hide a later failure.
+        if let Err(error) = self.inspector.check_balance(self.cluster).await {
+            self.inspector.deferred_error.borrow_mut().get_or_insert(error);
+        }
         filler.check_content().await?;
         self.remove_capacity_limits().await
     }

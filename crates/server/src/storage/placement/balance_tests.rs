@@ -242,7 +242,7 @@ fn under_overwrites_only_a_lasting_difference_moves_data() {
     assert!(matches!(report_count, Some(5..=30)), "{report_count:?}");
 }
 
-/// `metadata_takes_little_of_a_small_store` limits the overhead to this quarter.
+/// `metadata_takes_little_of_a_small_store` limits the overhead of pieces in volumes to this quarter.
 #[test]
 fn a_store_that_overhead_fills_is_balanced() {
     let mut model = Model::new(Redundancy::Replicated, 100, &[1; 6]);
