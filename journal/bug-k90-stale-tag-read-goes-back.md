@@ -72,8 +72,18 @@ if the file has not been written since the client last saw one of its tags, or i
 
 **Tests.** `stale_reads_of_several_advanced_tags_need_no_majority`, and `a_version_bound_does_not_cover_a_tag_that_was_observed_after_its_query`.
 
-## Open: a tag that only a listing of versions lacked
+## A tag that only a listing of versions, or a failed wait or change, lacked
 
-**Found by** a search for the same mistake in other calls. `list_versions` records the tags that it returns, but not the absence of others, so a stale
-read can still return a removed tag. A fix must record which versions were listed; none was attempted, for lack of time.
-`a_stale_read_returns_no_tag_that_a_version_listing_lacked` is expected to fail.
+**Found by** a search for the same mistake in other calls.
+
+**Cause.** `list_versions` recorded the tags that it returned, but not the absence of others. A wait that timed out, and a failed `remove_tag` or
+`add_tag`, recorded nothing.
+
+**Fix.** The client records one range of listed versions per file, in which a stale read may select only a tag that the client has seen. The other calls
+record the absence, as a failed read does. The mount lists a version only for its commit time, so it uses a call that records nothing.
+
+**Cost.** One status query in the background after each such call; not timed. The range also covers the gaps between listings. Without a majority, a tag
+that was added within it is refused, unless the file has been written since.
+
+**Tests.** `a_stale_read_returns_no_tag_that_a_version_listing_lacked`, `a_stale_read_returns_no_tag_that_a_failed_call_lacked` and
+`a_version_listing_excludes_unlisted_names_only_at_its_versions`.

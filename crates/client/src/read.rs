@@ -27,7 +27,7 @@ use piecelog_proto::{ByteRange, Error, ErrorKind, Result, Version, format_error}
 use tokio::time::Instant;
 
 use crate::File;
-use crate::observations::ObservedTags;
+use crate::observations::{ObservedTags, TagState};
 use fetch::fetch_fragments;
 use inline_data::{INLINE_PIECE, extract_inline_data};
 use layout::FragmentLayout;
@@ -234,24 +234,25 @@ impl File {
     ) -> bool {
         let (router, observations, file) =
             (&self.session.router, &self.session.observations, self.key);
-        let permits_answer = |selector: &str, version| {
-            later_tags
-                .unwrap_or(&observations.lock().tags)
-                .permits_answer(file.id, selector, version)
+        let check_answer = |tags: &ObservedTags| {
+            (tags.permits_answer(file.id, name, version))
+                .then(|| tags.list_differing_selectors(file.id, name, version))
         };
-        let patterns = later_tags
-            .unwrap_or(&observations.lock().tags)
-            .list_differing_patterns(file.id, name, version);
-        if !permits_answer(name, version)
-            || !(patterns.is_empty() || router.get_map().has_format_version(3))
-        {
+        let Some(differing) = check_answer(later_tags.unwrap_or(&observations.lock().tags)) else {
+            return true;
+        };
+        if !(differing.is_empty() || router.get_map().has_format_version(3)) {
             return true;
         }
-        for pattern in patterns {
-            let selectors = [name, &pattern].map(|text| VersionSelector::Tag(text.into()));
+        for chunk in differing.chunks(SelectStaleVersions::MAX_SELECTOR_COUNT - 1) {
+            let others = chunk.iter().map(|(selector, state)| (selector.as_str(), *state));
+            let (selectors, expected): (_, Vec<_>) = (others
+                .chain([(name, TagState::Exactly(version))]))
+            .map(|(selector, state)| (VersionSelector::Tag(selector.into()), state))
+            .unzip();
             let request = SelectStaleVersions { file, selectors };
             let result = router.call_group(file.group, &request, deadline).await;
-            if !result.is_ok_and(|[own, other]| own == version && permits_answer(&pattern, other)) {
+            if !result.is_ok_and(|versions| versions.into_iter().map(TagState::from).eq(expected)) {
                 return true;
             }
         }

@@ -59,9 +59,8 @@ impl From<FileStatus> for VersionStatus {
 
 pub(crate) async fn describe_snapshot(snapshot: &Snapshot) -> Result<VersionStatus> {
     let version = snapshot.version();
-    let summaries =
-        snapshot.file().list_versions(Some(version.next()), 1).await.map_err(convert_error)?;
-    let commit_unix_ms = summaries.first().map_or(0, |summary| summary.committed_unix_ms);
+    let commit_unix_ms =
+        snapshot.file().fetch_commit_unix_ms(version).await.map_err(convert_error)?.unwrap_or(0);
     Ok(VersionStatus { version, size: snapshot.size(), commit_unix_ms })
 }
 

@@ -39,7 +39,7 @@ define_methods! {
     310, Node: DeleteHistories => ();
     311, Node: CloneHistory => ();
     317, Reader: GetAppliedIndex => u64;
-    318, Reader: SelectStaleVersions => [Version; 2];
+    318, Reader: SelectStaleVersions => Vec<Option<Version>>;
     312, Node: CreateHistoryWithRetention => ();
     319, Reader: OpenProtectedLease => LeaseId;
 }
@@ -193,11 +193,16 @@ pub enum Consistency {
     Applied { min_index: u64 },
 }
 
-/// Applies both `selectors` to one state of any replica. Needs format version 3.
+/// Applies all `selectors` to one state of any replica. A selector that matches no version gives
+/// `None`. Needs format version 3.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SelectStaleVersions {
     pub file: FileKey,
-    pub selectors: [VersionSelector; 2],
+    pub selectors: Vec<VersionSelector>,
+}
+
+impl SelectStaleVersions {
+    pub const MAX_SELECTOR_COUNT: usize = 16;
 }
 
 /// Returns a Raft log index that covers every commit acknowledged before the request began.

@@ -1,12 +1,16 @@
 //! The versions that tag names and patterns have selected for a client.
 
-use piecelog_proto::publication::Tag;
+use std::ops::Range;
+
+use piecelog_proto::publication::{Tag, VersionSummary};
 use piecelog_proto::{FileId, Version};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 use wildmatch::WildMatchPattern;
 
 use super::{ENTRY_BYTES, LogicalTime, MAX_TABLE_BYTES};
+
+type TagPattern = WildMatchPattern<'*', '\0'>;
 
 /// What a tag name or pattern may select in a stale answer.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -25,6 +29,12 @@ impl TagState {
     }
 }
 
+impl From<Option<Version>> for TagState {
+    fn from(version: Option<Version>) -> Self {
+        version.map_or(Self::Absent, Self::Exactly)
+    }
+}
+
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Observation {
     state: TagState,
@@ -39,15 +49,31 @@ impl Observation {
     }
 }
 
+#[derive(Clone, Serialize, Deserialize)]
+struct VersionListing {
+    versions: Range<Version>,
+    end_time: LogicalTime,
+}
+
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct FileTags {
     by_selector: FxHashMap<Box<str>, Observation>,
     last_end_time: LogicalTime,
     /// The end of the latest listing. It lacked every name that is not in `by_selector`.
     listing_time: LogicalTime,
+    /// Covers all listings of versions. They lacked every tag that `by_selector` has not recorded.
+    version_listing: Option<VersionListing>,
     /// The file's latest version at some time after `bound_time`.
     version_bound: Option<Version>,
     bound_time: LogicalTime,
+}
+
+impl FileTags {
+    /// Returns whether a listing of versions that ended after `time` may have covered `version`.
+    fn has_listed_version(&self, version: Version, time: LogicalTime) -> bool {
+        (self.version_listing.as_ref())
+            .is_some_and(|listing| listing.end_time > time && listing.versions.contains(&version))
+    }
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -64,7 +90,8 @@ impl ObservedTags {
         self.clock.advance()
     }
 
-    /// Returns whether a stale answer agrees with everything that was recorded.
+    /// Returns whether a stale answer agrees with everything that was recorded, apart from
+    /// [`Self::list_differing_selectors`].
     pub(crate) fn permits_answer(&self, file: FileId, selector: &str, version: Version) -> bool {
         let agrees = |observation: &Observation| observation.permits_version(version);
         let own = self.by_file.get(&file).and_then(|tags| tags.by_selector.get(selector));
@@ -72,48 +99,58 @@ impl ObservedTags {
         if own.is_some_and(|own| !agrees(own)) || start_time < self.discard_time {
             return false;
         }
-        let has_later_listing = self.get_listing_time(file) > start_time;
+        let has_later_listing = self.get_listing_time(file) > start_time
+            || self
+                .by_file
+                .get(&file)
+                .is_some_and(|tags| tags.has_listed_version(version, start_time));
         if !selector.contains('*') {
             return own.is_some() || !has_later_listing;
         }
-        let pattern = WildMatchPattern::<'*', '\0'>::new(selector);
-        let matches: Vec<_> = (self.list_observations(file))
-            .filter(|(name, other)| other.end_time > start_time && pattern.matches(name))
-            .collect();
-        let get_tag_version = |name: &str, observation: &Observation| match observation.state {
-            TagState::Exactly(seen) if !name.contains('*') => Some(seen),
-            _ => None,
-        };
         // A pattern selects its highest tag, so one that was seen at `version` hides all lower ones.
-        let is_tagged = self.list_observations(file).any(|(name, other)| {
-            get_tag_version(name, other) == Some(version) && pattern.matches(name)
-        });
+        let is_tagged = self.has_matching_tag(file, selector, version);
         if has_later_listing && !is_tagged {
             return false;
         }
-        matches.iter().all(|(name, other)| {
-            let is_hidden = get_tag_version(name, other).is_some_and(|seen| seen < version)
-                || (other.state == TagState::Absent && !name.contains('*'));
-            agrees(other) || (is_tagged && is_hidden)
+        let pattern = TagPattern::new(selector);
+        let mut matches = (self.list_observations(file))
+            .filter(|(name, other)| other.end_time > start_time && pattern.matches(name));
+        matches.all(|(name, other)| match other.state {
+            TagState::Exactly(seen) => {
+                seen == version || (seen < version && is_tagged && !name.contains('*'))
+            }
+            // `list_differing_selectors` covers it.
+            TagState::Absent => true,
+            TagState::Unknown => false,
         })
     }
 
-    /// Returns the wider patterns that have selected another version since `selector` was seen.
-    /// They may have done so through the tag that `selector` selects.
-    pub(crate) fn list_differing_patterns(
+    /// Returns the patterns and absent names that may share a tag with `selector`, and have not
+    /// selected `version` since `selector` was seen. The replica must give the returned states.
+    pub(crate) fn list_differing_selectors(
         &self,
         file: FileId,
         selector: &str,
         version: Version,
-    ) -> Vec<String> {
+    ) -> Vec<(String, TagState)> {
         let own = self.by_file.get(&file).and_then(|tags| tags.by_selector.get(selector));
-        let patterns = self.list_observations(file).filter(|&(pattern, other)| {
+        let checks_names =
+            selector.contains('*') && !self.has_matching_tag(file, selector, version);
+        let differing = self.list_observations(file).filter(|&(text, other)| {
             own.is_none_or(|own| other.end_time > own.start_time)
                 && !other.permits_version(version)
-                && pattern.contains('*')
-                && WildMatchPattern::<'*', '\0'>::new(pattern).matches(selector)
+                && (text.contains('*') || (checks_names && other.state == TagState::Absent))
+                && has_common_match(selector, text)
         });
-        patterns.map(|(pattern, _)| pattern.to_owned()).collect()
+        differing.map(|(text, other)| (text.to_owned(), other.state)).collect()
+    }
+
+    /// Returns whether a tag that matches `pattern` was last seen at `version`.
+    fn has_matching_tag(&self, file: FileId, pattern: &str, version: Version) -> bool {
+        let pattern = TagPattern::new(pattern);
+        self.list_observations(file).any(|(name, other)| {
+            other.permits_version(version) && !name.contains('*') && pattern.matches(name)
+        })
     }
 
     pub(crate) fn record_state(
@@ -123,7 +160,20 @@ impl ObservedTags {
         state: TagState,
         start_time: LogicalTime,
     ) {
-        let FileTags { by_selector: tags, last_end_time, listing_time, .. } = self.end_call(file);
+        let file_tags = self.end_call(file);
+        let lacked_tag = |version| {
+            file_tags.has_listed_version(version, start_time)
+                && !selector.contains('*')
+                && !file_tags
+                    .by_selector
+                    .get(selector)
+                    .is_some_and(|own| own.permits_version(version))
+        };
+        let state = match state {
+            TagState::Exactly(version) if lacked_tag(version) => TagState::Unknown,
+            state => state,
+        };
+        let FileTags { by_selector: tags, last_end_time, listing_time, .. } = file_tags;
         let end_time = *last_end_time;
         let Some(previous) = tags.get_mut(selector) else {
             let state = if *listing_time > start_time && !selector.contains('*') {
@@ -163,6 +213,8 @@ impl ObservedTags {
         if tags.listing_time > tags.bound_time {
             later_tags.listing_time = tags.listing_time;
         }
+        later_tags.version_listing =
+            tags.version_listing.clone().filter(|listing| listing.end_time > tags.bound_time);
         let by_file = FxHashMap::from_iter([(file, later_tags)]);
         Some((bound, Self { by_file, ..Self::default() }))
     }
@@ -210,6 +262,50 @@ impl ObservedTags {
         tags.listing_time = tags.last_end_time;
     }
 
+    /// Records `summaries`, which describe all retained `versions`.
+    pub(crate) fn record_version_listing(
+        &mut self,
+        file: FileId,
+        versions: Range<Version>,
+        summaries: &[VersionSummary],
+        start_time: LogicalTime,
+    ) {
+        let mut listed_names = FxHashSet::default();
+        for VersionSummary { version, tags, .. } in summaries {
+            for name in tags {
+                self.record_state(file, name, TagState::Exactly(*version), start_time);
+                listed_names.insert(name.as_str());
+            }
+        }
+        self.record_listed_versions(file, versions, |name| listed_names.contains(name), start_time);
+    }
+
+    /// Records that `versions` have no tag for which `is_listed` returns false.
+    fn record_listed_versions(
+        &mut self,
+        file: FileId,
+        versions: Range<Version>,
+        is_listed: impl Fn(&str) -> bool,
+        start_time: LogicalTime,
+    ) {
+        let is_covered =
+            |state| matches!(state, TagState::Exactly(seen) if versions.contains(&seen));
+        let removed_names: Vec<_> = (self.list_observations(file))
+            .filter(|(name, other)| {
+                is_covered(other.state) && !name.contains('*') && !is_listed(name)
+            })
+            .map(|(name, _)| name.to_owned())
+            .collect();
+        for name in removed_names {
+            self.record_state(file, &name, TagState::Absent, start_time);
+        }
+        let tags = self.end_call(file);
+        let previous =
+            tags.version_listing.take().map_or(versions.clone(), |listing| listing.versions);
+        let versions = previous.start.min(versions.start)..previous.end.max(versions.end);
+        tags.version_listing = Some(VersionListing { versions, end_time: tags.last_end_time });
+    }
+
     /// The calls of another client count as overlapping with all calls of this one.
     pub(super) fn merge_file(&mut self, file: FileId, other: &Self) {
         if other.discard_time > LogicalTime::default() {
@@ -221,9 +317,14 @@ impl ObservedTags {
         for (selector, observation) in other.list_observations(file) {
             self.record_state(file, selector, observation.state, LogicalTime::default());
         }
+        let is_listed = |name: &str| other.by_file[&file].by_selector.contains_key(name);
         if other.get_listing_time(file) > LogicalTime::default() {
-            let is_listed = |name: &str| other.by_file[&file].by_selector.contains_key(name);
             self.record_unlisted_names(file, is_listed, LogicalTime::default());
+        }
+        if let Some(listing) =
+            other.by_file.get(&file).and_then(|tags| tags.version_listing.clone())
+        {
+            self.record_listed_versions(file, listing.versions, is_listed, LogicalTime::default());
         }
         if let Some((own_bound, other_bound)) = own_bound.zip(other.get_version_bound(file)) {
             let start_time = self.begin_call();
@@ -260,12 +361,27 @@ impl ObservedTags {
     }
 }
 
+/// Returns whether some tag name matches both selectors.
+fn has_common_match(first: &str, second: &str) -> bool {
+    let split_ends = |text| Some((str::split_once(text, '*')?.0, str::rsplit_once(text, '*')?.1));
+    match (split_ends(first), split_ends(second)) {
+        // The wildcards of each pattern can match the inner text of the other.
+        (Some((prefix, suffix)), Some((other_prefix, other_suffix))) => {
+            (prefix.starts_with(other_prefix) || other_prefix.starts_with(prefix))
+                && (suffix.ends_with(other_suffix) || other_suffix.ends_with(suffix))
+        }
+        (Some(_), None) => TagPattern::new(first).matches(second),
+        (None, _) => TagPattern::new(second).matches(first),
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::TagState::{Absent, Exactly};
     use super::*;
 
-    /// Returns the versions from 1 to 4 that `selector` may select after `history`.
+    /// Returns the versions from 1 to 4 that `selector` may select after `history`, without a
+    /// further request.
     fn list_permitted(history: &[(&str, TagState)], selector: &str) -> Vec<u64> {
         let mut tags = ObservedTags::default();
         for &(name, state) in history {
@@ -274,6 +390,9 @@ mod tests {
         }
         (1..=4)
             .filter(|&number| tags.permits_answer(FileId(1), selector, Version(number)))
+            .filter(|&number| {
+                tags.list_differing_selectors(FileId(1), selector, Version(number)).is_empty()
+            })
             .collect()
     }
 
@@ -322,6 +441,45 @@ mod tests {
         for selector in ["step-1", "step-*"] {
             assert!(!tags.permits_answer(file, selector, Version(1)));
             assert!(!merged.permits_answer(file, selector, Version(1)));
+        }
+    }
+
+    #[test]
+    fn a_version_listing_excludes_unlisted_names_only_at_its_versions() {
+        let (mut tags, file) = (ObservedTags::default(), FileId(1));
+        let early_time = tags.begin_call();
+        tags.record_state(file, "removed", Exactly(Version(2)), early_time);
+        tags.record_state(file, "older", Exactly(Version(1)), early_time);
+        let start_time = tags.begin_call();
+        tags.record_version_listing(file, Version(2)..Version(3), &[], start_time);
+        tags.record_state(file, "overlapping", Exactly(Version(2)), start_time);
+        let late_time = tags.begin_call();
+        tags.record_state(file, "later", Exactly(Version(2)), late_time);
+        let mut merged = ObservedTags::default();
+        merged.merge_file(file, &tags);
+        for tags in [tags, merged] {
+            for selector in ["removed", "overlapping", "unseen", "unseen-*"] {
+                assert!(!tags.permits_answer(file, selector, Version(2)), "{selector}");
+            }
+            for (selector, number) in [("older", 1), ("later", 2), ("unseen", 1), ("unseen-*", 3)] {
+                assert!(tags.permits_answer(file, selector, Version(number)), "{selector}");
+            }
+        }
+    }
+
+    #[test]
+    fn selectors_are_related_if_one_name_can_match_both() {
+        for (first, second, expected) in [
+            ("step-*", "*-final", true),
+            ("step-*", "s*p*1", true),
+            ("*a*", "*b*", true),
+            ("step-*", "step-1", true),
+            ("step-*", "run-*", false),
+            ("*-final", "step-*-draft", false),
+            ("*-final", "step-1", false),
+        ] {
+            assert_eq!(has_common_match(first, second), expected, "{first} and {second}");
+            assert_eq!(has_common_match(second, first), expected, "{second} and {first}");
         }
     }
 

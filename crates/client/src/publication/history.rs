@@ -11,7 +11,6 @@ use piecelog_proto::publication::{
 use piecelog_proto::{ByteRange, Request, Result, Version};
 
 use crate::client::{get_file_key, parse_file_path};
-use crate::observations::TagState;
 use crate::read::merge_overlaps;
 use crate::{Client, File};
 
@@ -23,6 +22,7 @@ impl File {
         max_count: usize,
     ) -> Result<Vec<VersionSummary>> {
         let (mut summaries, start_time) = (Vec::new(), self.begin_tag_call());
+        let end_version = before;
         while summaries.len() < max_count {
             let page_limit = MAX_PAGE_ITEMS.min(max_count - summaries.len());
             let request = ListVersions { file: self.key, before, max_count: page_limit as u32 };
@@ -37,11 +37,27 @@ impl File {
         if let Some(newest) = summaries.first() {
             self.session.observe_version(self.key, newest.version);
         }
-        for VersionSummary { version, tags, .. } in &summaries {
-            let state = TagState::Exactly(*version);
-            tags.iter().for_each(|name| self.observe_tag(name, state, start_time));
+        // A listing that is not full has also shown that no lower version is retained.
+        let oldest = summaries.last().filter(|_| summaries.len() == max_count);
+        let start_version = oldest.map_or(Version(0), |summary| summary.version);
+        let end_version = end_version.or(summaries.first().map(|newest| newest.version.next()));
+        if let Some(end_version) = end_version.filter(|_| max_count > 0) {
+            self.session.observations.lock().tags.record_version_listing(
+                self.key.id,
+                start_version..end_version,
+                &summaries,
+                start_time,
+            );
+            self.refresh_version_bound();
         }
         Ok(summaries)
+    }
+
+    /// Returns the commit time of the newest retained version up to `version`. Unlike a listing, it
+    /// observes no tags.
+    pub async fn fetch_commit_unix_ms(&self, version: Version) -> Result<Option<u64>> {
+        let request = ListVersions { file: self.key, before: Some(version.next()), max_count: 1 };
+        Ok(self.query_log(&request).await?.first().map(|summary| summary.committed_unix_ms))
     }
 
     /// Returns ascending, disjoint ranges that cover every byte in which two versions differ.

@@ -27,7 +27,8 @@ impl File {
             selector: selector.clone(),
         };
         let start_time = self.begin_tag_call();
-        let (version, _) = self.send_request(build_request).await?;
+        let (version, _) = (self.send_request(build_request).await)
+            .inspect_err(|error| self.observe_selection(&selector, Err(error), start_time))?;
         self.observe_selection(&selector, Ok(version), start_time);
         self.observe_new_tag(&tag, version, start_time);
         Ok(version)
@@ -84,7 +85,9 @@ impl File {
         validate_tag_name(name)?;
         let build_request = |header| RemoveTag { header, file: self.key, name: name.to_owned() };
         let start_time = self.begin_tag_call();
-        let version = self.send_fenced_request(build_request).await?;
+        let selector = VersionSelector::Tag(name.to_owned());
+        let version = (self.send_fenced_request(build_request).await)
+            .inspect_err(|error| self.observe_selection(&selector, Err(error), start_time))?;
         self.session.observe_version(self.key, version);
         self.observe_tag(name, TagState::Absent, start_time);
         Ok(version)

@@ -10,6 +10,7 @@ use piecelog_proto::{Result, RpcError, Version, format_error};
 use piecelog_rpc::CallError;
 use tokio::time::Instant;
 
+use crate::observations::TagState;
 use crate::{File, MAX_TIMEOUT};
 
 /// The time that the last poll of a wait gets for its response, including a leader failover.
@@ -76,6 +77,9 @@ impl File {
                 return Ok(reached);
             }
             if Instant::now() >= end_time {
+                if let (VersionSelector::Tag(name), Version(0)) = (&request.selector, min_version) {
+                    self.observe_tag(name, TagState::Absent, start_time);
+                }
                 let subject = describe_selector(&request.selector);
                 return Err(format_error!(
                     WaitTimeout,

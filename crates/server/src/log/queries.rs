@@ -11,7 +11,9 @@ use piecelog_proto::log::{
 };
 use piecelog_proto::publication::{DiffVersions, GetRetention, ListVersions};
 use piecelog_proto::reclamation::{GetPieceStates, ListDeadPieces, ListLiveChunks, PieceState};
-use piecelog_proto::{FileId, GroupId, Request, Result, Role, RpcError, Version};
+use piecelog_proto::{
+    ErrorKind, FileId, GroupId, Request, Result, Role, RpcError, Version, format_error,
+};
 use piecelog_rpc::Responder;
 
 use super::index_changes::list_dead_chunks;
@@ -219,17 +221,24 @@ fn select_stale_versions(
     request: SelectStaleVersions,
     responder: Responder<SelectStaleVersions>,
 ) {
+    let (count, max_count) = (request.selectors.len(), SelectStaleVersions::MAX_SELECTOR_COUNT);
+    if count > max_count {
+        let error =
+            format_error!(InvalidArgument, "selector count {count} exceeds the limit {max_count}");
+        return responder.respond(Err(error.into()));
+    }
     let query = Query::<SelectStaleVersions> {
         find_costly_file: |state, SelectStaleVersions { file, selectors }| {
             let estimate = |selector| state.estimate_selector_units(file.id, selector, Version(0));
-            selectors
-                .iter()
-                .any(|selector| estimate(selector) > MAX_LOCKED_QUERY_UNITS)
+            (selectors.iter().map(estimate).sum::<usize>() > MAX_LOCKED_QUERY_UNITS)
                 .then_some(file.id)
         },
-        ..Query::from_cheap(|state, SelectStaleVersions { file, selectors: [first, second] }| {
-            let resolve = |selector| state.resolve_read(file.id, selector, &[]);
-            Ok([resolve(first)?.version, resolve(second)?.version])
+        ..Query::from_cheap(|state, SelectStaleVersions { file, selectors }| {
+            let select = |selector| match state.resolve_read(file.id, selector, &[]) {
+                Err(error) if error.kind == ErrorKind::VersionNotFound => Ok(None),
+                result => result.map(|plan| Some(plan.version)),
+            };
+            selectors.iter().map(select).collect()
         })
     };
     group.answer_locally_if(true, request, query, responder);

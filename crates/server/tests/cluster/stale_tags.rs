@@ -144,7 +144,6 @@ fn a_version_bound_does_not_cover_a_tag_that_was_observed_after_its_query() {
 }
 
 #[test]
-#[should_panic(expected = "a stale read returned the removed tag")]
 fn a_stale_read_returns_no_tag_that_a_version_listing_lacked() {
     run_cluster(3, async move |cluster, client| {
         let file = client.create("/file", false).await.unwrap();
@@ -163,7 +162,6 @@ fn a_stale_read_returns_no_tag_that_a_version_listing_lacked() {
 }
 
 #[test]
-#[should_panic(expected = "a stale read returned the removed tag")]
 fn a_stale_read_returns_no_tag_that_an_overlapping_pattern_lacked() {
     run_cluster(3, async move |cluster, client| {
         let file = client.create("/file", false).await.unwrap();
@@ -182,7 +180,6 @@ fn a_stale_read_returns_no_tag_that_an_overlapping_pattern_lacked() {
 }
 
 #[test]
-#[should_panic(expected = "the pattern needs a majority")]
 fn a_stale_read_of_a_pattern_needs_no_majority_after_a_poll_of_the_next_step() {
     run_cluster(3, async move |cluster, client| {
         let file = client.create("/file", false).await.unwrap();
@@ -196,4 +193,83 @@ fn a_stale_read_of_a_pattern_needs_no_majority_after_a_poll_of_the_next_step() {
         assert_eq!(result, Ok(Version(1)), "the pattern needs a majority");
         cluster.start_nodes(1..3).await;
     });
+}
+
+#[test]
+fn a_stale_read_returns_no_tag_that_a_failed_call_lacked() {
+    for call in ["wait_for_version", "remove_tag", "add_tag"] {
+        run_cluster(3, async move |cluster, client| {
+            let file = client.create("/file", false).await.unwrap();
+            publish_version(&file, file.truncate(0).await.unwrap().0).await;
+            sleep(Duration::from_secs(2)).await;
+            cluster.shut_down_node(0).await;
+            file.remove_tag("step-1").await.unwrap();
+            let reader = cluster.connect_client().await.open("/file").await.unwrap();
+            let (selector, timeout) =
+                (VersionSelector::Tag("step-1".into()), Duration::from_secs(1));
+            let result = match call {
+                "wait_for_version" => reader.wait_for_version(selector, Some(timeout)).await,
+                "remove_tag" => reader.remove_tag("step-1").await,
+                _ => reader.add_tag(create_tag("copy"), selector).await,
+            };
+            result.unwrap_err();
+            (1..3).for_each(|index| cluster.cut_power(index));
+            cluster.start_nodes([0]).await;
+            let result = select_tag(&reader, "step-*", true).await;
+            assert_eq!(result, Err(ErrorKind::Unavailable), "{call}");
+            cluster.start_nodes(1..3).await;
+        });
+    }
+}
+
+#[test]
+fn a_stale_read_respects_the_version_that_an_overlapping_pattern_has_selected() {
+    for (old_version, new_version) in [(1, 2), (2, 1)] {
+        run_cluster(3, async move |cluster, client| {
+            let file = client.create("/file", false).await.unwrap();
+            let move_tag = async |version| {
+                let tag = NewTag { replace: true, ..create_tag("step-final") };
+                file.add_tag(tag, VersionSelector::Number(Version(version))).await.unwrap();
+            };
+            for _ in 0..2 {
+                file.truncate(0).await.unwrap();
+            }
+            move_tag(old_version).await;
+            sleep(Duration::from_secs(2)).await;
+            cluster.shut_down_node(0).await;
+            move_tag(new_version).await;
+            let reader = cluster.connect_client().await.open("/file").await.unwrap();
+            assert_eq!(select_tag(&reader, "*-final", false).await, Ok(Version(new_version)));
+            (1..3).for_each(|index| cluster.cut_power(index));
+            cluster.start_nodes([0]).await;
+            assert_eq!(select_tag(&reader, "step-*", true).await, Err(ErrorKind::Unavailable));
+            cluster.start_nodes(1..3).await;
+        });
+    }
+}
+
+#[test]
+fn a_current_replica_needs_no_majority_after_listings_and_many_failed_reads() {
+    for name in ["step-*", "step-1", "step-2"] {
+        run_cluster(3, async move |cluster, client| {
+            let file = client.create("/file", false).await.unwrap();
+            for _ in 0..2 {
+                publish_version(&file, file.truncate(0).await.unwrap().0).await;
+            }
+            file.truncate(0).await.unwrap();
+            let reader = cluster.connect_client().await.open("/file").await.unwrap();
+            assert_eq!(reader.list_versions(None, 1).await.unwrap()[0].version, Version(3));
+            assert_eq!(select_tag(&reader, "s*-1", false).await, Ok(Version(1)));
+            let absent_steps = (3..40).map(|step| format!("step-{step}"));
+            for selector in absent_steps.chain(["*-final".into(), "step-3-*".into()]) {
+                let result = select_tag(&reader, &selector, false).await;
+                assert_eq!(result, Err(ErrorKind::VersionNotFound));
+            }
+            sleep(Duration::from_secs(2)).await;
+            (1..3).for_each(|index| cluster.cut_power(index));
+            let expected = Version(if name == "step-1" { 1 } else { 2 });
+            assert_eq!(select_tag(&reader, name, true).await, Ok(expected), "{name}");
+            cluster.start_nodes(1..3).await;
+        });
+    }
 }
