@@ -86,11 +86,14 @@ class PiecelogFileSystem(BulkOperations):
             # A rename may have replaced the file since.
             with suppress(FileNotFoundError):
                 if isinstance(source, piecelog.File):
-                    return self._describe_status(path, source.id, source.stat())
-                with source:
-                    file, commit_time = source.file, find_commit_time(source)
-                content_id = ContentId(file._cluster_id, file.id, source.version)
-                return describe_file(path, content_id, source.size, commit_time)
+                    # Unlike `source.stat()`, this returns no version from after a rename.
+                    if statuses := self.client._stat_files([path]):
+                        return self._describe_status(*statuses[0])
+                else:
+                    with source:
+                        file, commit_time = source.file, find_commit_time(source)
+                    content_id = ContentId(file._cluster_id, file.id, source.version)
+                    return describe_file(path, content_id, source.size, commit_time)
             if time.monotonic() >= deadline:
                 raise piecelog.UnavailableError(
                     f"{path!r} was replaced during every attempt until the timeout"

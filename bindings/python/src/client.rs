@@ -210,7 +210,7 @@ async fn find_file_status(
 ) -> piecelog_client::Result<Option<(String, FileId, FileStatus)>> {
     use ErrorKind::{IsADirectory, NotADirectory, NotFound};
     let stat = |key: FileKey| async move { Ok((key.id, client.stat_key(key).await?)) };
-    match client.run_on_path(&path, false, stat).await {
+    match client.run_on_confirmed_path(&path, false, stat).await {
         Ok((id, status)) => Ok(Some((path, id, status))),
         Err(error) if matches!(error.kind, NotFound | NotADirectory | IsADirectory) => Ok(None),
         Err(error) => Err(error),

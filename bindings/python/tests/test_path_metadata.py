@@ -28,6 +28,22 @@ def test_info_follows_a_replacement_after_its_pin(fs, client, file, monkeypatch)
         assert reader.info()["id"] == file.id
 
 
+def test_info_describes_no_version_from_after_a_rename(fs, client, file, monkeypatch):
+    def open_and_replace(self, path):
+        monkeypatch.undo()
+        opened_file = self.open(path)
+        client.rename(path, f"{path}.old")
+        client.rename(new_file.path, path)
+        file.write(0, b"retired")
+        return opened_file
+
+    file.write(0, b"old")
+    new_file = file.clone(f"{file.path}.new")
+    monkeypatch.setattr(piecelog.Client, "open", open_and_replace)
+    info = fs.info(file.path)
+    assert (info["id"], info["size"]) == (new_file.id, 3)
+
+
 def test_selector_is_not_part_of_the_name(fs, directory):
     path = f"{directory}/{'a' * 252}.gz"
     fs.pipe_file(path, gzip.compress(b"data"))

@@ -3,12 +3,18 @@
 //! The root group resolves the path, and a log group serves the operation. If the file is removed
 //! between both, `NotFound` says nothing about the path, which may have existed throughout.
 
+use std::time::Duration;
+
 use piecelog_proto::log::VersionSelector;
-use piecelog_proto::{ErrorKind, FileKey, Result, format_error};
-use tokio::time::Instant;
+use piecelog_proto::namespace::Entry;
+use piecelog_proto::{Error, ErrorKind, FileKey, Result, format_error};
+use tokio::time::{Instant, timeout};
 
 use crate::client::get_file_key;
-use crate::{Client, parse_selector};
+use crate::{Client, Snapshot, parse_selector};
+
+/// How long a stale read waits for a majority of the root group, which alone knows every rename.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl Client {
     /// Runs `operation` on the file at `path`, and again whenever that file has been replaced.
@@ -53,6 +59,20 @@ impl Client {
         .await
     }
 
+    /// Like [`crate::File::pin_if_possible`] with `allow_stale`, for `PATH` or `PATH@SELECTOR`. It
+    /// confirms the path afterwards, with a majority if one answers.
+    pub async fn open_stale_snapshot(&self, path: &str) -> Result<Snapshot> {
+        run_with_selector(path, |path, selector| async move {
+            let reads_tags = matches!(selector, VersionSelector::Tag(_));
+            let selector = &selector;
+            let open = |key| async move {
+                self.attach_file(key, 0).pin_if_possible(selector.clone(), true).await
+            };
+            self.run_until_confirmed(path, reads_tags, true, open).await
+        })
+        .await
+    }
+
     /// Like [`Self::run_on_confirmed_version`], for a `path` without a selector.
     pub async fn run_on_confirmed_path<T, F: Future<Output = Result<T>>>(
         &self,
@@ -60,8 +80,18 @@ impl Client {
         reads_tags: bool,
         operation: impl Fn(FileKey) -> F,
     ) -> Result<T> {
+        self.run_until_confirmed(path, reads_tags, false, operation).await
+    }
+
+    async fn run_until_confirmed<T, F: Future<Output = Result<T>>>(
+        &self,
+        path: &str,
+        reads_tags: bool,
+        allow_stale: bool,
+        operation: impl Fn(FileKey) -> F,
+    ) -> Result<T> {
         let deadline = self.session.compute_deadline();
-        let mut entry = self.lookup_entry(path, false).await?;
+        let mut entry = self.lookup_entry(path, allow_stale).await?;
         loop {
             let key = get_file_key(path, entry)?;
             let result = match operation(key).await {
@@ -73,11 +103,30 @@ impl Client {
             if result.is_ok() && !reads_tags && seen_version == entry.modified.version {
                 return result;
             }
-            entry = self.lookup_entry(path, false).await?;
+            // Only a majority can confirm `NotFound`.
+            entry = if allow_stale && result.is_ok() {
+                Box::pin(self.lookup_newest_entry(path)).await?
+            } else {
+                self.lookup_entry(path, false).await?
+            };
             if get_file_key(path, entry)? == key {
                 return result;
             }
             check_deadline(path, deadline)?;
+            if allow_stale {
+                // Only a stale lookup excludes the versions from before the new file had `path`.
+                entry = self.lookup_entry(path, true).await?;
+            }
+        }
+    }
+
+    /// Asks a majority, or any replica after [`CONFIRMATION_TIMEOUT`].
+    async fn lookup_newest_entry(&self, path: &str) -> Result<Entry> {
+        match timeout(CONFIRMATION_TIMEOUT, self.lookup_entry(path, false)).await {
+            Err(_) | Ok(Err(Error { kind: ErrorKind::Unavailable, .. })) => {
+                self.lookup_entry(path, true).await
+            }
+            Ok(result) => result,
         }
     }
 

@@ -35,12 +35,12 @@ struct SourceVersion {
 
 impl SourceVersion {
     async fn open_snapshot(&self, client: &Client) -> Result<Snapshot> {
-        let open = |key, selector| async move {
-            client.attach_file(key, 0).pin_if_possible(selector, self.allow_stale).await
-        };
         if self.allow_stale {
-            return Ok(client.run_on_version(&self.path, true, open).await?);
+            return Ok(client.open_stale_snapshot(&self.path).await?);
         }
+        let open = |key, selector| async move {
+            client.attach_file(key, 0).pin_if_possible(selector, false).await
+        };
         Ok(client.run_on_confirmed_version(&self.path, open).await?)
     }
 }
@@ -119,6 +119,9 @@ async fn download_snapshot(snapshot: &Snapshot, path: &Path) -> Result<()> {
             return Ok(copy_range(snapshot, 0, snapshot.size(), output, File::write_all).await??);
         }
         Ok(metadata) => (path.canonicalize()?, Some(metadata)),
+        Err(error) if path.is_symlink() => {
+            bail!("the target of this symbolic link cannot be accessed: {error}")
+        }
         Err(_) => (std::path::absolute(path)?, None),
     };
     let directory = path.parent().context("the path has no parent directory")?;

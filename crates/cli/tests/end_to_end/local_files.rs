@@ -46,6 +46,20 @@ fn get_keeps_the_owner_and_clears_setuid_and_setgid() {
 }
 
 #[test]
+fn get_replaces_no_symbolic_link() {
+    let cluster = TestCluster::start();
+    cluster.cli.run_with_input("put - /file", "new");
+    run_script(&cluster, "ln -s target link && ln -s loop loop").success();
+    for name in ["link", "loop"] {
+        let assertion = run_script(&cluster, &format!("\"$0\" get /file {name}"));
+        assertion.code(1).stderr(contains("symbolic link"));
+    }
+    run_script(&cluster, "test -L link && test -L loop && test ! -e target").success();
+    run_script(&cluster, "echo old > target && \"$0\" get /file link && test -L link").success();
+    assert_eq!(fs::read(cluster.get_local_path("target")).unwrap(), b"new");
+}
+
+#[test]
 fn get_replaces_a_file_although_fchmod_fails() {
     let cluster = TestCluster::start();
     cluster.cli.run_with_input("put - /file", "new");

@@ -16,6 +16,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::fixture::{TestCluster, call_root, run_cluster};
 use crate::log_service::create_tag;
+use crate::separate_log_group::run_with_separate_log_group;
 
 /// Connects a client whose messages take 1 s in each direction.
 pub async fn connect_slow_client(cluster: &mut TestCluster, path: &str) -> (Client, Machine) {
@@ -57,15 +58,68 @@ fn path_tags_no_version_that_its_file_got_after_a_replacement() {
 
 /// `read --allow-stale` makes the same call.
 #[test]
-#[should_panic(expected = "the path never had the version")]
 fn a_stale_read_selects_no_version_from_after_a_replacement() {
-    let version = run_during_replacement(1500, async |client| {
-        let open = |key, selector| async move {
-            client.attach_file(key, 0).pin_if_possible(selector, true).await
-        };
-        client.run_on_version("/file", true, open).await.unwrap().version()
+    for delay_ms in [1500, 3500, 5500] {
+        let version = run_during_replacement(delay_ms, async |client| {
+            client.open_stale_snapshot("/file").await.unwrap().version()
+        });
+        assert_eq!(version, Version(0), "the path never had the version");
+    }
+}
+
+#[test]
+fn a_stale_read_of_a_path_needs_no_majority() {
+    run_cluster(3, async |cluster, client| {
+        client.create("/file", false).await.unwrap().truncate(7).await.unwrap();
+        sleep(Duration::from_secs(2)).await;
+        let reader = cluster.connect_client().await;
+        (1..3).for_each(|index| cluster.cut_power(index));
+        let snapshot = timeout(Duration::from_secs(4), reader.open_stale_snapshot("/file")).await;
+        assert_eq!(snapshot.unwrap().unwrap().version(), Version(1));
+        cluster.start_nodes(1..3).await;
     });
-    assert_eq!(version, Version(0), "the path never had the version");
+}
+
+#[test]
+fn a_majority_corrects_the_path_of_a_stale_read() {
+    read_from_lagging_root_replica(true);
+}
+
+#[test]
+#[should_panic(expected = "the path never had the version")]
+fn a_stale_read_without_a_root_majority_selects_no_version_from_after_a_rename() {
+    read_from_lagging_root_replica(false);
+}
+
+/// The reader first asks a root replica that has missed the replacement of `/file`.
+fn read_from_lagging_root_replica(has_majority: bool) {
+    run_with_separate_log_group(async move |cluster, client, log_indexes| {
+        let root_indexes = Vec::from_iter((0..6).filter(|index| !log_indexes.contains(index)));
+        let old_file = client.create("/file", false).await.unwrap();
+        client.create("/new", false).await.unwrap();
+        client.create_directory("/other", false).await.unwrap();
+        let reader = cluster.connect_client().await;
+        sleep(Duration::from_secs(2)).await;
+        cluster.shut_down_node(root_indexes[0]).await;
+        client.rename("/file", "/old", false).await.unwrap();
+        client.rename("/new", "/file", false).await.unwrap();
+        old_file.truncate(7).await.unwrap();
+        let lagging_host = cluster.machines[root_indexes[0]].host().to_owned();
+        for &index in &root_indexes[1..] {
+            cluster.cut_power(index);
+            let (network, host) = (&cluster.simulation.network, cluster.machines[index].host());
+            network.set_link_blocked(host, &lagging_host, true);
+            network.set_link_blocked(&lagging_host, host, true);
+        }
+        cluster.start_nodes([root_indexes[0]]).await;
+        reader.lookup_entry("/other", true).await.unwrap();
+        if has_majority {
+            cluster.start_nodes(root_indexes[1..].iter().copied()).await;
+            client.lookup("/other").await.unwrap();
+        }
+        let version = reader.open_stale_snapshot("/file").await.unwrap().version();
+        assert_eq!(version, Version(0), "the path never had the version");
+    });
 }
 
 #[test]
