@@ -7,7 +7,7 @@ use std::pin::pin;
 use std::task::Poll;
 use std::time::{Duration, Instant};
 
-use fuser::Errno;
+use fuser::{Errno, LockOwner};
 use futures::future::{join_all, try_join_all};
 use piecelog_client::{EntryKind, ErrorKind, File, FileKey, GroupId};
 use piecelog_proto::LeaseId;
@@ -84,6 +84,14 @@ impl Mount {
         }
         let file_keys = self.list_process_locks(thread_id).iter().map(File::key).collect();
         ProcessLocks { file_keys, ..Default::default() }
+    }
+
+    /// Fails with `ESTALE` unless all `fcntl` locks of `owner` are valid. It must follow the grant of a
+    /// range, or `owner` could combine the states before and after another holder's transaction. The
+    /// grant has confirmed its own lease, which does not suffice if the call `has_pins` that it advanced later.
+    pub(crate) async fn confirm_owner_locks(&self, owner: LockOwner, has_pins: bool) -> Result<()> {
+        let locks = self.collect_locks(self.locks.list_owner_locks(owner));
+        if has_pins || locks.files.len() > 1 { locks.confirm_leases().await } else { Ok(()) }
     }
 
     fn collect_locks(&self, locked_files: Vec<File>) -> ProcessLocks {

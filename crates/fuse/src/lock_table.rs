@@ -91,6 +91,17 @@ impl LockTable {
             .collect()
     }
 
+    /// Returns the handle of each holder of `fcntl` locks of `owner`, on any file.
+    pub(crate) fn list_owner_locks(&self, owner: LockOwner) -> Vec<File> {
+        (self.holders.lock().values().flatten())
+            .filter(|holder| {
+                (holder.last_request.kind, holder.last_request.owner) == (LockKind::Fcntl, owner)
+                    && !holder.ranges.is_empty()
+            })
+            .map(|holder| holder.file.clone())
+            .collect()
+    }
+
     /// Returns whether the sender of `request` may hold a lock on the first byte of the file `key`.
     pub(crate) fn holds_first_byte(&self, key: FileKey, request: &LockRequest) -> bool {
         self.update_holders(key, |holders| {

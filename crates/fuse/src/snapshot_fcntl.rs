@@ -28,30 +28,42 @@ impl Mount {
         is_blocking: bool,
     ) -> Result<()> {
         let open_file = self.files.get_item(request.handle)?;
-        if request.lock_type != LockType::Read || open_file.has_selected_version {
+        if request.lock_type == LockType::Unlock || open_file.has_selected_version {
             return self.set_lock(context, request, is_blocking).await;
         }
         let new_ranges = self.locks.list_unlocked_ranges(open_file.file.key(), &request);
         // Nodes of an earlier release refuse the role `reader`, and `EACCES` would mean a conflict.
-        let convert_refusal = |error| if error == Errno::EACCES { Errno::ENOLCK } else { error };
+        let is_shared = request.lock_type == LockType::Read;
+        let convert_refusal =
+            |error| if is_shared && error == Errno::EACCES { Errno::ENOLCK } else { error };
         self.set_lock(context, request, is_blocking).await.map_err(convert_refusal)?;
-        let result = self.advance_process_pins(number, &open_file, request.process_id).await;
+        let mut result = async {
+            let has_pins = is_shared
+                && self.advance_process_pins(number, &open_file, request.process_id).await?;
+            // A downgrade must work despite an expired lock, because SQLite unlocks in steps.
+            if new_ranges.is_empty() {
+                return Ok(());
+            }
+            self.confirm_owner_locks(request.owner, has_pins).await
+        }
+        .await;
         if result.is_err() {
             for range in new_ranges {
                 let unlock = LockRequest { range, lock_type: LockType::Unlock, ..request };
-                self.set_lock(context, unlock, false).await?;
+                result = self.set_lock(context, unlock, false).await.and(result);
             }
         }
         result
     }
 
     /// Advances `open_file`, of the node `number`, and the other opens of its file by `process_id`.
+    /// Returns whether any of them has a pinned version.
     async fn advance_process_pins(
         &self,
         number: INodeNo,
         open_file: &OpenFile,
         process_id: u32,
-    ) -> Result<()> {
+    ) -> Result<bool> {
         self.record_cached_reads();
         let opens = self.files.list_items(|other| {
             other.file.key() == open_file.file.key()
@@ -77,7 +89,7 @@ impl Mount {
         for is_current in join_all(advances).await {
             is_current?.then_some(()).ok_or(Errno::ESTALE)?;
         }
-        Ok(())
+        Ok(!opens.is_empty())
     }
 
     /// Returns whether `process_id`, which locks `locked_file`, uses `open_file` of another process. A

@@ -10,7 +10,7 @@ from contextlib import suppress
 from threading import Barrier
 
 import pytest
-from mount_calls import MIB, expect_error
+from mount_calls import FLOCK_STRUCTURE, MIB, expect_error
 
 import piecelog
 
@@ -281,7 +281,12 @@ def test_valid_lock_on_the_written_file_hides_no_expired_lock(private_cluster, s
         with (paused_mount.path / "data").open("r+b", buffering=0) as stream:
             with expect_error(errno.ESTALE):
                 stream.write(b"old")
-            fcntl.lockf(stream, fcntl.LOCK_EX, 1, MIB)
+            with expect_error(errno.ESTALE):
+                fcntl.lockf(stream, fcntl.LOCK_EX, 1, MIB)
+            # An open file description is another owner, which has no expired lock.
+            fcntl.fcntl(
+                stream, fcntl.F_OFD_SETLK, FLOCK_STRUCTURE.pack(fcntl.F_WRLCK, 0, MIB, 1, 0)
+            )
             with expect_error(errno.ESTALE):
                 stream.write(b"old")
             fcntl.lockf(first, fcntl.LOCK_UN)

@@ -13,6 +13,7 @@ from contextlib import contextmanager, suppress
 
 import pytest
 from cluster_fixtures import Cluster
+from mount_calls import expect_error
 
 DIRECTORY = "guarded-directory"
 TIMEOUT_SECONDS = 60
@@ -70,6 +71,7 @@ class CommitDelayingProxy(DelayingProxy):
     # See docs/formats/wire.md. The prefix of each of these bodies identifies its lease.
     HEADER = struct.Struct("<IIIHQQ")
     RENEW_LEASE, COMMITS, LEASE_PREFIX_LENGTH = 301, (303, 360), 8
+    ACQUIRE_PIN = 304
 
     def __init__(self):
         super().__init__()
@@ -209,3 +211,30 @@ def test_delayed_commit_under_an_expired_lock_has_no_effect(commit_proxied_clust
             proxy.answered.set()
     if (other_mount.path / name).read_bytes() != b"new":
         pytest.fail("the delayed commit has overwritten the data of the next holder")
+
+
+def test_shared_lock_fails_if_it_expires_before_it_pins_a_version(
+    commit_proxied_cluster, start_mount
+):
+    cluster, proxy = commit_proxied_cluster, commit_proxied_cluster.proxy
+    mount, other_mount = (start_mount(cluster=cluster) for _ in range(2))
+    with (
+        (other_mount.path / "db").open("wb", buffering=0) as successor,
+        (mount.path / "db").open("rb") as reader,
+        ThreadPoolExecutor() as executor,
+    ):
+        successor.write(b"old")
+        proxy.lock_group = json.loads(cluster.run_command("stat", "/db", "--json"))["log_group"]
+        proxy.COMMITS = (proxy.ACQUIRE_PIN,)
+        proxy.armed.set()
+        lock = executor.submit(fcntl.lockf, reader, fcntl.LOCK_SH)
+        try:
+            assert proxy.held.wait(TIMEOUT_SECONDS)
+            proxy.lock_lease = proxy.commit_lease
+            fcntl.lockf(successor, fcntl.LOCK_EX)
+            successor.write(b"half")
+        finally:
+            proxy.released.set()
+            proxy.answered.set()
+        with expect_error(errno.ESTALE):
+            lock.result()

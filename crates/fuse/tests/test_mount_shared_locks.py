@@ -12,7 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager
 
 import pytest
-from mount_calls import FLOCK_STRUCTURE, MIB, WITHOUT_PTRACE, read_with_sendfile
+from mount_calls import FLOCK_STRUCTURE, MIB, WITHOUT_PTRACE, expect_error, read_with_sendfile
 
 
 @contextmanager
@@ -137,6 +137,62 @@ def test_read_of_the_latest_version_fails_under_an_expired_lock(private_cluster,
         assert error.value.errno == errno.ESTALE
         fcntl.lockf(reader, fcntl.LOCK_UN)
         assert os.pread(reader.fileno(), 4, 0) == b"half"
+
+
+def test_owner_of_an_expired_lock_gets_no_new_range(private_cluster, start_mount):
+    paused_mount, other_mount = (start_mount(cluster=private_cluster) for _ in range(2))
+    path = paused_mount.path / "second"
+    with (
+        (paused_mount.path / "first").open("w+b") as first,
+        (other_mount.path / "first").open("r+b") as successor,
+        path.open("w+b") as second,
+        (other_mount.path / "second").open("r+b") as remote,
+    ):
+        fcntl.lockf(first, fcntl.LOCK_SH)
+        lock_during_pause(successor, paused_mount)
+        for lock_type in (fcntl.LOCK_SH, fcntl.LOCK_EX):
+            with expect_error(errno.ESTALE):
+                fcntl.lockf(second, lock_type)
+            fcntl.lockf(remote, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            fcntl.lockf(remote, fcntl.LOCK_UN)
+        with open_in_another_process(path, "fcntl.lockf(stream, fcntl.LOCK_SH)") as process:
+            process.communicate()
+        fcntl.lockf(first, fcntl.LOCK_UN)
+        fcntl.lockf(second, fcntl.LOCK_EX)
+
+
+@pytest.mark.parametrize("mode", ["ro", "rw"])
+def test_sqlite_reads_no_attached_database_under_an_expired_lock(
+    private_cluster, start_mount, mode
+):
+    def connect(mount, mode):
+        uri = f"file:{mount.path}/{{}}.db?mode={mode}"
+        connection = sqlite3.connect(uri.format("a"), uri=True, timeout=60, isolation_level=None)
+        connection.execute("ATTACH ? AS b", [uri.format("b")])
+        return closing(connection)
+
+    def read_balance(schema):
+        return reader.execute(f"SELECT balance FROM {schema}.account").fetchall()[0][0]
+
+    paused_mount, other_mount = (start_mount(cluster=private_cluster) for _ in range(2))
+    with connect(other_mount, "rwc") as writer:
+        writer.execute("CREATE TABLE main.account AS SELECT 100 AS balance")
+        writer.execute("CREATE TABLE b.account AS SELECT 0 AS balance")
+        with connect(paused_mount, mode) as reader:
+            reader.execute("BEGIN")
+            assert read_balance("main") == 100
+            paused_mount.process.send_signal(signal.SIGSTOP)
+            try:
+                writer.executescript(
+                    "BEGIN; UPDATE main.account SET balance = 0;"
+                    "UPDATE b.account SET balance = 100; COMMIT"
+                )
+            finally:
+                paused_mount.process.send_signal(signal.SIGCONT)
+            with pytest.raises(sqlite3.OperationalError, match="disk I/O error"):
+                read_balance("b")
+            reader.rollback()
+            assert (read_balance("main"), read_balance("b")) == (0, 100)
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root has a capability to drop")
