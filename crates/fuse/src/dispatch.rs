@@ -412,10 +412,9 @@ impl AsyncFilesystem for Dispatcher {
         _is_data_only: bool,
     ) -> Result<()> {
         let open_file = self.0.files.get_item(handle)?;
-        let Some(writer) = open_file.get_writer() else { return Ok(()) };
-        writer.flush_writes(context.pid()).await?;
-        self.0.kernel_cache.publish_writes(open_file.file.key(), number).await;
-        Ok(())
+        let result = self.0.sync_writes(context.pid(), number, &open_file).await;
+        open_file.record_batch_result(result);
+        result
     }
 
     async fn flush(
@@ -429,8 +428,8 @@ impl AsyncFilesystem for Dispatcher {
             return Ok(());
         }
         self.0.record_cached_reads();
-        let result = self.fsync(context, number, handle, false).await;
         let open_file = self.0.files.get_item(handle)?;
+        let result = self.0.sync_writes(context.pid(), number, &open_file).await;
         open_file.has_closed_descriptor.store(true, Ordering::SeqCst);
         let is_released = |request: &LockRequest| {
             request.owner == owner && request.inode_number == open_file.inode_number

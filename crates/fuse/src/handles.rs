@@ -165,9 +165,29 @@ impl OpenFile {
             Access::Latest(writer) => writer.commit_batch().await,
         }
     }
+
+    /// Records the `result` of an `fsync` or an unlock, and returns whether it is their first failure.
+    pub(crate) fn record_batch_result(&self, result: Result<()>) -> bool {
+        let record_failure =
+            |writer: &Writer| !writer.has_reported_failure.swap(true, Ordering::Relaxed);
+        result.is_err() && self.get_writer().is_some_and(record_failure)
+    }
 }
 
 impl Mount {
+    /// Makes the writes of `open_file`, of the node `number`, durable and visible.
+    pub(crate) async fn sync_writes(
+        &self,
+        thread_id: u32,
+        number: INodeNo,
+        open_file: &OpenFile,
+    ) -> Result<()> {
+        let Some(writer) = open_file.get_writer() else { return Ok(()) };
+        writer.flush_writes(thread_id).await?;
+        self.kernel_cache.publish_writes(open_file.file.key(), number).await;
+        Ok(())
+    }
+
     /// Records that the kernel extends the node `number` of the file `key` to `end` by itself.
     pub(crate) async fn record_write(&self, key: FileKey, number: INodeNo, end: u64) {
         if let Ok(node) = self.nodes.lock().get_node(number) {

@@ -98,7 +98,9 @@ impl Mount {
         self.request_lock(context, &open_file, request, is_blocking).await?;
         if request.lock_type == LockType::Unlock {
             self.record_unlocks(open_file.file.key());
-            return Ok(());
+            // Like `close`, an unlock takes effect even if it reports the failure of a batch.
+            let result = open_file.commit_batch().await;
+            return if open_file.record_batch_result(result) { result } else { Ok(()) };
         }
         if open_file.is_snapshot() {
             // The previous holder may have removed the file.
@@ -149,7 +151,9 @@ impl Mount {
         {
             self.settle_protected_batches(open_file.file.key()).await;
         }
-        open_file.commit_batch().await?;
+        if request.lock_type != LockType::Unlock {
+            open_file.commit_batch().await?;
+        }
         if request.is_redundant(open_file) {
             return Ok(());
         }

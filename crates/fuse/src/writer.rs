@@ -56,6 +56,8 @@ pub(crate) struct Writer {
     options: MountOptions,
     calls: UnfinishedCalls,
     has_failed_write: AtomicBool,
+    /// Whether an `fsync` or an unlock has returned the failure of the batch.
+    pub(crate) has_reported_failure: AtomicBool,
     batch: Option<tokio::sync::Mutex<Batch>>,
     /// The other files whose locks may protect the batch. It is readable while a commit waits.
     locked_file_keys: Mutex<FxHashSet<FileKey>>,
@@ -82,6 +84,7 @@ impl Writer {
             options,
             calls: UnfinishedCalls::default(),
             has_failed_write: AtomicBool::new(false),
+            has_reported_failure: AtomicBool::new(false),
             batch: options.batch_writes.then(Default::default),
             locked_file_keys: Mutex::default(),
             is_writable,

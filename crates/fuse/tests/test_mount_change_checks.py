@@ -208,6 +208,47 @@ def test_failed_batch_affects_only_its_descriptor(start_mount, file):
     assert file.read().data == b"new"
 
 
+@pytest.mark.parametrize("lock", [fcntl.flock, fcntl.lockf])
+@pytest.mark.parametrize("failure", ["fence", "expiry"])
+@pytest.mark.parametrize("first_call", ["unlock", "fsync"])
+def test_unlock_takes_effect_after_a_failed_batch(
+    private_cluster, start_mount, lock, failure, first_call
+):
+    mount = start_mount("--batch-writes", cluster=private_cluster)
+    path, other_path = mount.path / "grid", start_mount(cluster=private_cluster).path / "grid"
+    with piecelog.connect(private_cluster.config) as client:
+        file = client.create("/grid")
+        with other_path.open("r+b") as successor:
+            descriptor = os.open(path, os.O_WRONLY)
+            try:
+                lock(descriptor, fcntl.LOCK_EX)
+                os.write(descriptor, b"old")
+                if failure == "fence":
+                    file.restore(0, fence=True)
+                else:
+                    mount.process.send_signal(signal.SIGSTOP)
+                    try:
+                        lock(successor, fcntl.LOCK_EX)
+                    finally:
+                        mount.process.send_signal(signal.SIGCONT)
+                    lock(successor, fcntl.LOCK_UN)
+                with pytest.raises(OSError) as error:
+                    if first_call == "unlock":
+                        lock(descriptor, fcntl.LOCK_UN)
+                    else:
+                        os.fsync(descriptor)
+                assert error.value.errno in (errno.ESTALE, errno.EIO)
+                if first_call == "fsync":
+                    lock(descriptor, fcntl.LOCK_UN)
+                lock(successor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                path.write_bytes(b"new")
+                lock(descriptor, fcntl.LOCK_UN)
+            finally:
+                with pytest.raises(OSError):
+                    os.close(descriptor)
+        assert file.read().data == b"new"
+
+
 def test_creating_open_truncates_no_write_that_follows_the_creation(path, client, directory):
     def append_once_created(name):
         while True:
