@@ -22,9 +22,17 @@ and the root leader renews them in their log groups just before it logs the chan
 That costs one more round trip, from the root leader. No stored format changes. A deadline on the root leader's clock was
 rejected, because it would not survive a failover. A delayed creation is not checked, because it replaces nothing.
 
-**Remains.** The commit of a write is checked only against the lease in its own log group. If the network delays it, and the mount renews that lease but not that of
-the lock, it still takes effect. The mount cannot recall a request, so the leader would have to confirm the other leases, as the root leader does. That needs new variants of the
-commit requests, and was not attempted for lack of time. `test_delayed_commit_under_an_expired_lock_has_no_effect` is expected to fail.
+**Delayed commits.** A commit was checked only against the lease in its own log group. If the network delayed it, and the mount renewed that lease but not that of
+the lock, it overwrote the next holder's data. From format version 3, `CommitUnderLeases` carries the other leases, and the leader renews them just before it logs the commit.
+If one has ended, it logs the existing `DeclineInline` instead, which returns the result of an earlier attempt or excludes any later one. No stored format changes.
+A commit under the lease of its only lock is sent as before. Any other costs one more round trip, from the leader, which was not timed. A declined small write is
+uploaded once before it fails, because a congested log declines in the same way.
+
+Two designs without a new request were rejected. Letting the mount end the commit's lease needs a message, which the same network can delay. Renewing that lease only after
+the lock's does not make it end first, since each group has its own clock, and a failover or the delayed commit itself extends it.
+
+**Remains.** Below format version 3, leaders confirm nothing (`a_commit_needs_its_required_leases_at_format_version_2` is expected to fail). A leader relies on its
+renewal for one lease timeout, so a change that stalls for that long inside the leader, without a failover, can still follow the lock's end. No test has shown that.
 
 `flock` fences only its own file:
 every HDF5 writer holds one, and would lose all of its other output.
@@ -32,3 +40,4 @@ every HDF5 writer holds one, and would lose all of its other output.
 **Test.** `test_process_with_an_expired_lock_changes_no_other_file` and `change_continues_after_a_pause_only_if_its_locks_are_valid`.
 `test_delayed_change_under_an_expired_lock_has_no_effect` delays the request in a proxy, and fails without the root leader's check. `cluster/delayed_changes.rs`
 also covers a shorter delay and a lost response.
+`test_delayed_commit_under_an_expired_lock_has_no_effect` does the same for small, large and batched writes, a truncation and `posix_fallocate`.

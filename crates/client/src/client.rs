@@ -1,6 +1,5 @@
 //! The connection to a cluster, and the operations on its namespace.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,6 +19,7 @@ use tokio::time::{Instant, timeout};
 
 use crate::config::load_config_again;
 use crate::lease::classify_failed_change;
+use crate::locks::list_bound_leases;
 use crate::observations::ObservedPaths;
 use crate::session::Session;
 use crate::{ClientOptions, File, Observations, Snapshot};
@@ -260,12 +260,10 @@ impl Client {
         options: ChangeOptions,
         locked_files: &[File],
     ) -> Result<Entry> {
-        let leases = locked_files.iter().filter_map(|file| file.bound_lease.as_ref());
-        let leases = BTreeMap::from_iter(leases.map(|lease| ((lease.group, lease.id), lease)));
+        let leases = list_bound_leases(locked_files);
         if leases.is_empty() || !self.router().get_map().has_format_version(3) {
             return self.change_namespace_if(change, options).await;
         }
-        let leases = leases.into_values().map(|lease| (lease.group, lease.get_handle())).collect();
         let build_request =
             |request| ChangeUnderLeases { request: ChangeNamespaceIf { request, options }, leases };
         self.send_change(change, build_request).await

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use piecelog_proto::log::{FileStatus, RequestHeader, VersionSelector};
-use piecelog_proto::{Error, ErrorKind, FileKey, Request, Result, Version, format_error};
+use piecelog_proto::log::{FileStatus, LeaseHandle, RequestHeader, VersionSelector};
+use piecelog_proto::{Error, ErrorKind, FileKey, GroupId, Request, Result, Version, format_error};
 use tokio::time::Instant;
 
 use crate::lease::{Lease, LeaseError, SequenceGuard};
@@ -19,11 +19,14 @@ pub struct File {
     fence_count: Arc<AtomicU64>,
     /// The only lease that the handle may use. See [`Self::bind_lease`].
     pub(crate) bound_lease: Option<Arc<Lease>>,
+    /// The leases without which its writes fail. See [`Self::require_leases`].
+    pub(crate) required_leases: Vec<(GroupId, LeaseHandle)>,
 }
 
 impl File {
     pub(crate) fn new(session: Arc<Session>, key: FileKey, fence_count: u64) -> Self {
-        Self { session, key, fence_count: Arc::new(fence_count.into()), bound_lease: None }
+        let fence_count = Arc::new(fence_count.into());
+        Self { session, key, fence_count, bound_lease: None, required_leases: Vec::new() }
     }
 
     pub fn key(&self) -> FileKey {

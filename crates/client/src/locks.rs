@@ -3,8 +3,11 @@
 //! A lock ends with its lease. It is therefore set through a handle that is *bound* to one lease,
 //! and writes through that handle fail once the lock may have passed to another client.
 
+use std::collections::BTreeMap;
+
+use piecelog_proto::log::LeaseHandle;
 use piecelog_proto::log::locks::{FindLockConflict, Lock, SetLock};
-use piecelog_proto::{ErrorKind, LeaseId, Result, RpcError, format_error};
+use piecelog_proto::{ErrorKind, GroupId, LeaseId, Result, RpcError, format_error};
 use piecelog_rpc::CallError;
 
 use crate::File;
@@ -25,6 +28,15 @@ impl File {
         assert_eq!(self.key.group, other.key.group, "a lease belongs to one log group");
         let mut file = self.clone();
         file.bound_lease = other.bound_lease.clone();
+        file
+    }
+
+    /// Returns this handle, whose writes and truncations fail with `Fenced` if the bound lease of one of
+    /// `locked_files` ends before their commit arrives. Below format version 3, they check no such lease.
+    #[must_use]
+    pub fn require_leases<'a>(&self, locked_files: impl IntoIterator<Item = &'a Self>) -> Self {
+        let mut file = self.clone();
+        file.required_leases = list_bound_leases(locked_files);
         file
     }
 
@@ -91,4 +103,13 @@ impl File {
         let lease = self.acquire_lease(self.session.compute_deadline()).await?.id;
         self.query_log(&FindLockConflict { file: self.key, lease, lock }).await
     }
+}
+
+/// Returns each lease to which one of `files` is bound, once.
+pub(crate) fn list_bound_leases<'a>(
+    files: impl IntoIterator<Item = &'a File>,
+) -> Vec<(GroupId, LeaseHandle)> {
+    let leases = files.into_iter().filter_map(|file| file.bound_lease.as_ref());
+    let leases = BTreeMap::from_iter(leases.map(|lease| ((lease.group, lease.id), lease)));
+    leases.into_values().map(|lease| (lease.group, lease.get_handle())).collect()
 }

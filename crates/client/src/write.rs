@@ -9,13 +9,17 @@ mod staged;
 mod transaction;
 mod upload;
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use piecelog_proto::limits::MAX_FILE_BYTES;
+use piecelog_proto::log::locks::CommitUnderLeases;
 use piecelog_proto::log::{Change, Commit, CommitResult, RequestHeader};
 use piecelog_proto::{Result, Version, format_error};
+use tokio::time::Instant;
 
 use crate::File;
-use crate::lease::LeaseError;
+use crate::lease::{Lease, LeaseError};
 
 pub(crate) use builder::{RecordBuilder, RecordPieces};
 pub use range::{WriteData, WriteRange, count_rows};
@@ -101,14 +105,56 @@ impl File {
 
     /// Commits a change that refers to no new piece.
     pub(crate) async fn commit_change(&self, change: Change) -> Result<CommitResult> {
-        let (result, _) =
-            self.send_request(|header| self.build_commit(header, change.clone())).await?;
+        let deadline = self.session.compute_deadline();
+        let result = loop {
+            let lease = self.acquire_lease(deadline).await?;
+            match self.send_commit(&lease, change.clone(), deadline).await {
+                Err(LeaseError::Ended) if Instant::now() < deadline => {}
+                result => break result?,
+            }
+        };
         self.session.observe_version(self.key, result.version);
         Ok(result)
     }
 
     async fn overwrite_ranges(&self, ranges: &[WriteRange<'_>]) -> Result<Version> {
         Ok(self.write_ranges(TransactionMode::Write, ranges).await?.version)
+    }
+
+    /// Commits `change`, whose pieces belong to `lease`.
+    async fn send_commit(
+        &self,
+        lease: &Arc<Lease>,
+        change: Change,
+        deadline: Instant,
+    ) -> Result<CommitResult, LeaseError> {
+        let build_commit = |header| self.build_commit(header, change);
+        if !self.needs_other_leases(lease) {
+            return Ok(lease.send_request(deadline, build_commit).await?.0);
+        }
+        let result = self.send_under_leases(lease, build_commit, None, deadline).await?;
+        result.ok_or_else(|| format_error!(Fenced, "the lease of a lock has ended").into())
+    }
+
+    /// Returns whether the leader must confirm other leases before it logs a commit under `lease`.
+    fn needs_other_leases(&self, lease: &Lease) -> bool {
+        self.required_leases.iter().any(|&required| required != (lease.group, lease.get_handle()))
+            && self.session.router.get_map().has_format_version(3)
+    }
+
+    /// Returns `None` if the group has declined the commit.
+    async fn send_under_leases(
+        &self,
+        lease: &Arc<Lease>,
+        build_commit: impl FnOnce(RequestHeader) -> Commit,
+        inline_data: Option<Bytes>,
+        deadline: Instant,
+    ) -> Result<Option<CommitResult>, LeaseError> {
+        let leases = self.required_leases.clone();
+        let build_request =
+            |header| CommitUnderLeases { commit: build_commit(header), inline_data, leases };
+        // The box keeps this rare request out of the future of every write.
+        Ok(Box::pin(lease.send_request(deadline, build_request)).await?.0)
     }
 
     fn build_commit(&self, header: RequestHeader, change: Change) -> Commit {

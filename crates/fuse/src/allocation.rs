@@ -13,13 +13,18 @@ use crate::mount::Mount;
 
 impl Mount {
     /// Extends `open_file` to at least `size`. It reserves no space, because no write reuses any.
-    pub(crate) async fn extend_file(&self, open_file: &OpenFile, size: u64) -> Result<()> {
+    pub(crate) async fn extend_file(
+        &self,
+        open_file: &OpenFile,
+        size: u64,
+        locked_files: Vec<File>,
+    ) -> Result<()> {
         if size > MAX_FILE_BYTES {
             return Err(Errno::EFBIG);
         }
         let _guard = self.shutdown.admit_request()?;
         open_file.commit_batch().await?;
-        let file = self.prepare_size_change(&open_file.file).await;
+        let file = self.prepare_size_change(&open_file.file).await.require_leases(&locked_files);
         let deadline = Instant::now() + self.client.options().timeout;
         loop {
             match write_last_byte(&file, size).await {

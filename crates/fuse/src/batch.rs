@@ -97,12 +97,14 @@ impl Batch {
     }
 
     pub(crate) async fn commit(&mut self) -> Result<()> {
-        if let Some(version) = self.version.take() {
+        if let Some(mut version) = self.version.take() {
             self.ranges.clear();
             self.process_ids.clear();
             // This remains if the commit is cancelled.
             self.failure = Some(Errno::EIO);
-            self.failure = mem::take(&mut self.locks).run_change(version.commit()).await.err();
+            let locks = mem::take(&mut self.locks);
+            version.transaction.require_leases(locks.iter_files());
+            self.failure = locks.run_change(version.commit()).await.err();
         }
         self.failure.map_or(Ok(()), Err)
     }

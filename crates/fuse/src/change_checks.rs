@@ -35,6 +35,10 @@ impl ProcessLocks {
         }
     }
 
+    pub(crate) fn iter_files(&self) -> impl Iterator<Item = &File> {
+        self.files.values()
+    }
+
     pub(crate) async fn confirm_leases(&self) -> Result<()> {
         let confirmations = Vec::from_iter(self.files.values().map(File::confirm_lease));
         try_join_all(confirmations).await.map(drop).map_err(convert_error)
@@ -70,10 +74,12 @@ impl Mount {
         let lock_count = locked_files.len();
         // The commit itself checks a lock on `file`.
         locked_files.retain(|other| other.key() != file.key());
+        let file = file.require_leases(&locked_files);
         if lock_count == 0 || locked_files.len() < lock_count {
-            return Ok((file.clone(), self.collect_locks(locked_files)));
+            return Ok((file, self.collect_locks(locked_files)));
         }
-        // A pause or a partition that delays a request beyond the locks normally also ends this lease.
+        // Below format version 3, the leader confirms no other lease. A pause or a partition that delays
+        // a request beyond the locks normally also ends this one.
         Ok((file.bind_lease().await.map_err(convert_error)?, self.collect_locks(locked_files)))
     }
 

@@ -355,7 +355,9 @@ impl AsyncFilesystem for Dispatcher {
         }
         let _token = self.0.shutdown.register_call();
         let (open_file, end) = (self.0.files.get_item(handle)?, offset.saturating_add(length));
-        self.0.run_under_process_locks(context.pid(), self.0.extend_file(&open_file, end)).await?;
+        let extension =
+            self.0.extend_file(&open_file, end, self.0.list_process_locks(context.pid()));
+        self.0.run_under_process_locks(context.pid(), extension).await?;
         self.0.record_write(open_file.file.key(), number, end).await;
         self.0.kernel_cache.refresh_process(&open_file, end).await;
         Ok(())

@@ -3,13 +3,14 @@
 import errno
 import fcntl
 import json
+import os
 import signal
 import socket
 import struct
 import threading
 import tomllib
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 
 import pytest
 from cluster_fixtures import Cluster
@@ -70,7 +71,7 @@ class CommitDelayingProxy(DelayingProxy):
 
     # See docs/formats/wire.md. The prefix of each of these bodies identifies its lease.
     HEADER = struct.Struct("<IIIHQQ")
-    RENEW_LEASE, COMMITS, LEASE_PREFIX_LENGTH = 301, (303, 360), 8
+    RENEW_LEASE, COMMITS, LEASE_PREFIX_LENGTH = 301, (303, 360, 362), 8
     ACQUIRE_PIN = 304
 
     def __init__(self):
@@ -181,24 +182,45 @@ def test_delayed_change_under_an_expired_lock_has_no_effect(
         assert error.errno in (errno.ESTALE, errno.EIO)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a known issue")
-def test_delayed_commit_under_an_expired_lock_has_no_effect(commit_proxied_cluster, start_mount):
+def close_ignoring_errors(stream):
+    with suppress(OSError):
+        stream.close()
+
+
+@pytest.mark.parametrize("change", ["inline", "upload", "truncate", "allocate", "batch"])
+def test_delayed_commit_under_an_expired_lock_has_no_effect(
+    commit_proxied_cluster, start_mount, change
+):
+    def change_journal():
+        if change == "truncate":
+            journal.truncate(1)
+        elif change == "allocate":
+            os.posix_fallocate(journal.fileno(), 0, 100)
+        else:
+            journal.write(b"old" * (10_000 if change == "upload" else 1))
+            os.fsync(journal.fileno())
+
     def create_file(name):
         (mount.path / name).touch()
         return json.loads(cluster.run_command("stat", f"/{name}", "--json"))["log_group"]
 
     cluster, proxy = commit_proxied_cluster, commit_proxied_cluster.proxy
-    mount, other_mount = (start_mount(cluster=cluster) for _ in range(2))
+    mount = start_mount(*(["--batch-writes"] if change == "batch" else []), cluster=cluster)
+    other_mount = start_mount(cluster=cluster)
     proxy.lock_group = create_file("db")
     name = next(name for name in map(str, range(100)) if create_file(name) != proxy.lock_group)
     with (
         (mount.path / "db").open("wb") as database,
-        (mount.path / name).open("wb", buffering=0) as journal,
+        ExitStack() as stack,
         ThreadPoolExecutor() as executor,
     ):
+        journal = stack.enter_context((mount.path / name).open("wb", buffering=0))
+        if change == "batch":
+            # The close of a failed batch fails too.
+            stack.callback(close_ignoring_errors, journal)
         fcntl.lockf(database, fcntl.LOCK_EX)
         proxy.armed.set()
-        executor.submit(journal.write, b"old")
+        result = executor.submit(change_journal)
         try:
             assert proxy.held.wait(TIMEOUT_SECONDS)
             with (other_mount.path / "db").open("r+b") as successor:
@@ -209,8 +231,8 @@ def test_delayed_commit_under_an_expired_lock_has_no_effect(commit_proxied_clust
         finally:
             proxy.released.set()
             proxy.answered.set()
-    if (other_mount.path / name).read_bytes() != b"new":
-        pytest.fail("the delayed commit has overwritten the data of the next holder")
+    assert (other_mount.path / name).read_bytes() == b"new"
+    assert result.exception().errno in (errno.ESTALE, errno.EIO)
 
 
 def test_shared_lock_fails_if_it_expires_before_it_pins_a_version(
@@ -230,7 +252,8 @@ def test_shared_lock_fails_if_it_expires_before_it_pins_a_version(
         lock = executor.submit(fcntl.lockf, reader, fcntl.LOCK_SH)
         try:
             assert proxy.held.wait(TIMEOUT_SECONDS)
-            proxy.lock_lease = proxy.commit_lease
+            # A renewal names its group before its lease.
+            proxy.lock_lease = bytes([proxy.lock_group]) + proxy.commit_lease[:-1]
             fcntl.lockf(successor, fcntl.LOCK_EX)
             successor.write(b"half")
         finally:

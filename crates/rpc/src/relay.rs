@@ -20,6 +20,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use piecelog_proto::log::inline::CommitInline;
+use piecelog_proto::log::locks::CommitUnderLeases;
 use piecelog_proto::log::{
     AcquirePin, CloseLease, Commit, GetFileStatus, OpenLease, OpenProtectedLease, RenewLease,
 };
@@ -78,6 +79,7 @@ define_relayed_requests!(
     CloseLease,
     Commit,
     CommitInline,
+    CommitUnderLeases,
     AcquirePin
 );
 

@@ -14,6 +14,7 @@ mod inline_writes;
 mod leader;
 pub(crate) mod lease_timeout;
 mod leases;
+mod locked_commits;
 mod long_polls;
 mod machine;
 mod pack_uploads;

@@ -29,9 +29,13 @@ impl File {
         if lease.inline_retry_time.lock().is_some_and(|time| Instant::now() < time) {
             return Ok(None);
         }
-        let build_request =
-            |header| CommitInline { commit: self.build_commit(header, change), data };
-        let (result, _) = lease.send_request(deadline, build_request).await?;
+        let build_commit = |header| self.build_commit(header, change);
+        let result = if self.needs_other_leases(lease) {
+            self.send_under_leases(lease, build_commit, Some(data), deadline).await?
+        } else {
+            let build_request = |header| CommitInline { commit: build_commit(header), data };
+            lease.send_request(deadline, build_request).await?.0
+        };
         if result.is_none() {
             let delay = self.session.environment.add_jitter(DECLINE_BACKOFF);
             *lease.inline_retry_time.lock() = Some(Instant::now() + delay);

@@ -33,9 +33,8 @@ impl StagedData {
         let (file, mut record) = (&self.file, self.record.clone());
         record.runs.iter_mut().for_each(|run| run.rows.offset += offset);
         let change = Change::Write { record, if_unchanged_since: None };
-        let build_request = |header| file.build_commit(header, change);
         let deadline = file.session.compute_deadline();
-        let (result, _) = self.pieces.lease.send_request(deadline, build_request).await?;
+        let result = file.send_commit(&self.pieces.lease, change, deadline).await?;
         file.session.observe_version(file.key, result.version);
         Ok(result.version)
     }

@@ -110,6 +110,11 @@ impl Transaction {
         Ok(())
     }
 
+    /// Like [`File::require_leases`], for the commit of this transaction.
+    pub fn require_leases<'a>(&mut self, locked_files: impl IntoIterator<Item = &'a File>) {
+        self.builder.file = self.builder.file.require_leases(locked_files);
+    }
+
     /// Waits until all data is durable, and makes it the next version.
     pub async fn commit(self) -> Result<CommitResult> {
         Ok(self.try_commit().await?)
@@ -143,8 +148,7 @@ impl Transaction {
     ) -> Result<CommitResult, LeaseError> {
         let (record, pieces) = self.builder.finish_record(deadline).await?;
         let change = self.mode.build_change(record, self.size);
-        let build_request = |header| file.build_commit(header, change);
-        Ok(pieces.lease.send_request(deadline, build_request).await?.0)
+        file.send_commit(&pieces.lease, change, deadline).await
     }
 
     fn check_open(&self) -> Result<()> {

@@ -8,9 +8,9 @@ use std::sync::Arc;
 use piecelog_history::{Command, Output};
 use piecelog_proto::gateway::AddTimedPin;
 use piecelog_proto::limits::MAX_NAME_BYTES;
-use piecelog_proto::log::inline::StorePack;
+use piecelog_proto::log::inline::{CommitInline, StorePack};
 use piecelog_proto::log::{
-    AcquirePin, CloneHistory, CloseLease, CommitImage, CommitResult, CreateHistory,
+    AcquirePin, CloneHistory, CloseLease, Commit, CommitImage, CommitResult, CreateHistory,
     CreateHistoryWithRetention, DeleteHistories, LeaseHandle, LeaseSecret, OpenLease,
     OpenProtectedLease, PinnedVersion, RenewLease,
 };
@@ -22,6 +22,7 @@ use piecelog_rpc::Responder;
 
 use super::commits::handle_commit;
 use super::inline_writes::handle_inline_commit;
+use super::locked_commits::handle_locked_commit;
 use super::path_changes::change_at_path;
 use super::{GroupRoutes, LogGroup};
 use crate::feature_level::require_feature_level;
@@ -90,8 +91,9 @@ macro_rules! add_fenced_requests {
 
 impl GroupRoutes<'_> {
     pub(super) fn add_commands(&mut self) {
-        self.add_handler(handle_commit, |request| request.file.group);
-        self.add_handler(handle_inline_commit, |request| request.commit.file.group);
+        self.add_handler(handle_commit::<Commit>, |request| request.file.group);
+        self.add_handler(handle_inline_commit::<CommitInline>, |request| request.commit.file.group);
+        self.add_handler(handle_locked_commit, |request| request.commit.file.group);
         self.add_handler(store_pack, |request| request.group);
         add_lease_requests!(self, AcquirePin, CommitImage, AddTag, RemoveTag, SetRetention);
         add_fenced_requests!(self, FencedRemoveTag, FencedSetRetention);

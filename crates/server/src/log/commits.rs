@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use piecelog_history::{Command, Output};
 use piecelog_proto::log::{Change, Commit, VersionSelector};
-use piecelog_proto::{FileId, RpcError};
+use piecelog_proto::{FileId, Request, RpcError};
 use piecelog_rpc::Responder;
 use tokio::time::{Instant, timeout_at};
 
@@ -34,7 +34,11 @@ impl Default for SteppedCommits {
     }
 }
 
-pub(super) fn handle_commit(group: Arc<LogGroup>, commit: Commit, responder: Responder<Commit>) {
+pub(super) fn handle_commit<R: Request<Response: FromOutput>>(
+    group: Arc<LogGroup>,
+    commit: Commit,
+    responder: Responder<R>,
+) {
     let renewal = group.renew_lease(commit.header.lease);
     if let Err(error) = renewal.and_then(|_| group.check_reservation(commit.file.id)) {
         return responder.respond(Err(error));

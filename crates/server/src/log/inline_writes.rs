@@ -7,8 +7,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use piecelog_history::Command;
-use piecelog_proto::LeaseId;
 use piecelog_proto::log::inline::CommitInline;
+use piecelog_proto::{LeaseId, Request};
 use piecelog_rpc::Responder;
 use tokio::time::Instant;
 
@@ -60,10 +60,10 @@ impl InlineAdmission {
     }
 }
 
-pub(super) fn handle_inline_commit(
+pub(super) fn handle_inline_commit<R: Request<Response: FromOutput>>(
     group: Arc<LogGroup>,
     request: CommitInline,
-    responder: Responder<CommitInline>,
+    responder: Responder<R>,
 ) {
     let (lease, file) = (request.commit.header.lease, request.commit.file.id);
     let check_request = || {

@@ -1,4 +1,4 @@
-//! Changes of the namespace that the network delays for longer than the lease of a lock.
+//! Changes of the namespace and commits that the network delays for longer than the lease of a lock.
 
 use std::time::Duration;
 
@@ -8,7 +8,7 @@ use piecelog_proto::path::StorePath;
 use piecelog_proto::{ErrorKind, Result};
 use tokio::time::sleep;
 
-use crate::fixture::run_cluster;
+use crate::fixture::{read_text, run_cluster};
 use crate::path_races::{connect_slow_client, use_format_version_2};
 
 async fn remove_journal(client: &Client, database: File) -> Result<()> {
@@ -79,5 +79,65 @@ fn a_repeated_removal_returns_its_result_after_its_lease_has_ended() {
         };
         let (result, ()) = futures::join!(remove_journal(&writer, database.clone()), lose_response);
         assert_eq!((result, database.has_lost_lease()), (Ok(()), true));
+    });
+}
+
+/// Returns a handle of "/journal" that requires the lease of a lock of `holder` on "/database". The
+/// lease of the commit is another client's, so that only the former ends.
+async fn open_journal(writer: &Client, holder: &Client) -> File {
+    let database = holder.create("/database", false).await.unwrap().bind_lease().await.unwrap();
+    writer.create("/journal", true).await.unwrap().require_leases([&database])
+}
+
+#[test]
+fn a_commit_applies_only_while_its_required_leases_are_valid() {
+    check_commits(|_| {});
+}
+
+#[test]
+#[should_panic(expected = "a commit has outlived its required lease")]
+fn a_commit_needs_its_required_leases_at_format_version_2() {
+    check_commits(use_format_version_2);
+}
+
+fn check_commits(prepare_client: fn(&Client)) {
+    run_cluster(3, async move |cluster, writer| {
+        let holder = cluster.connect_client().await;
+        let journal = open_journal(writer, &holder).await;
+        prepare_client(writer);
+        let run_commits = async |byte: u8| {
+            let results = [
+                journal.write(0, vec![byte; 100_000].into()).await,
+                journal.truncate(2).await,
+                journal.write(2, vec![byte].into()).await,
+            ];
+            results.map(|result| result.err().map(|error| error.kind))
+        };
+        assert_eq!(run_commits(b'a').await, [None; 3]);
+        holder.close().await;
+        let expected = [Some(ErrorKind::Fenced); 3];
+        assert_eq!(run_commits(b'b').await, expected, "a commit has outlived its required lease");
+        assert_eq!(read_text(&journal).await.unwrap(), "aaa");
+    });
+}
+
+#[test]
+fn a_repeated_commit_returns_its_result_after_its_required_lease_has_ended() {
+    run_cluster(3, async |cluster, client| {
+        let observer = client.create("/journal", false).await.unwrap();
+        let holder = cluster.connect_client().await;
+        let (writer, machine) = connect_slow_client(cluster, "/journal").await;
+        let journal = open_journal(&writer, &holder).await;
+        let lose_response = async {
+            while observer.stat().await.unwrap().size == 0 {
+                sleep(Duration::from_millis(50)).await;
+            }
+            let network = &cluster.simulation.network;
+            network.reset_connections(machine.host());
+            holder.close().await;
+        };
+        let (result, ()) = futures::join!(journal.append("once".into()), lose_response);
+        assert_eq!(result.unwrap().offset, 0);
+        assert_eq!(read_text(&observer).await.unwrap(), "once");
     });
 }
