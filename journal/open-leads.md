@@ -9,7 +9,6 @@ Independent tests reported these, but had no time to show that they break a prom
 - `fsck` may skip the pinned versions of removed files. Compaction tasks on lost pieces may starve other files.
 - `status` is healthy while storage nodes are cut off only from each other.
 - `token revoke unknown-ID` succeeds for a mistyped ID, and `wait PATH@N` for a number that a recovery skipped.
-- With `--batch-writes`, the release of a `flock` commits no batch of another file, and a lookup may wait for another process's batch.
 - `piecelog ls` may show a version and size that a file got after a concurrent rename, since it does not look the listed paths up again.
 
 No record covers the timings of relays, slow networks, real bad sectors, or the units under a real systemd.

@@ -1,9 +1,11 @@
 //! Collects writes that become one version: the parts of one call, or the calls of a batch.
 
 use std::mem;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use fuser::Errno;
+use parking_lot::Mutex;
 use piecelog_client::{ByteRange, File, Transaction, TransactionMode};
 use piecelog_proto::LeaseId;
 use piecelog_proto::limits::MAX_RUNS_PER_VERSION;
@@ -47,6 +49,16 @@ impl PendingVersion {
     }
 }
 
+/// The process of each thread that has added a call to a batch, until the end of its commit.
+#[derive(Clone, Default)]
+pub(crate) struct BatchProcesses(Arc<Mutex<FxHashMap<u32, Option<u32>>>>);
+
+impl BatchProcesses {
+    pub(crate) fn has_process(&self, process_id: Option<u32>) -> bool {
+        self.0.lock().values().any(|&id| id == process_id)
+    }
+}
+
 /// The writes of one descriptor that have returned but are not committed yet.
 #[derive(Default)]
 pub(crate) struct Batch {
@@ -54,19 +66,18 @@ pub(crate) struct Batch {
     ranges: RangeSet<u64>,
     /// The locks on other files under which the writes were made.
     locks: ProcessLocks,
-    /// The process of each thread that has added a call.
-    process_ids: FxHashMap<u32, Option<u32>>,
+    processes: BatchProcesses,
     /// Once writes that returned have been lost, every later write, fsync and close fails.
     failure: Option<Errno>,
 }
 
 impl Batch {
-    pub(crate) fn is_empty(&self) -> bool {
-        self.version.is_none()
+    pub(crate) fn new(processes: BatchProcesses) -> Self {
+        Self { processes, ..Self::default() }
     }
 
-    pub(crate) fn has_write_of_process(&self, process_id: Option<u32>) -> bool {
-        self.process_ids.values().any(|&id| id == process_id)
+    pub(crate) fn is_empty(&self) -> bool {
+        self.version.is_none()
     }
 
     /// Adds all parts of one call of `thread_id`, which `locks` protect.
@@ -86,7 +97,7 @@ impl Batch {
         if !self.version.as_ref().is_some_and(has_room) {
             self.commit().await?;
         }
-        self.process_ids.entry(thread_id).or_insert_with(|| find_process_id(thread_id));
+        self.processes.0.lock().entry(thread_id).or_insert_with(|| find_process_id(thread_id));
         self.locks.merge_locks(locks);
         let version = self.version.get_or_insert_with(|| PendingVersion::new(file, mode));
         for (offset, data) in parts {
@@ -99,13 +110,13 @@ impl Batch {
     pub(crate) async fn commit(&mut self) -> Result<()> {
         if let Some(mut version) = self.version.take() {
             self.ranges.clear();
-            self.process_ids.clear();
             // This remains if the commit is cancelled.
             self.failure = Some(Errno::EIO);
             let locks = mem::take(&mut self.locks);
             version.transaction.require_leases(locks.iter_files());
             self.failure = locks.run_change(version.commit()).await.err();
         }
+        self.processes.0.lock().clear();
         self.failure.map_or(Ok(()), Err)
     }
 

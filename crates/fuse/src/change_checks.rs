@@ -92,6 +92,15 @@ impl Mount {
         ProcessLocks { file_keys, ..Default::default() }
     }
 
+    /// Makes the release of the exclusive `flock`s of `thread_id` commit its batched write to the file `key`.
+    pub(crate) fn add_flock_keys(&self, locks: &mut ProcessLocks, thread_id: u32, key: FileKey) {
+        if self.options.batch_writes {
+            let process_id = LazyCell::new(|| find_process_id(thread_id).unwrap_or(0));
+            let flocks = self.locks.list_protecting_flocks(key).into_iter();
+            locks.file_keys.extend(flocks.filter(|(id, _)| *id == *process_id).map(|(_, key)| key));
+        }
+    }
+
     /// Fails with `ESTALE` unless all `fcntl` locks of `owner` are valid. It must follow the grant of a
     /// range, or `owner` could combine the states before and after another holder's transaction. The
     /// grant has confirmed its own lease, which does not suffice if the call `has_pins` that it advanced later.

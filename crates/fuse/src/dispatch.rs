@@ -309,11 +309,12 @@ impl AsyncFilesystem for Dispatcher {
         let (length, is_append) = (data.len() as u32, flags.0 & libc::O_APPEND != 0);
         let file = async {
             // An append overwrites nothing, and a process must be able to log that it has lost a lock.
-            let (file, locks) = if is_append {
+            let (file, mut locks) = if is_append {
                 (open_file.file.clone(), self.0.collect_append_locks(context.pid()))
             } else {
                 self.0.bind_to_process_locks(context.pid(), &open_file.file).await?
             };
+            self.0.add_flock_keys(&mut locks, context.pid(), file.key());
             Ok((self.0.locks.select_write_handle(&file, owner), locks))
         };
         let part = WritePart {
@@ -484,6 +485,7 @@ impl AsyncFilesystem for Dispatcher {
             lock_type,
             process_id: 0,
             is_ofd_wait: false,
+            is_hdf5_flock: false,
         };
         self.0.find_lock_conflict(self.0.resolve_lock_range(context.pid(), request).await?).await
     }
@@ -511,6 +513,7 @@ impl AsyncFilesystem for Dispatcher {
             lock_type,
             process_id,
             is_ofd_wait: false,
+            is_hdf5_flock: false,
         };
         let request = self.0.resolve_lock_range(context.pid(), request).await?;
         let _caller = self.0.kernel_cache.lookups.register_caller(context.pid());
@@ -538,6 +541,7 @@ impl AsyncFilesystem for Dispatcher {
             lock_type,
             process_id,
             is_ofd_wait: false,
+            is_hdf5_flock: false,
         };
         let _caller = self.0.kernel_cache.lookups.register_caller(context.pid());
         self.0.set_flock(context, number, request, !non_blocking).await

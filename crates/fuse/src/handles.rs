@@ -296,7 +296,7 @@ pub(crate) async fn settle_process_opens(thread_id: u32, files: &[Arc<OpenFile>]
     let process_id = LazyLock::new(|| find_process_id(thread_id));
     let settle_open = async |file: &Arc<OpenFile>| {
         if let Some(writer) = file.get_writer()
-            && (file.process_id == *process_id || writer.has_batched_write(*process_id).await)
+            && (file.process_id == *process_id || writer.has_batched_write(*process_id))
         {
             // Its own descriptor reports a failure.
             let _ = writer.commit_batch().await;

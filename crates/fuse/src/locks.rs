@@ -12,6 +12,7 @@ use crate::error::{Result, convert_error};
 use crate::handles::{OpenFile, RELEASE_DELAY};
 use crate::lock_table::try_release_holder;
 use crate::mount::Mount;
+use crate::snapshot_flock::is_called_by_hdf5;
 use crate::system_call::{find_lock_distance_from_end, is_setting_ofd_lock};
 
 pub(crate) const WHOLE_FILE: ByteRange = ByteRange { start: 0, end: 1 << 63 };
@@ -30,6 +31,8 @@ pub(crate) struct LockRequest {
     pub(crate) lock_type: LockType,
     pub(crate) process_id: u32,
     pub(crate) is_ofd_wait: bool,
+    /// HDF5 locks each file that it writes, which protects no other. Only `--batch-writes` sets this.
+    pub(crate) is_hdf5_flock: bool,
 }
 
 impl LockRequest {
@@ -158,6 +161,10 @@ impl Mount {
             return Ok(());
         }
         if request.kind == LockKind::Flock {
+            request.is_hdf5_flock = self.options.batch_writes
+                && request.lock_type == LockType::Write
+                && !is_blocking
+                && is_called_by_hdf5(context.pid()).await;
             if self.locks.send_request(open_file, request, future::ready(())).await? {
                 return Ok(());
             }

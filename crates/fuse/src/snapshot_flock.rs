@@ -100,7 +100,11 @@ async fn is_hdf5_reader(thread_id: u32, pinned: &PinnedVersion) -> Result<bool> 
     if pinned.get_status().size > 0 {
         return is_hdf5_file(pinned).await;
     }
-    Ok(find_calling_library(thread_id).await.is_some_and(|name| name.starts_with("libhdf5")))
+    Ok(is_called_by_hdf5(thread_id).await)
+}
+
+pub(crate) async fn is_called_by_hdf5(thread_id: u32) -> bool {
+    find_calling_library(thread_id).await.is_some_and(|name| name.starts_with("libhdf5"))
 }
 
 /// The superblock of an HDF5 file is at offset 0, or at a power of two from 512.

@@ -19,7 +19,7 @@ use rustc_hash::FxHashSet;
 
 use crate::append_position::AppendPosition;
 use crate::attributes::VersionStatus;
-use crate::batch::{Batch, PendingVersion};
+use crate::batch::{Batch, BatchProcesses, PendingVersion};
 use crate::caller::Caller;
 use crate::caller_memory::CallerBuffers;
 use crate::caller_stop::CallerStop;
@@ -59,6 +59,8 @@ pub(crate) struct Writer {
     /// Whether an `fsync` or an unlock has returned the failure of the batch.
     pub(crate) has_reported_failure: AtomicBool,
     batch: Option<tokio::sync::Mutex<Batch>>,
+    /// It is readable while a commit waits.
+    batch_processes: BatchProcesses,
     /// The other files whose locks may protect the batch. It is readable while a commit waits.
     locked_file_keys: Mutex<FxHashSet<FileKey>>,
     is_writable: bool,
@@ -80,12 +82,14 @@ async fn fetch_chunks(file: &File, range: ByteRange) -> piecelog_client::Result<
 
 impl Writer {
     pub(crate) fn new(options: MountOptions, device: u64, is_writable: bool) -> Self {
+        let batch_processes = BatchProcesses::default();
         Self {
             options,
             calls: UnfinishedCalls::default(),
             has_failed_write: AtomicBool::new(false),
             has_reported_failure: AtomicBool::new(false),
-            batch: options.batch_writes.then(Default::default),
+            batch: options.batch_writes.then(|| Batch::new(batch_processes.clone()).into()),
+            batch_processes,
             locked_file_keys: Mutex::default(),
             is_writable,
             append_position: Arc::new(AppendPosition::new(device)),
@@ -218,11 +222,8 @@ impl Writer {
         }
     }
 
-    pub(crate) async fn has_batched_write(&self, process_id: Option<u32>) -> bool {
-        match &self.batch {
-            Some(batch) => batch.lock().await.has_write_of_process(process_id),
-            None => false,
-        }
+    pub(crate) fn has_batched_write(&self, process_id: Option<u32>) -> bool {
+        self.batch_processes.has_process(process_id)
     }
 
     pub(crate) async fn fetch_status(&self, file: &File) -> Result<VersionStatus> {

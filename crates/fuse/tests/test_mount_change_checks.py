@@ -9,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from threading import Barrier
 
+import h5py
 import pytest
 from mount_calls import FLOCK_STRUCTURE, MIB, expect_error
 
@@ -290,6 +291,45 @@ def test_release_of_a_lock_commits_the_batches_that_it_protects(start_mount, fil
         else:
             fcntl.lockf(lock_file, fcntl.LOCK_UN if release == "unlock" else fcntl.LOCK_SH)
         assert file.read().data == b"unlocked"
+
+
+@pytest.mark.parametrize("release", ["unlock", "downgrade", "close"])
+@pytest.mark.parametrize("mode", ["r+b", "ab"])
+def test_release_of_a_flock_commits_the_batches_that_it_protects(start_mount, file, release, mode):
+    path = start_mount("--batch-writes").path / file.path[1:]
+    other_path = start_mount().path / file.path[1:]
+    with (
+        path.open(mode, buffering=0) as stream,
+        path.with_name("lock").open("wb") as lock_file,
+        other_path.with_name("lock").open("r+b") as successor,
+    ):
+        stream.write(b"un")
+        fcntl.flock(lock_file, fcntl.LOCK_EX)
+        fcntl.flock(lock_file, fcntl.LOCK_UN)
+        fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        stream.write(b"locked")
+        assert file.stat().version == 0
+        if release == "close":
+            lock_file.close()
+        else:
+            fcntl.flock(lock_file, fcntl.LOCK_UN if release == "unlock" else fcntl.LOCK_SH)
+        fcntl.flock(successor, fcntl.LOCK_SH)
+        assert file.read().data == b"unlocked"
+
+
+@pytest.mark.parametrize("output", ["hdf5", "locked"])
+def test_flock_of_unrelated_output_commits_no_batch(start_mount, file, output):
+    path = start_mount("--batch-writes").path / file.path[1:]
+    other_path = path.with_name("other")
+    with path.open("r+b", buffering=0) as stream:
+        with h5py.File(other_path, "w") if output == "hdf5" else other_path.open("wb") as other:
+            if output == "locked":
+                fcntl.flock(other, fcntl.LOCK_EX)
+                fcntl.flock(stream, fcntl.LOCK_EX)
+            stream.write(b"data")
+        with other_path.open("r+b") as successor:
+            fcntl.flock(successor, fcntl.LOCK_EX)
+        assert file.stat().version == 0
 
 
 @pytest.mark.parametrize("mode", ["r+b", "ab"])

@@ -7,6 +7,7 @@ import os
 import signal
 import socket
 import struct
+import subprocess
 import threading
 import tomllib
 from concurrent.futures import ThreadPoolExecutor
@@ -261,3 +262,20 @@ def test_shared_lock_fails_if_it_expires_before_it_pins_a_version(
             proxy.answered.set()
         with expect_error(errno.ESTALE):
             lock.result()
+
+
+def test_lookup_does_not_wait_for_the_batch_of_another_process(commit_proxied_cluster, start_mount):
+    proxy = commit_proxied_cluster.proxy
+    path = start_mount("--batch-writes", cluster=commit_proxied_cluster).path / "grid"
+    path.touch()
+    proxy.armed.set()
+    with (
+        subprocess.Popen(["dd", "if=/dev/zero", f"of={path}", "bs=4", "count=1"]),
+        ThreadPoolExecutor() as executor,
+    ):
+        try:
+            assert proxy.held.wait(TIMEOUT_SECONDS)
+            assert executor.submit(path.stat).result(15).st_size == 0
+        finally:
+            proxy.released.set()
+    assert path.stat().st_size == 4
