@@ -13,6 +13,7 @@ mod fixture;
 mod formation;
 mod former_members;
 mod hung_disks;
+mod hung_pieces;
 mod inline_writes;
 mod intents;
 mod log_disks;
