@@ -9,7 +9,7 @@ define_methods! {
     711, Reader: VerifyRaftFiles => Vec<String>;
 }
 
-/// Reads the write-ahead log and the snapshots of the recipient, which must have the log role.
+/// Reads the identity of the recipient and, with the log role, its write-ahead log and snapshots.
 /// Returns the paths of the damaged files, which the recipient then replaces.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct VerifyRaftFiles;

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -17,7 +17,7 @@ use tokio::time::Instant;
 use crate::context::HostContext;
 use crate::driver::{Event, start_replica};
 use crate::message::{Envelope, GetNodeIdentity};
-use crate::scrub::{scrub_files, serve_verification};
+use crate::scrub::{VerificationDepth, scrub_files, verify_files};
 use crate::snapshot::SnapshotDirectory;
 use crate::startup::{create_replica, load_replica};
 use crate::state_machine::StateFactory;
@@ -122,8 +122,13 @@ impl RaftHost {
             responder.respond(Ok(context.list_replica_statuses()));
         });
         router.add_async_handler(context, HostContext::serve_snapshot_frame);
-        router.add_async_handler(context, serve_verification);
         router.add_async_handler(context, serve_report);
+    }
+
+    /// Reads the log and the snapshots from the device. Returns the paths of the damaged files, and
+    /// starts their replacement.
+    pub async fn verify_files(&self) -> Vec<PathBuf> {
+        verify_files(&self.0.context, VerificationDepth::Content).await
     }
 
     /// Returns the groups that have a replica on this disk. Each must be opened or removed, because

@@ -6,8 +6,6 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use piecelog_proto::RpcError;
-use piecelog_proto::consensus::VerifyRaftFiles;
 use piecelog_runtime::is_out_of_resources;
 
 use crate::context::HostContext;
@@ -40,16 +38,8 @@ pub(crate) async fn scrub_files(host: Arc<HostContext>) {
     }
 }
 
-pub(crate) async fn serve_verification(
-    host: Arc<HostContext>,
-    _: VerifyRaftFiles,
-) -> Result<Vec<String>, RpcError> {
-    let paths = verify_files(&host, VerificationDepth::Content).await;
-    Ok(paths.iter().map(|path| path.display().to_string()).collect())
-}
-
 /// Returns the paths of the damaged files, and starts their replacement.
-async fn verify_files(host: &HostContext, depth: VerificationDepth) -> Vec<PathBuf> {
+pub(crate) async fn verify_files(host: &HostContext, depth: VerificationDepth) -> Vec<PathBuf> {
     let _guard = host.verification_lock.lock().await;
     let mut damaged_paths = host.wal.verify_segments(depth).await;
     let groups = Vec::from_iter(host.drivers.read().keys().copied());

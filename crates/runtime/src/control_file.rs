@@ -59,7 +59,23 @@ pub async fn read_control_file<T: ControlValue>(
     file_system: &dyn FileSystem,
     path: &Path,
 ) -> io::Result<Option<T>> {
-    let file = match file_system.open_file(path, OpenMode::Existing).await {
+    read_with_mode(file_system, path, OpenMode::Existing).await
+}
+
+/// Like [`read_control_file`], but reads the device instead of the page cache.
+pub async fn read_uncached_control_file<T: ControlValue>(
+    file_system: &dyn FileSystem,
+    path: &Path,
+) -> io::Result<Option<T>> {
+    read_with_mode(file_system, path, OpenMode::Uncached).await
+}
+
+async fn read_with_mode<T: ControlValue>(
+    file_system: &dyn FileSystem,
+    path: &Path,
+    mode: OpenMode,
+) -> io::Result<Option<T>> {
+    let file = match file_system.open_file(path, mode).await {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
         result => result?,
     };

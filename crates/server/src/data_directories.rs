@@ -15,9 +15,10 @@ use piecelog_proto::cluster::{ClusterMap, NodeRoles};
 use piecelog_proto::disks::DiskStatus;
 use piecelog_proto::{ClusterId, FIRST_FORMAT_VERSION, FORMAT_VERSION, NodeId};
 use piecelog_runtime::control_file::{
-    ControlValue, overwrite_control_file, read_control_file, write_control_file,
+    ControlValue, overwrite_control_file, read_control_file, read_uncached_control_file,
+    write_control_file,
 };
-use piecelog_runtime::{Environment, File, FileSystem, OpenMode};
+use piecelog_runtime::{Environment, File, FileSystem, OpenMode, is_out_of_resources};
 use piecelog_storage::{is_disk_failure, report_slow_opening, report_unusable_disk};
 use serde::{Deserialize, Serialize};
 
@@ -175,10 +176,26 @@ impl DataDirectories {
         self.write_value(IDENTITY_FILE, identity).await
     }
 
+    pub(crate) fn get_identity_path(&self) -> PathBuf {
+        self.main_directory.join(IDENTITY_FILE)
+    }
+
+    /// Returns why a start would not find the identity on the device. Returns `None` if the lock
+    /// file is gone too, because a directory that was emptied or unmounted needs a new identity.
+    pub(crate) async fn find_identity_damage(&self) -> Option<io::Error> {
+        let (file_system, path) = (self.environment.file_system(), self.get_identity_path());
+        let error = match read_uncached_control_file::<Identity>(file_system, &path).await {
+            Ok(Some(_)) => return None,
+            Ok(None) => io::ErrorKind::NotFound.into(),
+            Err(error) => error,
+        };
+        (!is_out_of_resources(&error) && self.read_change_time().await.is_ok()).then_some(error)
+    }
+
     /// Makes the next start take a new identity.
     pub(crate) async fn discard_identity(&self) -> io::Result<()> {
         let file_system = self.environment.file_system();
-        file_system.remove_file(&self.main_directory.join(IDENTITY_FILE)).await?;
+        file_system.remove_file(&self.get_identity_path()).await?;
         file_system.sync_directory(&self.main_directory).await
     }
 

@@ -173,6 +173,11 @@ impl Formation {
         }
     }
 
+    /// Stores the identity again, because its file is damaged.
+    pub(crate) async fn rewrite_identity(&self) -> io::Result<()> {
+        self.directories.store_identity(&self.state.lock().await.identity).await
+    }
+
     pub(crate) async fn has_founded_groups(&self) -> bool {
         self.state.lock().await.identity.has_founded_groups
     }

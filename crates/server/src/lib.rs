@@ -14,6 +14,7 @@ mod disk_faults;
 mod error;
 mod feature_level;
 mod formation;
+mod identity_scrub;
 mod lease_confirmation;
 pub mod log;
 mod map_service;

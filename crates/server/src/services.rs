@@ -4,6 +4,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use futures::future::{OptionFuture, join};
+use piecelog_proto::consensus::VerifyRaftFiles;
 use piecelog_proto::disks::{DiskStatus, GetLogDiskFault, ListDisks, LogDiskFault};
 use piecelog_proto::statistics::GetRequestStatistics;
 use piecelog_rpc::Router;
@@ -17,6 +18,7 @@ use crate::context::create_cluster_router;
 use crate::data_directories::DataDirectories;
 use crate::disk_faults::report_disk_faults;
 use crate::formation::{Formation, check_conflict_record};
+use crate::identity_scrub::IdentityScrubber;
 use crate::map_service::MapService;
 use crate::protocol::{AnnounceMember, Standing};
 use crate::replicas::ReplicaManager;
@@ -34,6 +36,8 @@ pub(crate) struct Services {
     _compactor: Option<Task>,
     address_exchange: Arc<AddressExchange>,
     formation: Arc<Formation>,
+    identity_scrubber: Arc<IdentityScrubber>,
+    _identity_scrub: Task,
     directories: Arc<DataDirectories>,
 }
 
@@ -77,6 +81,14 @@ impl Services {
         {
             addresses.mark_as_copy().await;
         }
+        let formation = Formation::new(
+            context.clone(),
+            config.clone(),
+            directories.clone(),
+            identity,
+            options.root.formation_delay,
+        );
+        let identity_scrubber = IdentityScrubber::new(directories.clone(), formation.clone());
         Ok(Arc::new(Self {
             address_exchange: AddressExchange::new(
                 context.clone(),
@@ -90,13 +102,9 @@ impl Services {
                 environment.spawn(run_compaction(context.clone(), options.compactor.clone()))
             }),
             authenticator: TokenAuthenticator::new(context.clone(), config.cluster.token.clone()),
-            formation: Formation::new(
-                context.clone(),
-                config.clone(),
-                directories.clone(),
-                identity,
-                options.root.formation_delay,
-            ),
+            formation,
+            _identity_scrub: environment.spawn(identity_scrubber.clone().scrub_identity()),
+            identity_scrubber,
             maps: MapService::new(
                 context.clone(),
                 config.describe_node(),
@@ -140,6 +148,13 @@ impl Services {
             },
         );
         piecelog_rpc::register_relay(&mut router, &self.context.cluster_router);
+        router.add_async_handler(self, |services, VerifyRaftFiles| async move {
+            let mut paths = Vec::from_iter(services.identity_scrubber.verify_identity().await);
+            if let Some(replicas) = &services.replicas {
+                paths.extend(replicas.host.verify_files().await);
+            }
+            Ok(paths.iter().map(|path| path.display().to_string()).collect())
+        });
         self.formation.register(&mut router);
         router.add_async_handler(self, |services, AnnounceMember { member }| async move {
             services.formation.check_announcer(&member).await?;
@@ -168,7 +183,7 @@ impl Services {
             }
             standing = self.maps.run_heartbeats() => match standing? {
                 Standing::Removed => Err(NodeError::Removed),
-                _ => { self.directories.discard_identity().await?; Err(NodeError::IdentityLost) }
+                _ => { self.identity_scrubber.discard_identity().await?; Err(NodeError::IdentityLost) }
             },
             never = self.maps.run_map_cache(&self.directories) => Ok(never),
             error = self.formation.wait_for_conflict() => Err(error),

@@ -35,7 +35,7 @@ impl FsckCommand {
         ensure!(report.is_success(), "full nodes lack pieces; add storage nodes or remove data");
         ensure!(
             raft_files.damaged_paths.is_empty(),
-            "some Raft files are damaged; their nodes now replace them"
+            "some Raft or identity files are damaged; their nodes now replace them"
         );
         printed
     }
