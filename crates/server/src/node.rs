@@ -125,18 +125,31 @@ impl Node {
     }
 
     /// Uses the seeds, the certificate and the trusted CAs of `config` for all later connections.
+    /// An error leaves all of them unchanged.
     pub fn reload_config(&self, config: &NodeConfig) -> Result<(), NodeError> {
         let pool = self.context().cluster_router.pool();
-        let mut access = ClusterAccess::clone(&pool.get_access());
-        access.seeds.clone_from(&config.cluster.seeds);
-        if let (Some(certificate), Some(trusted)) = (&config.tls, &config.cluster.ca_certificate) {
-            self.server.set_certificate(certificate)?;
+        let set_access = |access: &ClusterAccess| {
+            if let Some(replicas) = &self.services.replicas {
+                replicas.raft_router.pool().set_access(access.clone())?;
+            }
+            pool.set_access(access.clone())
+        };
+        let old_access = pool.get_access();
+        // `set_access` refuses another `cluster_id`.
+        let (cluster_id, seeds) = (config.cluster.cluster_id, config.cluster.seeds.clone());
+        let mut access = ClusterAccess { cluster_id, seeds, ..ClusterAccess::clone(&old_access) };
+        let tls = config.tls.as_ref().zip(config.cluster.ca_certificate.as_ref());
+        if let Some((_, trusted)) = tls {
             access.ca_certificate = Some(trusted.clone());
         }
-        if let Some(replicas) = &self.services.replicas {
-            replicas.raft_router.pool().set_access(access.clone())?;
+        set_access(&access)?;
+        if let Some((certificate, _)) = tls
+            && let Err(error) = self.server.set_certificate(certificate)
+        {
+            set_access(&old_access)?;
+            return Err(error.into());
         }
-        Ok(pool.set_access(access)?)
+        Ok(())
     }
 
     /// Passes the leadership of all groups to other nodes, reports the node as down, and stops.

@@ -132,8 +132,6 @@ fn a_large_snapshot_is_validated_without_new_threads() {
     }
     assert!(std::thread::Builder::new().spawn(|| ()).is_err());
     let mut harness = Harness::new(create_options());
-    let record =
-        harness.create_record(&[StridedRange { offset: 0, length: 1, stride: 64, count: 6000 }]);
-    harness.commit_change(FILE, create_write(record)).unwrap();
+    (0..6000).for_each(|block_index| _ = harness.write_range(block_index * 64, 1));
     assert_eq!(harness.state.validate_snapshot(), Ok(()));
 }

@@ -173,3 +173,30 @@ fn the_certificate_authority_is_replaced_without_a_restart() {
         assert!(cluster.connect_with(old_access).await.is_err());
     });
 }
+
+#[test]
+fn a_refused_reload_changes_nothing() {
+    run_unstarted(1, ClusterSpec { uses_tls: true, ..create_spec(3) }, async |cluster| {
+        cluster.start_nodes(0..3).await;
+        let authority = CertificateAuthority::generate().unwrap();
+        let mistakes: [fn(&mut NodeConfig); 3] = [
+            |config| config.cluster.cluster_id.0 ^= 1,
+            |config| config.cluster.ca_certificate = Some("damaged".into()),
+            |config| config.tls.as_mut().unwrap().certificate = "damaged".into(),
+        ];
+        for add_mistake in mistakes {
+            for index in 0..3 {
+                let mut config = cluster.configs.nodes[index].clone();
+                config.tls = authority.issue_node_certificate().ok();
+                config.cluster.ca_certificate = Some(authority.certificate.clone());
+                add_mistake(&mut config);
+                let node = cluster.get_node(index);
+                let get_access = || node.context().cluster_router.pool().get_access();
+                let expected = get_access();
+                assert!(node.reload_config(&config).is_err());
+                assert!(get_access() == expected);
+            }
+            cluster.connect_client().await.create("/file", true).await.unwrap();
+        }
+    });
+}
