@@ -124,6 +124,7 @@ fn main() {
     for ((id, runtime), listener) in FOUNDERS.into_iter().zip(&runtimes).zip(listeners) {
         let max_uncommitted_entries = arguments.max_uncommitted_entries;
         let settings = NodeSettings {
+            is_founder: true,
             id: NodeId(id),
             directory: directory.path().join(id.to_string()),
             map: map.clone(),

@@ -25,6 +25,8 @@ use crate::{RaftOptions, SnapshotChunks, StateMachine};
 const MAGIC: [u8; 8] = *b"PLSNAPSH";
 const SNAPSHOT_SUFFIX: &str = ".snapshot";
 const PARTIAL_SUFFIX: &str = ".partial";
+/// Without a snapshot beside it, such a file invalidates the group's records in the write-ahead log.
+const TOMBSTONE_SUFFIX: &str = ".removed";
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct SnapshotMetadata {
@@ -87,12 +89,12 @@ pub(crate) struct SnapshotDirectory {
 }
 
 impl SnapshotDirectory {
-    /// Also returns the groups that have a snapshot.
+    /// Also returns the groups that have a snapshot, and those that have only a tombstone.
     pub async fn open(
         environment: &Environment,
         path: PathBuf,
         options: &RaftOptions,
-    ) -> io::Result<(Self, Vec<GroupId>)> {
+    ) -> io::Result<(Self, Vec<GroupId>, Vec<GroupId>)> {
         let file_system = environment.file_system();
         file_system.create_directory(&path).await?;
         file_system.sync_directory(&path).await?;
@@ -100,11 +102,19 @@ impl SnapshotDirectory {
         for name in names.iter().filter(|name| name.ends_with(PARTIAL_SUFFIX)) {
             file_system.remove_file(&path.join(name)).await?;
         }
-        let groups =
-            names.iter().filter_map(|name| name.strip_suffix(SNAPSHOT_SUFFIX)?.parse().ok());
+        let list_groups = |suffix: &str| {
+            let ids = names.iter().filter_map(|name| name.strip_suffix(suffix)?.parse().ok());
+            Vec::from_iter(ids.map(GroupId))
+        };
+        let groups = list_groups(SNAPSHOT_SUFFIX);
+        let (replaced_groups, removed_groups): (Vec<_>, _) =
+            list_groups(TOMBSTONE_SUFFIX).into_iter().partition(|group| groups.contains(group));
         let frame_bytes = options.snapshot_frame_bytes;
         let directory = Self { environment: environment.clone(), path, frame_bytes };
-        Ok((directory, groups.map(GroupId).collect()))
+        for group in replaced_groups {
+            directory.remove_tombstone(group).await?;
+        }
+        Ok((directory, groups, removed_groups))
     }
 
     /// Each step is synced, so that no large flush delays the write-ahead log.
@@ -150,6 +160,8 @@ impl SnapshotDirectory {
         file.write_and_sync_at(offset, vec![frame.as_bytes().clone()]).await?;
         let snapshot = self.restore_state(file, state).await?;
         self.publish_partial_file(group).await?;
+        // The snapshot is in effect, and the next start repeats a failed removal.
+        drop(self.remove_file(group, TOMBSTONE_SUFFIX).await);
         Ok(snapshot)
     }
 
@@ -190,9 +202,19 @@ impl SnapshotDirectory {
         self.build_path(group, SNAPSHOT_SUFFIX)
     }
 
+    /// Atomically turns the snapshot, if there is one, into a tombstone.
     pub async fn remove_snapshot(&self, group: GroupId) -> io::Result<()> {
         self.remove_partial_file(group).await?;
-        self.remove_file(group, SNAPSHOT_SUFFIX).await?;
+        let (file_system, source) =
+            (self.environment.file_system(), self.build_snapshot_path(group));
+        match file_system.rename_file(&source, &self.build_path(group, TOMBSTONE_SUFFIX)).await {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
+            _ => file_system.sync_directory(&self.path).await,
+        }
+    }
+
+    pub async fn remove_tombstone(&self, group: GroupId) -> io::Result<()> {
+        self.remove_file(group, TOMBSTONE_SUFFIX).await?;
         self.environment.file_system().sync_directory(&self.path).await
     }
 

@@ -116,6 +116,10 @@ impl WriteAheadLog {
         self.submit_record(&Record { group, update: Some(update) }, Box::new(on_durable));
     }
 
+    pub fn submit_removal(&self, group: GroupId) {
+        self.submit_record(&Record { group, update: None }, Box::new(|| ()));
+    }
+
     /// Waits until `update` is durable. `None` removes the group.
     pub async fn write_update(&self, group: GroupId, update: Option<LogUpdate>) -> io::Result<()> {
         let (sender, receiver) = oneshot::channel::<()>();

@@ -69,6 +69,8 @@ pub struct Cluster {
     pub machines: BTreeMap<u64, Machine>,
     pub nodes: BTreeMap<u64, Node<NumberList>>,
     pub map: ClusterMap,
+    /// The nodes that found the groups of which they have no replica.
+    pub founders: Vec<u64>,
     pub snapshot_frame_bytes: usize,
 }
 
@@ -82,8 +84,14 @@ impl Cluster {
         let machines: BTreeMap<_, _> =
             (1..=6).map(|id| (id, simulation.add_machine(&id.to_string()))).collect();
         let map = create_map(machines.values().map(|machine| format!("{}:1", machine.host())));
-        let mut cluster =
-            Self { simulation, machines, nodes: BTreeMap::new(), map, snapshot_frame_bytes: 256 };
+        let mut cluster = Self {
+            simulation,
+            machines,
+            nodes: BTreeMap::new(),
+            map,
+            founders: FOUNDERS.to_vec(),
+            snapshot_frame_bytes: 256,
+        };
         cluster.start_nodes(&FOUNDERS).await;
         cluster
     }
@@ -98,6 +106,7 @@ impl Cluster {
         };
         let settings = NodeSettings {
             id: NodeId(id),
+            is_founder: self.founders.contains(&id),
             directory: "/raft".into(),
             map: self.map.clone(),
             options,

@@ -85,6 +85,40 @@ fn a_new_replica_does_not_answer_for_the_voter_that_its_node_was() {
 }
 
 #[test]
+fn a_partly_removed_replica_does_not_answer_for_its_voter() {
+    for loses_power in [false, true] {
+        for step in 1.. {
+            let is_complete = run_cluster(0, async |cluster| {
+                let backup = move_group(cluster, [4, 5, 6]).await;
+                cluster.start_nodes(&[3]).await;
+                let disk = cluster.get_disk(3);
+                let is_complete = tokio::select! {
+                    biased;
+                    () = disk.wait_for_operation_count(disk.count_operations() + step) => false,
+                    result = cluster.nodes[&3].host.remove_group(GROUPS[0]) => result.is_ok(),
+                };
+                if loses_power {
+                    cluster.cut_power(&[3]);
+                }
+                cluster.founders.clear();
+                cluster.get_disk(2).restore_files(backup);
+                cluster.start_nodes(&[3, 1, 2]).await;
+                check_wait_for_voters(cluster, &[4, 5, 6]).await;
+                change_voters(cluster, [1, 2, 3]).await;
+                cluster.start_nodes(&[3]).await;
+                cluster.wait_for_numbers(&[1, 2, 3], 30).await;
+                let files = cluster.get_disk(3).list_files();
+                assert!(files.iter().all(|(path, _)| !path.ends_with("1.removed")), "{files:?}");
+                is_complete
+            });
+            if is_complete {
+                break;
+            }
+        }
+    }
+}
+
+#[test]
 fn a_lost_voter_does_not_complete_the_reports_of_an_outdated_membership() {
     for is_restored in [false, true] {
         run_cluster(0, async |cluster| {

@@ -24,6 +24,7 @@ pub struct Node<S: StateMachine> {
 
 pub struct NodeSettings {
     pub id: NodeId,
+    pub is_founder: bool,
     pub directory: PathBuf,
     pub map: ClusterMap,
     pub options: RaftOptions,
@@ -58,7 +59,7 @@ pub fn create_map(addresses: impl IntoIterator<Item = String>) -> ClusterMap {
 pub async fn start_node<S: StateMachine + Default>(
     environment: Environment,
     listener: Box<dyn Listener>,
-    NodeSettings { id, directory, map, options }: NodeSettings,
+    NodeSettings { id, is_founder, directory, map, options }: NodeSettings,
 ) -> io::Result<Node<S>> {
     let access = ClusterAccess {
         cluster_id: CLUSTER_ID,
@@ -87,7 +88,7 @@ pub async fn start_node<S: StateMachine + Default>(
     let authenticator = Arc::new(NodeAuthenticator);
     let server = Server::start(listener, identity, authenticator, router, Default::default());
 
-    let origin = if FOUNDERS.contains(&id.0) {
+    let origin = if is_founder {
         GroupOrigin::Founder { voters: FOUNDERS.map(NodeId).to_vec() }
     } else {
         GroupOrigin::Learner
