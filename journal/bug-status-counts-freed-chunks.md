@@ -1,22 +1,24 @@
-# `status` counts freed chunks as retained (open)
+# `status` counted freed chunks as retained
 
 **Found by** an independent test of the core.
 
 **Symptom.** An 80 MiB file had 94% of each piece overwritten. Each node stored 80 MiB, but `status` showed 155 MiB retained and 75 MiB of history.
 The used and free space were right.
 
-**Cause.** The index counts whole pieces and entries. Only the leader's finder knows their dead chunks, and it keeps no totals.
+**Cause.** The index counts whole pieces and entries. Only the leader's finder knew their dead chunks, and it kept no totals.
 
-**Designs considered.** None was built.
+**Fix.** The finder remembers the dead bytes of each piece that it reports, and discards the pieces that have died in each round. The leader
+subtracts their sum from the retained size. The space report analyzes the overlaps of each overwritten block as the finder does, and omits the dead chunks of each entry.
 
-| Design | Why it falls short |
+| Rejected design | Why |
 |---|---|
-| The space report analyzes the overlaps of each block, as the finder does | Its scan would grow with all rows of the index instead of its blocks, under a timeout of 15 s. The retained size is a counter, and would stay wrong |
 | Cap the sizes at what the storage nodes hold | It hides garbage that awaits reclamation, and says nothing about single files |
 | A replicated count of freed bytes | It needs a logged command for each release, and a new snapshot format |
 
-**Test,** expected to fail: `the_status_counts_no_freed_chunks`.
+**Tests.** `the_status_counts_no_freed_chunks` and `the_status_follows_freed_chunks_through_a_tag_a_restart_and_a_removal`.
 
 **Also fixed.** A version that only a pending clone or restore held was attributed to a gateway URL. The report cannot tell them apart, and now names both.
 
-**Cost.** None in speed or formats.
+**Cost.** The leader keeps a hash entry of 24 bytes for each partly dead piece, outside the index limit, and each round visits all of them; not timed.
+The retained size lags by one round. It is an upper bound without a leader, and until a new leader has finished its sweep. A report has a timeout
+of 15 s, so it analyzes at most 2^25 rows per log group, and counts whole entries in further blocks. Dead chunks in a stripe that a coded piece still needs count as awaiting reclamation.

@@ -67,7 +67,7 @@ pub struct ClusterStatus {
 /// Totals over the nodes that answered.
 #[derive(Clone, Debug, Serialize)]
 pub struct SpaceStatus {
-    /// One copy of the pieces to which a retained version refers.
+    /// One copy of the pieces to which a retained version refers, without their freed chunks.
     pub retained_bytes: u64,
     /// An estimate of one copy of the other stored pieces: dead, orphaned or not yet committed.
     pub awaiting_reclamation_bytes: u64,

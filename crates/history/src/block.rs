@@ -234,10 +234,10 @@ impl Block {
         entries.chain(self.archive.iter_newer(version))
     }
 
-    /// Iterates over the versions at which each hidden data entry may be visible, and its size.
-    pub fn iter_hidden_data(&self) -> impl Iterator<Item = (Range<Version>, u64)> {
+    /// Iterates over the versions at which each hidden data entry may be visible, and the entry.
+    pub fn iter_hidden_data(&self) -> impl Iterator<Item = (Range<Version>, Entry)> {
         let data = self.archive.iter().filter(|hidden| hidden.entry.get_piece().is_some());
-        data.map(|hidden| (hidden.get_visible_versions(), hidden.entry.count_bytes().into()))
+        data.map(|hidden| (hidden.get_visible_versions(), hidden.entry))
     }
 
     /// Returns an upper bound of the number of entries hidden after `version`.

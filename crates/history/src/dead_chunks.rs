@@ -50,6 +50,8 @@ pub struct DeadChunkFinder {
     schedule: Schedule,
     /// The blocks in which each piece with a reference count has been seen.
     locations: FxHashMap<SequenceKey, BlockRanges>,
+    /// The length of the reported chunks of each piece that was live in the last round.
+    dead_sizes: FxHashMap<SequenceKey, u32>,
     owner_map: OwnerMap,
     overwrites: Overwrites,
 }
@@ -66,9 +68,10 @@ struct Round {
 impl DeadChunkFinder {
     /// The finder starts with a sweep.
     pub fn new(block_bytes: u32, chunk_bytes: u32) -> Self {
-        let (schedule, locations, overwrites) = Default::default();
+        let (schedule, locations, dead_sizes, overwrites) = Default::default();
         let owner_map = OwnerMap::new(block_bytes);
-        let mut finder = Self { chunk_bytes, schedule, locations, owner_map, overwrites };
+        let mut finder =
+            Self { chunk_bytes, schedule, locations, dead_sizes, owner_map, overwrites };
         finder.request_sweep();
         finder
     }
@@ -81,6 +84,11 @@ impl DeadChunkFinder {
     /// Returns whether a round without changes would find nothing.
     pub fn is_idle(&self) -> bool {
         self.schedule.is_idle()
+    }
+
+    /// Returns the total length of the reported chunks of the live pieces. It visits those pieces.
+    pub fn count_dead_bytes(&self) -> u64 {
+        self.dead_sizes.values().copied().map(u64::from).sum()
     }
 
     /// Runs one round. `snapshot` must contain the effects of `changes`.
@@ -100,6 +108,9 @@ impl DeadChunkFinder {
         for (block, min_version) in self.schedule.take_due_visits(snapshot, changed_files) {
             self.visit_block(snapshot, block, min_version, &mut round);
         }
+        self.dead_sizes
+            .retain(|&piece, _| snapshot.leases.get_piece_state(piece) != PieceState::Dead);
+        self.dead_sizes.shrink_to(2 * self.dead_sizes.len());
         let mut candidates = std::mem::take(&mut round.candidates);
         candidates.sort_unstable();
         candidates.dedup();
@@ -114,7 +125,10 @@ impl DeadChunkFinder {
         round: &mut Round,
     ) -> Option<DeadChunks> {
         if let (PACK_LEASE, sequence) = piece {
-            return snapshot.packs.by_number.get(sequence.0)?.find_dead_chunks();
+            let pack = snapshot.packs.by_number.get(sequence.0)?;
+            let dead = pack.find_dead_chunks()?;
+            self.record_dead_size(dead.piece, &dead.chunks, pack.count_bytes() as u32);
+            return Some(dead);
         }
         let counted = snapshot.pieces.get(&piece);
         if let Some(BlockRanges(ranges)) = self.locations.get_mut(&piece) {
@@ -144,7 +158,14 @@ impl DeadChunkFinder {
             self.schedule.wait_for_settlement(references.first_block, piece);
             return None;
         }
+        self.record_dead_size(piece, &chunks, length);
         Some(DeadChunks { storage_group: references.storage_group, piece, chunks })
+    }
+
+    fn record_dead_size(&mut self, piece: SequenceKey, chunks: &ChunkRanges, piece_bytes: u32) {
+        let get_offset = |chunk: u32| chunk.saturating_mul(self.chunk_bytes).min(piece_bytes);
+        let lengths = chunks.iter().map(|range| get_offset(range.end) - get_offset(range.start));
+        self.dead_sizes.insert(piece, lengths.sum());
     }
 
     /// Counts the references of a block, once per round. Pieces that were written or overwritten

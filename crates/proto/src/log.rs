@@ -302,6 +302,7 @@ pub struct LogGroupStatus {
     pub lease_count: u64,
     pub pin_count: u64,
     pub live_piece_count: u64,
+    /// The leader omits the dead chunks of these pieces, which only it knows.
     pub live_piece_bytes: u64,
     pub index_bytes: u64,
     /// What counts toward the limit of the index. Only the node's own metrics report it.

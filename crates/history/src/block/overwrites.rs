@@ -114,7 +114,23 @@ impl Overwrites {
             .filter(|offsets| !offsets.is_empty())
     }
 
-    fn select_entries(&mut self, block: &Block, versions: &VersionLog) {
+    /// Returns the bytes of one of [`Self::entries`] that share no chunk with its live offsets.
+    pub fn count_freed_bytes(&self, entry_index: usize, chunk_bytes: u32) -> u32 {
+        let Range { mut start, end } = self.entries[entry_index].get_piece_offsets();
+        let mut byte_count = 0;
+        for live in self.iter_live_offsets(entry_index) {
+            byte_count += (live.start - live.start % chunk_bytes).saturating_sub(start);
+            start = live.end.next_multiple_of(chunk_bytes);
+        }
+        byte_count + end.saturating_sub(start)
+    }
+
+    /// Returns the number of rows of [`Self::entries`], to which their analysis is proportional.
+    pub fn count_rows(&self) -> u64 {
+        self.entries.iter().map(|entry| u64::from(entry.row_count)).sum()
+    }
+
+    pub fn select_entries(&mut self, block: &Block, versions: &VersionLog) {
         let floor = versions.get_floor();
         self.entries.clear();
         self.dead_entries.clear();

@@ -63,6 +63,7 @@ impl LogGroup {
         let block_bytes = self.replica.read_state().options().block_bytes;
         let mut finder = DeadChunkFinder::new(block_bytes, CHUNK_BYTES as u32);
         let mut next_sweep_time = Instant::now() + environment.add_jitter(SWEEP_INTERVAL);
+        let mut dead_bytes = 0;
         loop {
             let (start_time, changes) = (Instant::now(), std::mem::take(&mut *collected.lock()));
             let mut batches = Vec::new();
@@ -71,12 +72,14 @@ impl LogGroup {
                 && !(changes.is_empty() && finder.is_idle())
             {
                 let snapshot = self.replica.read_state().create_index_snapshot();
-                let run_round =
-                    move || (split_batches(finder.find_dead_chunks(&snapshot, changes)), finder);
-                (batches, finder) = environment.run_blocking(run_round).await;
+                let run_round = move || {
+                    let batches = split_batches(finder.find_dead_chunks(&snapshot, changes));
+                    (batches, finder.count_dead_bytes(), finder)
+                };
+                (batches, dead_bytes, finder) = environment.run_blocking(run_round).await;
             }
             let is_sweep_due = start_time >= next_sweep_time;
-            if self.publish_batches(batches) || is_sweep_due {
+            if self.publish_batches(batches, dead_bytes) || is_sweep_due {
                 finder.request_sweep();
                 next_sweep_time = start_time + environment.add_jitter(SWEEP_INTERVAL);
             }
@@ -86,9 +89,10 @@ impl LogGroup {
     }
 
     /// Returns whether a reader has had a gap since the last call.
-    fn publish_batches(&self, batches: Vec<Vec<DeadChunks>>) -> bool {
+    fn publish_batches(&self, batches: Vec<Vec<DeadChunks>>, dead_bytes: u64) -> bool {
         let mut guard = self.dead_chunks.lock();
         let queue = guard.as_mut().expect("a leader has a queue");
+        queue.dead_bytes = dead_bytes;
         let (_dropped_batches, has_gap) =
             (queue.append_batches(batches), std::mem::take(&mut queue.has_gap));
         drop(guard);

@@ -64,7 +64,9 @@ const LOG_GAUGES: &[Metric<LogGroupStatus>] = &[
     ("log_leases", "Leases", |status| status.lease_count),
     ("log_pins", "Pinned versions", |status| status.pin_count),
     ("log_live_pieces", "Pieces that retained versions need", |status| status.live_piece_count),
-    ("log_live_piece_bytes", "Length of those pieces", |status| status.live_piece_bytes),
+    ("log_live_piece_bytes", "Length of those pieces; the leader omits freed chunks", |status| {
+        status.live_piece_bytes
+    }),
     ("log_index_bytes", "Memory of the index", |status| status.index_bytes),
     ("log_index_charged_bytes", "Memory that counts toward the limit of the index", |status| {
         status.charged_index_bytes

@@ -13,6 +13,7 @@ use tokio::time::sleep;
 
 use crate::compaction::get_storage_status;
 use crate::fixture::{TestCluster, run_cluster};
+use crate::log_service::create_tag;
 
 const MIB: usize = 1 << 20;
 const RETENTION: Duration = Duration::from_secs(10);
@@ -123,9 +124,7 @@ fn writes_resume_on_disks_that_overwrites_have_filled() {
     });
 }
 
-/// A known bug: the index counts whole pieces and entries, whatever the storage nodes have freed.
 #[test]
-#[should_panic(expected = "freed chunks count as retained")]
 fn the_status_counts_no_freed_chunks() {
     run_cluster(3, async |cluster, client| {
         let mut model = ModeledFile::create(client, 8 * MIB).await;
@@ -138,5 +137,37 @@ fn the_status_counts_no_freed_chunks() {
         let history_bytes = collect_data_usage(client, &status).await.total.history_bytes;
         let sizes_mib = [status.space.retained_bytes, history_bytes].map(|size| size >> 20);
         assert_eq!(sizes_mib, [8, 0], "freed chunks count as retained");
+    });
+}
+
+#[test]
+fn the_status_follows_freed_chunks_through_a_tag_a_restart_and_a_removal() {
+    /// `expected_mib` has the retained, visible, history and tagged size.
+    async fn assert_sizes(client: &Client, expected_mib: [u64; 4]) {
+        sleep(RETENTION + RELEASE_DELAY).await;
+        let status = collect_cluster_status(client).await;
+        let usage = collect_data_usage(client, &status).await.total;
+        let retained_bytes = status.space.retained_bytes;
+        let sizes = [retained_bytes, usage.visible_bytes, usage.history_bytes, usage.tagged_bytes];
+        assert_eq!(sizes.map(|size| size >> 20), expected_mib);
+        assert_eq!(status.space.awaiting_reclamation_bytes >> 20, 0);
+    }
+
+    run_cluster(3, async |cluster, client| {
+        let mut model = ModeledFile::create(client, 8 * MIB).await;
+        for index in 0..8 {
+            model.write_range(index * MIB, MIB / 2).await.unwrap();
+        }
+        model.file.add_tag(create_tag("step"), Default::default()).await.unwrap();
+        model.write_range(0, 8 * MIB).await.unwrap();
+        assert_sizes(client, [16, 8, 0, 8]).await;
+
+        (0..3).for_each(|index| cluster.cut_power(index));
+        cluster.start_nodes(0..3).await;
+        cluster.wait_until_ready().await;
+        assert_sizes(client, [16, 8, 0, 8]).await;
+
+        model.file.remove_tag("step").await.unwrap();
+        assert_sizes(client, [8, 8, 0, 0]).await;
     });
 }
