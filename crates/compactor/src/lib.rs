@@ -6,6 +6,7 @@
 //! and a repeated or abandoned task only wastes work.
 
 mod credits;
+mod failures;
 mod ranking;
 mod read_costs;
 mod scheduler;

@@ -1,5 +1,6 @@
 //! Assigns the due images of one log group to workers, the most rewarding first.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -11,6 +12,7 @@ use piecelog_proto::{ByteRange, FileId, FileKey, GroupId, NodeId};
 use tokio::time::Instant;
 
 use crate::credits::Credits;
+use crate::failures::Failures;
 use crate::ranking::Rating;
 use crate::read_costs::ReadCosts;
 use crate::survey::Survey;
@@ -53,8 +55,11 @@ struct Assignment {
 struct SchedulerState {
     survey: Survey,
     credits: Credits,
+    /// By the result of [`get_task_key`].
+    failures: Failures,
     last_survey_time: Option<Instant>,
-    /// The best images that the survey has found, in ascending order of their last known score.
+    /// The best images that the survey has found, in ascending order of their last known score,
+    /// divided by their penalty for failures.
     candidates: Vec<Rating>,
     /// By the result of [`get_task_key`].
     assignments: BTreeMap<ImageKey, Assignment>,
@@ -159,6 +164,7 @@ impl Scheduler {
             state
                 .assignments
                 .insert(task_key, Assignment { worker: Some(request.worker), expiry_time });
+            state.failures.record_start(request.worker, task_key);
             let earned_bytes =
                 current.cost_bytes as i64 * if current.score >= 1.0 { 1 } else { -1 };
             let credit_expiry_time = Instant::now() + self.options.stabilization_time;
@@ -199,6 +205,7 @@ fn build_task(log: &LogState, group: GroupId, keys: &[ImageKey]) -> CompactionTa
 
 impl SchedulerState {
     fn release_assignments(&mut self, request: &TakeCompactionTasks) {
+        self.failures.record_result(request.worker, request.has_failed);
         let now = Instant::now();
         self.assignments.retain(|_, assignment| {
             let has_ended = assignment.worker.take_if(|node| *node == request.worker).is_some();
@@ -212,7 +219,10 @@ impl SchedulerState {
         // The sort is stable, so the newest rating of each image remains.
         candidates.sort_by_key(|rating| rating.key);
         candidates.dedup_by_key(|rating| rating.key);
-        candidates.sort_by(|left, right| right.score.total_cmp(&left.score));
+        // The bits of a float that is not negative have its order.
+        candidates.sort_by_cached_key(|rating| {
+            Reverse((rating.score / self.failures.get_penalty(get_task_key(rating.key))).to_bits())
+        });
         candidates.truncate(MAX_CANDIDATE_COUNT);
         candidates.reverse();
         self.candidates = candidates;

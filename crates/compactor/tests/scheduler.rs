@@ -261,3 +261,20 @@ async fn each_image_that_pays_earns_one_that_does_not_once_the_writes_have_ended
         expected.iter().for_each(|&index| fixture.commit_image(index, &[get_block_range(index)]));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn blocks_whose_tasks_always_fail_starve_no_other() {
+    const READABLE_BLOCK_INDEX: u64 = 4;
+    // A task that waits for lost pieces may end before or after `task_timeout`.
+    for task_duration in [10, 40].map(Duration::from_secs) {
+        let mut fixture = Fixture::create().await;
+        (0..READABLE_BLOCK_INDEX).for_each(|index| fixture.fragment_block(index, 4000));
+        fixture.fragment_block(READABLE_BLOCK_INDEX, 1200);
+        let mut assigned_blocks = Vec::new();
+        for attempt_index in 0..20 {
+            assigned_blocks.extend(fixture.report_and_take_blocks(1, 1, attempt_index > 0).await);
+            tokio::time::sleep(task_duration).await;
+        }
+        assert!(assigned_blocks.contains(&READABLE_BLOCK_INDEX), "{assigned_blocks:?}");
+    }
+}
