@@ -8,6 +8,7 @@
 
 **Fix.** A verification has the command's timeout while its node answers probes.
 
-**Tests.** `fsck_waits_for_slow_disks`.
+**Tests.** `fsck_waits_for_slow_disks`. It first drew latencies of up to 15 s, and passed only while its seed made no disk count as failed, which takes 10 s.
+Further requests of `fsck` changed that. Each read now takes 4 s, and the test also requires that the check lasts over 15 s and verifies all copies.
 
 **Cost.** A node that stops answering is given up after 11 s instead of 10.

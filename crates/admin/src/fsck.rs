@@ -18,7 +18,7 @@ use piecelog_proto::repair::CopyStatus;
 use serde::Serialize;
 
 use self::assessment::{Condition, assess_piece};
-use self::listing::list_files;
+use self::listing::{ignore_removal, list_retained_files};
 use self::replicas::ReplicaComparer;
 use self::verifier::{PieceCopies, Verifier};
 
@@ -40,7 +40,7 @@ pub struct FsckReport {
     pub unreachable_nodes: Vec<String>,
     /// The number of copies and shards that each full node lacks, by name. Their repair needs space.
     pub full_nodes: BTreeMap<String, u64>,
-    /// The damage by path.
+    /// The damage by path, or by `removed file ID`.
     pub damaged_files: BTreeMap<String, FileDamage>,
     /// The names of the log nodes that have another history than their leader, by path.
     pub diverged_files: BTreeMap<String, Vec<String>>,
@@ -65,7 +65,7 @@ pub async fn verify_path(
     path: &str,
     on_progress: impl Fn(u64),
 ) -> Result<FsckReport> {
-    let files = list_files(client, path).await?;
+    let (files, removed_files) = list_retained_files(client, path).await?;
     let router = client.router();
     let verifier = Verifier::new(router.clone(), client.options().timeout);
     let report = Mutex::new(FsckReport { file_count: files.len() as u64, ..Default::default() });
@@ -80,7 +80,7 @@ pub async fn verify_path(
     let comparer = ReplicaComparer::new(client);
     let verify_file = async |(path, key): (String, FileKey)| {
         let (result, hosts) = futures::join!(
-            verifier.verify_file(key, |piece| record_piece(&path, piece)),
+            verifier.verify_file(key, true, |piece| record_piece(&path, piece)),
             comparer.list_diverged_hosts(key)
         );
         let names =
@@ -101,6 +101,12 @@ pub async fn verify_path(
     let results =
         stream::iter(files).map(|file| verify_file(file)).buffer_unordered(CONCURRENT_FILE_COUNT);
     results.try_collect::<()>().await?;
+    let verify_removed_file = async |key: FileKey| {
+        let name = format!("removed file {}", key.id);
+        ignore_removal(verifier.verify_file(key, false, |piece| record_piece(&name, piece)).await)
+    };
+    let results = stream::iter(removed_files).map(|key| verify_removed_file(key));
+    results.buffer_unordered(CONCURRENT_FILE_COUNT).try_collect::<()>().await?;
     let map = router.get_map();
     let mut full_nodes = BTreeMap::new();
     for (node, missing_count) in missing_counts.into_inner() {

@@ -14,6 +14,7 @@ mod requests;
 mod snapshot;
 mod space;
 mod statistics;
+mod stored_files;
 mod untagged_files;
 mod validation;
 

@@ -48,6 +48,8 @@ pub enum DirectoryFault {
     Dead,
     /// Every read waits until the fault ends.
     HungReads,
+    /// Every read takes this much longer.
+    SlowReads(Duration),
     /// Every fsync of a file waits until the fault ends.
     HungWrites,
 }

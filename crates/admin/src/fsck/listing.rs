@@ -1,12 +1,49 @@
 //! Lists the files that `fsck` verifies.
 
+use std::collections::BTreeSet;
+
+use futures::future::try_join_all;
 use piecelog_client::{Client, EntryKind, ErrorKind, FileKey, Result};
-use piecelog_proto::GroupId;
-use piecelog_proto::file_listing::ListFiles;
+use piecelog_proto::cluster::{NodeState, REPLICA_COUNT};
+use piecelog_proto::file_listing::{ListFiles, ListStoredFiles};
 use piecelog_proto::path::StorePath;
+use piecelog_proto::{FileId, GroupId};
 use tokio::time::Instant;
 
-pub async fn list_files(client: &Client, path: &str) -> Result<Vec<(String, FileKey)>> {
+/// Returns the files at or below `path`. For the root directory, it also returns the files that
+/// have lost their path, but that a pin or an open descriptor keeps. That needs format version 3.
+pub async fn list_retained_files(
+    client: &Client,
+    path: &str,
+) -> Result<(Vec<(String, FileKey)>, BTreeSet<FileKey>)> {
+    let (map, mut removed_files) = (client.router().get_map(), BTreeSet::new());
+    // This listing comes first, so that a file that is created in between is not in it.
+    if map.has_format_version(3) && StorePath::parse(path)?.components().next().is_none() {
+        let is_lost = |host| map.nodes.get(host).is_none_or(|node| node.state == NodeState::Lost);
+        // The further hosts of a pending change do not vote yet.
+        let groups = (map.list_log_groups())
+            .filter(|id| !map.raft_groups[id].iter().take(REPLICA_COUNT).all(is_lost));
+        let listings = Vec::from_iter(groups.map(|group| list_stored_files(client, group)));
+        removed_files.extend(try_join_all(listings).await?.into_iter().flatten());
+    }
+    let files = list_files(client, path).await?;
+    files.iter().for_each(|(_, key)| _ = removed_files.remove(key));
+    Ok((files, removed_files))
+}
+
+async fn list_stored_files(client: &Client, group: GroupId) -> Result<Vec<FileKey>> {
+    let (mut next_start, mut files) = (Some(FileId(0)), Vec::new());
+    while let Some(start) = next_start {
+        let (request, deadline) =
+            (ListStoredFiles { group, start }, Instant::now() + client.options().timeout);
+        let page = client.router().call_group(group, &request, deadline).await?;
+        files.extend(page.files.into_iter().map(|(id, _)| FileKey { group, id }));
+        next_start = page.next_start;
+    }
+    Ok(files)
+}
+
+async fn list_files(client: &Client, path: &str) -> Result<Vec<(String, FileKey)>> {
     if !client.router().get_map().has_format_version(3) {
         return walk_directories(client, path).await;
     }
@@ -43,8 +80,8 @@ async fn walk_directories(client: &Client, path: &str) -> Result<Vec<(String, Fi
     Ok(files)
 }
 
-/// Treats a directory that was removed during the check as empty.
-fn ignore_removal<T: Default>(result: Result<T>) -> Result<T> {
+/// Treats a directory or file that was removed during the check as empty.
+pub fn ignore_removal<T: Default>(result: Result<T>) -> Result<T> {
     match result {
         Err(error) if error.kind == ErrorKind::NotFound => Ok(T::default()),
         result => result,

@@ -11,6 +11,7 @@ use futures::future::join_all;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use piecelog_proto::cluster::{ClusterMap, Endpoint, StorageGroup};
+use piecelog_proto::file_listing::ListStoredPieces;
 use piecelog_proto::membership::GetMapUpdate;
 use piecelog_proto::plan::PieceLocation;
 use piecelog_proto::reclamation::{GetPieceStates, ListLiveChunks, ListLivePieces, PieceState};
@@ -76,19 +77,24 @@ impl Verifier {
         self.unreachable_nodes.lock().keys().copied().collect()
     }
 
-    /// Calls `on_piece` for each piece of `file`.
+    /// Calls `on_piece` for each piece of the file. If it `has_path`, its deletion gives `NotFound`
+    /// even while a pin keeps a version.
     pub async fn verify_file(
         &self,
         key: FileKey,
+        has_path: bool,
         mut on_piece: impl FnMut(PieceCopies),
     ) -> Result<()> {
         let (group, file) = (key.group, Some(key.id));
         let mut partial_pieces = BTreeMap::new();
         let (mut next_cursor, mut verified_pieces) = (Some(Default::default()), BTreeSet::new());
         while let Some(cursor) = next_cursor {
-            let request = ListLivePieces { group, file, cursor };
-            let page =
-                self.router.call_group(group, &request, Instant::now() + self.timeout).await?;
+            let (router, deadline) = (&self.router, Instant::now() + self.timeout);
+            let page = if has_path {
+                router.call_group(group, &ListLivePieces { group, file, cursor }, deadline).await?
+            } else {
+                router.call_group(group, &ListStoredPieces { file: key, cursor }, deadline).await?
+            };
             if verified_pieces.len() > MAX_REMEMBERED_PIECE_COUNT {
                 verified_pieces.clear();
             }

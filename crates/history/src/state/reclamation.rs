@@ -1,5 +1,7 @@
 //! Queries about piece liveness. A piece is dead if and only if it is settled and not live (I6).
 
+use std::ops::RangeInclusive;
+
 use piecelog_proto::reclamation::{
     DeadPieces, GetPieceStates, ListDeadPieces, ListLivePieces, LivePieceCursor, LivePieces,
     PieceState,
@@ -52,6 +54,14 @@ impl LogState {
             Some(id) => self.get_file(id).map(|_| id..=id)?,
             None => cursor.file..=FileId(u64::MAX),
         };
+        Ok(self.list_file_pieces(file_ids, cursor))
+    }
+
+    pub(super) fn list_file_pieces(
+        &self,
+        file_ids: RangeInclusive<FileId>,
+        cursor: LivePieceCursor,
+    ) -> LivePieces {
         let mut page = LivePieces { pieces: Vec::new(), next_cursor: None };
         'files: for (visited_count, (&id, file)) in self.files.range(file_ids).enumerate() {
             if visited_count >= self.context.options.max_plan_runs {
@@ -72,6 +82,6 @@ impl LogState {
             }
         }
         page.pieces.dedup();
-        Ok(page)
+        page
     }
 }

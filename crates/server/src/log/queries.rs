@@ -71,6 +71,8 @@ impl GroupRoutes<'_> {
             |request| request.file.group,
         );
         self.add_linearizable(LogState::list_live_pieces, |request| request.group);
+        self.add_linearizable(LogState::list_stored_files, |request| request.group);
+        self.add_linearizable(LogState::list_stored_pieces, |request| request.file.group);
         self.add_linearizable(LogState::find_lock_conflict, |request| request.file.group);
         self.add_async_handler(get_applied_index, |request| request.group);
         self.add_async_handler(get_space_report, |request| request.group);

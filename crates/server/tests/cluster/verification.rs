@@ -8,11 +8,14 @@ use piecelog_client::{Bytes, Client, File};
 use piecelog_proto::cluster::{NodeRoles, NodeState};
 use piecelog_proto::log::DeleteHistories;
 use piecelog_proto::membership::NodeChange;
+use piecelog_proto::namespace::HoldFiles;
 use piecelog_server::{Node, NodeOptions};
 use piecelog_sim_platform::{DirectoryFault, Disk};
 use tokio::time::{Instant, sleep};
 
-use crate::fixture::{TestCluster, change_node, create_spec, run_unstarted, wait_until_resolved};
+use crate::fixture::{
+    TestCluster, call_root, change_node, create_spec, run_unstarted, wait_until_resolved,
+};
 
 const FILE_BYTES: usize = 1 << 20;
 /// The nodes before this one have only the log role, and the others only the storage role.
@@ -80,6 +83,33 @@ fn fsck_reports_corrupt_superblocks_until_their_pieces_are_safe() {
         cluster.start_nodes(FIRST_STORAGE_INDEX..6).await;
         assert!(file.read(0, FILE_BYTES as u64).await.unwrap().data == create_content());
     });
+}
+
+#[test]
+fn fsck_verifies_a_removed_file_while_a_pin_or_hold_keeps_it() {
+    for is_pinned in [true, false] {
+        run_with_file(3, async |cluster, client, file| {
+            let (mut pin, mut hold) = (None, HoldFiles { holder: 1, revision: 1, files: vec![] });
+            if is_pinned {
+                pin = Some(client.pin("/grid").await.unwrap());
+            } else {
+                hold.files.push(file.key());
+                call_root(client, hold.clone()).await.unwrap();
+            }
+            client.remove("/grid").await.unwrap();
+            sleep(Duration::from_secs(1)).await;
+            corrupt_superblocks(cluster.machines[FIRST_STORAGE_INDEX].disk());
+            let report = verify_path(client, "/", drop).await.unwrap();
+            let expected = format!("removed file {}", file.key().id);
+            assert!(report.damaged_files.keys().eq([&expected]), "{report}");
+            wait_for_all_copies(client).await;
+
+            drop(pin);
+            call_root(client, HoldFiles { revision: 2, files: vec![], ..hold }).await.unwrap();
+            sleep(Duration::from_secs(5)).await;
+            assert_eq!(verify_path(client, "/", drop).await.unwrap().piece_count, 0);
+        });
+    }
 }
 
 #[test]
@@ -404,10 +434,15 @@ fn fsck_waits_for_slow_disks() {
         let options = piecelog_client::ClientOptions { timeout, ..Default::default() };
         let (environment, access) = (cluster.environment.clone(), cluster.configs.client.clone());
         let client = Client::connect(environment, access, options).await.unwrap();
+        // A single operation stays below the 10 s after which a disk counts as failed.
+        let fault = DirectoryFault::SlowReads(Duration::from_secs(4));
         for machine in &cluster.machines[FIRST_STORAGE_INDEX..] {
-            machine.disk().update_faults(|faults| faults.max_latency = Duration::from_secs(15));
+            machine.disk().set_directory_fault(Some(("/data/pieces".into(), fault)));
         }
+        let start_time = Instant::now();
         let report = verify_path(&client, "/", drop).await.unwrap();
         assert!(report.unreachable_nodes.is_empty(), "{report}");
+        assert_eq!(report.verified_bytes, 3 * FILE_BYTES as u64);
+        assert!(start_time.elapsed() > Duration::from_secs(15), "{:?}", start_time.elapsed());
     });
 }

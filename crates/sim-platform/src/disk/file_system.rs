@@ -219,6 +219,9 @@ impl File for OpenFile {
     async fn read_ranges(&self, ranges: &[(u64, usize)]) -> io::Result<Vec<Bytes>> {
         self.disk.delay_operation().await;
         self.disk.wait_during_fault(&self.path, DirectoryFault::HungReads).await;
+        if let Some(DirectoryFault::SlowReads(delay)) = self.disk.find_directory_fault(&self.path) {
+            tokio::time::sleep(delay).await;
+        }
         self.disk.check_readable(&self.path)?;
         self.disk.inject_error(self.disk.state.lock().faults.read_error_rate)?;
         let inode = self.inode.lock();
