@@ -3,9 +3,6 @@
 Independent tests reported these, but had no time to show that they break a promise.
 
 - `close`, `statx` and `sendfile` still run on runtime threads.
-- A repeated `node recover` may not lower the barriers of renamed directories.
-- `fsck` may skip the pinned versions of removed files. Compaction tasks on lost pieces may starve other files.
-- `token revoke unknown-ID` succeeds for a mistyped ID, and `wait PATH@N` for a number that a recovery skipped.
 - `piecelog ls` may show a version and size that a file got after a concurrent rename, since it does not look the listed paths up again.
 
 No record covers the timings of relays, slow networks, real bad sectors, or the units under a real systemd.

@@ -10,6 +10,7 @@ use futures::future::join_all;
 use futures::stream::FuturesOrdered;
 use piecelog_client::{Client, Error, ErrorKind, Result, classify_failed_change};
 use piecelog_proto::cluster::{ClusterMap, ClusterSettings, Endpoint, NodeState};
+use piecelog_proto::log::GetAppliedIndex;
 use piecelog_proto::membership::{
     AdminChange, AdminRevision, ApplyAdminChange, ChangeNode, CreateToken, ListConnectedTokens,
     ListTokens, NodeChange, RecoverGroups, RevokeToken, SetClusterSettings, TokenInfo,
@@ -112,11 +113,28 @@ pub async fn recover_groups(client: &Client, lost_nodes: &[String]) -> Result<Ve
             .map_err(describe_incomplete_recovery)?;
     }
     if map.has_format_version(3) {
-        for &group in groups.iter().filter(|&&group| group != GroupId::ROOT) {
+        for group in list_repairable_groups(client, &map, &groups).await {
             repeat_deletions(client, group).await.map_err(describe_incomplete_recovery)?;
         }
     }
     Ok(groups)
+}
+
+/// Returns the rebuilt log groups and all others that answer, because an interrupted command may
+/// have rebuilt a group that has regrown since.
+async fn list_repairable_groups(
+    client: &Client,
+    map: &ClusterMap,
+    rebuilt_groups: &[GroupId],
+) -> Vec<GroupId> {
+    let deadline = Instant::now() + DISCOVERY_DELAY;
+    let probes = map.list_log_groups().map(|group| async move {
+        let request = GetAppliedIndex { group };
+        (rebuilt_groups.contains(&group)
+            || client.router().call_group(group, &request, deadline).await.is_ok())
+        .then_some(group)
+    });
+    join_all(Vec::from_iter(probes)).await.into_iter().flatten().collect()
 }
 
 /// The survivor of `group` may have missed deletions that the root group counts as complete.
@@ -235,6 +253,15 @@ pub async fn list_tokens(client: &Client) -> Result<Vec<TokenInfo>> {
 }
 
 pub async fn revoke_token(client: &Client, name: String) -> Result<()> {
+    // The root group would register and revoke any ID, so a mistyped one would leave a token valid.
+    if TokenInfo::from_unknown_name(&name).is_some()
+        && !list_tokens(client).await?.iter().any(|token| token.name == name)
+    {
+        return Err(format_error!(
+            NotFound,
+            "no token is called {name:?}, and none with that ID has connected to a running node"
+        ));
+    }
     let change = AdminChange::Revocation(RevokeToken { name });
     apply_admin_change(client, async || Ok(change.clone())).await
 }

@@ -109,14 +109,19 @@ impl VersionLog {
         self.infos.last().expect("the latest version is retained")
     }
 
-    /// Fails unless `version` is retained.
-    pub fn get_info(&self, version: Version) -> Result<VersionInfo> {
+    pub fn check_not_skipped(&self, version: Version) -> Result<()> {
         if self.numbering.is_skipped(version) {
             return Err(format_error!(
                 VersionExpired,
                 "version {version} was lost or skipped in the recovery of its log group"
             ));
         }
+        Ok(())
+    }
+
+    /// Fails unless `version` is retained.
+    pub fn get_info(&self, version: Version) -> Result<VersionInfo> {
+        self.check_not_skipped(version)?;
         let info = self.infos.get(self.numbering.get_index(version));
         let info = info.or_else(|| Some(self.holds.get(&version)?.info));
         info.ok_or_else(|| match (self.get_floor(), self.get_latest()) {

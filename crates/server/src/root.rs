@@ -11,6 +11,7 @@ mod idle_timers;
 mod intents;
 mod lease_checks;
 mod lost_deletions;
+mod lost_versions;
 mod machine;
 mod membership;
 mod namespace;

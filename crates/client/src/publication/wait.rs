@@ -22,6 +22,7 @@ pub type Watch = BoxStream<'static, Result<ReachedVersion>>;
 impl File {
     /// Waits until `selector` selects a version, or fails with `WaitTimeout` after `timeout`.
     /// An outage gives `Unavailable` only then. A version number is reached even if it has expired.
+    /// One that a recovery has skipped gives `VersionExpired` once the file has passed it.
     pub async fn wait_for_version(
         &self,
         selector: VersionSelector,

@@ -68,6 +68,7 @@ impl LogState {
         };
         let reached =
             version.filter(|version| (request.min_version..=status.version).contains(version));
+        reached.map_or(Ok(()), |version| file.versions.check_not_skipped(version))?;
         Ok(reached.map(|version| ReachedVersion { version, status }))
     }
 

@@ -96,6 +96,13 @@ pub(crate) enum NamespaceCommand {
         barrier: u64,
         applied_index: u64,
     },
+    /// Replaces a version that a recovery has lost in the entry of `file`. Needs feature level 3.
+    LowerVersion {
+        key: EntryKey,
+        file: FileKey,
+        lost_version: Version,
+        modified: ModificationTime,
+    },
 }
 
 /// How far a [`ChangeNamespace`] request has got.
@@ -232,6 +239,9 @@ impl Namespace {
             NamespaceCommand::AddBarrier { path } => self.add_barrier(&path),
             NamespaceCommand::RecordBarrierIndex { group, barrier, applied_index } => {
                 self.barrier_indexes.record_index(group, barrier, applied_index);
+            }
+            NamespaceCommand::LowerVersion { key, file, lost_version, modified } => {
+                self.tree.lower_version(&key, file, lost_version, modified);
             }
             NamespaceCommand::HoldFiles(request) => {
                 self.holds.check_capacity(&request)?;

@@ -154,6 +154,9 @@ fn a_token_whose_creation_was_lost_can_be_listed_and_revoked_once_it_is_used() {
             Vec::from_iter(tokens.iter().map(|token| token.role)),
             [Role::Writer, Role::Admin]
         );
+        let mistyped_name = format!("unknown-{}", tokens[0].id / 10);
+        let result = revoke_token(&admin, mistyped_name).await;
+        assert_eq!(result.map_err(|error| error.kind), Err(ErrorKind::NotFound));
         for _ in 0..2 {
             revoke_token(&admin, tokens[0].name.clone()).await.unwrap();
         }

@@ -12,7 +12,7 @@ use piecelog_rpc::ClusterRouter;
 use tokio::time::{Instant, sleep};
 
 use crate::fixture::call_root;
-use crate::separate_log_group::run_with_separate_log_group;
+use crate::separate_log_group::{repeat_interrupted_recovery, run_with_separate_log_group};
 
 /// Returns a client whose map still has format version 2.
 fn copy_client_before_upgrade(client: &Client) -> Client {
@@ -61,18 +61,33 @@ fn a_rename_restricts_stale_opens_only_below_its_own_directory() {
 
 #[test]
 fn a_barrier_needs_no_index_that_a_recovery_has_lost() {
+    check_barrier_after_recovery(false);
+}
+
+#[test]
+fn a_repeated_recovery_lowers_the_barriers() {
+    check_barrier_after_recovery(true);
+}
+
+fn check_barrier_after_recovery(is_repeated: bool) {
     run_with_separate_log_group(async |cluster, client, log_indexes| {
         let file = client.create("/draft/grid", false).await.unwrap();
         sleep(Duration::from_secs(2)).await;
+        let [survivor, lost_nodes @ ..] =
+            [0, 1, 2].map(|index| cluster.get_node_id(log_indexes[index]));
         cluster.shut_down_node(log_indexes[0]).await;
         for size in 0..2000 {
             file.truncate(size).await.unwrap();
         }
         client.rename("/draft", "/final", false).await.unwrap();
-        let lost_nodes = [1, 2].map(|index| cluster.get_node_id(log_indexes[index]).to_string());
         log_indexes[1..].iter().for_each(|&index| cluster.wipe_node(index));
         cluster.start_nodes([log_indexes[0]]).await;
-        piecelog_admin::recover_groups(&client, &lost_nodes).await.unwrap();
+        if is_repeated {
+            repeat_interrupted_recovery(&client, survivor, lost_nodes).await;
+        } else {
+            let names = lost_nodes.map(|node| node.to_string());
+            piecelog_admin::recover_groups(&client, &names).await.unwrap();
+        }
 
         let lookup = LookupStalePath { path: StorePath::parse("/final/grid").unwrap() };
         let consistency = call_root(&client, lookup).await.unwrap().required_consistency;
@@ -87,7 +102,6 @@ fn a_barrier_needs_no_index_that_a_recovery_has_lost() {
 }
 
 #[test]
-#[should_panic(expected = "a stale read needs a lost version")]
 fn a_renamed_file_needs_no_version_that_a_recovery_has_lost() {
     run_with_separate_log_group(async |cluster, client, log_indexes| {
         let file = client.create("/draft", false).await.unwrap();
@@ -104,5 +118,32 @@ fn a_renamed_file_needs_no_version_that_a_recovery_has_lost() {
         let min_version = reader.lookup_entry("/final", true).await.unwrap().modified.version;
         let version = reader.stat("/final").await.unwrap().version;
         assert!(min_version <= version, "a stale read needs a lost version");
+    });
+}
+
+#[test]
+fn a_recovery_lowers_the_version_of_a_rename_only_to_the_surviving_one() {
+    run_with_separate_log_group(async |cluster, client, log_indexes| {
+        let mut files = Vec::new();
+        for path in ["/draft/outdated", "/draft/intact"] {
+            files.push(client.create(path, false).await.unwrap());
+            files.last().unwrap().truncate(7).await.unwrap();
+        }
+        client.rename("/draft/intact", "/intact", false).await.unwrap();
+        files[1].truncate(8).await.unwrap();
+        sleep(Duration::from_secs(2)).await;
+        cluster.shut_down_node(log_indexes[0]).await;
+        files[0].truncate(8).await.unwrap();
+        client.rename("/draft/outdated", "/outdated", false).await.unwrap();
+        let lost_nodes = [1, 2].map(|index| cluster.get_node_id(log_indexes[index]).to_string());
+        log_indexes[1..].iter().for_each(|&index| cluster.wipe_node(index));
+        cluster.start_nodes([log_indexes[0]]).await;
+        piecelog_admin::recover_groups(&client, &lost_nodes).await.unwrap();
+        for path in ["/outdated", "/intact"] {
+            assert_eq!(
+                client.lookup_entry(path, false).await.unwrap().modified.version,
+                Version(1)
+            );
+        }
     });
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use piecelog_client::{Client, File};
 use piecelog_proto::membership::{NodeChange, RecoverGroups};
 use piecelog_proto::namespace::HoldFiles;
-use piecelog_proto::{ErrorKind, GroupId};
+use piecelog_proto::{ErrorKind, GroupId, NodeId};
 use tokio::time::{Instant, sleep};
 
 use crate::fixture::{TestCluster, call_root, change_node, create_spec, run_unstarted};
@@ -26,6 +26,25 @@ pub fn run_with_separate_log_group(
         let client = cluster.connect_client().await;
         scenario(cluster, client, log_indexes).await;
     });
+}
+
+/// The first command ends after it has rebuilt the group, which the drains make regrow.
+pub async fn repeat_interrupted_recovery(
+    client: &Client,
+    survivor: NodeId,
+    lost_nodes: [NodeId; 2],
+) {
+    let survivor = client.router().get_endpoint(survivor).unwrap();
+    let request = RecoverGroups { lost_nodes: lost_nodes.into() };
+    sleep(Duration::from_secs(10)).await;
+    let deadline = Instant::now() + Duration::from_secs(60);
+    client.router().call_node(&survivor, &request, deadline).await.unwrap();
+    for node in lost_nodes {
+        change_node(client, node, NodeChange::Drain).await.unwrap();
+    }
+    sleep(Duration::from_secs(60)).await;
+    let names = lost_nodes.map(|node| node.to_string());
+    piecelog_admin::recover_groups(client, &names).await.unwrap();
 }
 
 fn build_hold(revision: u64, files: &[&File]) -> HoldFiles {
@@ -79,7 +98,6 @@ fn a_recovery_deletes_exactly_the_removed_files_that_its_survivor_still_has() {
 }
 
 #[test]
-#[should_panic(expected = "the removed file remains")]
 fn a_repeated_recovery_deletes_the_removed_files() {
     run_with_separate_log_group(async |cluster, client, log_indexes| {
         let file = client.create("/file", false).await.unwrap();
@@ -89,18 +107,39 @@ fn a_repeated_recovery_deletes_the_removed_files() {
         let lost_nodes = [1, 2].map(|index| cluster.get_node_id(log_indexes[index]));
         log_indexes[1..].iter().for_each(|&index| cluster.wipe_node(index));
         cluster.start_nodes([log_indexes[0]]).await;
-        // The first command ends after it has rebuilt the group, which the drains make regrow.
-        let survivor = client.router().get_endpoint(cluster.get_node_id(log_indexes[0])).unwrap();
-        let request = RecoverGroups { lost_nodes: lost_nodes.into() };
-        sleep(Duration::from_secs(10)).await;
-        let deadline = Instant::now() + Duration::from_secs(60);
-        client.router().call_node(&survivor, &request, deadline).await.unwrap();
-        for node in lost_nodes {
-            change_node(&client, node, NodeChange::Drain).await.unwrap();
-        }
-        sleep(Duration::from_secs(60)).await;
-        let names = lost_nodes.map(|node| node.to_string());
-        piecelog_admin::recover_groups(&client, &names).await.unwrap();
+        repeat_interrupted_recovery(&client, cluster.get_node_id(log_indexes[0]), lost_nodes).await;
         assert!(file.stat().await.is_err(), "the removed file remains");
+    });
+}
+
+#[test]
+fn a_recovery_ends_although_a_log_group_has_no_survivor() {
+    run_with_separate_log_group(async |cluster, client, log_indexes| {
+        let lost_nodes = [0, 1, 2].map(|index| cluster.get_node_id(log_indexes[index]).to_string());
+        log_indexes.iter().for_each(|&index| cluster.wipe_node(index));
+        assert_eq!(piecelog_admin::recover_groups(&client, &lost_nodes).await.unwrap(), []);
+        sleep(Duration::from_secs(10)).await;
+        let client = cluster.connect_client().await;
+        assert!(piecelog_admin::verify_path(&client, "/", drop).await.unwrap().is_success());
+    });
+}
+
+#[test]
+fn a_wait_fails_for_a_number_that_a_recovery_has_skipped() {
+    run_with_separate_log_group(async |cluster, client, log_indexes| {
+        client.create("/file", false).await.unwrap().truncate(7).await.unwrap();
+        sleep(Duration::from_secs(2)).await;
+        let lost_nodes = [1, 2].map(|index| cluster.get_node_id(log_indexes[index]).to_string());
+        log_indexes[1..].iter().for_each(|&index| cluster.wipe_node(index));
+        piecelog_admin::recover_groups(&client, &lost_nodes).await.unwrap();
+
+        let client = cluster.connect_client().await;
+        let version = client.open("/file").await.unwrap().truncate(8).await.unwrap();
+        let result = client.wait_for_path("/file@100", None).await;
+        assert_eq!(result.map_err(|error| error.kind), Err(ErrorKind::VersionExpired));
+        for number in [1, version.0] {
+            let reached = client.wait_for_path(&format!("/file@{number}"), None).await;
+            assert_eq!(reached.unwrap().0, number);
+        }
     });
 }

@@ -6,6 +6,7 @@
 
 mod backup_names;
 mod details;
+mod entry_versions;
 mod file_listing;
 
 use std::iter::successors;
