@@ -239,7 +239,11 @@ def _is_called_by(function: Callable[..., object]) -> bool:
 
 def is_closed_by_failed_block(caller: FrameType | None) -> bool:
     """Return whether the `caller` of `close` ends a `with` block after an exception."""
-    return _is_ending_failed_block(caller) or _is_leaving_failed_open_file()
+    return (
+        _is_ending_failed_block(caller)
+        or _is_leaving_failed_open_file()
+        or _is_leaving_failed_pandas_block()
+    )
 
 
 def _is_ending_failed_block(frame: FrameType | None) -> bool:
@@ -269,6 +273,16 @@ def _is_leaving_failed_open_file() -> bool:
     return sys.exception() is not None and any(
         (frame.f_code in exit_codes and any(frame.f_locals.get("args", ())))
         or (frame.f_code is OpenFile.close.__code__ and _is_ending_failed_block(frame.f_back))
+        for frame, _ in traceback.walk_stack(sys._getframe())
+    )
+
+
+def _is_leaving_failed_pandas_block() -> bool:
+    """Return whether pandas closes the files that it has opened itself, after an exception."""
+    return sys.exception() is not None and any(
+        frame.f_globals.get("__name__") == "pandas.io.common"
+        and frame.f_code.co_qualname == "IOHandles.__exit__"
+        and frame.f_locals.get("exc_type") is not None
         for frame, _ in traceback.walk_stack(sys._getframe())
     )
 

@@ -151,3 +151,20 @@ def test_xarray_writes_a_file_and_reads_a_tag_pattern(cluster, fs, directory, mo
     assert fs.client.open(f"{directory}/grid.nc").add_tag("step-1") == 1
     with xr.open_dataset(f"piecelog://{directory}/grid.nc@step-*", engine="h5netcdf") as actual:
         xr.testing.assert_identical(actual, expected)
+
+
+@pytest.mark.parametrize("compression", [None, "gzip", "zip"])
+def test_pandas_publishes_a_url_only_if_it_succeeds(cluster, fs, file, compression):
+    file.write(0, b"old")
+    url, storage_options = f"piecelog://{file.path}", {"config": str(cluster.config)}
+    options = {"compression": compression, "storage_options": storage_options}
+    frame = pd.DataFrame({"name": ["Oslo"] * 10_000 + ["Troms\xf8"]})
+    try:
+        frame.to_csv(url, encoding="ascii", index=False, **options)
+    except UnicodeEncodeError:
+        assert fs.cat_file(file.path) == b"old"
+        # An exception that is already being handled must not discard the file.
+        frame.to_csv(url, index=False, **options)
+    else:
+        pytest.fail("to_csv did not fail")
+    assert pd.read_csv(url, **options).equals(frame)
