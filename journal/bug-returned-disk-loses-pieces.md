@@ -14,7 +14,7 @@ Moves of the balancer complete by the same rule, but one attempt with 12 added n
 
 **Fix.** A former member sends the IDs of its pieces to the members (`OfferPieces`), and deletes those that all but one have. A member
 repairs the live pieces that it lacks, with the offering nodes as further holders. Other pieces stay until they are dead. The node deletes
-a subset of what it deleted before, and no change waits longer. A member of an earlier release counts as having every piece.
+a subset of what it deleted before, and no change waits longer.
 
 The rejected design blocks a change while two members lack a disk. It misses a disk that is merely unmounted, and one that held the
 node's identity, and two dead disks would stop a drain.
@@ -30,13 +30,7 @@ keeps its pieces, and each member that does not answer delays its usage report b
 The fix masked the planted bug `storage-change-completes-without-copying`, which then showed only as failed reads. An independent review
 rated that symptom as weaker. The planted bug now also disables the filter in `offer_pieces`, and seed 8 again violates P1.
 
-## Still open
+## Remainders
 
-An independent test of the fix found three remainders on real processes. All are outside the fault model. None has a test in the project, and no fix was tried.
-Each run had 24 files, and lost none with all disks present.
-
-| Steps | Files lost | Cause |
-|---|---|---|
-| Eight storage nodes start without their second disks. Four rounds drain and activate two nodes each. The disks return. `status` is healthy, and `fsck` shows repeated shards | 5, 2, 2 | By the code, `Step::Copy` in storage/repair.rs stores the shard of a new slot over that of an earlier one, without evidence that another node has it. Only former members wait for a confirmation |
-| Three nodes are drained without their second disks, restart with them, and are removed at once (or with `repair_rate=1MiB`, a little later). The bytes stay on the disks, but a removed node does not start | 10, 20, 17 | `list_droppable_nodes` and `follow_drain` count only groups, and the backlog omits offers |
-| The same drain to three nodes of b3dce38, and a restart with the disks | 12, 20 | handover.rs counts an old member's refusal of `OfferPieces` as a confirmation. It could keep the pieces, or ask with `ListPieces` |
+An independent test of the fix found three more losses on real processes:
+`bug-old-member-confirms-offers.md`, `bug-slot-change-overwrites-shard.md` and `bug-removal-ignores-handover.md`.

@@ -9,7 +9,8 @@ use std::time::Duration;
 use futures::StreamExt;
 use piecelog_client::Client;
 use piecelog_proto::cluster::{
-    ClusterMap, NodeInfo, QUORUM_COUNT, RedundancyScheme, StorageGroup, StorageMembership,
+    ClusterMap, NodeInfo, NodeState, QUORUM_COUNT, RedundancyScheme, StorageGroup,
+    StorageMembership,
 };
 use piecelog_proto::disks::LogDiskFault;
 use piecelog_proto::log::LogGroupStatus;
@@ -186,7 +187,10 @@ fn list_disagreeing_members(map: &ClusterMap, nodes: &[NodeStatus]) -> BTreeSet<
 
 impl ClusterStatus {
     fn new(map: &ClusterMap, mut nodes: Vec<NodeStatus>) -> Self {
-        nodes.iter_mut().for_each(|node| node.is_up_in_map = map.is_node_up(node.id));
+        for node in &mut nodes {
+            node.is_up_in_map = map.is_node_up(node.id);
+            node.is_drained = node.state == NodeState::Draining && map.count_groups(node.id) == 0;
+        }
         let raft_groups = map.raft_groups.iter();
         let raft_groups: Vec<_> =
             raft_groups.map(|(&id, members)| RaftGroupStatus::new(id, members, &nodes)).collect();

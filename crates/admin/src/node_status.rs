@@ -33,6 +33,9 @@ pub struct NodeStatus {
     /// Whether the cluster map says that the root leader receives the node's heartbeats.
     #[serde(skip)]
     pub(crate) is_up_in_map: bool,
+    /// Whether the node is draining, and has left all of its groups.
+    #[serde(skip)]
+    pub(crate) is_drained: bool,
     /// Why the node did not answer.
     pub error: Option<String>,
     /// The nodes that must answer, or be declared lost, before this one completes its recovery.
@@ -66,6 +69,7 @@ impl NodeStatus {
             state: member.state,
             is_up: false,
             is_up_in_map: member.is_up,
+            is_drained: false,
             error: None,
             awaited_nodes: BTreeSet::new(),
             storage: None,

@@ -68,6 +68,13 @@ fn add_node_problems(problems: &mut Vec<String>, node: &NodeStatus, nodes: &[Nod
     if !storage.has_rejoined {
         problems.push(format!("{name} has not rejoined its storage groups."));
     }
+    if node.is_drained && storage.piece_count > 0 {
+        problems.push(format!(
+            "{name} has yet to hand over {} pieces. If this persists, upgrade and start all storage \
+             nodes, and then remove the files that `piecelog fsck` still reports as unreadable.",
+            storage.piece_count
+        ));
+    }
     if storage.corrupt_piece_count > 0 {
         let piece_count = storage.corrupt_piece_count;
         problems.push(format!("{name} has {piece_count} corrupt pieces that await repair."));

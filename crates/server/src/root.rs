@@ -17,6 +17,7 @@ mod membership;
 mod namespace;
 mod path_requests;
 mod placement;
+mod removals;
 mod renamed_versions;
 mod served_urls;
 mod temporary_files;
@@ -142,6 +143,7 @@ impl RootService {
             tokio::join!(
                 Controller::new(service, replica, term).run(),
                 announce_leader(&service.context),
+                removals::drop_departed_nodes(&service.context, replica, term),
                 async {
                     raise_feature_level(&service.context, replica, term).await;
                     // It fails only if the leadership ends.

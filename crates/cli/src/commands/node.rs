@@ -15,15 +15,18 @@ use piecelog_admin::{
     change_node, collect_cluster_status, fetch_settings, find_node, find_node_with_name,
 };
 use piecelog_client::Client;
-use piecelog_proto::cluster::NodeState;
+use piecelog_proto::cluster::{ClusterMap, NodeState};
 use piecelog_proto::membership::NodeChange;
+use piecelog_proto::storage::GetStorageStatus;
 use piecelog_proto::{NodeId, format_error};
 use serde_json::json;
+use tokio::time::Instant;
 
 use crate::arguments::GlobalOptions;
 
 /// A drain that completes no group for this long prints the problems of the cluster.
 const STALL_TIMEOUT: Duration = Duration::from_secs(10);
+const QUERY_TIMEOUT: Duration = Duration::from_secs(3);
 const SPINNER_INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(Subcommand)]
@@ -139,17 +142,36 @@ async fn follow_drain(
     spinner: &ProgressBar,
 ) -> Result<()> {
     let mut map = client.router().get_map();
-    let mut has_begun = false;
+    let (mut has_begun, mut has_shown_pieces) = (false, false);
     while let Some(node) = map.nodes.get(&id) {
         let is_active = node.state == NodeState::Active;
         ensure!(!(has_begun && is_active), "{} was activated before it was drained", node.name);
         has_begun = !is_active;
         let group_count = map.count_groups(id);
-        if has_begun && group_count == 0 && !is_removal {
-            break;
-        }
         spinner.set_message(format!("{} is still in {group_count} groups", node.name));
+        if has_begun && group_count == 0 {
+            let piece_count = fetch_piece_count(client, &map, id).await;
+            // A node that was down from the start has no known pieces.
+            let is_empty = piece_count.map_or(!node.is_up && !has_shown_pieces, |count| count == 0);
+            if is_empty && !is_removal {
+                break;
+            }
+            if let Some(count @ 1..) = piece_count {
+                has_shown_pieces = true;
+                spinner.set_message(format!("{} has yet to hand over {count} pieces", node.name));
+            }
+        }
         map = client.router().refresh_map(map.version, None).await;
     }
     Ok(())
+}
+
+/// Returns `None` if the node does not answer.
+async fn fetch_piece_count(client: &Client, map: &ClusterMap, id: NodeId) -> Option<u64> {
+    if !map.nodes[&id].roles.storage {
+        return Some(0);
+    }
+    let (endpoint, deadline) = (map.get_endpoint(id)?, Instant::now() + QUERY_TIMEOUT);
+    let status = client.router().call_node(&endpoint, &GetStorageStatus, deadline).await.ok()?;
+    Some(status.piece_count)
 }

@@ -171,6 +171,24 @@ fn dead_storage_nodes_are_replaced_one_after_another() {
 }
 
 #[test]
+fn a_drain_returns_only_when_the_node_has_no_piece() {
+    let cluster = start_with_storage_nodes(4);
+    for seed in 0..16 {
+        write_file(&cluster, &format!("/file-{seed}"), seed, 1 << 20);
+    }
+    let count_pieces =
+        || cluster.cli.read_json("status")["nodes"][3]["storage"]["piece_count"].take();
+    wait_until("the node has a piece", || count_pieces().as_u64() > Some(0));
+    let name = &cluster.nodes()[3].name;
+    cluster.cli.run(&format!("node drain {name}"));
+    assert_eq!(count_pieces(), 0);
+
+    cluster.kill_node(3).unwrap();
+    cluster.cli.run(&format!("node drain {name}"));
+    cluster.cli.run(&format!("node remove {name}"));
+}
+
+#[test]
 fn groups_are_rebuilt_after_two_members_are_declared_lost() {
     let cluster = start_with_storage_nodes(5);
     let data = write_file(&cluster, "/file", 1, 20 << 20);

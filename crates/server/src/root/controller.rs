@@ -87,7 +87,6 @@ impl<'a> Controller<'a> {
         let expired_nodes = (idle_times.into_iter().chain(self.measure_disk_failures(&map)))
             .filter_map(|(node, duration)| (duration > replacement_timeout).then_some(node));
         self.update_placement(expired_nodes.collect()).await?;
-        self.drop_departed_nodes().await?;
         let lease_timeout = get_enforced_lease_timeout(&self.service.context, self.replica);
         self.expire_holders(lease_timeout.max(map.settings.lease_timeout)).await
     }
@@ -154,15 +153,6 @@ impl<'a> Controller<'a> {
     fn list_disk_faults(&self) -> BTreeMap<NodeId, LogDiskFault> {
         let faults = self.service.disk_faults.list_faults().into_iter();
         faults.filter_map(|(node, fault)| Some((node, fault.log?))).collect()
-    }
-
-    async fn drop_departed_nodes(&self) -> Result<(), RpcError> {
-        let nodes = self.replica.read_state().membership.list_droppable_nodes();
-        if nodes.is_empty() {
-            return Ok(());
-        }
-        tracing::info!(?nodes, "dropping nodes from the map");
-        self.execute_command(RootCommand::Membership(MembershipCommand::DropDepartedNodes)).await
     }
 
     async fn expire_holders(&self, timeout: Duration) -> Result<(), RpcError> {

@@ -44,6 +44,8 @@ pub(crate) enum MembershipCommand {
         node: NodeId,
     },
     UpgradeFormat(UpgradeFormat),
+    /// Like `DropDepartedNodes`, but only for these nodes. Needs feature level 3.
+    DropNodes(Vec<NodeId>),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -134,6 +136,7 @@ impl Membership {
             MembershipCommand::SetLiveness(changes) => self.set_liveness(changes),
             MembershipCommand::ChangeNode(request) => self.change_node(request)?,
             MembershipCommand::DropDepartedNodes => self.drop_departed_nodes(),
+            MembershipCommand::DropNodes(nodes) => self.drop_nodes(|id| nodes.contains(id)),
             MembershipCommand::SetSettings(settings) => {
                 validate_settings(&settings)?;
                 self.update_map(|map| map.settings = settings);
@@ -259,7 +262,11 @@ impl Membership {
     }
 
     fn drop_departed_nodes(&mut self) {
-        for node in self.list_droppable_nodes() {
+        self.drop_nodes(|_| true);
+    }
+
+    fn drop_nodes(&mut self, is_selected: impl Fn(&NodeId) -> bool) {
+        for node in self.list_droppable_nodes().into_iter().filter(is_selected) {
             self.departed_nodes.insert(node, self.get_final_standing(node));
             self.pending_removals.remove(&node);
             self.update_map(|map| map.nodes.remove(&node));

@@ -18,6 +18,7 @@ use super::decoding::decode_part;
 use super::node::{StorageNode, TRANSFER_TIMEOUT};
 use super::piece_repair::{Answer, Part, PieceRepair, Step};
 use super::placement::is_lost;
+use super::shard_replacement::{Decision, decide_puts, get_stored_slot};
 use super::transfer::fetch_from_holder;
 
 /// What the random read and the index updates of one piece count toward the repair rate.
@@ -63,6 +64,9 @@ pub async fn repair_pieces(
     while !batch.pending.is_empty() {
         let start_time = Instant::now();
         let byte_count = batch.run_round(node).await;
+        if let Part::Shard { slot, .. } = target {
+            batch.retain_safe_shards(node, &holders, slot).await;
+        }
         let results = Vec::from_iter(batch.recovered.drain(..).map(|piece| {
             assert_eq!(Part::from(piece.shard), target, "a node stores only its own slot (I8)");
             submit_part(node, piece, storage_group, group.current.epoch)
@@ -173,6 +177,7 @@ struct Batch<'a> {
     /// A part that has released one of these chunks counts as corrupt.
     live_chunks: ChunkRanges,
     recovered: Vec<Piece>,
+    decoded_pieces: BTreeSet<PieceId>,
     deferred: Vec<(PieceId, Deferral)>,
 }
 
@@ -194,7 +199,7 @@ impl<'a> Batch<'a> {
             let repair = PieceRepair::new(group, target, holders);
             (id, PendingPiece { repair, parts: BTreeMap::new() })
         });
-        let (failed_holders, live_chunks, recovered, deferred) = Default::default();
+        let (failed_holders, live_chunks, recovered, decoded_pieces, deferred) = Default::default();
         Self {
             map,
             origin,
@@ -203,6 +208,7 @@ impl<'a> Batch<'a> {
             failed_holders,
             live_chunks,
             recovered,
+            decoded_pieces,
             deferred,
         }
     }
@@ -255,6 +261,30 @@ impl<'a> Batch<'a> {
         byte_count
     }
 
+    /// Removes the recovered shards of `slot` whose puts could destroy a shard that their piece needs.
+    async fn retain_safe_shards(&mut self, node: &StorageNode, holders: &[NodeId], slot: u8) {
+        let needs_check = |id: &PieceId| match get_stored_slot(node, *id) {
+            Some(stored_slot) => stored_slot != slot,
+            None => !self.decoded_pieces.contains(id),
+        };
+        let ids = Vec::from_iter(self.recovered.iter().map(|piece| piece.id).filter(needs_check));
+        if ids.is_empty() {
+            return;
+        }
+        let is_peer = |&holder: &NodeId| holder != node.id && !is_lost(self.map, holder);
+        let peers = Vec::from_iter(holders.iter().copied().filter(is_peer));
+        let is_reachable = |peer| self.map.is_node_up(peer) && !self.failed_holders.contains(&peer);
+        let decisions = decide_puts(node, self.group, &peers, is_reachable, &ids).await;
+        for (id, decision) in ids.into_iter().zip(decisions) {
+            if decision != Decision::Store {
+                self.recovered.retain(|piece| piece.id != id);
+            }
+            if decision == Decision::Defer {
+                self.deferred.push((id, Deferral::Required));
+            }
+        }
+    }
+
     fn plan_requests(&mut self, own_id: NodeId) -> BTreeMap<NodeId, Vec<PieceId>> {
         let mut requests = BTreeMap::<_, Vec<_>>::new();
         for (&id, PendingPiece { repair, .. }) in &mut self.pending {
@@ -281,7 +311,10 @@ impl<'a> Batch<'a> {
                 Step::Ask(_) => return true,
                 Step::Copy(holder) => self.recovered.extend(parts.remove(&holder)),
                 Step::Decode => match decode_part(&Vec::from_iter(parts.values()), repair.target) {
-                    Ok(piece) => self.recovered.push(piece),
+                    Ok(piece) => {
+                        self.recovered.push(piece);
+                        self.decoded_pieces.insert(id);
+                    }
                     Err(error) => {
                         tracing::warn!(piece = %id, holders = ?parts.keys(), %error, "cannot decode");
                         repair.record_decode_failure();

@@ -96,7 +96,8 @@ pub fn get_status(node: &StorageNode) -> StorageStatus {
         piece_bytes: statistics.piece_bytes,
         used_bytes: statistics.used_bytes,
         free_bytes: statistics.free_bytes,
-        repair_backlog_count: missing_count as u64 + corrupt_piece_count,
+        repair_backlog_count: (missing_count + node.offers.count_pieces()) as u64
+            + corrupt_piece_count,
         corrupt_piece_count,
         awaited_nodes: groups.iter().flat_map(|group| group.list_awaited_nodes()).collect(),
         has_rejoined: node.epoch_gate.get_first_epoch().is_ok(),

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use piecelog_admin::verify_path;
+use piecelog_admin::{collect_cluster_status, verify_path};
 use piecelog_client::{Bytes, Client, ClientOptions, File};
 use piecelog_proto::cluster::NodeRoles;
 use piecelog_proto::membership::NodeChange;
@@ -204,13 +204,16 @@ async fn replace_storage_nodes(
         cluster.start_nodes([index]).await;
     }
     cluster.wait_for_map(|map| map.nodes.len() == cluster.machines.len()).await;
-    let nodes = Vec::from_iter(indexes.iter().map(|&index| cluster.get_node_id(index)));
-    for &node in &nodes {
-        change_node(client, node, NodeChange::Drain).await.unwrap();
-    }
-    cluster.wait_for_map(|map| nodes.iter().all(|&node| map.count_groups(node) == 0)).await;
+    drain_nodes(cluster, client, &indexes).await;
     sleep(Duration::from_secs(10)).await;
     indexes
+}
+
+/// Returns once the nodes at `indexes` have left all groups.
+async fn drain_nodes(cluster: &TestCluster, client: &Client, indexes: &[usize]) {
+    change_nodes(cluster, client, indexes, NodeChange::Drain).await;
+    let nodes = Vec::from_iter(indexes.iter().map(|&index| cluster.get_node_id(index)));
+    cluster.wait_for_map(|map| nodes.iter().all(|&node| map.count_groups(node) == 0)).await;
 }
 
 /// Fails unless fsck finds every part, and the nodes at `drained_indexes` delete all of theirs.
@@ -265,5 +268,81 @@ fn a_drain_without_one_disk_loses_no_piece_that_has_two_copies() {
         cluster.start_nodes([4]).await;
         let indexes = replace_storage_nodes(cluster, client, 3).await;
         check_handover(cluster, client, &indexes).await;
+    });
+}
+
+#[test]
+fn disks_that_return_after_changes_of_slots_lose_no_shard() {
+    run_with_storage_nodes(8, async |cluster, client, file| {
+        append_pieces(file, 64).await;
+        let indexes = Vec::from_iter(FIRST_STORAGE_INDEX..cluster.machines.len());
+        restart_nodes(cluster, &indexes, Some(DirectoryFault::Dead)).await;
+        for pair in indexes.chunks(2) {
+            drain_nodes(cluster, client, pair).await;
+            change_nodes(cluster, client, pair, NodeChange::Activate).await;
+            sleep(Duration::from_secs(5)).await;
+        }
+        for index in indexes {
+            restart_nodes(cluster, &[index], None).await;
+            sleep(Duration::from_secs(3)).await;
+        }
+        check_handover(cluster, client, &[]).await;
+    });
+}
+
+async fn change_nodes(
+    cluster: &TestCluster,
+    client: &Client,
+    indexes: &[usize],
+    change: NodeChange,
+) {
+    for &index in indexes {
+        change_node(client, cluster.get_node_id(index), change).await.unwrap();
+    }
+}
+
+/// Drains the nodes 3 to 5, which run without their second disks, to the nodes 6 to 8.
+async fn drain_three_nodes(cluster: &mut TestCluster, client: &Client, file: &File) {
+    append_pieces(file, 32).await;
+    restart_nodes(cluster, &[3, 4, 5], Some(DirectoryFault::Dead)).await;
+    replace_storage_nodes(cluster, client, 3).await;
+}
+
+#[test]
+fn a_removal_waits_for_the_handover_unless_the_node_is_lost() {
+    run_with_storage_nodes(3, async |cluster, client, file| {
+        drain_three_nodes(cluster, client, file).await;
+        let nodes = [3, 4, 5].map(|index| cluster.get_node_id(index));
+        for index in 6..9 {
+            cluster.shut_down_node(index).await;
+        }
+        restart_nodes(cluster, &[3, 4, 5], None).await;
+        change_nodes(cluster, client, &[3, 4, 5], NodeChange::Remove).await;
+        sleep(Duration::from_secs(5)).await;
+        let problems = collect_cluster_status(client).await.problems;
+        let handovers = problems.iter().filter(|problem| problem.contains("yet to hand over"));
+        assert_eq!(handovers.count(), 3, "{problems:?}");
+
+        cluster.cut_power(3);
+        sleep(Duration::from_secs(20)).await;
+        assert!(nodes.iter().all(|node| cluster.get_map().nodes.contains_key(node)));
+        change_node(client, nodes[0], NodeChange::DeclareLost).await.unwrap();
+        cluster.wait_for_map(|map| !map.nodes.contains_key(&nodes[0])).await;
+
+        cluster.start_nodes(6..9).await;
+        cluster.wait_for_map(|map| map.nodes.len() == 6).await;
+        check_handover(cluster, client, &[]).await;
+    });
+}
+
+/// Known issue: a node does not know which pieces its absent disk has.
+#[test]
+#[should_panic(expected = "the nodes with the only copies were removed")]
+fn a_removal_waits_for_absent_disks_with_the_only_copies() {
+    run_with_storage_nodes(3, async |cluster, client, file| {
+        drain_three_nodes(cluster, client, file).await;
+        change_nodes(cluster, client, &[3, 4, 5], NodeChange::Remove).await;
+        sleep(Duration::from_secs(20)).await;
+        assert!(cluster.get_map().nodes.len() > 6, "the nodes with the only copies were removed");
     });
 }

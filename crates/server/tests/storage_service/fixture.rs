@@ -8,11 +8,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use piecelog_proto::checksum::compute_chunk_checksums;
-use piecelog_proto::cluster::{ClusterMap, NodeInfo, NodeRoles, NodeState, StorageGroup};
+use piecelog_proto::cluster::{ClusterMap, Endpoint, NodeInfo, NodeRoles, NodeState, StorageGroup};
 use piecelog_proto::membership::{ChangeNode, NodeChange};
 use piecelog_proto::reclamation::{DeadPieces, GetPieceStates, ListDeadPieces, PieceState};
-use piecelog_proto::repair::{ChangeStorageGroups, CopyStatus, StorageCommand, VerifyPieces};
-use piecelog_proto::storage::{GetStorageStatus, StorageStatus, UploadPiece};
+use piecelog_proto::repair::{
+    ChangeStorageGroups, CopyStatus, FetchStoredParts, ListPieces, ListRecentPieces,
+    StorageCommand, VerifyPieces,
+};
+use piecelog_proto::storage::{FetchFragments, GetStorageStatus, StorageStatus, UploadPiece};
 use piecelog_proto::*;
 use piecelog_rpc::*;
 use piecelog_runtime::Environment;
@@ -154,6 +157,20 @@ impl Fixture {
         let server = start_server(&environment, &self.mock, NodeId(number), router).await;
         self.processes.insert(number, Process(Some((server, service, runtime))));
         self.wait_for_status(number, |status| status.has_rejoined).await;
+    }
+
+    /// Replaces the node's address with that of a proxy, which refuses offers like an earlier release.
+    pub async fn start_proxy_without_offers(&self, number: u64) -> Server {
+        let (environment, node) = (Environment::from_current_runtime(), NodeId(number));
+        let target =
+            Arc::new((self.pool.clone(), self.mock.lock().map.get_endpoint(node).unwrap()));
+        let mut router = Router::new(environment.clone());
+        add_forwarder::<UploadPiece>(&mut router, &target);
+        add_forwarder::<FetchFragments>(&mut router, &target);
+        add_forwarder::<FetchStoredParts>(&mut router, &target);
+        add_forwarder::<ListPieces>(&mut router, &target);
+        add_forwarder::<ListRecentPieces>(&mut router, &target);
+        start_server(&environment, &self.mock, node, router).await
     }
 
     pub fn stop_node(&mut self, number: u64) {
@@ -305,6 +322,19 @@ fn create_mock_router(environment: &Environment, mock: &Arc<Mutex<MockState>>) -
         Ok(())
     });
     router
+}
+
+fn add_forwarder<R: Request>(router: &mut Router, target: &Arc<(ConnectionPool, Endpoint)>) {
+    router.add_handler(target, |target, request: R, payload, responder| {
+        let ((pool, endpoint), deadline) = ((**target).clone(), Instant::now() + TIMEOUT);
+        let task = Environment::from_current_runtime().spawn(async move {
+            match pool.call_with_payload(&endpoint, &request, payload, deadline).await {
+                Ok((response, payload)) => responder.respond_with_payload(response, payload),
+                Err(error) => responder.respond(Err(error)),
+            }
+        });
+        task.detach();
+    });
 }
 
 fn create_pool(environment: &Environment, cluster_id: ClusterId) -> ConnectionPool {

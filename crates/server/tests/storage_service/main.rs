@@ -3,5 +3,6 @@
 
 mod epochs;
 mod fixture;
+mod handover;
 mod pieces;
 mod reclamation;

@@ -1,0 +1,58 @@
+//! Node 4, which is no member of the storage group, hands its pieces over to the members.
+
+use bytes::Bytes;
+use piecelog_proto::NodeId;
+use piecelog_proto::reclamation::PieceState;
+use piecelog_proto::repair::OfferPieces;
+
+use crate::fixture::{Fixture, STORAGE_GROUP, create_piece_id, wait_until};
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_piece_that_members_of_an_earlier_release_lack_is_kept_until_their_upgrade() {
+    let mut fixture = Fixture::start(4).await;
+    fixture.mock.lock().piece_states.extend([(1, PieceState::Live), (2, PieceState::Live)]);
+    let mut proxies = Vec::new();
+    for number in 1..=3 {
+        proxies.push(fixture.start_proxy_without_offers(number).await);
+    }
+    fixture.upload_pieces([1], &[4]).await;
+    fixture.upload_pieces([2], &[1, 2, 3, 4]).await;
+    wait_until(async || !fixture.list_valid_pieces(4).await.contains(&2)).await;
+    assert_eq!(fixture.list_valid_pieces(4).await, [1]);
+
+    for number in 1..=3 {
+        fixture.stop_node(number);
+        fixture.start_node(number).await;
+    }
+    fixture.wait_for_pieces(&[1, 2, 3], [1, 2]).await;
+    fixture.wait_for_pieces(&[4], []).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn many_unrecoverable_pieces_delay_the_next_offer_only_briefly() {
+    let fixture = Fixture::start(4).await;
+    let (sequences, last_sequence) = (100..10_000, 9_999);
+    let states = sequences.clone().chain([1]).map(|sequence| (sequence, PieceState::Live));
+    fixture.mock.lock().piece_states.extend(states);
+    let pieces = sequences.map(create_piece_id).collect();
+    let offer = OfferPieces { source: NodeId(4), origin: STORAGE_GROUP, pieces };
+    for number in 1..=3 {
+        fixture.call_node(number, offer.clone(), Bytes::new()).await.unwrap();
+    }
+    wait_until(async || fixture.mock.lock().query_counts.get(&last_sequence) == Some(&3)).await;
+    fixture.upload_pieces([1], &[4]).await;
+    fixture.wait_for_pieces(&[1, 2, 3], [1]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_backlog_includes_offered_pieces() {
+    let fixture = Fixture::start(4).await;
+    fixture.mock.lock().piece_states.insert(1, PieceState::Live);
+    let pause = fixture.pause_node(4).await;
+    let pieces = vec![create_piece_id(1)];
+    let offer = OfferPieces { source: NodeId(4), origin: STORAGE_GROUP, pieces };
+    fixture.call_node(1, offer, Bytes::new()).await.unwrap();
+    fixture.wait_for_status(1, |status| status.repair_backlog_count == 1).await;
+    drop(pause);
+    fixture.wait_for_status(1, |status| status.repair_backlog_count == 0).await;
+}

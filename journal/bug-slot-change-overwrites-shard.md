@@ -1,0 +1,26 @@
+# Repair overwrote the only instance of a shard
+
+**Found by** an independent test of `bug-returned-disk-loses-pieces.md`.
+
+**Symptom.** Eight storage nodes start without their second disks, four rounds drain and activate two nodes each, and the disks return.
+`fsck` showed repeated shards, and 5, 2 and 2 of 24 files were lost.
+
+**Cause.** A store has one shard of a piece. A change completes without a piece that has under four visible shards, so a node can take
+another slot while it holds the only instance of its old one. It lost that in two ways: repair copied the new slot's shard over it, or the old shard
+was on the absent disk, and the start after its return kept only one of the two. The report named only the first.
+
+**Fix.** Before it stores a copied shard, or replaces one, a node asks the holders for their slots (storage/shard_replacement.rs).
+
+- It stores nothing if the piece has under four distinct shards. They stay where they are until the disks return.
+- It replaces a shard only if another holder keeps that one, or four distinct ones remain. Checking that alone is unsafe, because
+  three members with each other's shards could all rely on one another. A member therefore counts the misplaced shards only of members with higher slots.
+
+If a holder does not answer, a node with neither a shard nor a failed disk copies as before, because waiting would keep a piece without
+redundancy in ordinary outages. A disk that is merely unmounted is therefore protected only while the holders answer.
+
+**Tests.** `disks_that_return_after_changes_of_slots_lose_no_shard` loses 12 of 64 pieces without the fix, and 9 with only the check of replacements.
+It passes with only the check of copies, so the rule for replacements relies on `concurrent_puts_make_progress_and_keep_a_piece_decodable`,
+which covers every state of a 3+2 group. The original script lost 0 of 24 files in one run.
+
+**Cost.** One request without data to each holder for each round of copied shards, which ends at the fourth distinct shard.
+Rebuilding a missing shard needs none. A former member of b3dce38 deletes its shard of an undecodable piece, which its successor no longer copies.
