@@ -8,6 +8,7 @@ use std::{fs, io};
 use fuser::INodeNo;
 use rustix::fs::CWD;
 
+use crate::inode_numbers::get_file_number;
 use crate::mount::{Mount, get_device, read_cached_status};
 use crate::thread_status::{StatField, read_stat_field};
 
@@ -20,8 +21,9 @@ const IO_URING_FUNCTIONS: [&str; 6] =
 pub(crate) struct Caller {
     pub(crate) thread_id: u32,
     device: Option<u64>,
-    /// The kernel has the node's number after a lookup, and the file's after a `getattr`.
-    inode_numbers: [INodeNo; 2],
+    /// The kernel has the node's number after a lookup, and the file's after a `getattr`. A private
+    /// number replaces that only at the first `getattr` after the open.
+    inode_numbers: [INodeNo; 3],
 }
 
 impl Caller {
@@ -58,7 +60,9 @@ impl Mount {
         let file_number = nodes.get_node(number).map(|node| {
             node.compute_inode_number(node.reported_status.unwrap_or_default().version)
         });
-        let inode_numbers = [number, file_number.unwrap_or(number)];
+        let key = nodes.get_node(number).and_then(|node| node.get_file_key());
+        let inode_numbers =
+            [number, file_number.unwrap_or(number), key.map_or(number, get_file_number)];
         Caller { thread_id, device: self.device.get().copied(), inode_numbers }
     }
 }

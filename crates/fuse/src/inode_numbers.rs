@@ -3,7 +3,8 @@
 //! HDF5 reads all files with one number through one descriptor, and tar stores them as links. Each
 //! selected version therefore has its own number. The plain name keeps that of its file, which `cp`
 //! compares with `stat`, unless the process already reads another version under that number.
-//! A tag pattern likewise keeps one number.
+//! A tag or pattern likewise keeps one number. `NAME@` has that of its file, so that `cp` and `cat`
+//! refuse to copy it onto that file.
 
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::atomic::Ordering::SeqCst;
@@ -14,6 +15,7 @@ use piecelog_client::{EntryKind, FileKey, Version, VersionSelector};
 use crate::handles::{Access, OpenFile};
 use crate::mount::Mount;
 use crate::nodes::Node;
+use crate::thread_status::find_process_id;
 
 /// The two highest bits tell the kinds of numbers apart. They are 0 in that of a file.
 const VERSION_PREFIX: u64 = 1 << 62;
@@ -37,35 +39,56 @@ impl Node {
         let hasher = BuildHasherDefault::<DefaultHasher>::new();
         let hash = match (&self.selector, self.open_file.upgrade()) {
             (_, Some(file)) if self.shares_number_across_versions() => return file.inode_number,
-            (None, _) => return get_file_number(key),
+            (None | Some(VersionSelector::Latest), _) => return get_file_number(key),
             (Some(VersionSelector::Tag(pattern)), _) if self.shares_number_across_versions() => {
                 hasher.hash_one((key.id, pattern))
             }
-            (Some(selector), _) => {
-                hasher.hash_one((key.id, (*selector != VersionSelector::Latest).then_some(version)))
-            }
+            _ => hasher.hash_one((key.id, Some(version))),
         };
         INodeNo(VERSION_PREFIX | hash >> 2)
     }
 
-    /// Returns whether the name is plain or has a tag pattern, whose version changes in ordinary use.
+    /// Returns whether the version of the name changes in ordinary use, and its number does not.
     pub(crate) fn shares_number_across_versions(&self) -> bool {
-        self.selector.as_ref().is_none_or(
-            |selector| matches!(selector, VersionSelector::Tag(name) if name.contains('*')),
-        )
+        !self.needs_version_number && !matches!(self.selector, Some(VersionSelector::Number(_)))
     }
 }
 
 impl OpenFile {
-    /// Returns whether one program could take `other` for this file, although it pins another version.
+    /// Returns whether one program could take `other` for this file, although it may read another version.
     fn is_ambiguous_with(&self, other: &Self) -> bool {
         (self.inode_number, self.stack_address) == (other.inode_number, other.stack_address)
-            && matches!((&self.access, &other.access), (Access::Snapshot(own), Access::Snapshot(other))
-                if own.get_status().version != other.get_status().version)
+            && match (&self.access, &other.access) {
+                (Access::Snapshot(own), Access::Snapshot(other)) => {
+                    own.get_status().version != other.get_status().version
+                }
+                (Access::Snapshot(_), Access::Latest(writer))
+                | (Access::Latest(writer), Access::Snapshot(_)) => !writer.is_writable,
+                (Access::Latest(_), Access::Latest(_)) => false,
+            }
     }
 }
 
 impl Mount {
+    /// Returns whether `node` names a tag that has moved to `version` since the process of `thread_id`
+    /// opened it. SQLite would reuse that descriptor if `stat` showed its number.
+    pub(crate) fn has_open_of_moved_tag(
+        &self,
+        thread_id: u32,
+        node: &Node,
+        version: Version,
+    ) -> bool {
+        if !matches!(&node.selector, Some(VersionSelector::Tag(name)) if !name.contains('*')) {
+            return false;
+        }
+        let number = node.compute_inode_number(version);
+        let opens = self.files.list_items(|other| {
+            other.inode_number == number
+                && matches!(&other.access, Access::Snapshot(pinned) if pinned.get_status().version != version)
+        });
+        opens.iter().any(|other| other.process_id == find_process_id(thread_id))
+    }
+
     /// Returns whether the process of the new `open_file` has a descriptor that it could take for it.
     /// That includes those of a parent, whose libraries' state it has inherited.
     pub(crate) async fn has_ambiguous_descriptor(&self, open_file: &OpenFile) -> bool {

@@ -62,7 +62,10 @@ impl Mount {
                 Err(Errno::ENOENT | Errno::EINVAL) => {}
                 status => {
                     self.directory_lookups.record_lookup(thread_id, &node).await?;
-                    return Ok(self.register_node(node, status?).1);
+                    let status = status?;
+                    node.needs_version_number =
+                        self.has_open_of_moved_tag(thread_id, &node, status.version);
+                    return Ok(self.register_node(node, status).1);
                 }
             }
             let previous_kind = node.entry.kind;

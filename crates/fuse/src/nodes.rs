@@ -28,6 +28,8 @@ pub(crate) struct Node {
     pub(crate) directory_id: Option<u64>,
     /// Present for the read-only names `NAME@SELECTOR` and `NAME@`. The latter has `Latest`.
     pub(crate) selector: Option<VersionSelector>,
+    /// Whether the node of a tag has the `st_ino` of its version instead of that of the tag.
+    pub(crate) needs_version_number: bool,
     /// The first of the current opens of the node.
     pub(crate) open_file: Weak<OpenFile>,
     /// The last attributes that the kernel received.
@@ -56,6 +58,7 @@ impl Node {
             is_unlinked: false,
             directory_id: None,
             selector: None,
+            needs_version_number: false,
             open_file: Weak::new(),
             reported_status: None,
             cached_size: 0,

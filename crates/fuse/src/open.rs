@@ -171,7 +171,7 @@ impl Mount {
             _first_open: first_open.clone(),
         };
         let may_be_ambiguous =
-            is_snapshot && node.shares_number_across_versions() && first_open.is_none();
+            is_read_only && node.shares_number_across_versions() && first_open.is_none();
         let is_ambiguous = may_be_ambiguous && self.has_ambiguous_descriptor(&file).await;
         // Until the file is in the table, a concurrent open would not find it.
         let mut private_numbers = self.private_numbers.lock();

@@ -63,7 +63,7 @@ pub(crate) struct Writer {
     batch_processes: BatchProcesses,
     /// The other files whose locks may protect the batch. It is readable while a commit waits.
     locked_file_keys: Mutex<FxHashSet<FileKey>>,
-    is_writable: bool,
+    pub(crate) is_writable: bool,
     pub(crate) append_position: Arc<AppendPosition>,
     pub(crate) preallocation: Preallocation,
     fill_detector: FillDetector,

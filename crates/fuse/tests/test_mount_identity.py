@@ -14,7 +14,7 @@ from threading import Barrier, Event
 
 import h5py
 import pytest
-from mount_calls import MIB, expect_error
+from mount_calls import MIB, WITHOUT_FANOTIFY, expect_error
 
 
 def test_hdf5_reads_several_versions_at_once(paths, file):
@@ -50,6 +50,56 @@ def test_open_has_the_inode_of_its_path_unless_its_program_reads_another_version
     assert get_inode_of_new_open(path) == path.stat().st_ino == inode
 
 
+def test_copy_of_the_latest_version_onto_its_file_is_refused(path, file):
+    file.write(0, b"data")
+    assert subprocess.call(["cp", f"{path}@", path]) == 1
+    assert file.read().data == b"data"
+    with path.open("ab") as output:
+        assert subprocess.call(["timeout", "10", "cat", f"{path}@"], stdout=output) == 1
+    subprocess.check_call(["cp", f"{path}@", path.with_name("copy")])
+    assert path.with_name("copy").read_bytes() == file.read().data == b"data"
+
+
+@pytest.mark.parametrize("suffixes", [("", "@"), ("@", "")])
+def test_pinned_and_latest_version_have_different_inodes(path, suffixes):
+    with open(f"{path}{suffixes[0]}", "rb") as first:
+        assert get_inode_of_new_open(f"{path}{suffixes[1]}") != os.fstat(first.fileno()).st_ino
+
+
+@pytest.mark.parametrize("launcher", [[], WITHOUT_FANOTIFY])
+def test_latest_version_with_a_private_inode_is_readable_without_fstat(start_mount, file, launcher):
+    path = start_mount("--allow-cached-size", launcher=launcher).path / file.path[1:]
+    with path.open("rb"), ExitStack() as stack:
+        descriptor = os.open(f"{path}@", os.O_RDONLY)
+        stack.callback(os.close, descriptor)
+        file.write(0, b"x" * 2 * MIB)
+        assert len(os.read(descriptor, 4 * MIB)) == 2 * MIB
+
+
+def test_moved_tag_keeps_its_inode_unless_its_process_reads_the_old_version(path, file):
+    name = f"{path}@latest"
+    file.add_tag("latest", file.write(0, b"old"))
+    inode = os.stat(name).st_ino
+    file.add_tag("latest", file.write(0, b"mid"), replace=True)
+    with open(name, "rb") as old:
+        # cp compares these.
+        assert os.fstat(old.fileno()).st_ino == inode
+        file.add_tag("latest", file.write(0, b"new"), replace=True)
+        assert inode not in (os.stat(name).st_ino, get_inode_of_new_open(name))
+        assert int(subprocess.check_output(["stat", "--format=%i", name])) == inode
+
+
+def test_hdf5_reads_several_versions_of_a_moving_tag_at_once(paths, file):
+    with ExitStack() as stack:
+        readers = []
+        for step in range(3):
+            with h5py.File(paths[1], "w") as writer:
+                writer["step"] = step
+            file.add_tag("latest", file.stat().version, replace=True)
+            readers.append(stack.enter_context(h5py.File(f"{paths[0]}@latest")))
+        assert [reader["step"][()] for reader in readers] == [0, 1, 2]
+
+
 def test_sqlite_keeps_its_lock_while_it_reads_a_selected_version(paths, file):
     def connect(name, mode):
         uri = f"file:{name}?mode={mode}"
@@ -66,7 +116,8 @@ def test_sqlite_keeps_its_lock_while_it_reads_a_selected_version(paths, file):
 
 
 def test_process_never_waits_for_its_own_lock_under_another_inode(path):
-    with open(f"{path}@", "rb") as reader, path.open("r+b") as writer:
+    # Beside a pinned version, `NAME@` has a number of its own.
+    with path.open("rb"), open(f"{path}@", "rb") as reader, path.open("r+b") as writer:
         fcntl.lockf(reader, fcntl.LOCK_SH)
         with expect_error(errno.EDEADLK):
             fcntl.lockf(writer, fcntl.LOCK_EX)
