@@ -3,6 +3,5 @@
 Independent tests reported these, but had no time to show that they break a promise.
 
 - `close`, `statx` and `sendfile` still run on runtime threads.
-- `piecelog ls` may show a version and size that a file got after a concurrent rename, since it does not look the listed paths up again.
 
 No record covers the timings of relays, slow networks, real bad sectors, or the units under a real systemd.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use piecelog_admin::{list_pins, release_pins};
+use piecelog_admin::{list_directory, list_pins, release_pins};
 use piecelog_client::Client;
 use piecelog_proto::cluster::ClusterMap;
 use piecelog_proto::log::{Consistency, VersionSelector};
@@ -129,6 +129,17 @@ fn path_selects_no_unpinned_version_from_after_a_replacement() {
             client.select_version("/file").await.unwrap().0.version()
         });
         assert_eq!(version, Version(0));
+    }
+}
+
+#[test]
+fn a_listing_shows_no_version_from_after_a_replacement() {
+    for delay_ms in [1500, 3500, 5500] {
+        let entries = run_during_replacement(delay_ms, async |client| {
+            list_directory(client, "/", true).await.unwrap()
+        });
+        let summary = entries.iter().find(|entry| entry.name == "file").unwrap().file.unwrap();
+        assert_eq!(summary.version, Version(0), "the path never had the version");
     }
 }
 
