@@ -29,7 +29,9 @@ pub(crate) async fn scrub_files(host: Arc<HostContext>) {
     for check_number in (1..=CHECKS_PER_CONTENT_CHECK).cycle() {
         tokio::time::sleep(LENGTH_CHECK_INTERVAL).await;
         let log_end = host.wal.get_log_end();
-        if check_number == CHECKS_PER_CONTENT_CHECK {
+        if check_number == CHECKS_PER_CONTENT_CHECK
+            || host.wal.find_sentinel_change().await.is_some()
+        {
             verify_files(&host, VerificationDepth::Content).await;
         } else if log_end != checked_log_end {
             verify_files(&host, VerificationDepth::Length).await;
@@ -41,6 +43,10 @@ pub(crate) async fn scrub_files(host: Arc<HostContext>) {
 /// Returns the paths of the damaged files, and starts their replacement.
 pub(crate) async fn verify_files(host: &HostContext, depth: VerificationDepth) -> Vec<PathBuf> {
     let _guard = host.verification_lock.lock().await;
+    let sentinel_time_ns = match depth {
+        VerificationDepth::Length => None,
+        VerificationDepth::Content => host.wal.find_sentinel_change().await,
+    };
     let mut damaged_paths = host.wal.verify_segments(depth).await;
     let groups = Vec::from_iter(host.drivers.read().keys().copied());
     for group in groups {
@@ -57,6 +63,9 @@ pub(crate) async fn verify_files(host: &HostContext, depth: VerificationDepth) -
             driver.send_event(Event::SnapshotUnreadable);
             damaged_paths.push(host.snapshots.build_snapshot_path(group));
         }
+    }
+    if let Some(time_ns) = sentinel_time_ns.filter(|_| damaged_paths.is_empty()) {
+        host.wal.accept_sentinel_change(time_ns).await;
     }
     damaged_paths
 }

@@ -50,6 +50,7 @@ pub(crate) struct WriteAheadLog {
     environment: Environment,
     options: RaftOptions,
     directory: SegmentDirectory,
+    watermarks: Arc<WatermarkFile>,
     queue: Mutex<Queue>,
     /// The size of the records that are not durable yet.
     queued_bytes: AtomicUsize,
@@ -83,6 +84,7 @@ impl WriteAheadLog {
             environment: environment.clone(),
             options: options.clone(),
             directory,
+            watermarks: watermarks.clone(),
             queue: Mutex::default(),
             queued_bytes: AtomicUsize::new(0),
             record_queued: Notify::new(),

@@ -16,6 +16,15 @@ impl WriteAheadLog {
             .map(|(&sequence, &offset)| (sequence, offset))
     }
 
+    /// Returns a new ctime of the sentinel, with which a start would take the log for a copy.
+    pub async fn find_sentinel_change(&self) -> Option<i64> {
+        self.watermarks.find_sentinel_change(&self.directory).await
+    }
+
+    pub async fn accept_sentinel_change(&self, time_ns: i64) {
+        self.watermarks.accept_sentinel_change(time_ns).await;
+    }
+
     /// Returns the paths of the segments that lack a batch.
     pub async fn verify_segments(&self, depth: VerificationDepth) -> Vec<PathBuf> {
         let mut damaged_paths = Vec::new();

@@ -17,7 +17,7 @@ use tokio::sync::{Mutex, Notify};
 
 const MAGIC: [u8; 8] = *b"PLWATERM";
 const FILE_NAME: &str = "log-watermark";
-/// An empty file among the segments that never changes, so that only a copy alters its ctime.
+/// An empty file among the segments that never changes, so that a copy alters its ctime.
 const SENTINEL_NAME: &str = "sentinel";
 const WRITE_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -51,6 +51,7 @@ pub(super) struct WatermarkFile {
     directory: PathBuf,
     /// It is overwritten in place, which needs no free space.
     file: Mutex<Option<Arc<dyn File>>>,
+    sentinel: Option<Arc<dyn File>>,
     latest: parking_lot::Mutex<Watermark>,
     batch_recorded: Notify,
 }
@@ -62,11 +63,14 @@ impl WatermarkFile {
         directory: &Path,
         segments: &SegmentDirectory,
     ) -> io::Result<(Self, Option<Watermark>)> {
-        let sentinel_change_time_ns =
-            match create_file(environment, segments.path(), SENTINEL_NAME).await {
-                Err(error) if error.kind() == io::ErrorKind::StorageFull => None,
-                file => Some(file?.get_metadata().await?.change_time_ns),
-            };
+        let sentinel = match create_file(environment, segments.path(), SENTINEL_NAME).await {
+            Err(error) if error.kind() == io::ErrorKind::StorageFull => None,
+            file => Some(file?),
+        };
+        let sentinel_change_time_ns = match &sentinel {
+            Some(file) => Some(file.get_metadata().await?.change_time_ns),
+            None => None,
+        };
         let path = directory.join(FILE_NAME);
         let stored = match environment.file_system().open_file(&path, OpenMode::Existing).await {
             Ok(file) => {
@@ -81,6 +85,7 @@ impl WatermarkFile {
             environment: environment.clone(),
             directory: directory.to_owned(),
             file: Mutex::default(),
+            sentinel,
             latest: Watermark { sentinel_change_time_ns, ..Watermark::default() }.into(),
             batch_recorded: Notify::new(),
         };
@@ -116,8 +121,35 @@ impl WatermarkFile {
             watermark.segment_length = metadata.map_or(segment.end_offset(), |file| file.length);
             watermark.segment_sequence = segment.sequence();
         }
-        *self.latest.lock() = watermark;
+        {
+            let mut latest = self.latest.lock();
+            watermark.sentinel_change_time_ns = latest.sentinel_change_time_ns;
+            *latest = watermark;
+        }
         if is_covered { self.batch_recorded.notify_one() } else { self.store_latest().await }
+    }
+
+    /// Returns the sentinel's ctime if it has changed, as by `chmod`, but its path still names the
+    /// file that was there at the start.
+    pub async fn find_sentinel_change(&self, segments: &SegmentDirectory) -> Option<i64> {
+        let time_ns = self.sentinel.as_ref()?.get_metadata().await.ok()?.change_time_ns;
+        if self.latest.lock().sentinel_change_time_ns == Some(time_ns) {
+            return None;
+        }
+        let path = segments.path().join(SENTINEL_NAME);
+        let file =
+            self.environment.file_system().open_file(&path, OpenMode::Existing).await.ok()?;
+        self.sentinel.as_ref()?.check_linked().ok()?;
+        (file.get_metadata().await.ok()?.change_time_ns == time_ns).then_some(time_ns)
+    }
+
+    /// Stores `time_ns` together with the last batch, whose number reveals any earlier restore.
+    pub async fn accept_sentinel_change(&self, time_ns: i64) {
+        self.latest.lock().sentinel_change_time_ns = Some(time_ns);
+        // Until the first batch, which stores the watermark, the last number is only on the disk.
+        if self.latest.lock().batch_number > 0 {
+            self.store_latest().await;
+        }
     }
 
     pub async fn run_updates(self: Arc<Self>) {

@@ -10,6 +10,8 @@ use tokio::time::sleep;
 use crate::fixture::{list_segments, run_cluster};
 use crate::node::FOUNDERS;
 
+const SENTINEL_PATH: &str = "/raft/wal/sentinel";
+
 pub async fn read_file(disk: &Disk, path: &Path) -> bytes::Bytes {
     let file = disk.open_file(path, OpenMode::Existing).await.unwrap();
     file.read_at(0, file.get_metadata().await.unwrap().length as usize).await.unwrap()
@@ -118,4 +120,64 @@ fn a_running_node_replaces_deleted_files() {
             disk.sync_directory(path.parent().unwrap()).await.unwrap();
         }
     });
+}
+
+/// Changes the ctime of the sentinel, but neither its inode nor its content, as `chmod` does.
+async fn touch_sentinel(disk: &Disk) {
+    let file = disk.open_file(Path::new(SENTINEL_PATH), OpenMode::Existing).await.unwrap();
+    file.set_length(0).await.unwrap();
+    file.sync().await.unwrap();
+}
+
+#[test]
+fn a_running_node_accepts_a_new_change_time_of_its_sentinel() {
+    check_repair_while_running(Duration::from_secs(5), touch_sentinel);
+}
+
+/// Known issue: a running node cannot tell this deletion from the start of a restore.
+#[test]
+#[should_panic(expected = "no leader after the deletion of a sentinel")]
+fn a_running_node_replaces_its_deleted_sentinel() {
+    run_cluster(0, async |cluster| {
+        cluster.append_numbers(0..5).await;
+        let (disk, path) = (cluster.get_disk(2), Path::new(SENTINEL_PATH));
+        disk.remove_file(path).await.unwrap();
+        disk.sync_directory(path.parent().unwrap()).await.unwrap();
+        sleep(Duration::from_mins(6)).await;
+        cluster.cut_power(&FOUNDERS);
+        cluster.start_nodes(&[2, 3]).await;
+        sleep(Duration::from_secs(10)).await;
+        assert!(cluster.find_leader().is_some(), "no leader after the deletion of a sentinel");
+    });
+}
+
+#[test]
+fn a_restore_in_place_under_a_paused_node_loses_no_command() {
+    for running_ms in [0, 50, 1000, 2100, 2300, 4100, 10_000] {
+        run_cluster(0, async |cluster| {
+            cluster.append_numbers(0..5).await;
+            sleep(Duration::from_secs(3)).await;
+            let (disk, mut backup) = (cluster.get_disk(2).clone(), Vec::new());
+            for (path, _) in disk.list_files() {
+                if path.starts_with("/raft/wal") {
+                    backup.push((read_file(&disk, &path).await, path));
+                }
+            }
+            cluster.cut_power(&[3]);
+            cluster.append_numbers(5..6).await;
+            cluster.machines[&2].pause_process();
+            cluster.cut_power(&[1]);
+            for (content, path) in backup {
+                write_file(&disk, &path, content).await;
+            }
+            cluster.machines[&2].resume_process();
+            sleep(Duration::from_millis(running_ms)).await;
+            cluster.cut_power(&[2]);
+            cluster.start_nodes(&[2, 3]).await;
+            sleep(Duration::from_secs(10)).await;
+            cluster.start_nodes(&[1]).await;
+            cluster.append_numbers(6..7).await;
+            cluster.wait_for_numbers(&FOUNDERS, 7).await;
+        });
+    }
 }
