@@ -144,6 +144,25 @@ def test_fenced_batch_replaces_no_file(start_mount, file):
     assert target.read_bytes() == b"confirmed"
 
 
+@pytest.mark.parametrize("source", ["file", "directory"])
+def test_fenced_batch_is_not_renamed_to_a_new_name(start_mount, client, file, source):
+    mount = start_mount("--batch-writes")
+    path = mount.path / file.path[1:]
+    source_path = path if source == "file" else path.parent
+    target_path = source_path.with_suffix(".new")
+    descriptor = os.open(path, os.O_WRONLY)
+    try:
+        os.write(descriptor, b"new")
+        file.restore(0, fence=True)
+        with expect_error(errno.ESTALE):
+            source_path.rename(target_path)
+    finally:
+        with expect_error(errno.ESTALE):
+            os.close(descriptor)
+    assert client.open(file.path).read().data == b""
+    assert source_path.exists() and not target_path.exists()
+
+
 def test_rename_commits_no_batch_of_an_unrelated_moved_file(start_mount, client, file):
     path = start_mount("--batch-writes").path / file.path[1:]
     path.with_name("empty").mkdir()
@@ -154,7 +173,7 @@ def test_rename_commits_no_batch_of_an_unrelated_moved_file(start_mount, client,
         assert file.stat().version == 0
 
 
-@pytest.mark.xfail(strict=True, raises=OSError, reason="a known issue")
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a known issue")
 def test_fenced_batch_blocks_no_rename_of_a_new_directory(start_mount, client, directory, file):
     path = start_mount("--batch-writes").path / file.path[1:]
     descriptor = os.open(path, os.O_WRONLY)
@@ -164,7 +183,12 @@ def test_fenced_batch_blocks_no_rename_of_a_new_directory(start_mount, client, d
         client.remove(file.path)
         client.remove(directory)
         client.create_directory(directory)
-        path.parent.rename(path.parent.with_suffix(".old"))
+        try:
+            path.parent.rename(path.parent.with_suffix(".old"))
+        except OSError as error:
+            if error.errno == errno.ESTALE:
+                pytest.fail("the rename of the new directory failed with ESTALE")
+            raise
     finally:
         with expect_error(errno.ESTALE):
             os.close(descriptor)
