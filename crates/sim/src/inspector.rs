@@ -255,9 +255,14 @@ fn check_map(map: &ClusterMap, cluster: &Cluster) -> Result<()> {
     }
     for (id, group) in &map.storage_groups {
         ensure!(
-            group.previous.is_empty()
-                && is_complete(&group.current.members, group.scheme.member_count()),
+            is_complete(&group.current.members, group.scheme.member_count()),
             "storage group {id} is {group:?}"
+        );
+    }
+    for (id, group) in &map.storage_groups {
+        ensure!(
+            group.previous.is_empty(),
+            "a change is incomplete in storage group {id}: {group:?}"
         );
     }
     Ok(())

@@ -80,21 +80,15 @@ define_tests! {
     a_former_member_revives_no_group: Some(Episode::FormerMemberReturns);
 }
 
-/// The known issues below show as unequal utilizations, or as a storage group that keeps changing.
-fn is_known_imbalance(error: &str) -> bool {
-    let cause = error.strip_prefix("timed out waiting until the stores are balanced: ");
-    cause.is_some_and(|cause| {
-        cause.starts_with("the utilizations are") || cause.starts_with("storage group")
-    })
-}
-
 /// The known issues below must not hide another failure, or one of every seed.
 fn check_seeds_except_for_balance(episode: Episode) {
     let mut success_count = 0;
     for seed in 0..LONG_SEED_COUNT {
         match run_seed(seed, Some(episode), false, None).map_err(|error| format!("{error:#}")) {
             Ok(_) => success_count += 1,
-            Err(error) => assert!(is_known_imbalance(&error), "seed {seed} failed: {error}"),
+            Err(error) => {
+                assert!(error.starts_with("only the balance failed"), "seed {seed} failed: {error}")
+            }
         }
     }
     assert!(success_count > 0, "no seed has balanced the stores");
@@ -113,7 +107,9 @@ fn growth_of_small_stores_breaks_no_other_promise() {
 /// Known issue. Any change of timing changes which seeds fail, so the test runs until one does. It
 /// starts with seeds whose parameters make that likely.
 #[test]
-#[should_panic(expected = "timed out waiting until the stores are balanced")]
+#[should_panic(
+    expected = "only the balance failed: timed out waiting until the stores are balanced"
+)]
 fn added_nodes_balance_a_full_cluster_under_load() {
     check_seeds(
         [60, 63, 67, 68, 77, 83, 84, 113].into_iter().chain(0..60),
@@ -123,7 +119,9 @@ fn added_nodes_balance_a_full_cluster_under_load() {
 
 /// Known issue. The seeds are chosen as above.
 #[test]
-#[should_panic(expected = "timed out waiting until the stores are balanced")]
+#[should_panic(
+    expected = "only the balance failed: timed out waiting until the stores are balanced"
+)]
 fn one_added_node_relieves_a_full_cluster_of_small_stores() {
     check_seeds([11, 17, 16, 21, 36].into_iter().chain(0..100), Some(Episode::GrowthOfSmallStores));
 }

@@ -8,6 +8,13 @@ use crate::inspector::Filler;
 /// The capacity that a limited store has beyond the space that the fullest store uses.
 const ADDED_CAPACITY_BYTES: u64 = 2 << 20;
 
+const KNOWN_IMBALANCE: &str = "only the balance failed";
+
+fn is_known_imbalance(error: &anyhow::Error) -> bool {
+    let cause = error.root_cause().to_string();
+    cause.starts_with("the utilizations are") || cause.starts_with("a change is incomplete")
+}
+
 impl Script<'_> {
     /// Restarts the storage nodes with a small capacity, and returns it.
     async fn limit_capacities_above_usage(&self) -> Result<u64> {
@@ -56,9 +63,15 @@ impl Script<'_> {
 
     async fn check_growth(&self, filler: Filler) -> Result<()> {
         filler.check_content().await?;
-        // Known issue: the balance fails for some seeds, which must not hide a later failure.
-        if let Err(error) = self.inspector.check_balance(self.cluster).await {
-            self.inspector.deferred_error.borrow_mut().get_or_insert(error);
+        match self.inspector.check_balance(self.cluster).await {
+            // The known issue must not hide a later failure.
+            Err(error) if is_known_imbalance(&error) => {
+                self.inspector
+                    .deferred_error
+                    .borrow_mut()
+                    .get_or_insert(error.context(KNOWN_IMBALANCE));
+            }
+            result => result?,
         }
         filler.check_content().await?;
         self.remove_capacity_limits().await
