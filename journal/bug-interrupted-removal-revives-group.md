@@ -8,13 +8,15 @@ older copy. Cut off from the others, A and B elect a leader. A client read an ou
 **Cause.** X deleted its snapshot before it logged the removal. Its log then had a term and a committed index, so it did not report itself
 as new, but it had no membership to report. B counted that report, and never learned that the group had moved.
 
-**Fix.** The deletion begins by renaming the snapshot to `GROUP.removed`. A start that finds only this tombstone discards the group's log, and the
+**Fix.** The deletion begins by truncating the snapshot to one byte. A start that finds this tombstone discards the group's log, and the
 replica is new. The start does not wait for that record, because a full log needs running groups to free its space.
+
+The first fix renamed the snapshot instead. An independent test showed that a rename can need a block on a full XFS, so a drained node exited, and again at each start.
 
 Rejected: logging the removal first leaves a snapshot with the old membership. Reporting every replica without entries as new would
 make two members with corrupt snapshots wait for each other, although the third has everything.
 
 **Test.** `a_partly_removed_replica_does_not_answer_for_its_voter` kills the node, or cuts its power, after each disk operation of the deletion.
-It failed without the fix.
+It failed without the fix. `a_replica_is_removed_without_a_new_directory_entry` fails with the rename.
 
-**Cost.** A rename and one more directory sync for each deleted replica, and one `unlink` for each downloaded snapshot. The previous release ignores a tombstone, so it needs no format version.
+**Cost.** One more `fsync` for each deleted replica, and one `fstat` for each snapshot at a start. The previous release takes a tombstone for a corrupt snapshot, which it replaces, so it needs no format version.

@@ -79,16 +79,16 @@ impl RaftHost {
             &options,
         )
         .await?;
-        let (snapshots, snapshot_groups, removed_groups) =
+        let (snapshots, snapshot_groups) =
             SnapshotDirectory::open(&environment, directory.join("snapshots"), &options).await?;
         for group in snapshot_groups {
-            logs.entry(group).or_default();
-        }
-        // The rest of a partly removed replica would answer for a voter without knowing that the
-        // group has moved (I9), so it counts as new. A full log takes the record only once groups run.
-        for group in removed_groups {
-            wal.submit_removal(group);
-            logs.insert(group, RecoveredLog::default());
+            let log = logs.entry(group).or_default();
+            // The rest of a partly removed replica would answer for a voter without knowing that the
+            // group has moved (I9), so it counts as new. A full log takes the record only once groups run.
+            if snapshots.has_tombstone(group).await? {
+                wal.submit_removal(group);
+                *log = RecoveredLog::default();
+            }
         }
         let groups = logs.into_iter().map(|(group, log)| (group, GroupSlot::Stored(log))).collect();
         let context = Arc::new(HostContext {
@@ -178,9 +178,9 @@ impl RaftHost {
             driver.send_event(Event::Stop);
             task.await;
         }
-        context.snapshots.remove_snapshot(group).await?;
+        context.snapshots.write_tombstone(group).await?;
         context.wal.write_update(group, None).await?;
-        context.snapshots.remove_tombstone(group).await?;
+        context.snapshots.remove_snapshot(group).await?;
         guard.next_slot = None;
         Ok(())
     }

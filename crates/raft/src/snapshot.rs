@@ -25,8 +25,9 @@ use crate::{RaftOptions, SnapshotChunks, StateMachine};
 const MAGIC: [u8; 8] = *b"PLSNAPSH";
 const SNAPSHOT_SUFFIX: &str = ".snapshot";
 const PARTIAL_SUFFIX: &str = ".partial";
-/// Without a snapshot beside it, such a file invalidates the group's records in the write-ahead log.
-const TOMBSTONE_SUFFIX: &str = ".removed";
+/// A snapshot of this length is a tombstone, which invalidates the group's records in the
+/// write-ahead log. Unlike a rename, a truncation needs no free space.
+const TOMBSTONE_BYTES: u64 = 1;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct SnapshotMetadata {
@@ -89,12 +90,12 @@ pub(crate) struct SnapshotDirectory {
 }
 
 impl SnapshotDirectory {
-    /// Also returns the groups that have a snapshot, and those that have only a tombstone.
+    /// Also returns the groups that have a snapshot.
     pub async fn open(
         environment: &Environment,
         path: PathBuf,
         options: &RaftOptions,
-    ) -> io::Result<(Self, Vec<GroupId>, Vec<GroupId>)> {
+    ) -> io::Result<(Self, Vec<GroupId>)> {
         let file_system = environment.file_system();
         file_system.create_directory(&path).await?;
         file_system.sync_directory(&path).await?;
@@ -102,19 +103,11 @@ impl SnapshotDirectory {
         for name in names.iter().filter(|name| name.ends_with(PARTIAL_SUFFIX)) {
             file_system.remove_file(&path.join(name)).await?;
         }
-        let list_groups = |suffix: &str| {
-            let ids = names.iter().filter_map(|name| name.strip_suffix(suffix)?.parse().ok());
-            Vec::from_iter(ids.map(GroupId))
-        };
-        let groups = list_groups(SNAPSHOT_SUFFIX);
-        let (replaced_groups, removed_groups): (Vec<_>, _) =
-            list_groups(TOMBSTONE_SUFFIX).into_iter().partition(|group| groups.contains(group));
+        let groups =
+            names.iter().filter_map(|name| name.strip_suffix(SNAPSHOT_SUFFIX)?.parse().ok());
         let frame_bytes = options.snapshot_frame_bytes;
         let directory = Self { environment: environment.clone(), path, frame_bytes };
-        for group in replaced_groups {
-            directory.remove_tombstone(group).await?;
-        }
-        Ok((directory, groups, removed_groups))
+        Ok((directory, groups.map(GroupId).collect()))
     }
 
     /// Each step is synced, so that no large flush delays the write-ahead log.
@@ -160,8 +153,6 @@ impl SnapshotDirectory {
         file.write_and_sync_at(offset, vec![frame.as_bytes().clone()]).await?;
         let snapshot = self.restore_state(file, state).await?;
         self.publish_partial_file(group).await?;
-        // The snapshot is in effect, and the next start repeats a failed removal.
-        drop(self.remove_file(group, TOMBSTONE_SUFFIX).await);
         Ok(snapshot)
     }
 
@@ -202,19 +193,26 @@ impl SnapshotDirectory {
         self.build_path(group, SNAPSHOT_SUFFIX)
     }
 
-    /// Atomically turns the snapshot, if there is one, into a tombstone.
-    pub async fn remove_snapshot(&self, group: GroupId) -> io::Result<()> {
-        self.remove_partial_file(group).await?;
-        let (file_system, source) =
-            (self.environment.file_system(), self.build_snapshot_path(group));
-        match file_system.rename_file(&source, &self.build_path(group, TOMBSTONE_SUFFIX)).await {
-            Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
-            _ => file_system.sync_directory(&self.path).await,
+    /// Atomically and durably turns the snapshot, if there is one, into a tombstone.
+    pub async fn write_tombstone(&self, group: GroupId) -> io::Result<()> {
+        let Some(file) = self.open_snapshot_file(group).await? else { return Ok(()) };
+        file.set_length(TOMBSTONE_BYTES).await?;
+        file.sync().await
+    }
+
+    /// Also makes the tombstone durable, in case a crash has interrupted [`Self::write_tombstone`].
+    pub async fn has_tombstone(&self, group: GroupId) -> io::Result<bool> {
+        match self.open_snapshot_file(group).await? {
+            Some(file) if file.get_metadata().await?.length == TOMBSTONE_BYTES => {
+                file.sync().await.map(|()| true)
+            }
+            _ => Ok(false),
         }
     }
 
-    pub async fn remove_tombstone(&self, group: GroupId) -> io::Result<()> {
-        self.remove_file(group, TOMBSTONE_SUFFIX).await?;
+    pub async fn remove_snapshot(&self, group: GroupId) -> io::Result<()> {
+        self.remove_partial_file(group).await?;
+        self.remove_file(group, SNAPSHOT_SUFFIX).await?;
         self.environment.file_system().sync_directory(&self.path).await
     }
 
@@ -252,6 +250,14 @@ impl SnapshotDirectory {
         let state = (self.environment.run_blocking(validate).await)
             .map_err(|cause| io::Error::other(format!("the snapshot is inconsistent: {cause}")))?;
         Ok((SnapshotFile { metadata, length: offset, file }, state))
+    }
+
+    async fn open_snapshot_file(&self, group: GroupId) -> io::Result<Option<Arc<dyn File>>> {
+        let path = self.build_snapshot_path(group);
+        match self.environment.file_system().open_file(&path, OpenMode::Existing).await {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            result => result.map(Some),
+        }
     }
 
     async fn create_partial_file(&self, group: GroupId) -> io::Result<Arc<dyn File>> {

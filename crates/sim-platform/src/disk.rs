@@ -52,6 +52,8 @@ pub enum DirectoryFault {
     SlowReads(Duration),
     /// Every fsync of a file waits until the fault ends.
     HungWrites,
+    /// Every rename fails with `StorageFull`, as it can on a full XFS.
+    FailedRenames,
 }
 
 /// A file-level copy of a disk.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use piecelog_proto::NodeId;
 use piecelog_proto::cluster::NodeState;
 use piecelog_raft::GroupOrigin;
-use piecelog_sim_platform::DiskImage;
+use piecelog_sim_platform::{DirectoryFault, DiskImage};
 use tokio::time::sleep;
 
 use crate::fixture::{Cluster, NumberList, run_cluster};
@@ -107,8 +107,6 @@ fn a_partly_removed_replica_does_not_answer_for_its_voter() {
                 change_voters(cluster, [1, 2, 3]).await;
                 cluster.start_nodes(&[3]).await;
                 cluster.wait_for_numbers(&[1, 2, 3], 30).await;
-                let files = cluster.get_disk(3).list_files();
-                assert!(files.iter().all(|(path, _)| !path.ends_with("1.removed")), "{files:?}");
                 is_complete
             });
             if is_complete {
@@ -145,5 +143,18 @@ fn a_wiped_former_member_does_not_end_the_wait_of_a_restored_voter() {
         cluster.start_successor(3, "node-3").await;
         cluster.start_nodes(&[1, 2]).await;
         check_wait_for_voters(cluster, &[2, 4, 5]).await;
+    });
+}
+
+#[test]
+fn a_replica_is_removed_without_a_new_directory_entry() {
+    run_cluster(0, async |cluster| {
+        move_group(cluster, [4, 5, 6]).await;
+        cluster.start_nodes(&[3]).await;
+        let disk = cluster.get_disk(3);
+        disk.set_directory_fault(Some(("/raft".into(), DirectoryFault::FailedRenames)));
+        cluster.nodes[&3].host.remove_group(GROUPS[0]).await.unwrap();
+        let files = disk.list_files();
+        assert!(files.iter().all(|(path, _)| !path.ends_with("1.snapshot")), "{files:?}");
     });
 }

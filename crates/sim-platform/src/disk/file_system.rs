@@ -108,6 +108,9 @@ impl FileSystem for Disk {
     async fn rename_file(&self, source: &Path, target: &Path) -> io::Result<()> {
         self.delay_operation().await;
         self.check_writable(source)?;
+        if self.find_directory_fault(target) == Some(DirectoryFault::FailedRenames) {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
         let mut state = self.state.lock();
         let inode = state.find_inode(source)?;
         inode.lock().change_time = state.advance_change_time();
