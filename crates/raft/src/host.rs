@@ -81,14 +81,18 @@ impl RaftHost {
         .await?;
         let (snapshots, snapshot_groups) =
             SnapshotDirectory::open(&environment, directory.join("snapshots"), &options).await?;
-        for group in snapshot_groups {
-            let log = logs.entry(group).or_default();
-            // The rest of a partly removed replica would answer for a voter without knowing that the
-            // group has moved (I9), so it counts as new. A full log takes the record only once groups run.
-            if snapshots.has_tombstone(group).await? {
+        // A removal deletes the snapshot first. The rest of that replica would answer for a voter
+        // without knowing that the group has moved (I9), so it counts as new.
+        for (&group, log) in &mut logs {
+            if log.state.committed_index > 0 && !snapshot_groups.contains(&group) {
+                tracing::warn!(%group, "discarding a replica that has no snapshot");
+                // A full log takes the record only once the groups run.
                 wal.submit_removal(group);
                 *log = RecoveredLog::default();
             }
+        }
+        for group in snapshot_groups {
+            logs.entry(group).or_default();
         }
         let groups = logs.into_iter().map(|(group, log)| (group, GroupSlot::Stored(log))).collect();
         let context = Arc::new(HostContext {
@@ -178,9 +182,8 @@ impl RaftHost {
             driver.send_event(Event::Stop);
             task.await;
         }
-        context.snapshots.write_tombstone(group).await?;
-        context.wal.write_update(group, None).await?;
         context.snapshots.remove_snapshot(group).await?;
+        context.wal.write_update(group, None).await?;
         guard.next_slot = None;
         Ok(())
     }

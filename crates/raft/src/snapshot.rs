@@ -25,9 +25,6 @@ use crate::{RaftOptions, SnapshotChunks, StateMachine};
 const MAGIC: [u8; 8] = *b"PLSNAPSH";
 const SNAPSHOT_SUFFIX: &str = ".snapshot";
 const PARTIAL_SUFFIX: &str = ".partial";
-/// A snapshot of this length is a tombstone, which invalidates the group's records in the
-/// write-ahead log. Unlike a rename, a truncation needs no free space.
-const TOMBSTONE_BYTES: u64 = 1;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct SnapshotMetadata {
@@ -193,23 +190,6 @@ impl SnapshotDirectory {
         self.build_path(group, SNAPSHOT_SUFFIX)
     }
 
-    /// Atomically and durably turns the snapshot, if there is one, into a tombstone.
-    pub async fn write_tombstone(&self, group: GroupId) -> io::Result<()> {
-        let Some(file) = self.open_snapshot_file(group).await? else { return Ok(()) };
-        file.set_length(TOMBSTONE_BYTES).await?;
-        file.sync().await
-    }
-
-    /// Also makes the tombstone durable, in case a crash has interrupted [`Self::write_tombstone`].
-    pub async fn has_tombstone(&self, group: GroupId) -> io::Result<bool> {
-        match self.open_snapshot_file(group).await? {
-            Some(file) if file.get_metadata().await?.length == TOMBSTONE_BYTES => {
-                file.sync().await.map(|()| true)
-            }
-            _ => Ok(false),
-        }
-    }
-
     pub async fn remove_snapshot(&self, group: GroupId) -> io::Result<()> {
         self.remove_partial_file(group).await?;
         self.remove_file(group, SNAPSHOT_SUFFIX).await?;
@@ -250,14 +230,6 @@ impl SnapshotDirectory {
         let state = (self.environment.run_blocking(validate).await)
             .map_err(|cause| io::Error::other(format!("the snapshot is inconsistent: {cause}")))?;
         Ok((SnapshotFile { metadata, length: offset, file }, state))
-    }
-
-    async fn open_snapshot_file(&self, group: GroupId) -> io::Result<Option<Arc<dyn File>>> {
-        let path = self.build_snapshot_path(group);
-        match self.environment.file_system().open_file(&path, OpenMode::Existing).await {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-            result => result.map(Some),
-        }
     }
 
     async fn create_partial_file(&self, group: GroupId) -> io::Result<Arc<dyn File>> {

@@ -158,3 +158,16 @@ fn a_replica_is_removed_without_a_new_directory_entry() {
         assert!(files.iter().all(|(path, _)| !path.ends_with("1.snapshot")), "{files:?}");
     });
 }
+
+/// Known issue.
+#[test]
+#[should_panic(expected = "an outdated membership has a leader")]
+fn a_corrupt_former_member_does_not_answer_for_its_voter() {
+    run_cluster(0, async |cluster| {
+        let backup = move_group(cluster, [4, 5, 6]).await;
+        cluster.get_disk(3).flip_bit("/raft/snapshots/1.snapshot".as_ref(), 20);
+        cluster.get_disk(2).restore_files(backup);
+        cluster.start_nodes(&[1, 2, 3]).await;
+        check_wait_for_voters(cluster, &[4, 5, 6]).await;
+    });
+}

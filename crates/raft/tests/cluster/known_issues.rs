@@ -7,6 +7,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::damaged_files::{read_file, write_file};
 use crate::fixture::{create_command, list_segments, run_cluster};
+use crate::membership::change_voters;
 
 #[test]
 #[should_panic(expected = "a leader lacks an acknowledged command")]
@@ -102,6 +103,22 @@ fn commits_continue_while_another_program_keeps_two_disks_full() {
             () = keep_disk_full(cluster.get_disk(1)) => {}
             () = keep_disk_full(cluster.get_disk(2)) => {}
             () = commit_numbers => {}
+        }
+    });
+}
+
+#[test]
+#[should_panic(expected = "the new member got no snapshot")]
+fn a_leader_whose_disk_stays_full_is_replaced() {
+    run_cluster(0, async |cluster| {
+        cluster.append_numbers(0..50).await;
+        cluster.start_nodes(&[4]).await;
+        assert_eq!(cluster.find_leader(), Some(1));
+        let change = timeout(Duration::from_secs(10), change_voters(cluster, [2, 3, 4]));
+        tokio::select! {
+            biased;
+            () = keep_disk_full(cluster.get_disk(1)) => {}
+            result = change => assert!(result.is_ok(), "the new member got no snapshot"),
         }
     });
 }
