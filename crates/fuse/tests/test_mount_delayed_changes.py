@@ -97,6 +97,9 @@ class CommitDelayingProxy(DelayingProxy):
                 if method in self.COMMITS and self.armed.is_set():
                     self.armed.clear()
                     self.commit_lease, self.held_call = lease, (destination, call_id)
+                    if method == self.ACQUIRE_PIN:
+                        # The pin uses the lock's lease. A renewal names its group before its lease.
+                        self.lock_lease = bytes([self.lock_group]) + lease[:-1]
                     self.held.set()
                 elif method == self.RENEW_LEASE and lease[0] == self.lock_group:
                     if not self.held.is_set():
@@ -253,8 +256,6 @@ def test_shared_lock_fails_if_it_expires_before_it_pins_a_version(
         lock = executor.submit(fcntl.lockf, reader, fcntl.LOCK_SH)
         try:
             assert proxy.held.wait(TIMEOUT_SECONDS)
-            # A renewal names its group before its lease.
-            proxy.lock_lease = bytes([proxy.lock_group]) + proxy.commit_lease[:-1]
             fcntl.lockf(successor, fcntl.LOCK_EX)
             successor.write(b"half")
         finally:

@@ -8,11 +8,13 @@ import requests
 
 
 class Gateway:
-    def __init__(self, cluster, *options, address="127.0.0.1:0"):
+    def __init__(self, cluster, *options, address="127.0.0.1:0", stderr=None):
         self.token = tomllib.loads(cluster.config.read_text())["token"]
         self.headers = {"Authorization": f"Bearer {self.token}"}
         command = ["piecelog", "gateway", "--config", cluster.config, "--listen", address]
-        self.process = subprocess.Popen([*command, *options], stdout=subprocess.PIPE, text=True)
+        self.process = subprocess.Popen(
+            [*command, *options], stdout=subprocess.PIPE, stderr=stderr, text=True
+        )
         self.url = self.process.stdout.readline().strip()
 
     def send_request(self, path, headers=(), method="GET", **options):

@@ -84,9 +84,7 @@ def test_certificate_is_replaced_without_a_restart(cluster, start_gateway, tmp_p
     wait_until(lambda: is_trusted(new_authority))
 
 
-def test_gateway_with_a_certificate_from_a_fifo_survives_a_reload(
-    cluster, start_gateway, tmp_path, capfd
-):
+def test_gateway_with_a_certificate_from_a_fifo_survives_a_reload(cluster, start_gateway, tmp_path):
     authority = trustme.CA()
     identity = authority.issue_cert("127.0.0.1")
     fifo, key_path, authority_path = (tmp_path / name for name in ["fifo", "key", "authority"])
@@ -95,10 +93,14 @@ def test_gateway_with_a_certificate_from_a_fifo_survives_a_reload(
     os.mkfifo(fifo)
     certificate = identity.cert_chain_pems[0].bytes()
     threading.Thread(target=fifo.write_bytes, args=[certificate], daemon=True).start()
-    gateway = start_gateway(cluster, "--tls-certificate", fifo, "--tls-key", key_path)
+    log_path = tmp_path / "gateway.log"
+    with log_path.open("w") as log:
+        gateway = start_gateway(
+            cluster, "--tls-certificate", fifo, "--tls-key", key_path, stderr=log
+        )
     gateway.process.send_signal(signal.SIGHUP)
     try:
-        wait_until(lambda: "not a regular file" in capfd.readouterr().err)
+        wait_until(lambda: "not a regular file" in log_path.read_text())
     finally:
         # Ends a reload that waits for a writer.
         os.close(os.open(fifo, os.O_RDWR))
