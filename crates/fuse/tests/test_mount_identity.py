@@ -123,6 +123,21 @@ def test_process_never_waits_for_its_own_lock_under_another_inode(path):
             fcntl.lockf(writer, fcntl.LOCK_EX)
 
 
+def test_process_upgrades_its_lock_of_the_latest_version_through_a_writer(paths):
+    def upgrade_lock():
+        with open(f"{paths[0]}@", "rb") as reader, paths[0].open("r+b") as writer:
+            fcntl.lockf(reader, fcntl.LOCK_SH)
+            fcntl.lockf(writer, fcntl.LOCK_EX)
+            with paths[1].open("rb") as other, pytest.raises(BlockingIOError):
+                fcntl.lockf(other, fcntl.LOCK_SH | fcntl.LOCK_NB)
+
+    child = multiprocessing.get_context("fork").Process(target=upgrade_lock)
+    child.start()
+    child.join(60)
+    child.kill()
+    assert child.exitcode == 0
+
+
 @pytest.mark.parametrize("is_closed", [False, True])
 def test_lock_keeps_the_version_that_its_process_has_passed_on(path, file, is_closed):
     file.write(0, b"1" * 4 * MIB)
