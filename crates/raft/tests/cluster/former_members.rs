@@ -95,7 +95,10 @@ fn a_partly_removed_replica_does_not_answer_for_its_voter() {
                 let is_complete = tokio::select! {
                     biased;
                     () = disk.wait_for_operation_count(disk.count_operations() + step) => false,
-                    result = cluster.nodes[&3].host.remove_group(GROUPS[0]) => result.is_ok(),
+                    result = cluster.nodes[&3].host.remove_group(GROUPS[0]) => {
+                        result.unwrap();
+                        true
+                    }
                 };
                 if loses_power {
                     cluster.cut_power(&[3]);

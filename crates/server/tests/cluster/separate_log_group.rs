@@ -108,7 +108,10 @@ fn a_repeated_recovery_deletes_the_removed_files() {
         log_indexes[1..].iter().for_each(|&index| cluster.wipe_node(index));
         cluster.start_nodes([log_indexes[0]]).await;
         repeat_interrupted_recovery(&client, cluster.get_node_id(log_indexes[0]), lost_nodes).await;
-        assert!(file.stat().await.is_err(), "the removed file remains");
+        assert_eq!(
+            file.stat().await.map(drop).map_err(|error| error.kind),
+            Err(ErrorKind::NotFound)
+        );
     });
 }
 

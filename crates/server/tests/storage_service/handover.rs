@@ -4,8 +4,13 @@ use bytes::Bytes;
 use piecelog_proto::NodeId;
 use piecelog_proto::reclamation::PieceState;
 use piecelog_proto::repair::OfferPieces;
+use piecelog_proto::storage::GetStorageStatus;
 
 use crate::fixture::{Fixture, STORAGE_GROUP, create_piece_id, wait_until};
+
+async fn get_backlog_count(fixture: &Fixture, number: u64) -> u64 {
+    fixture.call_node(number, GetStorageStatus, Bytes::new()).await.unwrap().0.repair_backlog_count
+}
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_piece_that_members_of_an_earlier_release_lack_is_kept_until_their_upgrade() {
@@ -36,10 +41,21 @@ async fn many_unrecoverable_pieces_delay_the_next_offer_only_briefly() {
     fixture.mock.lock().piece_states.extend(states);
     let pieces = sequences.map(create_piece_id).collect();
     let offer = OfferPieces { source: NodeId(4), origin: STORAGE_GROUP, pieces };
-    for number in 1..=3 {
-        fixture.call_node(number, offer.clone(), Bytes::new()).await.unwrap();
-    }
-    wait_until(async || fixture.mock.lock().query_counts.get(&last_sequence) == Some(&3)).await;
+    let is_processed = || fixture.mock.lock().query_counts.get(&last_sequence) >= Some(&3);
+    // One failed request drops the rest of an offer, so a source repeats it.
+    wait_until(async || {
+        let mut backlog_count = 0;
+        for number in 1..=3 {
+            backlog_count += get_backlog_count(&fixture, number).await;
+        }
+        if backlog_count == 0 && !is_processed() {
+            for number in 1..=3 {
+                fixture.call_node(number, offer.clone(), Bytes::new()).await.unwrap();
+            }
+        }
+        is_processed()
+    })
+    .await;
     fixture.upload_pieces([1], &[4]).await;
     fixture.wait_for_pieces(&[1, 2, 3], [1]).await;
 }
@@ -51,8 +67,12 @@ async fn the_backlog_includes_offered_pieces() {
     let pause = fixture.pause_node(4).await;
     let pieces = vec![create_piece_id(1)];
     let offer = OfferPieces { source: NodeId(4), origin: STORAGE_GROUP, pieces };
-    fixture.call_node(1, offer, Bytes::new()).await.unwrap();
-    fixture.wait_for_status(1, |status| status.repair_backlog_count == 1).await;
+    // The piece leaves the backlog when its fetch from the paused node times out.
+    wait_until(async || {
+        fixture.call_node(1, offer.clone(), Bytes::new()).await.unwrap();
+        get_backlog_count(&fixture, 1).await == 1
+    })
+    .await;
     drop(pause);
     fixture.wait_for_status(1, |status| status.repair_backlog_count == 0).await;
 }
