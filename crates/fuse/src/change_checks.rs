@@ -96,8 +96,13 @@ impl Mount {
     pub(crate) fn add_flock_keys(&self, locks: &mut ProcessLocks, thread_id: u32, key: FileKey) {
         if self.options.batch_writes {
             let process_id = LazyCell::new(|| find_process_id(thread_id).unwrap_or(0));
-            let flocks = self.locks.list_protecting_flocks(key).into_iter();
-            locks.file_keys.extend(flocks.filter(|(id, _)| *id == *process_id).map(|(_, key)| key));
+            for (holder_process_id, handle, locked_key) in self.locks.list_protecting_flocks(key) {
+                // `flock FD` takes the lock for the process that has opened the file.
+                let opener_id = self.files.get_item(handle).ok().and_then(|file| file.process_id);
+                if holder_process_id == *process_id || opener_id == Some(*process_id) {
+                    locks.file_keys.push(locked_key);
+                }
+            }
         }
     }
 
@@ -157,6 +162,10 @@ impl Mount {
             Ok(EntryKind::File(key)) => {
                 if needs_commit {
                     self.commit_batches(Some(key)).await?;
+                }
+                if self.locks.has_exclusive_range(key, |_| true) {
+                    // Once `path` is free, another process can create and lock a new file there.
+                    self.settle_protected_batches(key).await;
                 }
                 let file = self.confirm_locks(key).await?;
                 if !is_moved && self.locks.has_holders(key) {

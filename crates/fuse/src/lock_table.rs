@@ -26,8 +26,10 @@ pub(crate) struct Holder {
     last_request: LockRequest,
     /// A handle that is bound to the lease of the locks.
     file: File,
-    /// The ranges that may be locked.
+    /// The ranges that the owner has been granted, and has not tried to unlock.
     ranges: RangeMap<u64, LockType>,
+    /// After a request with an unknown outcome, the cluster may have locks outside of `ranges`.
+    pub(crate) has_failed_request: bool,
     running_request_count: usize,
     /// False while it has taken only shared locks on snapshots, whose expiry must not stop other owners.
     is_binding: bool,
@@ -36,6 +38,10 @@ pub(crate) struct Holder {
 }
 
 impl Holder {
+    fn is_empty(&self) -> bool {
+        self.running_request_count == 0 && self.ranges.is_empty()
+    }
+
     fn has_exclusive_range(&self) -> bool {
         self.last_request.kind == LockKind::Fcntl && self.has_write_range()
     }
@@ -94,9 +100,9 @@ impl LockTable {
             .collect()
     }
 
-    /// Returns the process and the file of each exclusive `flock` that may protect writes to the file `key`.
+    /// Returns the process, handle and file of each exclusive `flock` that may protect writes to the file `key`.
     /// If that file has one of its own, the others belong to unrelated output.
-    pub(crate) fn list_protecting_flocks(&self, key: FileKey) -> Vec<(u32, FileKey)> {
+    pub(crate) fn list_protecting_flocks(&self, key: FileKey) -> Vec<(u32, FileHandle, FileKey)> {
         let is_flock = |holder: &&Holder| holder.last_request.kind == LockKind::Flock;
         let holders = self.holders.lock();
         if holders.get(&key).into_iter().flatten().filter(is_flock).any(Holder::has_write_range) {
@@ -104,7 +110,7 @@ impl LockTable {
         }
         (holders.values().flatten().filter(is_flock))
             .filter(|holder| holder.has_write_range() && !holder.last_request.is_hdf5_flock)
-            .map(|holder| (holder.process_id, holder.file.key()))
+            .map(|holder| (holder.process_id, holder.last_request.handle, holder.file.key()))
             .collect()
     }
 
@@ -153,6 +159,13 @@ impl LockTable {
                 holder.running_request_count == 0 && is_released(&holder.last_request)
             };
             holders.extract_if(.., is_done).collect()
+        })
+    }
+
+    /// Removes the holders on the file `key` that remain only because of a failed request.
+    pub(crate) fn remove_empty_holders(&self, key: FileKey) -> Vec<Holder> {
+        self.update_holders(key, |holders| {
+            holders.extract_if(.., |holder| holder.is_empty()).collect()
         })
     }
 
@@ -227,17 +240,17 @@ impl LockTable {
     ) -> Result<bool> {
         let (file, is_unlock) = (&open_file.file, request.lock_type == LockType::Unlock);
         let is_binding = request.lock_type == LockType::Write || !open_file.is_snapshot();
-        let is_holder = self.update_holders(file.key(), |holders| {
-            holders.iter().any(|holder| holder.is_sender_of(&request))
+        let holder_file = self.update_holders(file.key(), |holders| {
+            let sender = holders.iter().find(|holder| holder.is_sender_of(&request));
+            sender.map(|holder| holder.file.clone())
         });
-        if is_unlock && !is_holder {
-            return Ok(true);
-        }
-        let (holder_id, file) = self.begin_request(
-            file.bind_lease().await.map_err(convert_error)?,
-            request,
-            is_binding,
-        );
+        let bound_file = match holder_file {
+            // A new lease is unavailable in an outage, which must not keep an unlock from being recorded.
+            Some(holder_file) if is_unlock => holder_file,
+            None if is_unlock => return Ok(true),
+            _ => file.bind_lease().await.map_err(convert_error)?,
+        };
+        let (holder_id, file) = self.begin_request(bound_file, request, is_binding);
         let result = match file.set_lock(request.build_lock(holder_id), cancellation).await {
             Err(_) if is_unlock && file.has_lost_lease() => Ok(true),
             Err(error) if error.kind == ErrorKind::NoSpace => Err(Errno::ENOLCK),
@@ -247,17 +260,15 @@ impl LockTable {
             for holder in holders.iter_mut().filter(|holder| holder.id == holder_id) {
                 holder.running_request_count -= 1;
                 let range = request.range.start..request.range.end;
+                holder.has_failed_request |= result == Err(Errno::EIO);
                 match (is_unlock, result) {
-                    (true, Ok(true)) => holder.ranges.remove(range),
+                    // SQLite ignores the failure of an unlock, and never repeats it.
+                    (true, Ok(true) | Err(Errno::EIO)) => holder.ranges.remove(range),
                     (false, Ok(true)) => holder.ranges.insert(range, request.lock_type),
-                    // The outcome is unknown.
-                    (false, Err(Errno::EIO)) if !file.has_lost_lease() => {
-                        holder.ranges.insert(range, request.lock_type)
-                    }
                     _ => {}
                 }
             }
-            holders.retain(|holder| holder.running_request_count > 0 || !holder.ranges.is_empty());
+            holders.retain(|holder| !holder.is_empty() || holder.has_failed_request);
         });
         result
     }
@@ -277,6 +288,7 @@ impl LockTable {
                     last_request: request,
                     file: bound_file,
                     ranges: RangeMap::new(),
+                    has_failed_request: false,
                     running_request_count: 0,
                     is_binding,
                     process_id: request.process_id,

@@ -10,7 +10,7 @@ use piecelog_proto::log::locks::{Lock, LockKind, LockMode, OFD_WAIT_FLAG};
 
 use crate::error::{Result, convert_error};
 use crate::handles::{OpenFile, RELEASE_DELAY};
-use crate::lock_table::try_release_holder;
+use crate::lock_table::{Holder, try_release_holder};
 use crate::mount::Mount;
 use crate::snapshot_flock::is_called_by_hdf5;
 use crate::system_call::{find_lock_distance_from_end, is_setting_ofd_lock};
@@ -98,7 +98,12 @@ impl Mount {
         is_blocking: bool,
     ) -> Result<()> {
         let open_file = self.files.get_item(request.handle)?;
-        self.request_lock(context, &open_file, request, is_blocking).await?;
+        let result = self.request_lock(context, &open_file, request, is_blocking).await;
+        for holder in self.locks.remove_empty_holders(open_file.file.key()) {
+            self.record_unlocks(open_file.file.key());
+            self.spawn_release(holder);
+        }
+        result?;
         if request.lock_type == LockType::Unlock {
             self.record_unlocks(open_file.file.key());
             // Like `close`, an unlock takes effect even if it reports the failure of a batch.
@@ -222,10 +227,24 @@ impl Mount {
             self.record_unlocks(key);
             // The holder may have written through another descriptor, which reports any failure.
             self.settle_batches(key).await;
-            if !try_release_holder(&holder).await {
-                tokio::spawn(async move { while !try_release_holder(&holder).await {} });
+            if !try_release_holder(&holder).await || holder.has_failed_request {
+                self.spawn_release(holder);
             }
         }
+    }
+
+    /// Repeats the release of `holder` until the cluster answers. It has left the table, so a later
+    /// lock of its owner has another holder ID.
+    fn spawn_release(&self, holder: Holder) {
+        let lease_timeout = self.client.router().poll_lease_timeout();
+        tokio::spawn(async move {
+            while !try_release_holder(&holder).await {}
+            if holder.has_failed_request {
+                // A failed lock request can still be granted until a renewal has settled its sequence.
+                tokio::time::sleep(lease_timeout).await;
+                while !try_release_holder(&holder).await {}
+            }
+        });
     }
 
     pub(crate) async fn find_lock_conflict(

@@ -14,7 +14,7 @@ from threading import Barrier, Event
 
 import pytest
 from cluster_fixtures import Cluster, wait_until
-from mount_calls import MIB, expect_error
+from mount_calls import FLOCK_STRUCTURE, MIB, expect_error
 
 
 @contextmanager
@@ -69,6 +69,80 @@ def test_rename_under_a_valid_lock_survives_a_long_outage(start_mount, tmp_path)
         directory = start_mount(cluster=cluster).path
         fcntl.lockf(stack.enter_context((directory / "db").open("wb")), fcntl.LOCK_EX)
         assert rename_during(directory, pause_nodes) == set()
+
+
+@contextmanager
+def open_on_two_mounts(start_mount, tmp_path, lease_timeout):
+    """Yield a cluster, a mount whose calls time out soon, and one file on it and on another mount."""
+    with ExitStack() as stack:
+        cluster = Cluster(tmp_path / "cluster", "--lease-timeout", lease_timeout)
+        stack.callback(cluster.stop)
+        cluster.run_command("create", "/db")
+        mounts = start_mount("--timeout", "4s", cluster=cluster), start_mount(cluster=cluster)
+        streams = [stack.enter_context((mount.path / "db").open("r+b")) for mount in mounts]
+        yield cluster, mounts[0], *streams
+
+
+def fail_lock_call(stream, lock_type, start=0):
+    """Use `F_SETLK`, because `lockf` would wait for the end of the outage even to unlock."""
+    with expect_error(errno.EIO):
+        fcntl.fcntl(stream, fcntl.F_SETLK, FLOCK_STRUCTURE.pack(lock_type, 0, start, 0, 0))
+
+
+def unlock_during_restart(cluster, stream, start=0):
+    cluster.stop()
+    fail_lock_call(stream, fcntl.F_UNLCK, start)
+    cluster.start()
+
+
+def try_lock(stream, *byte_range):
+    try:
+        fcntl.lockf(stream, fcntl.LOCK_EX | fcntl.LOCK_NB, *byte_range)
+    except OSError:
+        return False
+    return True
+
+
+@pytest.mark.parametrize("lock_type", [fcntl.F_UNLCK, fcntl.F_RDLCK], ids=["unlock", "lock"])
+def test_failed_lock_call_leaves_no_expired_lock(start_mount, tmp_path, lock_type):
+    with open_on_two_mounts(start_mount, tmp_path, "2s") as (cluster, mount, stream, successor):
+        cluster.run_command("create", "/other")
+        # This lock shows when the lease has expired. It has another owner.
+        with (mount.path / "db").open("r+b") as witness:
+            fcntl.flock(witness, fcntl.LOCK_EX)
+            if lock_type == fcntl.F_UNLCK:
+                fcntl.lockf(stream, fcntl.LOCK_SH)
+            nodes = json.loads((cluster.directory / "cluster.json").read_text())["nodes"]
+            with ExitStack() as mount_pause:
+                with pause_processes(*(node["pid"] for node in nodes)):
+                    fail_lock_call(stream, lock_type)
+                    mount_pause.enter_context(pause_processes(mount.process.pid))
+                fcntl.flock(successor, fcntl.LOCK_EX)
+            with (mount.path / "other").open("r+b") as other:
+                wait_until(lambda: try_lock(other), timeout=20)
+
+
+def test_failed_unlock_is_repeated_and_keeps_a_later_lock(start_mount, tmp_path):
+    with open_on_two_mounts(start_mount, tmp_path, "60s") as (cluster, _, stream, successor):
+        fcntl.lockf(stream, fcntl.LOCK_SH)
+        unlock_during_restart(cluster, stream)
+        wait_until(lambda: try_lock(stream, 1, 0))
+        wait_until(lambda: try_lock(successor, 1, 1), timeout=20)
+        assert not try_lock(successor, 1, 0)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="its owner has another range")
+def test_failed_unlock_of_one_of_two_ranges_is_repeated(start_mount, tmp_path):
+    with open_on_two_mounts(start_mount, tmp_path, "60s") as (cluster, _, stream, successor):
+        fcntl.lockf(stream, fcntl.LOCK_EX, 2, 0)
+        unlock_during_restart(cluster, stream, start=1)
+        wait_until(lambda: try_lock(stream, 1, 0))
+        is_released = try_lock(successor, 1, 1)
+        assert not try_lock(successor, 1, 0)
+        fcntl.lockf(stream, fcntl.LOCK_UN, 1, 0)
+        wait_until(lambda: try_lock(successor), timeout=20)
+    if not is_released:
+        pytest.fail("the range stayed locked until its owner had unlocked the other")
 
 
 def test_applied_rename_under_an_expired_lock_fails_only_with_eio(private_cluster, start_mount):
