@@ -6,8 +6,11 @@
 
 **Fix.** Each consecutive failure after the first divides a block's score by 4, for its rank only. A success or an hour without a failure resets that.
 
+An independent test showed a regression: after a storage outage of 90 s, the most fragmented block waited behind the whole backlog, for 60 s instead of 1 s.
+A block that failed only while no task succeeded therefore gets one attempt at its full rank after the next success.
+
 **Rejected design.** A growing delay would also postpone intact blocks after an outage of storage nodes, while workers are idle and the index may be full.
 
-**Test.** `blocks_whose_tasks_always_fail_starve_no_other`.
+**Tests.** `blocks_whose_tasks_always_fail_starve_no_other` and `a_block_that_failed_only_during_an_outage_regains_its_rank`. Each failed without its fix.
 
 **Cost.** The leader keeps a counter for each failed block. Such blocks still occupy idle workers, so another task can wait for the timeout of one.

@@ -19,8 +19,17 @@ const FAILURE_RETENTION: Duration = Duration::from_hours(1);
 pub(crate) struct Failures {
     /// The unreported images of each worker. Unlike their assignments, they do not expire.
     running_keys: BTreeMap<NodeId, Vec<ImageKey>>,
-    /// The number of consecutive failures of each image, and the time of the last one.
-    counts: BTreeMap<ImageKey, (i32, Instant)>,
+    streaks: BTreeMap<ImageKey, Streak>,
+    /// The number of successful rounds of tasks, which show that there is no outage.
+    success_count: u64,
+}
+
+/// The consecutive failures of one image.
+struct Streak {
+    count: i32,
+    last_time: Instant,
+    /// `Failures::success_count` at the first and at the last failure.
+    success_counts: [u64; 2],
 }
 
 impl Failures {
@@ -29,19 +38,29 @@ impl Failures {
     }
 
     pub fn record_result(&mut self, worker: NodeId, has_failed: bool) {
-        let (keys, now) = (self.running_keys.remove(&worker).unwrap_or_default(), Instant::now());
-        if has_failed && !keys.is_empty() {
-            self.counts.retain(|_, (_, time)| now - *time < FAILURE_RETENTION);
+        let Some(keys) = self.running_keys.remove(&worker) else { return };
+        if !has_failed {
+            self.success_count += 1;
+            return keys.iter().for_each(|key| _ = self.streaks.remove(key));
         }
+        let (now, success_counts) = (Instant::now(), [self.success_count; 2]);
+        self.streaks.retain(|_, streak| now - streak.last_time < FAILURE_RETENTION);
         for key in keys {
-            let count = self.counts.remove(&key).map_or(0, |(count, _)| count);
-            self.counts.extend(has_failed.then_some((key, (count.saturating_add(1), now))));
+            let new_streak = Streak { count: 0, last_time: now, success_counts };
+            let streak = self.streaks.entry(key).or_insert(new_streak);
+            (streak.count, streak.last_time) = (streak.count.saturating_add(1), now);
+            streak.success_counts[1] = self.success_count;
         }
     }
 
-    /// Returns the divisor of the score of `key`.
+    /// Returns the divisor of the score of `key`. An image that has failed only while no task
+    /// succeeded gets one attempt without a penalty once another has.
     pub fn get_penalty(&self, key: ImageKey) -> f64 {
-        let failures = self.counts.get(&key).filter(|(_, time)| time.elapsed() < FAILURE_RETENTION);
-        failures.map_or(1.0, |(count, _)| FAILURE_PENALTY.powi(count - 1))
+        let streak = self.streaks.get(&key).filter(|streak| {
+            let [first, last] = streak.success_counts;
+            let has_outage_ended = first == last && last < self.success_count;
+            streak.last_time.elapsed() < FAILURE_RETENTION && !has_outage_ended
+        });
+        streak.map_or(1.0, |streak| FAILURE_PENALTY.powi(streak.count - 1))
     }
 }

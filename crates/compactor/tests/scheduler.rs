@@ -278,3 +278,19 @@ async fn blocks_whose_tasks_always_fail_starve_no_other() {
         assert!(assigned_blocks.contains(&READABLE_BLOCK_INDEX), "{assigned_blocks:?}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_block_that_failed_only_during_an_outage_regains_its_rank() {
+    let mut fixture = Fixture::create().await;
+    fixture.fragment_block(0, 4000);
+    for attempt_index in 0..6 {
+        assert_eq!(fixture.report_and_take_blocks(1, 1, attempt_index > 0).await, [0]);
+        tokio::time::sleep(Duration::from_secs(40)).await;
+    }
+    (1..5).for_each(|index| fixture.fragment_block(index, 1200));
+    let indexes = fixture.report_and_take_blocks(1, 1, true).await;
+    assert_ne!(indexes, [0]);
+    fixture.commit_image(indexes[0], &[get_block_range(indexes[0])]);
+    tokio::time::sleep(Duration::from_secs(10)).await;
+    assert_eq!(fixture.report_and_take_blocks(1, 1, false).await, [0]);
+}
