@@ -70,8 +70,9 @@ fn add_node_problems(problems: &mut Vec<String>, node: &NodeStatus, nodes: &[Nod
     }
     if node.is_drained && storage.piece_count > 0 {
         problems.push(format!(
-            "{name} has yet to hand over {} pieces. If this persists, upgrade and start all storage \
-             nodes, and then remove the files that `piecelog fsck` still reports as unreadable.",
+            "{name} has yet to hand over {} pieces. Those of a crashed writer remain for \
+             `lease_timeout`. If this persists, upgrade and start all storage nodes with all of \
+             their disks, and only then remove the files that `piecelog fsck` reports as unreadable.",
             storage.piece_count
         ));
     }

@@ -28,6 +28,9 @@ use crate::arguments::GlobalOptions;
 const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 const QUERY_TIMEOUT: Duration = Duration::from_secs(3);
 const SPINNER_INTERVAL: Duration = Duration::from_millis(200);
+const HANDOVER_ADVICE: &str = "A node must hand over its pieces, and before `piecelog upgrade` a \
+    removal also waits for all other removed nodes. Start each of these that is down, or run \
+    `piecelog node remove --lost NAME` if it will not return.";
 
 #[derive(Subcommand)]
 pub enum NodeCommand {
@@ -126,7 +129,9 @@ async fn report_stalls(client: &Client, id: NodeId, spinner: &ProgressBar) -> In
         if client.router().get_map().count_groups(id) != group_count {
             continue;
         }
-        for problem in collect_cluster_status(client).await.problems {
+        let mut problems = collect_cluster_status(client).await.problems;
+        problems.extend((group_count == 0).then(|| HANDOVER_ADVICE.into()));
+        for problem in problems {
             let words = problem.split(' ').filter(|word| word.parse::<u64>().is_err());
             if printed_problems.insert(String::from_iter(words)) {
                 let _ = spinner.suspend(|| writeln!(io::stderr(), "Still waiting: {problem}"));

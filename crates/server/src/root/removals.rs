@@ -23,7 +23,8 @@ pub(super) async fn drop_departed_nodes(
 ) {
     let list_candidates = || replica.read_state().membership.list_droppable_nodes();
     // The nodes whose latest answer showed pieces. They stay in the map while they are down.
-    let mut nonempty_nodes = BTreeSet::new();
+    // The answers to earlier leaders are unknown, so each of their candidates may have pieces.
+    let mut nonempty_nodes = BTreeSet::from_iter(list_candidates());
     loop {
         tokio::time::sleep(CHECK_INTERVAL).await;
         let (candidates, map) = (list_candidates(), replica.read_state().membership.map.clone());
@@ -38,19 +39,27 @@ pub(super) async fn drop_departed_nodes(
             }
         }
         nonempty_nodes.retain(|node| candidates.contains(node) && !nodes.contains(node));
-        let command = if nodes.is_empty() {
-            continue;
-        } else if replica.read_state().get_level() >= 3 {
-            MembershipCommand::DropNodes(nodes.clone())
-        } else if nodes == list_candidates() {
-            MembershipCommand::DropDepartedNodes
-        } else {
-            continue;
-        };
+        let level = replica.read_state().get_level();
+        let Some(command) = build_drop_command(level, &nodes, &list_candidates()) else { continue };
         tracing::info!(?nodes, "dropping nodes from the map");
         if let Err(error) = replica.execute_in_term(term, RootCommand::Membership(command)).await {
             tracing::debug!(%error, "cannot drop nodes from the map");
         }
+    }
+}
+
+/// Below `level` 3, the only command drops all `candidates`, so it needs all of them in `nodes`.
+pub(super) fn build_drop_command(
+    level: u32,
+    nodes: &[NodeId],
+    candidates: &[NodeId],
+) -> Option<MembershipCommand> {
+    if nodes.is_empty() {
+        None
+    } else if level >= 3 {
+        Some(MembershipCommand::DropNodes(nodes.to_vec()))
+    } else {
+        (nodes == candidates).then_some(MembershipCommand::DropDepartedNodes)
     }
 }
 

@@ -335,6 +335,25 @@ fn a_removal_waits_for_the_handover_unless_the_node_is_lost() {
     });
 }
 
+#[test]
+fn a_new_root_leader_waits_for_the_handover_of_nodes_that_are_down() {
+    run_with_storage_nodes(3, async |cluster, client, file| {
+        drain_three_nodes(cluster, client, file).await;
+        (6..9).for_each(|index| cluster.cut_power(index));
+        restart_nodes(cluster, &[3, 4, 5], None).await;
+        change_nodes(cluster, client, &[3, 4, 5], NodeChange::Remove).await;
+        sleep(Duration::from_secs(5)).await;
+        (0..6).for_each(|index| cluster.cut_power(index));
+        cluster.start_nodes(0..3).await;
+        sleep(Duration::from_secs(30)).await;
+        assert_eq!(cluster.get_map().nodes.len(), 9, "nodes with pieces were dropped");
+
+        cluster.start_nodes(3..9).await;
+        cluster.wait_for_map(|map| map.nodes.len() == 6).await;
+        check_handover(cluster, client, &[]).await;
+    });
+}
+
 /// Known issue: a node does not know which pieces its absent disk has.
 #[test]
 #[should_panic(expected = "the nodes with the only copies were removed")]

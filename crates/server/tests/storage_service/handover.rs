@@ -60,6 +60,17 @@ async fn many_unrecoverable_pieces_delay_the_next_offer_only_briefly() {
     fixture.wait_for_pieces(&[1, 2, 3], [1]).await;
 }
 
+/// Known issue: a crashed writer's piece is unsettled until its lease ends, and no member copies it.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the former member still has the piece")]
+async fn an_unsettled_piece_does_not_delay_a_drain() {
+    let fixture = Fixture::start(4).await;
+    fixture.upload_pieces([1], &[4]).await;
+    let handover = fixture.wait_for_pieces(&[4], []);
+    let result = tokio::time::timeout(std::time::Duration::from_secs(5), handover).await;
+    result.expect("the former member still has the piece");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn the_backlog_includes_offered_pieces() {
     let fixture = Fixture::start(4).await;
