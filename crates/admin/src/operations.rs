@@ -90,7 +90,10 @@ pub async fn recover_groups(client: &Client, lost_nodes: &[String]) -> Result<Ve
     let map = client.router().fetch_newest_map().await;
     let mut request = RecoverGroups { lost_nodes: Vec::new() };
     for node in lost_nodes {
-        let identities = find_identities(&map, node)?;
+        let identities = match find_identities(&map, node) {
+            Ok(identities) => identities,
+            Err(error) => return Err(repair_after_refusal(client, &map, error).await),
+        };
         // If the command is repeated, a running substitute may already have the name.
         let has_substitute = identities.len() > 1 && is_running(client, &map, identities[0]).await;
         request.lost_nodes.extend(&identities[usize::from(has_substitute)..]);
@@ -103,7 +106,9 @@ pub async fn recover_groups(client: &Client, lost_nodes: &[String]) -> Result<Ve
         let endpoint = locate_node(client, endpoint).await;
         match send_recovery(client, &endpoint, &request).await {
             Ok(recovered) => groups.extend(recovered),
-            Err(RpcError::Failed(error)) if groups.is_empty() => return Err(error),
+            Err(RpcError::Failed(error)) if groups.is_empty() => {
+                return Err(repair_after_refusal(client, &map, error).await);
+            }
             Err(error) => return Err(describe_incomplete_recovery(error)),
         }
     }
@@ -112,12 +117,39 @@ pub async fn recover_groups(client: &Client, lost_nodes: &[String]) -> Result<Ve
             .await
             .map_err(describe_incomplete_recovery)?;
     }
-    if map.has_format_version(3) {
-        for group in list_repairable_groups(client, &map, &groups).await {
-            repeat_deletions(client, group).await.map_err(describe_incomplete_recovery)?;
-        }
+    // The recovery itself may have enabled that version.
+    if map.has_format_version(3) || client.router().fetch_newest_map().await.has_format_version(3) {
+        repair_log_groups(client, &map, &groups).await.map_err(describe_incomplete_recovery)?;
     }
     Ok(groups)
+}
+
+/// Once a rebuilt group has regrown, the map forgets its lost nodes. The repetition of an incomplete
+/// recovery then looks like a mistake and gets `refusal`, but must still do the last step.
+async fn repair_after_refusal(client: &Client, map: &ClusterMap, refusal: Error) -> Error {
+    let probe = tokio::time::timeout(PROBE_TIMEOUT, client.lookup("/"));
+    if !map.has_format_version(3) || !matches!(probe.await, Ok(Ok(_))) {
+        return refusal;
+    }
+    let outcome = match repair_log_groups(client, map, &[]).await {
+        Ok(()) => "has been repeated for the log groups that answer".to_owned(),
+        Err(error) if error.kind == ErrorKind::PermissionDenied => return refusal,
+        Err(error) => format!("could not be repeated: {error}"),
+    };
+    let message = format!("{}; the last step of any earlier recovery {outcome}", refusal.message);
+    Error::new(refusal.kind, message)
+}
+
+/// The last step of a recovery. It is idempotent, and needs format version 3.
+pub(crate) async fn repair_log_groups(
+    client: &Client,
+    map: &ClusterMap,
+    rebuilt_groups: &[GroupId],
+) -> Result<()> {
+    for group in list_repairable_groups(client, map, rebuilt_groups).await {
+        repeat_deletions(client, group).await?;
+    }
+    Ok(())
 }
 
 /// Returns the rebuilt log groups and all others that answer, because an interrupted command may

@@ -146,3 +146,60 @@ fn a_wait_fails_for_a_number_that_a_recovery_has_skipped() {
         }
     });
 }
+
+/// Runs `repair` after all but the last step of a recovery, whose survivor has missed a removal.
+/// It gets the ID of a running node. Afterwards, only the removed file must be gone.
+fn check_late_repair(repair: impl AsyncFnOnce(&Client, NodeId)) {
+    run_with_separate_log_group(async |cluster, client, log_indexes| {
+        let mut files = Vec::new();
+        for path in ["/linked", "/removed", "/held"] {
+            files.push(client.create(path, false).await.unwrap());
+        }
+        sleep(Duration::from_secs(2)).await;
+        cluster.shut_down_node(log_indexes[0]).await;
+        client.remove("/removed").await.unwrap();
+        let lost_nodes = [1, 2].map(|index| cluster.get_node_id(log_indexes[index])).into();
+        log_indexes[1..].iter().for_each(|&index| cluster.wipe_node(index));
+        cluster.start_nodes([log_indexes[0]]).await;
+        sleep(Duration::from_secs(10)).await;
+        let survivor = cluster.get_node_id(log_indexes[0]);
+        let endpoint = client.router().get_endpoint(survivor).unwrap();
+        let deadline = Instant::now() + Duration::from_secs(60);
+        let request = RecoverGroups { lost_nodes };
+        client.router().call_node(&endpoint, &request, deadline).await.unwrap();
+        for &node in &request.lost_nodes {
+            change_node(&client, node, NodeChange::DeclareLost).await.unwrap();
+        }
+        files[1].stat().await.unwrap();
+        call_root(&client, build_hold(1, &[&files[2]])).await.unwrap();
+        client.remove("/held").await.unwrap();
+
+        repair(&client, survivor).await;
+        assert!(files[1].stat().await.is_err(), "the removed file remains");
+        files[0].stat().await.unwrap();
+        files[2].stat().await.unwrap();
+    });
+}
+
+#[test]
+fn an_upgrade_deletes_the_removed_files_of_an_earlier_recovery() {
+    check_late_repair(async |client, _| {
+        piecelog_admin::upgrade_format(client, None).await.unwrap();
+    });
+}
+
+#[test]
+fn a_recovery_that_names_a_forgotten_node_deletes_the_removed_files() {
+    check_late_repair(async |client, _| {
+        let result = piecelog_admin::recover_groups(client, &["forgotten".to_owned()]).await;
+        assert_eq!(result.unwrap_err().kind, ErrorKind::NotFound);
+    });
+}
+
+#[test]
+fn a_recovery_that_names_a_running_node_deletes_the_removed_files() {
+    check_late_repair(async |client, node| {
+        let error = piecelog_admin::recover_groups(client, &[node.to_string()]).await.unwrap_err();
+        assert!(error.message.contains("so it is not lost"), "{error}");
+    });
+}
