@@ -181,7 +181,13 @@ fn a_drain_returns_only_when_the_node_has_no_piece() {
     wait_until("the node has a piece", || count_pieces().as_u64() > Some(0));
     let name = &cluster.nodes()[3].name;
     cluster.cli.run(&format!("node drain {name}"));
-    assert_eq!(count_pieces(), 0);
+    // The count is null if the node misses the timeout of `status`.
+    let mut piece_count = None;
+    wait_until("the node reports its piece count", || {
+        piece_count = count_pieces().as_u64();
+        piece_count.is_some()
+    });
+    assert_eq!(piece_count, Some(0));
 
     cluster.kill_node(3).unwrap();
     cluster.cli.run(&format!("node drain {name}"));

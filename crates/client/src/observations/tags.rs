@@ -380,14 +380,26 @@ mod tests {
     use super::TagState::{Absent, Exactly};
     use super::*;
 
-    /// Returns the versions from 1 to 4 that `selector` may select after `history`, without a
-    /// further request.
-    fn list_permitted(history: &[(&str, TagState)], selector: &str) -> Vec<u64> {
+    fn record_history(history: &[(&str, TagState)]) -> ObservedTags {
         let mut tags = ObservedTags::default();
         for &(name, state) in history {
             let start_time = tags.begin_call();
             tags.record_state(FileId(1), name, state, start_time);
         }
+        tags
+    }
+
+    /// Asserts that `step-*` selects `number` after `history` only if `step-2` is still absent.
+    fn assert_absence_is_checked(history: &[(&str, TagState)], number: u64) {
+        let differing =
+            record_history(history).list_differing_selectors(FileId(1), "step-*", Version(number));
+        assert!(differing == [("step-2".to_owned(), Absent)], "version {number}");
+    }
+
+    /// Returns the versions from 1 to 4 that `selector` may select after `history`, without a
+    /// further request.
+    fn list_permitted(history: &[(&str, TagState)], selector: &str) -> Vec<u64> {
+        let tags = record_history(history);
         (1..=4)
             .filter(|&number| tags.permits_answer(FileId(1), selector, Version(number)))
             .filter(|&number| {
@@ -417,6 +429,7 @@ mod tests {
     fn a_pattern_selects_no_former_version_of_a_moved_and_removed_tag() {
         let mut history = vec![("step-2", Exactly(Version(2))), ("step-2", Absent)];
         assert_eq!(list_permitted(&history, "step-*"), [0; 0]);
+        (1..=4).for_each(|number| assert_absence_is_checked(&history, number));
         history.insert(0, ("step-1", Exactly(Version(1))));
         assert_eq!(list_permitted(&history, "step-*"), [1]);
     }
@@ -426,6 +439,7 @@ mod tests {
         let removal = ("step-2", Absent);
         assert_eq!(list_permitted(&[removal], "step-2"), [0; 0]);
         assert_eq!(list_permitted(&[removal], "step-*"), [0; 0]);
+        (1..=4).for_each(|number| assert_absence_is_checked(&[removal], number));
         let history = [("step-*", Exactly(Version(3))), removal, ("step-*", Exactly(Version(2)))];
         assert_eq!(list_permitted(&history, "step-*"), [2]);
     }
