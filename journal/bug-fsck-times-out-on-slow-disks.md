@@ -11,4 +11,8 @@
 **Tests.** `fsck_waits_for_slow_disks`. It first drew latencies of up to 15 s, and passed only while its seed made no disk count as failed, which takes 10 s.
 Further requests of `fsck` changed that. Each read now takes 4 s, and the test also requires that the check lasts over 15 s and verifies all copies.
 
+**Open.** An independent review objected that this fault is milder. With the original one, `fsck` does not wait for a disk that counts as failed, and reports its copies as
+unverified. That also happens with latencies of up to 9 s, at which a disk still counted as failed. `fsck_waits_for_disks_whose_operations_take_up_to_9_s` and
+`fsck_waits_for_disks_whose_operations_take_up_to_15_s` run it ten times, and are expected to fail. `fsck_reports_no_damage_on_disks_whose_operations_take_up_to_15_s` passes.
+
 **Cost.** A node that stops answering is given up after 11 s instead of 10.

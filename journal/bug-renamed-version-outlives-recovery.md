@@ -15,3 +15,4 @@ a replica with newer tags, and after a recovery that number is skipped too.
 
 **Cost.** A new root command at level 3. A recovery takes one more scan of the namespace for each log group, and one request for every 8,192 files.
 A file that is renamed during that step keeps its version until it is written or the command is repeated.
+`a_file_that_is_renamed_during_a_recovery_needs_no_lost_version` shows that with 200 files, and is expected to fail. One file alone missed the interval.

@@ -22,5 +22,9 @@ redundancy in ordinary outages. A disk that is merely unmounted is therefore pro
 It passes with only the check of copies, so the rule for replacements relies on `concurrent_puts_make_progress_and_keep_a_piece_decodable`,
 which covers every state of a 3+2 group. The original script lost 0 of 24 files in one run.
 
+**Open.** `unmounted_disks_lose_no_shard_while_a_holder_is_down` is expected to fail. Eight nodes omit their second disks, and after the changes each is down
+in turn while the others restart: 10 of 64 pieces are lost. Without those outages none is (`unmounted_disks_that_return_after_changes_of_slots_lose_no_shard`),
+nor was one with a single outage of 60 s and no restarts.
+
 **Cost.** One request without data to each holder for each round of copied shards, which ends at the fourth distinct shard.
 Rebuilding a missing shard needs none. A former member of b3dce38 deletes its shard of an undecodable piece, which its successor no longer copies.

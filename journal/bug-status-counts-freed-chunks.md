@@ -16,6 +16,7 @@ subtracts their sum from the retained size. The space report analyzes the overla
 | A replicated count of freed bytes | It needs a logged command for each release, and a new snapshot format |
 
 **Tests.** `the_status_counts_no_freed_chunks` and `the_status_follows_freed_chunks_through_a_tag_a_restart_and_a_removal`.
+`the_status_counts_no_freed_chunks_during_a_failover` is expected to fail: it gets 12 MiB instead of 8.
 
 **Also fixed.** A version that only a pending clone or restore held was attributed to a gateway URL. The report cannot tell them apart, and now names both.
 

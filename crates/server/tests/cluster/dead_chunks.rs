@@ -171,3 +171,27 @@ fn the_status_follows_freed_chunks_through_a_tag_a_restart_and_a_removal() {
         assert_sizes(client, [8, 8, 0, 0]).await;
     });
 }
+
+/// Known issue: only a leader that has finished its sweep knows the freed chunks.
+#[test]
+#[should_panic(expected = "freed chunks count as retained")]
+fn the_status_counts_no_freed_chunks_during_a_failover() {
+    run_cluster(3, async |cluster, client| {
+        let mut model = ModeledFile::create(client, 8 * MIB).await;
+        for index in 0..8 {
+            model.write_range(index * MIB, MIB / 2).await.unwrap();
+        }
+        sleep(RETENTION + RELEASE_DELAY).await;
+        assert_eq!(collect_cluster_status(client).await.space.retained_bytes >> 20, 8);
+        for index in 0..3 {
+            cluster.cut_power(index);
+            for _ in 0..200 {
+                let retained_mib = collect_cluster_status(client).await.space.retained_bytes >> 20;
+                assert!(retained_mib <= 8, "freed chunks count as retained: {retained_mib} MiB");
+                sleep(Duration::from_millis(10)).await;
+            }
+            cluster.start_nodes([index]).await;
+            cluster.wait_until_ready().await;
+        }
+    });
+}

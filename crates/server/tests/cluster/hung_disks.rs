@@ -271,23 +271,70 @@ fn a_drain_without_one_disk_loses_no_piece_that_has_two_copies() {
     });
 }
 
+/// Drains and activates the nodes at `indexes`, two at a time.
+async fn change_slots(cluster: &TestCluster, client: &Client, indexes: &[usize]) {
+    for pair in indexes.chunks(2) {
+        drain_nodes(cluster, client, pair).await;
+        change_nodes(cluster, client, pair, NodeChange::Activate).await;
+        sleep(Duration::from_secs(5)).await;
+    }
+}
+
 #[test]
 fn disks_that_return_after_changes_of_slots_lose_no_shard() {
     run_with_storage_nodes(8, async |cluster, client, file| {
         append_pieces(file, 64).await;
         let indexes = Vec::from_iter(FIRST_STORAGE_INDEX..cluster.machines.len());
         restart_nodes(cluster, &indexes, Some(DirectoryFault::Dead)).await;
-        for pair in indexes.chunks(2) {
-            drain_nodes(cluster, client, pair).await;
-            change_nodes(cluster, client, pair, NodeChange::Activate).await;
-            sleep(Duration::from_secs(5)).await;
-        }
+        change_slots(cluster, client, &indexes).await;
         for index in indexes {
             restart_nodes(cluster, &[index], None).await;
             sleep(Duration::from_secs(3)).await;
         }
         check_handover(cluster, client, &[]).await;
     });
+}
+
+fn check_unmounted_disks(has_outage: bool) {
+    run_with_storage_nodes(8, async |cluster, client, file| {
+        append_pieces(file, 64).await;
+        let indexes = Vec::from_iter(FIRST_STORAGE_INDEX..cluster.machines.len());
+        // Like an empty mount point, an omitted directory counts as no failed disk.
+        for &index in &indexes {
+            cluster.configs.nodes[index].data_directories.pop();
+        }
+        restart_nodes(cluster, &indexes, None).await;
+        change_slots(cluster, client, &indexes).await;
+        if has_outage {
+            for &absent_index in &indexes {
+                cluster.shut_down_node(absent_index).await;
+                // Each node compares its pieces with those of its peers when it starts.
+                for &index in indexes.iter().filter(|&&index| index != absent_index) {
+                    restart_nodes(cluster, &[index], None).await;
+                    sleep(Duration::from_secs(3)).await;
+                }
+                cluster.start_nodes([absent_index]).await;
+            }
+        }
+        for index in indexes {
+            cluster.configs.nodes[index].data_directories.push("/second".into());
+            restart_nodes(cluster, &[index], None).await;
+            sleep(Duration::from_secs(3)).await;
+        }
+        check_handover(cluster, client, &[]).await;
+    });
+}
+
+#[test]
+fn unmounted_disks_that_return_after_changes_of_slots_lose_no_shard() {
+    check_unmounted_disks(false);
+}
+
+/// Known issue: a node without a failed disk copies a shard if a holder does not answer.
+#[test]
+#[should_panic(expected = "pieces are lost")]
+fn unmounted_disks_lose_no_shard_while_a_holder_is_down() {
+    check_unmounted_disks(true);
 }
 
 async fn change_nodes(

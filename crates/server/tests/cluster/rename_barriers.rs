@@ -1,5 +1,6 @@
 //! Stale opens below a renamed directory, from a log replica that lags behind the root group.
 
+use std::cell::Cell;
 use std::time::Duration;
 
 use piecelog_client::Client;
@@ -144,6 +145,54 @@ fn a_recovery_lowers_the_version_of_a_rename_only_to_the_surviving_one() {
                 client.lookup_entry(path, false).await.unwrap().modified.version,
                 Version(1)
             );
+        }
+    });
+}
+
+/// Known issue: `LowerVersion` names an entry that the rename has moved.
+#[test]
+#[should_panic(expected = "needs a lost version")]
+fn a_file_that_is_renamed_during_a_recovery_needs_no_lost_version() {
+    const FILE_COUNT: u64 = 200;
+    run_with_separate_log_group(async |cluster, client, log_indexes| {
+        let mut files = Vec::new();
+        for index in 0..FILE_COUNT {
+            files.push(client.create(&format!("/{index}"), false).await.unwrap());
+        }
+        sleep(Duration::from_secs(2)).await;
+        cluster.shut_down_node(log_indexes[0]).await;
+        for (index, file) in files.iter().enumerate() {
+            file.truncate(7).await.unwrap();
+            client.rename(&format!("/{index}"), &format!("/{index}-0"), false).await.unwrap();
+        }
+        let lost_nodes = [1, 2].map(|index| cluster.get_node_id(log_indexes[index]).to_string());
+        log_indexes[1..].iter().for_each(|&index| cluster.wipe_node(index));
+        cluster.start_nodes([log_indexes[0]]).await;
+        let is_recovered = Cell::new(false);
+        let recover_group = async {
+            piecelog_admin::recover_groups(&client, &lost_nodes).await.unwrap();
+            is_recovered.set(true);
+        };
+        let rename_repeatedly = async |index: u64| {
+            // The delays spread the retries, so that some follow the group's return closely.
+            sleep(Duration::from_millis(index)).await;
+            let mut number = 0;
+            while !is_recovered.get() {
+                let [source, target] =
+                    [number, number + 1].map(|number| format!("/{index}-{number}"));
+                client.rename(&source, &target, false).await.unwrap();
+                number += 1;
+            }
+            format!("/{index}-{number}")
+        };
+        let renames = futures::future::join_all((0..FILE_COUNT).map(&rename_repeatedly));
+        let ((), paths) = futures::join!(recover_group, renames);
+
+        let reader = cluster.connect_client().await;
+        for path in paths {
+            let min_version = reader.lookup_entry(&path, true).await.unwrap().modified.version;
+            let version = reader.stat(&path).await.unwrap().version;
+            assert!(min_version <= version, "a stale read of {path} needs a lost version");
         }
     });
 }

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use piecelog_admin::{collect_cluster_status, verify_path};
+use piecelog_admin::{FsckReport, collect_cluster_status, verify_path};
 use piecelog_client::{Bytes, Client, File};
 use piecelog_proto::cluster::{NodeRoles, NodeState};
 use piecelog_proto::log::DeleteHistories;
@@ -427,22 +427,76 @@ fn an_operators_drain_outlasts_the_own_drain_of_a_node() {
     }
 }
 
+/// Runs fsck after `slow_down_disk` has changed the disk of each storage node.
+async fn verify_with_slow_disks(
+    cluster: &TestCluster,
+    slow_down_disk: impl Fn(&Disk),
+) -> FsckReport {
+    let timeout = Duration::from_secs(600);
+    let options = piecelog_client::ClientOptions { timeout, ..Default::default() };
+    let (environment, access) = (cluster.environment.clone(), cluster.configs.client.clone());
+    let client = Client::connect(environment, access, options).await.unwrap();
+    cluster.machines[FIRST_STORAGE_INDEX..]
+        .iter()
+        .for_each(|machine| slow_down_disk(machine.disk()));
+    verify_path(&client, "/", drop).await.unwrap()
+}
+
 #[test]
 fn fsck_waits_for_slow_disks() {
     run_with_file(3, async |cluster, _, _| {
-        let timeout = Duration::from_secs(600);
-        let options = piecelog_client::ClientOptions { timeout, ..Default::default() };
-        let (environment, access) = (cluster.environment.clone(), cluster.configs.client.clone());
-        let client = Client::connect(environment, access, options).await.unwrap();
         // A single operation stays below the 10 s after which a disk counts as failed.
         let fault = DirectoryFault::SlowReads(Duration::from_secs(4));
-        for machine in &cluster.machines[FIRST_STORAGE_INDEX..] {
-            machine.disk().set_directory_fault(Some(("/data/pieces".into(), fault)));
-        }
+        let slow_down_disk =
+            |disk: &Disk| disk.set_directory_fault(Some(("/data/pieces".into(), fault)));
         let start_time = Instant::now();
-        let report = verify_path(&client, "/", drop).await.unwrap();
+        let report = verify_with_slow_disks(cluster, slow_down_disk).await;
         assert!(report.unreachable_nodes.is_empty(), "{report}");
-        assert_eq!(report.verified_bytes, 3 * FILE_BYTES as u64);
+        assert_eq!((report.piece_count, report.verified_bytes), (1, 3 * FILE_BYTES as u64));
         assert!(start_time.elapsed() > Duration::from_secs(15), "{:?}", start_time.elapsed());
     });
+}
+
+/// Returns the report of fsck while each disk operation takes up to `max_latency`.
+async fn verify_with_max_latency(cluster: &TestCluster, max_latency: Duration) -> FsckReport {
+    verify_with_slow_disks(cluster, |disk| {
+        disk.update_faults(|faults| faults.max_latency = max_latency)
+    })
+    .await
+}
+
+fn check_wait_for_disks(max_latency: Duration) {
+    run_with_file(3, async |cluster, _, _| {
+        // The latencies are random, so one run can avoid the long ones.
+        for _ in 0..10 {
+            let report = verify_with_max_latency(cluster, max_latency).await;
+            assert!(
+                report.unreachable_nodes.is_empty(),
+                "fsck has not waited for a disk: {report}"
+            );
+        }
+    });
+}
+
+/// Known issue: several shorter latencies also add up to the 10 s of a failure.
+#[test]
+#[should_panic(expected = "fsck has not waited for a disk")]
+fn fsck_waits_for_disks_whose_operations_take_up_to_9_s() {
+    check_wait_for_disks(Duration::from_secs(9));
+}
+
+#[test]
+fn fsck_reports_no_damage_on_disks_whose_operations_take_up_to_15_s() {
+    run_with_file(3, async |cluster, _, _| {
+        let report = verify_with_max_latency(cluster, Duration::from_secs(15)).await;
+        assert!(report.damaged_files.is_empty(), "{report}");
+        assert_eq!(report.piece_count, 1);
+    });
+}
+
+/// Known issue: a node counts a disk as failed while one of its operations has taken over 10 s.
+#[test]
+#[should_panic(expected = "fsck has not waited for a disk")]
+fn fsck_waits_for_disks_whose_operations_take_up_to_15_s() {
+    check_wait_for_disks(Duration::from_secs(15));
 }
