@@ -15,16 +15,16 @@ was on the absent disk, and the start after its return kept only one of the two.
 - It replaces a shard only if another holder keeps that one, or four distinct ones remain. Checking that alone is unsafe, because
   three members with each other's shards could all rely on one another. A member therefore counts the misplaced shards only of members with higher slots.
 
-If a holder does not answer, a node with neither a shard nor a failed disk copies as before, because waiting would keep a piece without
-redundancy in ordinary outages. A disk that is merely unmounted is therefore protected only while the holders answer.
+While the holders that answer have under four distinct shards, the node waits for the others. At first, a node with neither a shard nor a failed disk
+copied in that case, which lost 10 of 64 pieces on disks that were merely unmounted.
 
 **Tests.** `disks_that_return_after_changes_of_slots_lose_no_shard` loses 12 of 64 pieces without the fix, and 9 with only the check of replacements.
 It passes with only the check of copies, so the rule for replacements relies on `concurrent_puts_make_progress_and_keep_a_piece_decodable`,
 which covers every state of a 3+2 group. The original script lost 0 of 24 files in one run.
 
-**Open.** `unmounted_disks_lose_no_shard_while_a_holder_is_down` is expected to fail. Eight nodes omit their second disks, and after the changes each is down
-in turn while the others restart: 10 of 64 pieces are lost. Without those outages none is (`unmounted_disks_that_return_after_changes_of_slots_lose_no_shard`),
-nor was one with a single outage of 60 s and no restarts.
+`unmounted_disks_lose_no_shard_while_a_holder_is_down` shows that loss: eight nodes omit their second disks, and after the changes each is down
+in turn while the others restart. It was reproduced only in a simulated cluster.
 
 **Cost.** One request without data to each holder for each round of copied shards, which ends at the fourth distinct shard.
-Rebuilding a missing shard needs none. A former member of b3dce38 deletes its shard of an undecodable piece, which its successor no longer copies.
+While a piece is unreadable because of an outage, its remaining shards are not moved, so a drain waits for the outage to end.
+Rebuilding a missing shard needs no request. A former member of b3dce38 deletes its shard of an undecodable piece, which its successor no longer copies.

@@ -59,18 +59,14 @@ pub async fn decide_puts(
             };
         }
     }
-    let has_failed_disk = node.store.list_disks().iter().any(|disk| disk.failure.is_some());
     let decide_put = |slots: &StoredSlots| {
         let has_all_answers = peers.iter().all(|peer| slots.contains_key(peer));
         if is_put_safe(group, node.id, slots) {
             Decision::Store
         } else if has_all_answers && !is_decodable(group, slots.values().flatten().copied()) {
             Decision::Skip
-        } else if slots[&node.id].is_some() || has_failed_disk {
-            Decision::Defer
         } else {
-            // The piece may have lost its redundancy, and nothing suggests a misplaced shard.
-            Decision::Store
+            Decision::Defer
         }
     };
     stored_slots.iter().map(decide_put).collect()

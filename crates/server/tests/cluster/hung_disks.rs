@@ -330,9 +330,7 @@ fn unmounted_disks_that_return_after_changes_of_slots_lose_no_shard() {
     check_unmounted_disks(false);
 }
 
-/// Known issue: a node without a failed disk copies a shard if a holder does not answer.
 #[test]
-#[should_panic(expected = "pieces are lost")]
 fn unmounted_disks_lose_no_shard_while_a_holder_is_down() {
     check_unmounted_disks(true);
 }
