@@ -17,5 +17,8 @@ without the watermark's batch number, so it checks only the outcome. The origina
 **Still open.** A deleted sentinel has the same effect. Creating it again could hide a directory that is being replaced, so that was not tried.
 `a_running_node_replaces_its_deleted_sentinel` is expected to fail. No ctime can tell `chmod` under a stopped node from a restore.
 
+A node whose groups are all idle, such as a member of only the root group, does not rewrite its generation files, so their changed ctimes still have this effect.
+An independent test of the fix found that, and b3dce38 has it too. No fix was tried. `an_idle_node_accepts_new_change_times_of_its_generation_files` is expected to fail.
+
 **Cost.** One descriptor, and one `fstat` every 2 s. If a restore under a running node reaches a segment only after the node has accepted the sentinel,
 it is detected like that of a single segment: once the watermark has passed the lost batch, after at most about 100 ms.

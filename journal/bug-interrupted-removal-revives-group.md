@@ -21,8 +21,9 @@ record, because a full log needs running groups to free its space.
 **Tests.** `a_partly_removed_replica_does_not_answer_for_its_voter` kills the node, or cuts its power, after each disk operation of the deletion.
 It failed without the fix. `a_replica_is_removed_without_a_new_directory_entry` fails with the rename.
 
-**Cost.** A member whose snapshot file someone has deleted while it was stopped now counts as emptied. If a second member is lost too, the group needs `node recover`.
-No format changes.
+**Cost.** A member whose snapshot file someone has deleted while it was stopped now counts as emptied. An independent test showed that the group then elects no
+leader if a second member is lost, restored or has changed ctimes, which it survived before (`a_member_without_a_snapshot_rejoins_beside_a_restored_one`, expected to fail).
+An empty file in the snapshot's place avoids that. The fix is kept, because the old bug lost data. No format changes.
 
 **Still open.** A former member whose snapshot is corrupt answers without a membership too. Together with a restored one, that is two damaged disks in
 one group, and it cannot be told from the case in the table's last row. `a_corrupt_former_member_does_not_answer_for_its_voter` is expected to fail.

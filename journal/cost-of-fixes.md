@@ -32,3 +32,16 @@ The same method, with three alternating runs. This commit also submits direct wr
 | The same with `--clients 1 --duration 5s` | Median write, ms | 0.65, 0.84, 0.79 | 0.76, 0.96, 0.79 |
 
 By the medians, reads are 14% slower and small writes 4% slower. The ranges of the writes overlap.
+
+## At 3a4d841
+
+The same method, with three alternating runs. Later commits change only the mount's locks and `ls`. No run had an error or a mismatch.
+
+| `piecelog bench forecast` | Figure | b3dce38 | 3a4d841 |
+|---|---|---|---|
+| `--rate 3000 --duration 20s` | Scans, GB/s | 3.2, 3.4, 3.6 | 2.8, 3.2, 3.0 |
+| | Slowest scan, ms | 505, 403, 475 | 637, 599, 569 |
+| `--rate 0 --readers 0 --write-size 16..4KiB --duration 8s` | Writes/s | 100,706; 106,462; 101,072 | 97,452; 101,662; 98,359 |
+| | Write p99, ms | 5.20, 4.86, 5.21 | 5.34, 5.00, 5.45 |
+
+By the medians, scans are 12% slower and small writes 3% slower.

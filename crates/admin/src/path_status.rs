@@ -108,7 +108,7 @@ pub async fn summarize_version(
 }
 
 /// Lists the entries of a directory by name, or `path` itself if it is a file.
-/// `include_summaries` fills [`PathStatus::file`], which takes up to three requests per file.
+/// `include_summaries` fills [`PathStatus::file`], which takes one request per file.
 pub async fn list_directory(
     client: &Client,
     path: &str,
@@ -140,9 +140,9 @@ async fn describe_entry(
     let status = match entry.kind {
         EntryKind::Directory => Ok(PathStatus::new(&path, PathKind::Directory, None)),
         EntryKind::File(_) if !include_summary => Ok(PathStatus::new(&path, PathKind::File, None)),
-        EntryKind::File(_) => {
+        EntryKind::File(key) => {
             let summarize = |key| summarize_version(client, key, VersionSelector::Latest);
-            describe_path(&path, client.run_on_confirmed_path(&path, false, summarize).await)
+            describe_path(&path, client.retry_while_replaced(&path, key, summarize).await)
         }
     };
     match status {

@@ -2,12 +2,14 @@
 
 use std::time::Duration;
 
+use piecelog_runtime::FileSystem;
 use piecelog_sim_platform::Disk;
 use tokio::time::{sleep, timeout};
 
 use crate::damaged_files::{read_file, write_file};
 use crate::fixture::{create_command, list_segments, run_cluster};
 use crate::membership::change_voters;
+use crate::node::FOUNDERS;
 
 #[test]
 #[should_panic(expected = "a leader lacks an acknowledged command")]
@@ -120,5 +122,40 @@ fn a_leader_whose_disk_stays_full_is_replaced() {
             () = keep_disk_full(cluster.get_disk(1)) => {}
             result = change => assert!(result.is_ok(), "the new member got no snapshot"),
         }
+    });
+}
+
+#[test]
+#[should_panic(expected = "no leader after the deletion of a snapshot")]
+fn a_member_without_a_snapshot_rejoins_beside_a_restored_one() {
+    run_cluster(0, async |cluster| {
+        cluster.append_numbers(0..5).await;
+        sleep(Duration::from_secs(3)).await;
+        cluster.cut_power(&FOUNDERS);
+        cluster.get_disk(1).remove_file("/raft/snapshots/1.snapshot".as_ref()).await.unwrap();
+        cluster.get_disk(2).restore_files(cluster.get_disk(2).copy_files());
+        cluster.start_nodes(&FOUNDERS).await;
+        sleep(Duration::from_secs(10)).await;
+        assert!(cluster.find_leader().is_some(), "no leader after the deletion of a snapshot");
+    });
+}
+
+#[test]
+#[should_panic(expected = "no leader after a change of ctimes")]
+fn an_idle_node_accepts_new_change_times_of_its_generation_files() {
+    run_cluster(0, async |cluster| {
+        cluster.append_numbers(0..5).await;
+        sleep(Duration::from_secs(10)).await;
+        let disk = cluster.get_disk(2);
+        for (path, _) in disk.list_files() {
+            if path.to_string_lossy().contains("generation") {
+                write_file(disk, &path, read_file(disk, &path).await).await;
+            }
+        }
+        sleep(Duration::from_secs(20)).await;
+        cluster.cut_power(&FOUNDERS);
+        cluster.start_nodes(&[2, 3]).await;
+        sleep(Duration::from_secs(10)).await;
+        assert!(cluster.find_leader().is_some(), "no leader after a change of ctimes");
     });
 }
