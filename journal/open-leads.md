@@ -8,3 +8,13 @@ Independent tests reported these, but had no time to show that they break a prom
 - Not reproduced: a former member of b3dce38 deletes its shard of an undecodable piece (`bug-slot-change-overwrites-shard.md`). A simulated cluster cannot run that release.
 
 No record covers the timings of relays, slow networks, real bad sectors, or the units under a real systemd.
+
+Seen once, and not examined:
+
+- A process could not lock an uncontended file for a lease timeout after its lock had failed in an outage. A late grant is the likely cause.
+- A running node did not create its deleted `snapshots` directory again within 8 s. `fsck` reported it.
+- `fsck` stays clean if `identity` belongs to another node.
+- A node aborts if it can start exactly three threads.
+- A node that is killed while it is still in some groups may be removed without a handover.
+- `settings --retention 10y` is refused as above 10 years. A cluster that is formed again from the same files accepts revoked tokens.
+- By the code, the release of a `flock` commits no batch of a process that only inherited the descriptor.
