@@ -92,6 +92,8 @@ struct State {
     unreported: SmallVec<[Sequence; 4]>,
     /// The last rank of a collective tag whose call was abandoned.
     withdrawn_sequence: Option<Sequence>,
+    /// The failed lock requests whose settlement the log group has not confirmed.
+    failed_lock_sequences: Vec<Sequence>,
     /// When the latest successful request began.
     renewal_time: Instant,
 }
@@ -102,6 +104,7 @@ impl Lease {
             next_sequence: Sequence(0),
             unreported: SmallVec::new(),
             withdrawn_sequence: None,
+            failed_lock_sequences: Vec::new(),
             renewal_time: Instant::now(),
         };
         let (state, inline_retry_time) = (Mutex::new(state), Mutex::default());
@@ -160,8 +163,9 @@ impl Lease {
         let request = build_request(compress_sequences(&mut settlement.sequences));
         let response =
             self.check_result(self.router.call_group(self.group, &request, deadline).await)?;
-        settlement.sequences.clear();
+        let settled = mem::take(&mut settlement.sequences);
         let mut state = self.state.lock();
+        state.failed_lock_sequences.retain(|sequence| !settled.contains(sequence));
         state.renewal_time = state.renewal_time.max(start_time);
         Ok(response)
     }
@@ -201,14 +205,23 @@ pub(crate) struct SequenceGuard {
 
 impl SequenceGuard {
     /// Returns the header of a long poll, which would delay any settlement that it carried. It only
-    /// repeats the last withdrawal, which must precede a new report of the same rank.
+    /// repeats the last withdrawal, which must precede a new report of the same rank, and the failed
+    /// lock requests, which must not be applied after a later one.
     pub(crate) fn build_header(&self) -> RequestHeader {
-        let mut withdrawn_sequence = self.lease.state.lock().withdrawn_sequence;
+        let state = self.lease.state.lock();
+        let sequences =
+            state.withdrawn_sequence.iter().chain(state.failed_lock_sequences.iter().rev());
+        let mut sequences = Vec::from_iter(sequences.copied().take(MAX_SETTLED_RANGES));
         RequestHeader {
             lease: self.lease.get_handle(),
             sequence: self.sequence,
-            settled: compress_sequences(withdrawn_sequence.as_mut_slice()),
+            settled: compress_sequences(&mut sequences),
         }
+    }
+
+    /// Makes every later lock request settle this sequence, whose request may still be in transit.
+    pub(crate) fn record_lock_failure(&self) {
+        self.lease.state.lock().failed_lock_sequences.push(self.sequence);
     }
 }
 

@@ -94,7 +94,11 @@ impl File {
             {
                 Ok(false)
             }
-            result => Ok(result.map_err(LeaseError::from)?),
+            Err(failure) => {
+                guard.record_lock_failure();
+                Err(LeaseError::from(failure).into())
+            }
+            Ok(is_granted) => Ok(is_granted),
         }
     }
 

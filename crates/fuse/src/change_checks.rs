@@ -61,6 +61,7 @@ impl Mount {
         thread_id: u32,
         change: impl Future<Output = Result<T>>,
     ) -> Result<T> {
+        self.check_failed_releases(thread_id)?;
         self.collect_locks(self.list_process_locks(thread_id)).run_change(change).await
     }
 
@@ -70,6 +71,7 @@ impl Mount {
         thread_id: u32,
         file: &File,
     ) -> Result<(File, ProcessLocks)> {
+        self.check_failed_releases(thread_id)?;
         let mut locked_files = self.list_process_locks(thread_id);
         let lock_count = locked_files.len();
         // The commit itself checks a lock on `file`.
@@ -81,6 +83,14 @@ impl Mount {
         // Below format version 3, the leader confirms no other lease. A pause or a partition that delays
         // a request beyond the locks normally also ends this one.
         Ok((file.bind_lease().await.map_err(convert_error)?, self.collect_locks(locked_files)))
+    }
+
+    /// Fails with `ESTALE` if the process of `thread_id` has failed to release an exclusive range. The
+    /// cluster may have applied that request, while SQLite continues as the exclusive holder.
+    fn check_failed_releases(&self, thread_id: u32) -> Result<()> {
+        let process_id = LazyCell::new(|| find_process_id(thread_id).unwrap_or(0));
+        let is_fenced = self.locks.list_uncertain_processes().iter().any(|id| id == &*process_id);
+        if is_fenced { Err(Errno::ESTALE) } else { Ok(()) }
     }
 
     /// Returns the locks whose release commits a batched append of `thread_id`. It needs none of their leases.

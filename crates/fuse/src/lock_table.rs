@@ -6,13 +6,14 @@
 mod deadlocks;
 
 use std::future;
+use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use fuser::{Errno, FileHandle, LockOwner, LockType};
 use parking_lot::Mutex;
 use piecelog_client::{ByteRange, ErrorKind, File, FileKey};
 use piecelog_proto::log::locks::{Lock, LockKind};
-use rangemap::RangeMap;
+use rangemap::{RangeMap, RangeSet};
 use rustc_hash::FxHashMap;
 
 use crate::error::{Result, convert_error};
@@ -30,6 +31,8 @@ pub(crate) struct Holder {
     ranges: RangeMap<u64, LockType>,
     /// After a request with an unknown outcome, the cluster may have locks outside of `ranges`.
     pub(crate) has_failed_request: bool,
+    /// The exclusive ranges whose unlock or downgrade has failed. The owner may still rely on them.
+    uncertain_ranges: RangeSet<u64>,
     running_request_count: usize,
     /// False while it has taken only shared locks on snapshots, whose expiry must not stop other owners.
     is_binding: bool,
@@ -48,6 +51,16 @@ impl Holder {
 
     fn has_write_range(&self) -> bool {
         self.ranges.iter().any(|(_, &held_type)| held_type == LockType::Write)
+    }
+
+    /// Records that a request to unlock or downgrade `range` has an unknown outcome.
+    fn add_uncertain_ranges(&mut self, range: &Range<u64>) {
+        for (held_range, &held_type) in self.ranges.overlapping(range) {
+            if held_type == LockType::Write {
+                let overlap = held_range.start.max(range.start)..held_range.end.min(range.end);
+                self.uncertain_ranges.insert(overlap);
+            }
+        }
     }
 
     fn is_sender_of(&self, request: &LockRequest) -> bool {
@@ -97,6 +110,15 @@ impl LockTable {
         (self.holders.lock().values().flatten())
             .filter(|holder| holder.has_exclusive_range())
             .map(|holder| (holder.process_id, holder.file.clone()))
+            .collect()
+    }
+
+    /// Returns the process of each holder of `fcntl` locks that has failed to release an exclusive range.
+    pub(crate) fn list_uncertain_processes(&self) -> Vec<u32> {
+        (self.holders.lock().values().flatten())
+            .filter(|holder| holder.last_request.kind == LockKind::Fcntl)
+            .filter(|holder| !holder.uncertain_ranges.is_empty() && !holder.ranges.is_empty())
+            .map(|holder| holder.process_id)
             .collect()
     }
 
@@ -261,8 +283,13 @@ impl LockTable {
                 holder.running_request_count -= 1;
                 let range = request.range.start..request.range.end;
                 holder.has_failed_request |= result == Err(Errno::EIO);
+                if result == Ok(true) {
+                    holder.uncertain_ranges.remove(range.clone());
+                } else if result == Err(Errno::EIO) && request.lock_type != LockType::Write {
+                    holder.add_uncertain_ranges(&range);
+                }
                 match (is_unlock, result) {
-                    // SQLite ignores the failure of an unlock, and never repeats it.
+                    // SQLite ignores the failure of its last unlock, and never repeats it.
                     (true, Ok(true) | Err(Errno::EIO)) => holder.ranges.remove(range),
                     (false, Ok(true)) => holder.ranges.insert(range, request.lock_type),
                     _ => {}
@@ -289,6 +316,7 @@ impl LockTable {
                     file: bound_file,
                     ranges: RangeMap::new(),
                     has_failed_request: false,
+                    uncertain_ranges: RangeSet::new(),
                     running_request_count: 0,
                     is_binding,
                     process_id: request.process_id,

@@ -131,8 +131,8 @@ def commit_proxied_cluster(tmp_path):
 
 
 @contextmanager
-def run_proxied_cluster(directory, proxy):
-    cluster = Cluster(directory, "--no-tls", "--lease-timeout", "2s")
+def run_proxied_cluster(directory, proxy, lease_timeout="2s"):
+    cluster = Cluster(directory, "--no-tls", "--lease-timeout", lease_timeout)
     cluster.stop()
     cluster.proxy = proxy
     for path in cluster.directory.glob("nodes/*.toml"):
