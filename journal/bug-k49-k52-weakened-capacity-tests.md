@@ -101,6 +101,8 @@ times that share in addition, 5 did.
 
 **`one_added_node_relieves_a_full_cluster_of_small_stores`.** The fill uses the last 5% of every store, and leaves pieces without their last copy or shard. In the four seeds
 that we examined, the added node filled up too, and no node had over 7.1% free. A member that lacks pieces then finds no successor, so its group's change never completes.
+The same cause can leave copies pending on a full member without an open change, which seed 11 showed in a run of the full CI. The expected failure accepts that
+symptom too, if no file is damaged. The test that must pass does not.
 Letting such moves use the last 5% down to 1% left 1 failure in the seeds 0 to 49. It was not kept: it does not end the failures, and it takes from all nodes the
 margin that keeps a nearly full cluster writable, which we had no time to test on real processes.
 

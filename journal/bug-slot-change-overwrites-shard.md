@@ -18,6 +18,10 @@ was on the absent disk, and the start after its return kept only one of the two.
 While the holders that answer have under four distinct shards, the node waits for the others. At first, a node with neither a shard nor a failed disk
 copied in that case, which lost 10 of 64 pieces on disks that were merely unmounted.
 
+An independent test of that wait found a regression: with one holder down, a crashed writer's orphan kept a change open for a lease timeout, and a second
+failure meanwhile stopped the drain. A piece is therefore skipped if the silent holders could not make it decodable
+(`a_silent_holder_defers_only_a_piece_that_it_could_make_decodable`). An orphan with three shards still causes that wait (`an_unsettled_piece_does_not_delay_a_drain` has the wait without an absent holder).
+
 **Tests.** `disks_that_return_after_changes_of_slots_lose_no_shard` loses 12 of 64 pieces without the fix, and 9 with only the check of replacements.
 It passes with only the check of copies, so the rule for replacements relies on `concurrent_puts_make_progress_and_keep_a_piece_decodable`,
 which covers every state of a 3+2 group. The original script lost 0 of 24 files in one run.

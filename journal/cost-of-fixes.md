@@ -35,7 +35,7 @@ By the medians, reads are 14% slower and small writes 4% slower. The ranges of t
 
 ## At 3a4d841
 
-The same method, with three alternating runs. Later commits change only the mount's locks and `ls`. No run had an error or a mismatch.
+The same method, with three alternating runs. Later commits change only locks, `ls` and the repair of shards. No run had an error or a mismatch.
 
 | `piecelog bench forecast` | Figure | b3dce38 | 3a4d841 |
 |---|---|---|---|

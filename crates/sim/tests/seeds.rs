@@ -117,11 +117,22 @@ fn added_nodes_balance_a_full_cluster_under_load() {
     );
 }
 
-/// Known issue. The seeds are chosen as above.
+/// Known issue. The seeds are chosen as above. A full member that lacks pieces either keeps its group's
+/// change open, or shows in `fsck`.
 #[test]
-#[should_panic(
-    expected = "only the balance failed: timed out waiting until the stores are balanced"
-)]
+#[should_panic(expected = "the added node did not relieve the cluster")]
 fn one_added_node_relieves_a_full_cluster_of_small_stores() {
-    check_seeds([11, 17, 16, 21, 36].into_iter().chain(0..100), Some(Episode::GrowthOfSmallStores));
+    for seed in [11, 17, 16, 21, 36].into_iter().chain(0..100) {
+        let result = run_seed(seed, Some(Episode::GrowthOfSmallStores), false, None);
+        let Err(error) = result.map_err(|error| format!("{error:#}")) else { continue };
+        let has_full_member =
+            ["until /filler is fully redundant", "full_nodes: {\"", "damaged_files: {}"]
+                .iter()
+                .all(|text| error.contains(text));
+        assert!(
+            has_full_member || error.starts_with("only the balance failed"),
+            "seed {seed} failed: {error}"
+        );
+        panic!("the added node did not relieve the cluster in seed {seed}: {error}");
+    }
 }

@@ -21,7 +21,7 @@ pub enum Decision {
     Store,
     /// A holder has not answered, or another member must store its shard first.
     Defer,
-    /// The holders have too few shards to decode the piece.
+    /// The holders have too few shards to decode the piece, even if each silent one has another.
     Skip,
 }
 
@@ -59,17 +59,24 @@ pub async fn decide_puts(
             };
         }
     }
-    let decide_put = |slots: &StoredSlots| {
-        let has_all_answers = peers.iter().all(|peer| slots.contains_key(peer));
-        if is_put_safe(group, node.id, slots) {
-            Decision::Store
-        } else if has_all_answers && !is_decodable(group, slots.values().flatten().copied()) {
-            Decision::Skip
-        } else {
-            Decision::Defer
-        }
-    };
-    stored_slots.iter().map(decide_put).collect()
+    stored_slots.iter().map(|slots| decide_put(group, node.id, peers, slots)).collect()
+}
+
+fn decide_put(
+    group: &StorageGroup,
+    own_id: NodeId,
+    peers: &[NodeId],
+    slots: &StoredSlots,
+) -> Decision {
+    let silent_count = peers.iter().filter(|peer| !slots.contains_key(peer)).count();
+    let shard_count = BTreeSet::from_iter(slots.values().flatten()).len();
+    if is_put_safe(group, own_id, slots) {
+        Decision::Store
+    } else if shard_count + silent_count < group.scheme.data_count.into() {
+        Decision::Skip
+    } else {
+        Decision::Defer
+    }
 }
 
 fn is_decodable(group: &StorageGroup, slots: impl Iterator<Item = u8>) -> bool {
@@ -96,6 +103,20 @@ mod tests {
     use piecelog_proto::cluster::RedundancyScheme;
 
     use super::*;
+
+    #[test]
+    fn a_silent_holder_defers_only_a_piece_that_it_could_make_decodable() {
+        let members = Vec::from_iter((0..6).map(NodeId));
+        let group = StorageGroup::new(RedundancyScheme::CODED, Epoch(1), members.clone());
+        for (shard_count, expected) in
+            [(2, Decision::Skip), (3, Decision::Defer), (4, Decision::Store)]
+        {
+            let get_entry =
+                |slot: u8| (NodeId(slot.into()), (1..=shard_count).contains(&slot).then_some(slot));
+            let slots = StoredSlots::from_iter((0..5).map(get_entry));
+            assert_eq!(decide_put(&group, NodeId(0), &members[1..], &slots), expected);
+        }
+    }
 
     /// Covers every assignment of shards to the members, and every set of simultaneous puts.
     #[test]
