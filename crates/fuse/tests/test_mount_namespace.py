@@ -33,6 +33,20 @@ def pause_mount(mount):
         mount.process.send_signal(signal.SIGCONT)
 
 
+@contextmanager
+def allow_missing_name(replacement_started):
+    """Accepts `ENOENT` only from a call that can have overlapped a replacement in two steps.
+
+    The name is absent between the steps, and a request that the mount has sent before its pause
+    can take effect then.
+    """
+    try:
+        yield
+    except FileNotFoundError:
+        if not replacement_started.is_set():
+            raise
+
+
 def describe_tree(root):
     statuses = {path.relative_to(root): path.stat() for path in root.rglob("*")}
     return {path: (status.st_mode, status.st_mtime_ns) for path, status in statuses.items()}
@@ -187,9 +201,10 @@ def test_running_call_by_absolute_path_applies_once_if_its_directory_is_replaced
     def create_until_stopped(index):
         names = []
         while not stop.is_set():
-            names.append(f"{index}-{len(names)}")
-            create = Path.mkdir if index % 2 else Path.touch
-            create(root / "run" / names[-1], 0o700, exist_ok=False)
+            name, create = f"{index}-{len(names)}", Path.mkdir if index % 2 else Path.touch
+            with allow_missing_name(stop):
+                create(root / "run" / name, 0o700, exist_ok=False)
+                names.append(name)
         return names
 
     mount, stop = start_mount(), threading.Event()
@@ -214,7 +229,8 @@ def test_removal_refuses_another_type_of_entry_that_takes_the_name(
         with suppress(piecelog.AlreadyExistsError, IsADirectoryError, NotADirectoryError):
             while not replaced.is_set():
                 create(path)
-                remove(mount.path / path[1:])
+                with allow_missing_name(replaced):
+                    remove(mount.path / path[1:])
 
     def replace_entry(path):
         while True:
