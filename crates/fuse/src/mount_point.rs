@@ -15,6 +15,8 @@ pub(crate) struct MountPoint {
     /// Leads through `_parent`. It is also valid in helper threads, which lack that descriptor.
     pub(crate) path: PathBuf,
     original_path: PathBuf,
+    /// The file system that the directory has without the mount.
+    covered_device: u64,
     _parent: OwnedFd,
 }
 
@@ -25,7 +27,19 @@ impl MountPoint {
             .ok_or_else(|| io::Error::other("the root directory cannot be the mount point"))?;
         let parent = open(parent, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
         let path = Path::new(&format!("/proc/self/fd/{}", parent.as_raw_fd())).join(name);
-        Ok(Self { path, original_path, _parent: parent })
+        let covered_device = find_device(CWD, &original_path)?;
+        Ok(Self { path, original_path, covered_device, _parent: parent })
+    }
+
+    /// Returns the root of the new mount and its device. Unlike a path, the descriptor cannot
+    /// lead to another file system after an unmount or a move.
+    pub(crate) fn open_root(&self) -> io::Result<(OwnedFd, u64)> {
+        let root = open(&self.original_path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
+        let device = find_device(&root, Path::new(""))?;
+        if device == self.covered_device {
+            return Err(io::Error::other("the mount was removed or moved during its start"));
+        }
+        Ok((root, device))
     }
 
     /// Removes the mount of `device`. After `umount -l`, the directory has none, or that of a successor.

@@ -1,5 +1,6 @@
 //! Mounts the file system, serves it, and unmounts it.
 
+use std::os::fd::AsRawFd;
 use std::path::Path;
 use std::sync::Arc;
 use std::{fs, io};
@@ -7,12 +8,11 @@ use std::{fs, io};
 use fuser::asynchronous::AsyncAdapter;
 use fuser::{Config, MountOption, Session, SessionACL};
 use piecelog_client::Client;
-use rustix::fs::CWD;
 use tokio::runtime::Handle;
 use tokio::task::spawn_blocking;
 
 use crate::dispatch::Dispatcher;
-use crate::mount::{Mount, MountOptions, find_device};
+use crate::mount::{Mount, MountOptions};
 use crate::mount_point::MountPoint;
 use crate::service_manager::report_readiness;
 
@@ -38,12 +38,13 @@ pub async fn serve_mount(
         spawn_blocking(move || Session::new(adapter, path, &build_config(options))).await??;
     mount.notifier.get_or_init(|| session.notifier());
     let unmounter = session.unmount_callable();
+    let (root, device) = mount_point.open_root()?;
     let requests = spawn_blocking(|| session.run());
-    mount.start_read_guard(directory.to_owned()).await;
+    // On another file system, the guard would block every read.
+    mount.start_read_guard(format!("/proc/self/fd/{}", root.as_raw_fd()).into()).await;
+    drop(root);
     tracing::info!(?directory, "mounted");
 
-    let path = directory.to_owned();
-    let device = spawn_blocking(move || find_device(CWD, &path)).await??;
     let _ = mount.device.set(device);
     if let Err(error) = raise_readahead(device) {
         tracing::info!(%error, "sequential reads use the default readahead of the kernel");

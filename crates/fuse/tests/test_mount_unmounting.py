@@ -94,3 +94,35 @@ def test_removal_of_a_mark_does_not_make_the_mount_busy(start_mount, file, tmp_p
     subprocess.check_call(["umount", mount.path])
     assert mount.process.wait(60) == 0
     assert not any(mount.path.name in line for line in list_removals())
+
+
+@pytest.fixture
+def neighbor_path(tmp_path):
+    """A file beside the mount points, on a tmpfs. A wrong fanotify mark then blocks only that."""
+    subprocess.check_call(["mount", "--types", "tmpfs", "--make-private", "none", tmp_path])
+    (path := tmp_path / "neighbor").write_bytes(b"data")
+    yield path
+    subprocess.check_call(["umount", "--lazy", tmp_path])
+
+
+def test_mount_on_the_working_directory_blocks_no_other_file(neighbor_path, start_mount, file):
+    mount = start_mount(launcher=["sh", "-c", 'cd "$2" && exec "$0" "$1" .'])
+    path = mount.path / file.path[1:]
+    with path.open("r+b") as source, path.with_name("copy").open("wb") as target:
+        assert subprocess.check_output(["cat", neighbor_path], timeout=10) == b"data"
+        file.append(b"new")
+        assert os.copy_file_range(source.fileno(), target.fileno(), 3) == 3
+
+
+def test_unmount_during_the_start_blocks_no_other_file(neighbor_path, start_mount, file):
+    launcher = ["strace", "-Df", "-o", os.devnull, "--seccomp-bpf", "--trace=fanotify_init"]
+    mount = start_mount(launcher=[*launcher, "--inject=fanotify_init:delay_enter=250ms"])
+    directory = os.open(mount.path, os.O_PATH)
+    try:
+        subprocess.check_call(["umount", "--lazy", mount.path])
+        # A lookup waits until the mount has set its mark.
+        os.stat(file.path[1:], dir_fd=directory)
+        assert subprocess.check_output(["cat", neighbor_path], timeout=10) == b"data"
+    finally:
+        os.close(directory)
+    assert mount.process.wait(60) == 0
