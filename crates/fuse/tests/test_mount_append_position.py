@@ -75,6 +75,7 @@ def test_append_does_not_move_the_file_that_takes_its_descriptor(start_mount, fi
             calls = Path(f"/proc/{executor.submit(threading.get_native_id).result()}/syscall")
             mount.process.send_signal(signal.SIGSTOP)
             try:
+                os.waitpid(mount.process.pid, os.WUNTRACED)
                 append = executor.submit(os.write, descriptor, b"y")
                 wait_until(lambda: calls.read_text().split()[1:2] == [hex(descriptor)])
             finally:

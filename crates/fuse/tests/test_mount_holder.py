@@ -97,6 +97,8 @@ def open_holder(process, stack):
     """Return a pidfd of the only child of the mount `process`."""
     wait_until(lambda: list_children(process))
     [child_id] = list_children(process)
+    # The holder sets its name after it has blocked all signals.
+    wait_until(lambda: Path(f"/proc/{child_id}/comm").read_text() == "fanotify-holder\n")
     stack.callback(os.close, descriptor := os.pidfd_open(int(child_id)))
     return descriptor
 
