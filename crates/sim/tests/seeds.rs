@@ -1,7 +1,7 @@
 //! The fixed set of seeds that every change must pass.
 #![cfg(test)]
 
-use piecelog_sim::{Episode, run_seed};
+use piecelog_sim::{Episode, Summary, run_seed};
 
 const SEED_COUNT: u64 = 20;
 /// The episodes that add nodes or fill the disks take five times as long.
@@ -29,11 +29,15 @@ fn check_seeds(seeds: impl Iterator<Item = u64>, episode: Option<Episode>) {
     for seed in seeds {
         let summary = run_seed(seed, episode, false, None)
             .unwrap_or_else(|error| panic!("seed {seed} failed: {error:#}"));
-        assert!(
-            summary.report.acknowledged_write_count > 0 && summary.report.verified_read_count > 0,
-            "{summary:?}"
-        );
+        assert_writes_and_reads(&summary);
     }
+}
+
+fn assert_writes_and_reads(summary: &Summary) {
+    assert!(
+        summary.report.acknowledged_write_count > 0 && summary.report.verified_read_count > 0,
+        "{summary:?}"
+    );
 }
 
 #[test]
@@ -85,7 +89,10 @@ fn check_seeds_except_for_balance(episode: Episode) {
     let mut success_count = 0;
     for seed in 0..LONG_SEED_COUNT {
         match run_seed(seed, Some(episode), false, None).map_err(|error| format!("{error:#}")) {
-            Ok(_) => success_count += 1,
+            Ok(summary) => {
+                assert_writes_and_reads(&summary);
+                success_count += 1;
+            }
             Err(error) => {
                 assert!(error.starts_with("only the balance failed"), "seed {seed} failed: {error}")
             }
@@ -124,11 +131,16 @@ fn added_nodes_balance_a_full_cluster_under_load() {
 fn one_added_node_relieves_a_full_cluster_of_small_stores() {
     for seed in [11, 17, 16, 21, 36].into_iter().chain(0..100) {
         let result = run_seed(seed, Some(Episode::GrowthOfSmallStores), false, None);
+        let result = result.inspect(assert_writes_and_reads);
         let Err(error) = result.map_err(|error| format!("{error:#}")) else { continue };
-        let has_full_member =
-            ["until /filler is fully redundant", "full_nodes: {\"", "damaged_files: {}"]
-                .iter()
-                .all(|text| error.contains(text));
+        let has_full_member = [
+            "until /filler is fully redundant",
+            "full_nodes: {\"",
+            "damaged_files: {}",
+            "diverged_files: {}",
+        ]
+        .iter()
+        .all(|text| error.contains(text));
         assert!(
             has_full_member || error.starts_with("only the balance failed"),
             "seed {seed} failed: {error}"
