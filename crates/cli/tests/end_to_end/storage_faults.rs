@@ -26,18 +26,21 @@ fn corrupt_copy(cluster: &TestCluster, index: usize, data: &[u8]) {
     assert!(try_corrupt_data(cluster, index, data), "node {index} does not store the data");
 }
 
-/// Changes the first byte of the chunk that starts with `data`, and returns whether the node has it.
+/// Changes the first byte of each chunk that starts with `data`, and returns whether the node has
+/// one. A hedged upload leaves several records with the same data, of which only one is live.
 pub fn try_corrupt_data(cluster: &TestCluster, index: usize, data: &[u8]) -> bool {
+    let mut has_data = false;
     for entry in cluster.nodes()[index].data_directory.join("pieces").read_dir().unwrap() {
         let path = entry.unwrap().path();
         let content = fs::read(&path).unwrap_or_default();
-        if let Some(offset) = content.windows(64).position(|window| window == &data[..64]) {
-            let file = fs::File::options().write(true).open(path).unwrap();
-            file.write_all_at(&[!data[0]], offset as u64).unwrap();
-            return true;
+        let windows = content.windows(64).zip(0..);
+        for (_, offset) in windows.filter(|(window, _)| *window == &data[..64]) {
+            let file = fs::File::options().write(true).open(&path).unwrap();
+            file.write_all_at(&[!data[0]], offset).unwrap();
+            has_data = true;
         }
     }
-    false
+    has_data
 }
 
 /// Returns the report of `fsck`, after checking that the exit code agrees with it.
