@@ -65,7 +65,8 @@ struct Shared {
 struct State {
     entries: BTreeMap<Arc<str>, Entry>,
     last_call_id: u64,
-    /// Runs while the pool has more connections than it retains.
+    /// Runs while the pool has more connections than it retains. After
+    /// [`ConnectionPool::close_idle_connections`], it retains none.
     shrink_task: Option<Task>,
 }
 
@@ -138,9 +139,15 @@ impl ConnectionPool {
         connection.send_request(header, request, payload.into(), None)
     }
 
-    /// Closes every connection without a running call. A later call opens its own again.
+    /// Closes every idle connection at once, and each other one after its calls have ended and its
+    /// queue is empty. A later call opens its own again.
     pub fn close_idle_connections(&self) {
-        self.0.state.lock().close_idle_connections(0, u64::MAX);
+        let mut state = self.0.state.lock();
+        state.close_idle_connections(0, u64::MAX);
+        if !state.entries.is_empty() {
+            let shrink = shrink_pool(Arc::downgrade(&self.0), 0, state.last_call_id);
+            state.shrink_task = Some(self.environment().spawn(shrink));
+        }
     }
 
     /// Returns the number of bytes that wait to be sent to `endpoint`.
@@ -248,21 +255,21 @@ impl ConnectionPool {
         };
         state.entries.insert(address.clone(), entry);
         if state.entries.len() > RETAINED_CONNECTION_COUNT && state.shrink_task.is_none() {
-            state.shrink_task =
-                Some(self.environment().spawn(shrink_pool(Arc::downgrade(&self.0), call_id)));
+            let shrink = shrink_pool(Arc::downgrade(&self.0), RETAINED_CONNECTION_COUNT, call_id);
+            state.shrink_task = Some(self.environment().spawn(shrink));
         }
         (connection, call_id)
     }
 }
 
-async fn shrink_pool(pool: Weak<Shared>, mut max_call_id: u64) {
+async fn shrink_pool(pool: Weak<Shared>, retained_count: usize, mut max_call_id: u64) {
     loop {
         tokio::time::sleep(SHRINK_INTERVAL).await;
         let Some(pool) = pool.upgrade() else { return };
         let mut state = pool.state.lock();
-        state.close_idle_connections(RETAINED_CONNECTION_COUNT, max_call_id);
+        state.close_idle_connections(retained_count, max_call_id);
         max_call_id = state.last_call_id;
-        if state.entries.len() <= RETAINED_CONNECTION_COUNT {
+        if state.entries.len() <= retained_count {
             state.shrink_task = None;
             return;
         }
@@ -287,17 +294,38 @@ impl State {
 #[cfg(test)]
 mod tests {
     use piecelog_proto::ClusterId;
+    use piecelog_proto::storage::GetStorageStatus;
 
     use super::*;
 
-    /// The addresses have no port, so no connection is attempted.
-    #[tokio::test(start_paused = true)]
-    async fn the_pool_grows_up_to_its_limit_and_shrinks_to_the_connections_in_use() {
+    /// The tests use addresses without a port, so no connection is attempted.
+    fn create_pool() -> ConnectionPool {
         let (cluster_id, token) = (ClusterId(1), "token".into());
         let access = ClusterAccess { cluster_id, seeds: Vec::new(), token, ca_certificate: None };
         let options = PoolOptions { max_connection_count: 64, ..PoolOptions::default() };
-        let pool =
-            ConnectionPool::new(Environment::from_current_runtime(), &access, options).unwrap();
+        ConnectionPool::new(Environment::from_current_runtime(), &access, options).unwrap()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_connection_with_a_queued_frame_is_closed_once_it_is_idle() {
+        let pool = create_pool();
+        let endpoint = Endpoint { node: None, address: "0".into() };
+        let call = pool.call_with_payload(
+            &endpoint,
+            &GetStorageStatus,
+            Payload::default(),
+            Instant::now(),
+        );
+        pool.close_idle_connections();
+        assert!(pool.has_connection(&endpoint.address));
+        assert!(call.withdraw());
+        tokio::time::sleep(2 * SHRINK_INTERVAL).await;
+        assert!(!pool.has_connection(&endpoint.address));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_pool_grows_up_to_its_limit_and_shrinks_to_the_connections_in_use() {
+        let pool = create_pool();
         for (used_count, expected) in [(100, 64), (40, 40), (0, 32)] {
             for _ in 0..5 {
                 (0..used_count)
