@@ -41,12 +41,13 @@ def test_wrong_token_is_denied(cluster, tmp_path):
 
 
 def test_minority_serves_stale_reads_and_refuses_writes(private_cluster):
-    file = piecelog.connect(private_cluster.config).create("/grid")
-    file.write(0, b"saved")
-    # The traffic of these versions follows that of version 1 to every replica.
-    for _ in range(200):
-        file.write(5, b"-")
+    # Without node 0, every commit needs node 2, and tells it of the preceding ones in its group.
     private_cluster.kill_node(0)
+    client = piecelog.connect(private_cluster.config)
+    file = client.create("/grid")
+    file.write(0, b"saved")
+    file.write(5, b"-")
+    client.create_directory("/last")
     private_cluster.kill_node(1)
 
     stale_file = piecelog.connect(private_cluster.config, timeout=1).open("/grid", allow_stale=True)
@@ -58,7 +59,7 @@ def test_minority_serves_stale_reads_and_refuses_writes(private_cluster):
         stale_file.write(0, b"refused")
 
     private_cluster.start()
-    assert file.append(b"!") == (202, 6)
+    assert file.append(b"!") == (3, 6)
     assert file.read().data == b"saved-!"
 
 

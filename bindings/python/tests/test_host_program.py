@@ -37,7 +37,7 @@ def test_signal_handler_uses_what_it_interrupted(
     cluster, file, node_ids, blocked_call, handler_call, expected_version
 ):
     script = f"""
-        import faulthandler, os, signal, piecelog
+        import faulthandler, os, pathlib, signal, time, piecelog
 
         def signal_nodes(signal_number):
             for process_id in {node_ids}:
@@ -52,6 +52,10 @@ def test_signal_handler_uses_what_it_interrupted(
         transaction = file.begin_transaction()
         signal.signal(signal.SIGALRM, handle_alarm)
         signal_nodes(signal.SIGSTOP)
+        # A node serves requests until one of its threads has dequeued the signal.
+        for process_id in {node_ids}:
+            while ") T " not in pathlib.Path(f"/proc/{{process_id}}/stat").read_text():
+                time.sleep(0.001)
         signal.setitimer(signal.ITIMER_REAL, 0.1)
         {blocked_call}
     """

@@ -45,6 +45,23 @@ def list_successes(history, interface, call_name):
             yield operation, operation["call"][call_name], reply
 
 
+def is_followed_by_read(history, write):
+    """Whether a later read returns the file's size, which no call in between can have reduced."""
+    end_times_us = [
+        read["end_us"]
+        for read, call, _ in list_successes(history, "rust", "read")
+        if (read["path"], call["selector"]) == (write["path"], "latest")
+        and read["start_us"] > write["end_us"] + 1000
+    ]
+    return bool(end_times_us) and not any(
+        operation["path"] == write["path"]
+        and any(name in operation["call"] for name in ["truncate", "replace", "restore"])
+        and write["start_us"] - 1000 < operation["end_us"]
+        and operation["start_us"] < min(end_times_us) + 1000
+        for operation in filter(None, (entry.get("operation") for entry in history))
+    )
+
+
 def assert_violation(history, promises, text=""):
     violations = check_history(history)["violations"]
     assert any(item["promise"] in promises and text in item["message"] for item in violations)
@@ -89,9 +106,12 @@ def test_one_stale_read_is_detected(history, interface):
 
 @pytest.mark.parametrize("interface", INTERFACES[:-1])
 def test_one_lost_write_is_detected(history, interface):
-    """A second write is acknowledged in the same way as the first, but never creates a version."""
+    """A second write is acknowledged in the same way as a real one, but never creates a version."""
     writes = [operation for operation, _, _ in list_successes(history, interface, "write")]
-    write = min(writes, key=lambda operation: operation["end_us"])
+    # A short write spans no fault, whose unknown outcomes can exceed the checker's limit of states.
+    writes.sort(key=lambda operation: operation["end_us"] - operation["start_us"])
+    # Without a read, an unnumbered write may legally take the version of an unknown outcome.
+    write = next(write for write in writes if is_followed_by_read(history, write))
     call = {"write": {"ranges": [[1 << 20, [[1, 1, 10]]]]}}
     history.append({"operation": {**write, "call": call}})
     assert_violation(history, {"P1", "P2", "P4"}, write["path"])
