@@ -22,11 +22,15 @@ TIMEOUT_SECONDS = 60
 
 
 class DelayingProxy:
-    """Relays connections, and delays the first rename or unlink in `DIRECTORY` once it is armed."""
+    """Relays connections, and delays each rename or unlink under a lock while it is armed."""
+
+    # See docs/formats/wire.md.
+    HEADER = struct.Struct("<IIIHQQ")
+    CHANGE_UNDER_LEASES = 218
 
     def __init__(self):
         self.armed, self.held, self.released, self.answered = (threading.Event() for _ in range(4))
-        self.held_socket = None
+        self.held_call = None
         self.listeners = []
 
     def start_listener(self, address, target):
@@ -47,19 +51,25 @@ class DelayingProxy:
             self.copy_bytes(client, node)
             responses.join()
 
+    def read_frames(self, source):
+        """Yield the method, the call ID and the bytes of each frame."""
+        with source.makefile("rb") as stream:
+            while len(header := stream.read(self.HEADER.size)) == self.HEADER.size:
+                _, body_length, payload_length, method, call_id, _ = self.HEADER.unpack(header)
+                yield method, call_id, header + stream.read(body_length + payload_length)
+
     def copy_bytes(self, source, destination):
         with suppress(OSError):
             destination.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-            while data := source.recv(1 << 16):
-                # The request names the directory in its change and in two preconditions.
-                if self.armed.is_set() and data.count(DIRECTORY.encode()) >= 3:
-                    self.armed.clear()
-                    self.held_socket = destination
+            for method, call_id, frame in self.read_frames(source):
+                # The mount repeats an unanswered request through the other nodes.
+                if method == self.CHANGE_UNDER_LEASES and self.armed.is_set():
+                    self.held_call = self.held_call or (destination, call_id)
                     self.held.set()
                     self.released.wait()
-                elif source is self.held_socket and self.released.is_set():
+                elif (source, call_id) == self.held_call:
                     self.answered.set()
-                destination.sendall(data)
+                destination.sendall(frame)
         with suppress(OSError):
             destination.shutdown(socket.SHUT_WR)
 
@@ -70,14 +80,13 @@ class CommitDelayingProxy(DelayingProxy):
     That is the last lease of `lock_group` that was renewed before the commit.
     """
 
-    # See docs/formats/wire.md. The prefix of each of these bodies identifies its lease.
-    HEADER = struct.Struct("<IIIHQQ")
+    # The prefix of each of these bodies identifies its lease.
     RENEW_LEASE, COMMITS, LEASE_PREFIX_LENGTH = 301, (303, 360, 362), 8
     ACQUIRE_PIN = 304
 
     def __init__(self):
         super().__init__()
-        self.lock_group = self.lock_lease = self.commit_lease = self.held_call = None
+        self.lock_group = self.lock_lease = self.commit_lease = None
 
     def copy_bytes(self, source, destination):
         def send_frame(frame, event):
@@ -87,11 +96,9 @@ class CommitDelayingProxy(DelayingProxy):
                 destination.sendall(frame)
 
         send_lock = threading.Lock()
-        with suppress(OSError, struct.error), source.makefile("rb") as stream:
+        with suppress(OSError):
             destination.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-            while header := stream.read(self.HEADER.size):
-                _, body_length, payload_length, method, call_id, _ = self.HEADER.unpack(header)
-                frame = header + stream.read(body_length + payload_length)
+            for method, call_id, frame in self.read_frames(source):
                 lease = frame[self.HEADER.size :][: self.LEASE_PREFIX_LENGTH]
                 event = None
                 if method in self.COMMITS and self.armed.is_set():
@@ -135,13 +142,14 @@ def run_proxied_cluster(directory, proxy, lease_timeout="2s"):
     cluster = Cluster(directory, "--no-tls", "--lease-timeout", lease_timeout)
     cluster.stop()
     cluster.proxy = proxy
-    for path in cluster.directory.glob("nodes/*.toml"):
-        text = path.read_text()
-        host, port = tomllib.loads(text)["address"].split(":")
-        with socket.create_server((host, 0)) as reservation:
-            target = reservation.getsockname()
-        path.write_text(f'listen_address = "{host}:{target[1]}"\n{text}')
-        cluster.proxy.start_listener((host, int(port)), target)
+    # Linux could assign a released port to the next node too.
+    with ExitStack() as reservations:
+        for path in cluster.directory.glob("nodes/*.toml"):
+            text = path.read_text()
+            host, port = tomllib.loads(text)["address"].split(":")
+            target = reservations.enter_context(socket.create_server((host, 0))).getsockname()
+            path.write_text(f'listen_address = "{host}:{target[1]}"\n{text}')
+            cluster.proxy.start_listener((host, int(port)), target)
     cluster.start()
     yield cluster
     cluster.stop()
@@ -155,7 +163,8 @@ def test_delayed_change_under_an_expired_lock_has_no_effect(
     proxied_cluster, start_mount, operation
 ):
     proxy = proxied_cluster.proxy
-    for event in (proxy.held, proxy.released, proxy.answered):
+    proxy.held_call = None
+    for event in (proxy.armed, proxy.held, proxy.released, proxy.answered):
         event.clear()
     mount, other_mount = (start_mount(cluster=proxied_cluster) for _ in range(2))
     journal, other_journal = (m.path / DIRECTORY / operation for m in (mount, other_mount))

@@ -3,7 +3,6 @@
 import ctypes
 import errno
 import fcntl
-import json
 import os
 import socket
 import sqlite3
@@ -15,7 +14,13 @@ import pytest
 from cluster_fixtures import wait_until
 from mount_calls import FLOCK_STRUCTURE, expect_error
 from test_mount_delayed_changes import CommitDelayingProxy, run_proxied_cluster
-from test_mount_lock_outages import fail_lock_call, open_on_two_mounts, pause_processes, try_lock
+from test_mount_lock_outages import (
+    fail_lock_call,
+    open_on_two_mounts,
+    pause_cluster,
+    pause_processes,
+    try_lock,
+)
 
 PENDING_BYTE = 1 << 30
 SQLITE_DOWNGRADE = [(fcntl.F_WRLCK, PENDING_BYTE + 2), (fcntl.F_RDLCK, PENDING_BYTE + 2)]
@@ -66,8 +71,7 @@ def fail_commit(connection, calls, start_fault):
 
 def fail_commit_and_expire_lease(cluster, mount, connection, successor, calls):
     def pause_nodes():
-        nodes = json.loads((cluster.directory / "cluster.json").read_text())["nodes"]
-        node_pause.enter_context(pause_processes(*(node["pid"] for node in nodes)))
+        node_pause.enter_context(pause_cluster(cluster))
 
     with ExitStack() as mount_pause:
         with ExitStack() as node_pause:
@@ -133,11 +137,9 @@ class LockProxy(CommitDelayingProxy):
 
     def copy_bytes(self, source, destination):
         send_lock = threading.Lock()
-        with suppress(OSError), source.makefile("rb") as stream:
+        with suppress(OSError):
             destination.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-            while len(header := stream.read(self.HEADER.size)) == self.HEADER.size:
-                _, body_length, payload_length, method, call_id, _ = self.HEADER.unpack(header)
-                frame = header + stream.read(body_length + payload_length)
+            for method, call_id, frame in self.read_frames(source):
                 if (source, call_id) in self.dropped_calls:
                     continue
                 if method == self.SET_LOCK and self.armed.is_set():

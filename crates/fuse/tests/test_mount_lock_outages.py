@@ -17,15 +17,26 @@ from cluster_fixtures import Cluster, wait_until
 from mount_calls import FLOCK_STRUCTURE, MIB, expect_error
 
 
+def is_stopped(process_id):
+    return "\nState:\tT" in Path(f"/proc/{process_id}/status").read_text()
+
+
 @contextmanager
 def pause_processes(*process_ids):
     try:
         for process_id in process_ids:
             os.kill(process_id, signal.SIGSTOP)
+        # All threads of a process continue to run until one has received the signal.
+        wait_until(lambda: all(map(is_stopped, process_ids)))
         yield
     finally:
         for process_id in process_ids:
             os.kill(process_id, signal.SIGCONT)
+
+
+def pause_cluster(cluster):
+    nodes = json.loads((cluster.directory / "cluster.json").read_text())["nodes"]
+    return pause_processes(*(node["pid"] for node in nodes))
 
 
 def rename_during(directory, run_fault):
@@ -59,8 +70,7 @@ def rename_during(directory, run_fault):
 
 def test_rename_under_a_valid_lock_survives_a_long_outage(start_mount, tmp_path):
     def pause_nodes():
-        nodes = json.loads((cluster.directory / "cluster.json").read_text())["nodes"]
-        with pause_processes(*(node["pid"] for node in nodes)):
+        with pause_cluster(cluster):
             time.sleep(6)
 
     with ExitStack() as stack:
@@ -112,9 +122,8 @@ def test_failed_lock_call_leaves_no_expired_lock(start_mount, tmp_path, lock_typ
             fcntl.flock(witness, fcntl.LOCK_EX)
             if lock_type == fcntl.F_UNLCK:
                 fcntl.lockf(stream, fcntl.LOCK_SH)
-            nodes = json.loads((cluster.directory / "cluster.json").read_text())["nodes"]
             with ExitStack() as mount_pause:
-                with pause_processes(*(node["pid"] for node in nodes)):
+                with pause_cluster(cluster):
                     fail_lock_call(stream, lock_type)
                     mount_pause.enter_context(pause_processes(mount.process.pid))
                 fcntl.flock(successor, fcntl.LOCK_EX)
