@@ -4,7 +4,7 @@
 
 **Cause.** Linux returns the cached pages before the first that fails.
 
-**Fix.** Before such an error response, the mount attaches to the caller. If the result is short, it restores the position and substitutes `EIO`. Successful reads cost nothing more.
+**Fix.** Before such an error response, the mount attaches to the caller. If the result is short, it restores the position and substitutes the error. Successful reads cost nothing more.
 
 The first fix covered only `read` and `pread`. The vectored calls now take the same path.
 

@@ -112,7 +112,8 @@ class MountActor(Actor):
         if error.errno == errno.ENOSPC:
             return "NoSpace"
         # EFAULT comes from a page of a mapping that could not be read.
-        if error.errno in (errno.EIO, errno.ENOTCONN, errno.ECONNABORTED, errno.EFAULT):
+        read_errors = errno.EFAULT, errno.ETIMEDOUT
+        if error.errno in (errno.EIO, errno.ENOTCONN, errno.ECONNABORTED, *read_errors):
             return "Unavailable" if name in ("read", "stat", "lookup") else "OutcomeUnknown"
         return "InvalidArgument"
 

@@ -279,10 +279,11 @@ impl AsyncFilesystem for Dispatcher {
         let file = self.0.locks.select_read_handle(&open_file, handle, owner);
         let data =
             open_file.read_range(&file, caller, is_direct, offset, size.into(), &self.0).await;
-        if data.is_err() && open_file.is_snapshot() {
-            self.0
-                .fail_whole_read(context.pid(), number, open_file.fetch_status().await?.size)
-                .await;
+        if let Err(error) = data
+            && open_file.is_snapshot()
+        {
+            let size = open_file.fetch_status().await?.size;
+            self.0.fail_whole_read(context.pid(), number, size, error).await;
         }
         let data = data?;
         // In any other read, an update would wait for the pages that the read has locked.

@@ -27,6 +27,13 @@ pub(crate) fn convert_error(error: Error) -> Errno {
     number
 }
 
+/// Converts the error of a `read`. SQLite would report `EIO` as a corrupt database, so a timeout differs.
+pub(crate) fn convert_read_error(error: Error) -> Errno {
+    let is_timeout = matches!(error.kind, ErrorKind::Unavailable | ErrorKind::OutcomeUnknown);
+    let number = convert_error(error);
+    if is_timeout { Errno::ETIMEDOUT } else { number }
+}
+
 /// Converts the error of a request with preconditions. If another machine has moved or replaced an
 /// expected entry, `ESTALE` makes the kernel resolve the path of its system call again.
 pub(crate) fn convert_namespace_error(error: Error) -> Errno {

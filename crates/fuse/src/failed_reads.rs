@@ -2,7 +2,7 @@
 //!
 //! If the kernel cannot fill a page, it returns the bytes before it, which looks like the end of the file.
 
-use fuser::INodeNo;
+use fuser::{Errno, INodeNo};
 use piecelog_client::ByteRange;
 
 use crate::mount::Mount;
@@ -11,13 +11,14 @@ use crate::short_counts::correct_short_call;
 use crate::system_call::{ReadCall, find_activity, find_read_call};
 
 impl Mount {
-    /// Must precede an error response to `thread_id` for the pages of the node `number`, whose file has
+    /// Must precede the response `error` to `thread_id` for the pages of the node `number`, whose file has
     /// `size` bytes. Returns `None` unless the caller is in a synchronous read and can be traced.
     pub(crate) async fn fail_whole_read(
         &self,
         thread_id: u32,
         number: INodeNo,
         size: u64,
+        error: Errno,
     ) -> Option<()> {
         // This waits until the caller has blocked.
         find_activity(thread_id).await;
@@ -30,7 +31,7 @@ impl Mount {
         correct_short_call(
             thread_id,
             range,
-            (-libc::EIO).into(),
+            (-error.code()).into(),
             moves_position.then_some(descriptor),
             range.start,
         )

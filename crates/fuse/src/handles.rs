@@ -15,7 +15,7 @@ use rustc_hash::FxHashMap;
 use crate::attributes::VersionStatus;
 use crate::batch::PendingVersion;
 use crate::caller::Caller;
-use crate::error::{Result, convert_error};
+use crate::error::{Result, convert_error, convert_read_error};
 use crate::holds::Hold;
 use crate::mount::Mount;
 use crate::mount_root::MountRoot;
@@ -154,7 +154,7 @@ impl OpenFile {
             }
             Access::Latest(_) => {
                 mount.shutdown.require_running()?;
-                Ok(self.file.read(offset, length).await.map_err(convert_error)?.data)
+                Ok(self.file.read(offset, length).await.map_err(convert_read_error)?.data)
             }
         }
     }

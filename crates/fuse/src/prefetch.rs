@@ -16,7 +16,7 @@ use piecelog_client::{ByteRange, Environment, Snapshot};
 use piecelog_runtime::Task;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
-use crate::error::{Result, convert_error};
+use crate::error::{Result, convert_read_error};
 
 const CHUNK_BYTES: u64 = 1 << 20;
 const MAX_DISTANCE_BYTES: u64 = 32 << 20;
@@ -57,7 +57,7 @@ impl Prefetcher {
         {
             return Ok(extract_range(chunks, range));
         }
-        self.snapshot.read(offset, length).await.map_err(convert_error)
+        self.snapshot.read(offset, length).await.map_err(convert_read_error)
     }
 
     /// Returns the chunks that cover `range` if the reader is sequential, and starts later ones.

@@ -24,7 +24,7 @@ use crate::caller::Caller;
 use crate::caller_memory::CallerBuffers;
 use crate::caller_stop::CallerStop;
 use crate::change_checks::ProcessLocks;
-use crate::error::{Result, convert_error};
+use crate::error::{Result, convert_error, convert_read_error};
 use crate::fill_values::FillDetector;
 use crate::handles::{OpenFile, settle_process_opens};
 use crate::mount::MountOptions;
@@ -161,7 +161,9 @@ impl Writer {
             Some(call) => (None, call),
             None => {
                 let guard = shutdown.admit_request()?;
-                self.commit_batch().await?;
+                // `EIO` means that the commit has timed out. See `convert_read_error`.
+                (self.commit_batch().await)
+                    .map_err(|error| if error == Errno::EIO { Errno::ETIMEDOUT } else { error })?;
                 let arguments = self.describe_call(request).await?;
                 let remainder = ByteRange::new(offset, offset + arguments.byte_count);
                 self.settle_other_batches(other_opens, remainder).await;
@@ -170,7 +172,7 @@ impl Writer {
                     first_request: request,
                     arguments,
                     remainder,
-                    chunks: fetch_chunks(file, remainder).await.map_err(convert_error)?,
+                    chunks: fetch_chunks(file, remainder).await.map_err(convert_read_error)?,
                     _token: shutdown.register_call(),
                 };
                 (Some(guard), call)

@@ -1,11 +1,14 @@
-"""A read of a pinned version that cannot reach the cluster."""
+"""A read that cannot reach the cluster."""
 
 import errno
 import os
+import sqlite3
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
+from contextlib import ExitStack, closing
 
+import pytest
 from mount_calls import MIB, expect_error
+from test_mount_lock_outages import pause_cluster
 
 import piecelog
 
@@ -17,7 +20,7 @@ def test_failed_read_returns_no_short_count_and_keeps_the_position(private_clust
     with path.open("rb", buffering=0) as stream:
         stream.read(1)
         private_cluster.stop()
-        with expect_error(errno.EIO):
+        with expect_error(errno.ETIMEDOUT):
             stream.read(4 * MIB)
         assert stream.tell() == 1
 
@@ -25,7 +28,7 @@ def test_failed_read_returns_no_short_count_and_keeps_the_position(private_clust
 def test_failed_vectored_read_returns_no_short_count(private_cluster, start_mount):
     def assert_failure(stream, offset):
         buffers = [bytearray(1), bytearray(4 * MIB)]
-        with expect_error(errno.EIO):
+        with expect_error(errno.ETIMEDOUT):
             if offset is None:
                 os.readv(stream.fileno(), buffers)
             else:
@@ -42,3 +45,31 @@ def test_failed_vectored_read_returns_no_short_count(private_cluster, start_moun
             stream.read(1)
         private_cluster.stop()
         list(executor.map(assert_failure, streams, offsets))
+
+
+@pytest.mark.parametrize("mode", ["rw", "ro"])
+def test_sqlite_reports_no_corruption_in_an_outage(private_cluster, start_mount, mode):
+    with closing(sqlite3.connect(":memory:")) as source:
+        source.execute("create table t(x)")
+        source.executemany("insert into t values(zeroblob(3000))", [()] * 2000)
+        source.commit()
+        with piecelog.connect(private_cluster.config) as client:
+            client.create("/db").write(0, source.serialize())
+    path = start_mount("--timeout", "2s", cluster=private_cluster).path / "db"
+    with closing(sqlite3.connect(f"file:{path}?mode={mode}", uri=True)) as connection:
+        connection.executescript("begin; select * from sqlite_schema")
+        with pause_cluster(private_cluster), pytest.raises(sqlite3.DatabaseError) as error:
+            connection.execute("select count(*) from t")
+    assert error.value.sqlite_errorname == "SQLITE_IOERR_READ"
+
+
+def test_read_whose_batch_times_out_reports_the_timeout(private_cluster, start_mount):
+    mount = start_mount("--batch-writes", "--timeout", "2s", cluster=private_cluster)
+    descriptor = os.open(mount.path / "grid", os.O_RDWR | os.O_CREAT)
+    try:
+        os.write(descriptor, b"data")
+        with pause_cluster(private_cluster), expect_error(errno.ETIMEDOUT):
+            os.pread(descriptor, 4, 0)
+    finally:
+        with expect_error(errno.EIO):
+            os.close(descriptor)

@@ -113,7 +113,7 @@ def test_failed_read_of_an_unknown_caller_returns_no_short_count(private_cluster
     with (mount.path / "grid").open("rb", buffering=0) as stream:
         stream.read(1)
         private_cluster.stop()
-        assert get_result_or_error(stream.readinto, bytearray(4 * MIB)) == "EIO"
+        assert get_result_or_error(stream.readinto, bytearray(4 * MIB)) == "ETIMEDOUT"
 
 
 def test_name_of_a_version_can_be_created(path, file):
