@@ -11,4 +11,8 @@ Once the lease has expired, that range refuses each new lock of the process. For
 **Open.** No fix was tried. The mount could ignore the expired shared ranges of a holder with a failed request. But a program that still relies on them could then combine the states
 before and after another machine's transaction, which is worse than an error.
 
+The mount cannot tell the two apart: SQLite's calls are those of a program that keeps its shared range on purpose. Repeating the failed unlock would not help, because it covers only the pending byte.
+
+**Cost.** Availability only: no statement returns a wrong result, and the close of that connection ends the errors. No code has changed.
+
 **Test.** `test_failed_unlock_of_the_pending_byte_stops_no_other_database` is expected to fail.

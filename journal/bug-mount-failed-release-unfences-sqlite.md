@@ -11,6 +11,6 @@ so the expiry of the lease no longer fenced the process, which was a regression.
 **Fix.** A holder records the exclusive ranges whose unlock or downgrade has failed. While it has any, and still holds a range, its process gets `ESTALE` for each change but an append.
 A successful request for those ranges, or a `close`, ends that. SQLite makes such requests at the end of its next statement.
 
-**Cost.** Until then, the process cannot change unrelated files either, even if the failed request was never applied. Each change scans the lock table once more.
+**Cost.** Until then, the process cannot change unrelated files either, even if the failed request was never applied ([bug-mount-idle-connection-fences-process.md](bug-mount-idle-connection-fences-process.md)). Each change scans the lock table once more.
 
 **Test.** `test_failed_unlock_keeps_the_fence_of_an_expired_exclusive_lock` and `test_failed_sqlite_downgrade_deletes_no_journal_of_another_mount`.

@@ -126,6 +126,26 @@ def test_failed_unlock_of_the_pending_byte_stops_no_other_database(start_mount, 
     pytest.fail("each query of another database has failed")
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="its process is fenced")
+def test_idle_connection_after_a_failed_commit_stops_no_other_database(start_mount, tmp_path):
+    with run_proxied_cluster(tmp_path / "cluster", LockProxy(), "60s") as cluster:
+        directory = start_mount("--timeout", "4s", cluster=cluster).path
+        with (
+            connect_databases(directory / "db") as (connection,),
+            connect_databases(directory / "unrelated") as (unrelated,),
+        ):
+            fail_commit(connection, SQLITE_UNLOCK, cluster.proxy.armed.set)
+            cluster.proxy.armed.clear()
+            with suppress(sqlite3.OperationalError):
+                unrelated.execute("insert into t values(1)")
+            connection.close()
+            unrelated.execute("insert into t values(2)")
+            rows = unrelated.execute("select x from t").fetchall()
+    if rows == [(2,)]:
+        pytest.fail("another database was writable only after the close of the failed connection")
+    assert rows == [(1,), (2,)]
+
+
 class LockProxy(CommitDelayingProxy):
     """While armed, stores `SetLock` requests for `send_held_frames`, or drops their responses."""
 
