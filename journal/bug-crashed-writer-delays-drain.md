@@ -11,3 +11,6 @@ unreadable files, and did not mention absent disks, whose return makes them read
 tell such pieces from live ones. The message now names this wait, and asks for all disks before any file is removed.
 
 **Test.** `an_unsettled_piece_does_not_delay_a_drain` is expected to fail.
+
+**Cost.** A drain or removal that overlaps a writer's crash waits for up to `lease_timeout` (61 to 64 s instead of 2 s above). No data is at risk,
+and the new message costs nothing.

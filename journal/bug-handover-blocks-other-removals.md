@@ -12,3 +12,6 @@ three commands, so a failover between them would lose an operator's removal. Dro
 The waiting command now advises starting the node or `node remove --lost`.
 
 **Test.** `a_handover_delays_no_other_removal_at_level_2` is expected to fail, and its counterpart at level 3 passes.
+
+**Cost.** Before the upgrade, a removed node that is down during its handover keeps all other removed and lost nodes in the map, and blocks `piecelog upgrade`,
+until an operator starts it or declares it lost. The groups still replace those nodes at once. Only a message changed, which costs nothing.

@@ -17,3 +17,5 @@ repair has replaced the copies, which exceeds the default timeout of 60 s. No da
 | The client does so for a request that is slow | It multiplies the requests to all overloaded nodes, which are much more common than this fault |
 
 **Test.** `a_read_succeeds_while_its_holders_hang_on_different_pieces` is expected to fail.
+
+**Cost.** No code changed. Such a read fails at its timeout, or waits for the repair (91 s in the simulator).
