@@ -20,8 +20,6 @@ A member also slept 10 ms for each offered piece that it could not repair, so 10
 and while two members of a former group are down. Below feature level 3, a lost node leaves the map only after all pending handovers,
 although its groups replace it at once.
 
-## Still open
+## Remainder
 
-Nodes that are removed while they are down or still lack the disk show no pieces, so the only copies on those disks stay unreadable
-(`a_removal_waits_for_absent_disks_with_the_only_copies`). That takes three absent disks in one group. Waiting for every such node
-would block the ordinary removal of a node with a dead disk. Telling the cases apart needs a check of all live pieces, which `fsck` does.
+Nodes that were removed while they were down or still lacked the disk showed no pieces: `bug-removal-drops-absent-disks.md`.

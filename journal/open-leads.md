@@ -15,6 +15,5 @@ Seen once, and not examined:
 - A running node did not create its deleted `snapshots` directory again within 8 s. `fsck` reported it.
 - `fsck` stays clean if `identity` belongs to another node.
 - A node aborts if it can start exactly three threads.
-- A node that is killed while it is still in some groups may be removed without a handover.
 - `settings --retention 10y` is refused as above 10 years. A cluster that is formed again from the same files accepts revoked tokens.
 - By the code, the release of a `flock` commits no batch of a process that only inherited the descriptor.

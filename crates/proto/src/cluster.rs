@@ -209,6 +209,13 @@ impl ClusterMap {
         self.nodes.iter().filter(|(_, info)| info.state != NodeState::Lost).map(|(&node, _)| node)
     }
 
+    /// Returns whether all voters of `group` are lost. The further hosts of a pending change do not
+    /// vote yet.
+    pub fn is_group_lost(&self, group: GroupId) -> bool {
+        let is_lost = |host| self.nodes.get(host).is_none_or(|node| node.state == NodeState::Lost);
+        self.raft_groups[&group].iter().take(REPLICA_COUNT).all(is_lost)
+    }
+
     pub fn list_log_groups(&self) -> impl Iterator<Item = GroupId> + '_ {
         self.raft_groups.keys().copied().filter(|&group| group != GroupId::ROOT)
     }

@@ -14,6 +14,7 @@ mod disk_health;
 mod epoch_gate;
 mod handlers;
 mod handover;
+mod live_pieces;
 mod membership;
 mod node;
 mod options;
@@ -39,6 +40,7 @@ use piecelog_rpc::Router;
 use piecelog_runtime::Task;
 
 pub use self::commands::apply_storage_commands;
+pub use self::live_pieces::wait_for_readable_pieces;
 use self::node::StorageNode;
 pub use self::options::StorageOptions;
 pub use self::placement::{ClusterUsage, SlotDeficits, plan_storage_commands};

@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 
 use futures::future::try_join_all;
 use piecelog_client::{Client, EntryKind, ErrorKind, FileKey, Result};
-use piecelog_proto::cluster::{NodeState, REPLICA_COUNT};
 use piecelog_proto::file_listing::{ListFiles, ListStoredFiles};
 use piecelog_proto::path::StorePath;
 use piecelog_proto::{FileId, GroupId};
@@ -19,10 +18,7 @@ pub async fn list_retained_files(
     let (map, mut removed_files) = (client.router().get_map(), BTreeSet::new());
     // This listing comes first, so that a file that is created in between is not in it.
     if map.has_format_version(3) && StorePath::parse(path)?.components().next().is_none() {
-        let is_lost = |host| map.nodes.get(host).is_none_or(|node| node.state == NodeState::Lost);
-        // The further hosts of a pending change do not vote yet.
-        let groups = (map.list_log_groups())
-            .filter(|id| !map.raft_groups[id].iter().take(REPLICA_COUNT).all(is_lost));
+        let groups = map.list_log_groups().filter(|&group| !map.is_group_lost(group));
         let listings = Vec::from_iter(groups.map(|group| list_stored_files(client, group)));
         removed_files.extend(try_join_all(listings).await?.into_iter().flatten());
     }

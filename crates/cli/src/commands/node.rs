@@ -28,9 +28,10 @@ use crate::arguments::GlobalOptions;
 const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 const QUERY_TIMEOUT: Duration = Duration::from_secs(3);
 const SPINNER_INTERVAL: Duration = Duration::from_millis(200);
-const HANDOVER_ADVICE: &str = "A node must hand over its pieces, and before `piecelog upgrade` a \
-    removal also waits for all other removed nodes. Start each of these that is down, or run \
-    `piecelog node remove --lost NAME` if it will not return.";
+const HANDOVER_ADVICE: &str = "A node must hand over its pieces. A removal also waits while a log \
+    group is down or `piecelog fsck` reports unreadable pieces, which the node may have on an absent \
+    disk, and before `piecelog upgrade` for all other removed nodes. Start each node with all of its \
+    disks. If a node will not return with them, stop it and run `piecelog node remove --lost NAME`.";
 
 #[derive(Subcommand)]
 pub enum NodeCommand {

@@ -3,11 +3,11 @@
 //! A complete change does not prove that, because repair skips the pieces that no member lists.
 
 use piecelog_proto::plan::PieceLocation;
-use piecelog_proto::reclamation::{ListLivePieces, PieceState};
+use piecelog_proto::reclamation::PieceState;
 use piecelog_proto::{Epoch, GroupId};
-use tokio::time::Instant;
 
-use super::node::{QUERY_TIMEOUT, StorageNode};
+use super::live_pieces::fetch_live_pieces;
+use super::node::StorageNode;
 use super::reclamation::query_piece_states;
 
 pub async fn release_damaged_files(node: &StorageNode, first_epoch: Epoch) {
@@ -38,12 +38,7 @@ fn has_caught_up(node: &StorageNode, first_epoch: Epoch) -> bool {
 async fn wait_for_live_pieces(node: &StorageNode, group: GroupId) {
     let mut next_cursor = Some(Default::default());
     while let Some(cursor) = next_cursor {
-        let (request, deadline) =
-            (ListLivePieces { group, file: None, cursor }, Instant::now() + QUERY_TIMEOUT);
-        let Ok(page) = node.cluster_router.call_group(group, &request, deadline).await else {
-            tokio::time::sleep_until(deadline).await;
-            continue;
-        };
+        let page = fetch_live_pieces(&node.cluster_router, group, cursor).await;
         for pieces in page.pieces.chunks(node.options.page_piece_count) {
             wait_until_stored_or_dead(node, pieces).await;
         }

@@ -109,7 +109,7 @@ async fn send_offer(
         Some(Part::Shard { slot, .. }) => PartKind::Slot(slot),
         _ => PartKind::Copy,
     };
-    let statuses = probe_parts(node, member, &request.pieces, kind).await?;
+    let statuses = probe_parts(&node.cluster_router, member, &request.pieces, kind).await?;
     Ok(statuses.iter().map(|status| matches!(status, FragmentStatus::Found { .. })).collect())
 }
 

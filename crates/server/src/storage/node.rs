@@ -115,16 +115,7 @@ impl StorageNode {
         request: &R,
         timeout: Duration,
     ) -> Result<(R::Response, Bytes), RpcError> {
-        let router = &self.cluster_router;
-        let endpoint = router.get_endpoint(recipient).ok_or(RpcError::StaleMap)?;
-        let deadline = Instant::now() + timeout;
-        let call =
-            router.pool().call_with_payload(&endpoint, request, Payload::default(), deadline);
-        let result = call.await;
-        if let Err(RpcError::StaleMap) = result {
-            router.request_map_refresh(Some(&endpoint));
-        }
-        result
+        call_node(&self.cluster_router, recipient, request, timeout).await
     }
 
     /// Chooses at random, so that a replica that lags or is cut off delays only some queries.
@@ -139,4 +130,20 @@ impl StorageNode {
     pub async fn sleep_with_jitter(&self, duration: Duration) {
         tokio::time::sleep(self.environment.add_jitter(duration)).await;
     }
+}
+
+pub async fn call_node<R: Request>(
+    router: &ClusterRouter,
+    recipient: NodeId,
+    request: &R,
+    timeout: Duration,
+) -> Result<(R::Response, Bytes), RpcError> {
+    let endpoint = router.get_endpoint(recipient).ok_or(RpcError::StaleMap)?;
+    let deadline = Instant::now() + timeout;
+    let call = router.pool().call_with_payload(&endpoint, request, Payload::default(), deadline);
+    let result = call.await;
+    if let Err(RpcError::StaleMap) = result {
+        router.request_map_refresh(Some(&endpoint));
+    }
+    result
 }

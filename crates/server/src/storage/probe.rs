@@ -3,12 +3,13 @@
 use piecelog_proto::limits::MAX_FETCH_FRAGMENTS;
 use piecelog_proto::storage::{FetchFragments, FetchParts, Fragment, FragmentStatus, PartKind};
 use piecelog_proto::{NodeId, PieceId, RpcError};
+use piecelog_rpc::ClusterRouter;
 
-use super::node::{QUERY_TIMEOUT, StorageNode};
+use super::node::{QUERY_TIMEOUT, call_node};
 
 /// Returns the status of the part of `kind` of each of `pieces` on `holder`.
 pub async fn probe_parts(
-    node: &StorageNode,
+    router: &ClusterRouter,
     holder: NodeId,
     pieces: &[PieceId],
     kind: PartKind,
@@ -19,11 +20,11 @@ pub async fn probe_parts(
         // A node of format version 1 does not serve `FetchParts`.
         let response = if kind == PartKind::Copy {
             let request = FetchFragments { fragments: fragments.collect() };
-            node.call_node(holder, &request, QUERY_TIMEOUT).await?
+            call_node(router, holder, &request, QUERY_TIMEOUT).await?
         } else {
             let parts = fragments.map(|fragment| (fragment, kind)).collect();
             let request = FetchParts { parts, min_length: u32::MAX };
-            node.call_node(holder, &request, QUERY_TIMEOUT).await?
+            call_node(router, holder, &request, QUERY_TIMEOUT).await?
         };
         statuses.extend(response.0);
     }

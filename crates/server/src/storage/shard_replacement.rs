@@ -43,7 +43,9 @@ pub async fn decide_puts(
 ) -> Vec<Decision> {
     let create_slots = |&piece| StoredSlots::from([(node.id, get_stored_slot(node, piece))]);
     let mut stored_slots = Vec::from_iter(pieces.iter().map(create_slots));
-    let probe_peer = async |peer| (peer, probe_parts(node, peer, pieces, PartKind::Stripes).await);
+    let probe_peer = async |peer| {
+        (peer, probe_parts(&node.cluster_router, peer, pieces, PartKind::Stripes).await)
+    };
     let mut probes = FuturesUnordered::new();
     for &peer in peers.iter().filter(|&&peer| is_reachable(peer)) {
         probes.push(probe_peer(peer));

@@ -399,14 +399,90 @@ fn a_new_root_leader_waits_for_the_handover_of_nodes_that_are_down() {
     });
 }
 
-/// Known issue: a node does not know which pieces its absent disk has.
+/// Removes the drained nodes at `indexes`, and fails if one of them leaves the map.
+async fn check_removals_wait(cluster: &TestCluster, client: &Client, indexes: &[usize]) {
+    change_nodes(cluster, client, indexes, NodeChange::Remove).await;
+    sleep(Duration::from_secs(20)).await;
+    let node_count = cluster.get_map().nodes.len();
+    assert_eq!(node_count, cluster.machines.len(), "the nodes with the only copies were removed");
+}
+
 #[test]
-#[should_panic(expected = "the nodes with the only copies were removed")]
 fn a_removal_waits_for_absent_disks_with_the_only_copies() {
     run_with_storage_nodes(3, async |cluster, client, file| {
         drain_three_nodes(cluster, client, file).await;
-        change_nodes(cluster, client, &[3, 4, 5], NodeChange::Remove).await;
-        sleep(Duration::from_secs(20)).await;
-        assert!(cluster.get_map().nodes.len() > 6, "the nodes with the only copies were removed");
+        check_removals_wait(cluster, client, &[3, 4, 5]).await;
+        restart_nodes(cluster, &[3], None).await;
+        cluster.wait_for_map(|map| map.nodes.len() == 6).await;
+        check_handover(cluster, client, &[]).await;
     });
+}
+
+#[test]
+fn a_removal_waits_for_unmounted_disks_with_needed_shards() {
+    run_with_storage_nodes(6, async |cluster, client, file| {
+        append_pieces(file, 32).await;
+        let indexes = [3, 4, 5];
+        indexes.iter().for_each(|&index| _ = cluster.configs.nodes[index].data_directories.pop());
+        let all_indexes = Vec::from_iter(FIRST_STORAGE_INDEX..9);
+        all_indexes.iter().for_each(|&index| cluster.cut_power(index));
+        cluster.start_nodes(all_indexes).await;
+        replace_storage_nodes(cluster, client, 6).await;
+        check_removals_wait(cluster, client, &indexes).await;
+        for index in indexes {
+            cluster.cut_power(index);
+            cluster.configs.nodes[index].data_directories.push("/second".into());
+        }
+        cluster.start_nodes(indexes).await;
+        cluster.wait_for_map(|map| map.nodes.len() == 12).await;
+        check_handover(cluster, client, &[]).await;
+    });
+}
+
+#[test]
+fn a_removal_waits_for_down_nodes_with_the_only_copies_unless_they_are_lost() {
+    run_with_storage_nodes(3, async |cluster, client, file| {
+        drain_three_nodes(cluster, client, file).await;
+        let nodes = [3, 4, 5].map(|index| cluster.get_node_id(index));
+        (3..6).for_each(|index| cluster.machines[index].pause_process());
+        cluster.wait_for_map(|map| nodes.iter().all(|&node| !map.is_node_up(node))).await;
+        check_removals_wait(cluster, client, &[3, 4, 5]).await;
+        change_nodes(cluster, client, &[3, 4, 5], NodeChange::DeclareLost).await;
+        cluster.wait_for_map(|map| map.nodes.len() == 6).await;
+    });
+}
+
+#[test]
+fn a_removal_ends_once_the_file_with_unreadable_pieces_is_removed() {
+    run_with_storage_nodes(3, async |cluster, client, file| {
+        drain_three_nodes(cluster, client, file).await;
+        check_removals_wait(cluster, client, &[3, 4, 5]).await;
+        client.remove("/grid").await.unwrap();
+        cluster.wait_for_map(|map| map.nodes.len() == 6).await;
+    });
+}
+
+/// The file has copies, shards, packs of small writes, and pieces whose first chunks are released.
+#[test]
+fn a_removal_waits_for_no_dead_disk_or_down_node_while_all_pieces_are_readable() {
+    for storage_node_count in [5, 8] {
+        run_with_storage_nodes(storage_node_count, async |cluster, client, file| {
+            append_pieces(file, 16).await;
+            file.set_retention(Some(Duration::ZERO), Some(0)).await.unwrap();
+            for index in 0..16 {
+                let content = create_piece_content().slice(..100 << (index % 12));
+                file.write(index * PIECE_BYTES as u64, content).await.unwrap();
+            }
+            sleep(Duration::from_secs(30)).await;
+            restart_nodes(cluster, &[3], Some(DirectoryFault::Dead)).await;
+            drain_nodes(cluster, client, &[3]).await;
+            cluster.machines[4].pause_process();
+            drain_nodes(cluster, client, &[4]).await;
+            cluster.cut_power(5);
+            sleep(Duration::from_secs(10)).await;
+            change_nodes(cluster, client, &[3, 4], NodeChange::Remove).await;
+            sleep(Duration::from_secs(10)).await;
+            assert_eq!(cluster.get_map().nodes.len(), cluster.machines.len() - 2);
+        });
+    }
 }

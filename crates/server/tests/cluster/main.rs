@@ -31,6 +31,7 @@ mod path_races;
 mod permissions;
 mod raft_files;
 mod recovery;
+mod recovery_upgrade;
 mod rename_barriers;
 mod replaced_files;
 mod replaced_machines;

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use piecelog_client::{Client, File};
+use piecelog_proto::cluster::NodeRoles;
 use piecelog_proto::membership::{NodeChange, RecoverGroups};
 use piecelog_proto::namespace::HoldFiles;
 use piecelog_proto::{ErrorKind, GroupId, NodeId};
@@ -124,6 +125,26 @@ fn a_recovery_ends_although_a_log_group_has_no_survivor() {
         sleep(Duration::from_secs(10)).await;
         let client = cluster.connect_client().await;
         assert!(piecelog_admin::verify_path(&client, "/", drop).await.unwrap().is_success());
+    });
+}
+
+#[test]
+fn a_removal_waits_for_a_log_group_until_all_of_its_voters_are_lost() {
+    run_with_separate_log_group(async |cluster, client, log_indexes| {
+        let index = cluster.add_machine();
+        cluster.configs.nodes[index].roles = NodeRoles { log: false, storage: true };
+        cluster.start_nodes([index]).await;
+        let node = cluster.get_node_id(index);
+        cluster.wait_for_map(|map| map.nodes.len() == 7).await;
+        change_node(&client, node, NodeChange::Drain).await.unwrap();
+        cluster.wait_for_map(|map| map.count_groups(node) == 0).await;
+        let lost_nodes = [0, 1, 2].map(|index| cluster.get_node_id(log_indexes[index]).to_string());
+        log_indexes.iter().for_each(|&index| cluster.wipe_node(index));
+        change_node(&client, node, NodeChange::Remove).await.unwrap();
+        sleep(Duration::from_secs(20)).await;
+        assert!(cluster.get_map().nodes.contains_key(&node), "no piece could be checked");
+        piecelog_admin::recover_groups(&client, &lost_nodes).await.unwrap();
+        cluster.wait_for_map(|map| !map.nodes.contains_key(&node)).await;
     });
 }
 
