@@ -10,8 +10,8 @@ use piecelog_erasure::encode_piece;
 use piecelog_proto::cluster::{ClusterMap, NodeRoles, Redundancy};
 use piecelog_proto::membership::NodeChange;
 use piecelog_proto::storage::{UploadCause, UploadPart, UploadPiece};
-use piecelog_proto::{Epoch, ErrorKind, GroupId, PieceId, RpcError};
-use tokio::time::Instant;
+use piecelog_proto::{Epoch, ErrorKind, GroupId, NodeId, PieceId, RpcError};
+use tokio::time::{Instant, sleep};
 
 use crate::fixture::{TestCluster, change_node, create_spec, run_unstarted, wait_until_resolved};
 
@@ -94,6 +94,84 @@ fn two_stopped_members_are_rebuilt_and_the_rebuilt_shards_are_sources() {
             .await;
         }
         [7, 8].into_iter().for_each(|index| cluster.cut_power(index));
+    });
+}
+
+/// Makes the only spare of seven nodes the former holder of a slot, in changes that wait for a member
+/// that is down. Returns that member, long after its replacement timeout.
+async fn stop_member_during_change(cluster: &mut TestCluster, client: &Client) -> NodeId {
+    let [down_node, spare_node] = [3, 9].map(|index| cluster.get_node_id(index));
+    cluster.cut_power(3);
+    change_node(client, spare_node, NodeChange::Drain).await.unwrap();
+    sleep(Duration::from_secs(5)).await;
+    change_node(client, spare_node, NodeChange::Activate).await.unwrap();
+    sleep(Duration::from_secs(120)).await;
+    down_node
+}
+
+/// Known issue: the spare node may take another slot only once the change is complete.
+#[test]
+#[should_panic(expected = "the member that is down was not replaced")]
+fn a_member_that_dies_during_a_change_is_replaced_by_a_former_holder() {
+    run_coded_cluster(7, async |cluster, client, _| {
+        stop_member_during_change(cluster, client).await;
+        let map = cluster.get_map();
+        assert!(has_only_running_members(&map), "the member that is down was not replaced");
+    });
+}
+
+#[test]
+fn a_member_that_dies_during_a_change_is_replaced_once_it_is_declared_lost() {
+    run_coded_cluster(7, async |cluster, client, _| {
+        let node = stop_member_during_change(cluster, client).await;
+        change_node(client, node, NodeChange::DeclareLost).await.unwrap();
+        assert_eq!(wait_for_stored_percent(client).await, 153);
+    });
+}
+
+/// One change moves two slots of a group of eight nodes: that of a node that stays active, and that of
+/// a removed node, whose successor is then lost. Returns the removed node, two minutes later.
+async fn lose_successor_during_change(cluster: &mut TestCluster, client: &Client) -> NodeId {
+    let map = cluster.get_map();
+    let (id, group) = map.storage_groups.iter().find(|(_, group)| group.scheme.is_coded()).unwrap();
+    let members = &group.current.members;
+    let nodes = Vec::from_iter((0..cluster.machines.len()).map(|index| cluster.get_node_id(index)));
+    let find_index = |node| nodes.iter().position(|&other| other == node).unwrap();
+    let get_member = |map: &ClusterMap, slot: usize| map.storage_groups[id].current.members[slot];
+    // The pause keeps the change incomplete.
+    cluster.machines[find_index(members[5])].pause_process();
+    for (slot, change) in [(0, NodeChange::Drain), (1, NodeChange::Remove)] {
+        change_node(client, members[slot], change).await.unwrap();
+        cluster.wait_for_map(|map| get_member(map, slot) != members[slot]).await;
+    }
+    change_node(client, members[0], NodeChange::Activate).await.unwrap();
+    let successor = get_member(&cluster.get_map(), 1);
+    cluster.cut_power(find_index(successor));
+    change_node(client, successor, NodeChange::DeclareLost).await.unwrap();
+    cluster.machines[find_index(members[5])].resume_process();
+    sleep(Duration::from_secs(120)).await;
+    members[1]
+}
+
+/// Known issue: the change waits for the lost member, and a removed node cannot take its slot back.
+#[test]
+#[should_panic(expected = "the removal has not ended")]
+fn a_removal_ends_although_its_successor_is_lost_during_a_change() {
+    run_coded_cluster(8, async |cluster, client, _| {
+        let node = lose_successor_during_change(cluster, client).await;
+        assert!(!cluster.get_map().nodes.contains_key(&node), "the removal has not ended");
+    });
+}
+
+#[test]
+fn a_removal_whose_successor_is_lost_can_be_cancelled_and_repeated() {
+    run_coded_cluster(8, async |cluster, client, _| {
+        let node = lose_successor_during_change(cluster, client).await;
+        change_node(client, node, NodeChange::Activate).await.unwrap();
+        wait_for_stored_percent(client).await;
+        change_node(client, node, NodeChange::Remove).await.unwrap();
+        cluster.wait_for_map(|map| !map.nodes.contains_key(&node)).await;
+        assert_eq!(wait_for_stored_percent(client).await, 153);
     });
 }
 

@@ -209,8 +209,8 @@ fn a_rolling_restart_delays_no_write_by_an_election_timeout() {
     });
 }
 
-#[test]
-fn open_files_stay_usable_without_the_root_group() {
+/// Writes an open file while the root group is down, after restarts of `restarted_indexes`.
+fn check_write_without_root_group(restarted_indexes: &[usize]) {
     let mut spec = create_spec(9);
     spec.settings.log_group_count = 1;
     for (index, node) in spec.nodes.iter_mut().enumerate() {
@@ -229,9 +229,25 @@ fn open_files_stay_usable_without_the_root_group() {
         assert_eq!(BTreeSet::from_iter(root_indexes.iter().map(|index| index % 3)).len(), 3);
         root_indexes.into_iter().for_each(|index| cluster.cut_power(index));
         assert_eq!(client.stat("/file").await.unwrap_err().kind, ErrorKind::Unavailable);
+        for &index in restarted_indexes {
+            cluster.shut_down_node(index).await;
+            cluster.start_nodes([index]).await;
+        }
         file.write(0, "data".into()).await.unwrap();
         assert_eq!(read_text(&file).await.unwrap(), "data");
     });
+}
+
+#[test]
+fn open_files_stay_usable_without_the_root_group() {
+    check_write_without_root_group(&[]);
+}
+
+/// Known issue: a storage node accepts uploads only in epochs that began after its start (I9).
+#[test]
+#[should_panic(expected = "has not rejoined its storage groups")]
+fn open_files_stay_writable_after_restarts_without_the_root_group() {
+    check_write_without_root_group(&[6, 7]);
 }
 
 #[test]
