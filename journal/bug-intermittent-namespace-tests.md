@@ -17,7 +17,7 @@ because it does not recall requests.
 
 | Variant | Failures before | Failures after |
 |---|---|---|
-| As in CI | 1 of 225 | 0 of 450 |
+| As in CI | 1 of 225 | 0 of 359 |
 | The mount keeps running, and the directory is absent for 20 ms more | 6 of 6 | 0 of 72 |
 
 The nine cases of `test_running_call_does_not_use_a_directory_that_takes_its_path` pass the second variant unchanged (18 runs),
