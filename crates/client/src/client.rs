@@ -371,7 +371,9 @@ impl Client {
             build_request(ChangeNamespace { request_id, known_revision, change: change.clone() });
         let start_time = self.lock_observed_paths().begin_call();
         let result = router.call_group(GroupId::ROOT, &request, deadline).await;
-        let entry = result.map_err(classify_failed_change)?;
+        let entry = result.map_err(classify_failed_change).inspect_err(|error| {
+            self.lock_observed_paths().record_failed_change(&change, error.kind, start_time);
+        })?;
         self.lock_observed_paths().record_change(&change, entry.kind, start_time);
         Ok(entry)
     }

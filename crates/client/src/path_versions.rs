@@ -94,7 +94,13 @@ impl File {
             },
         };
         let start_time = self.begin_tag_call();
-        let (Some(version), _) = self.send_request(build_request).await? else { return Ok(None) };
+        let result = self.send_request(build_request).await.inspect_err(|error| {
+            self.observe_selection(&selector, Err(error), start_time);
+            if let VersionAction::AddTag(tag) = action {
+                self.observe_refused_tag(tag, error, start_time);
+            }
+        });
+        let (Some(version), _) = result? else { return Ok(None) };
         self.session.observe_version(self.key, version);
         if let VersionAction::AddTag(tag) = action {
             self.observe_selection(&selector, Ok(version), start_time);

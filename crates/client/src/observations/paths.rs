@@ -15,7 +15,7 @@ use crate::DirectoryEntry;
 enum PathState {
     Present(EntryKind),
     Absent,
-    /// Overlapping calls disagreed.
+    /// Overlapping calls disagreed, or an error may have concerned this path.
     #[default]
     Unknown,
 }
@@ -127,8 +127,13 @@ impl ObservedPaths {
             NamespaceChange::Remove { path } => {
                 self.record_state(path.as_str(), PathState::Absent, start_time);
             }
+            // The new entry has no descendants.
+            NamespaceChange::CreateDirectory { path, exist_ok: false }
+            | NamespaceChange::CreateOwned { path, .. } => {
+                let observation = self.record_state(path.as_str(), state, start_time);
+                observation.subtree_change_time = observation.end_time;
+            }
             NamespaceChange::CreateFile { path, .. }
-            | NamespaceChange::CreateOwned { path, .. }
             | NamespaceChange::CreateDirectory { path, .. }
             | NamespaceChange::CloneFile { target: path, .. }
             | NamespaceChange::SetAttributes { path, .. }
@@ -138,6 +143,39 @@ impl ObservedPaths {
             // The result does not tell the name of the backup.
             NamespaceChange::LinkBackup { .. } => {}
         }
+    }
+
+    /// Records that the entry which `change` names may be absent, or of another type.
+    pub(crate) fn record_failed_change(
+        &mut self,
+        change: &NamespaceChange,
+        error_kind: ErrorKind,
+        start_time: LogicalTime,
+    ) {
+        let (path, state) = match (change, error_kind) {
+            (
+                NamespaceChange::Rename { target: path, .. }
+                | NamespaceChange::CreateFile { path, .. },
+                ErrorKind::IsADirectory,
+            )
+            | (
+                NamespaceChange::Rename { target: path, .. } | NamespaceChange::Remove { path },
+                ErrorKind::DirectoryNotEmpty,
+            ) => (path, PathState::Present(EntryKind::Directory)),
+            // The error can also concern a precondition, or the target of a rename.
+            (
+                NamespaceChange::Rename { source: path, .. }
+                | NamespaceChange::Remove { path }
+                | NamespaceChange::CreateFile { path, .. }
+                | NamespaceChange::CreateDirectory { path, .. }
+                | NamespaceChange::CreateOwned { path, .. }
+                | NamespaceChange::SetAttributes { path, .. }
+                | NamespaceChange::SetOwner { path, .. },
+                ErrorKind::NotFound | ErrorKind::NotADirectory | ErrorKind::IsADirectory,
+            ) => (path, PathState::Unknown),
+            _ => return,
+        };
+        self.record_state(path.as_str(), state, start_time);
     }
 
     /// From now on, a path needs a majority until it has been seen again.

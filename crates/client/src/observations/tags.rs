@@ -19,7 +19,7 @@ pub(crate) enum TagState {
     Exactly(Version),
     /// The tag may have existed before, at any version.
     Absent,
-    /// Overlapping calls disagreed.
+    /// Overlapping calls disagreed, or an error has excluded a version.
     Unknown,
 }
 

@@ -6,7 +6,7 @@ use piecelog_proto::log::VersionSelector;
 use piecelog_proto::publication::{
     AddTag, JoinCollectiveTag, ListTags, NewTag, RemoveTag, Tag, validate_tag_name,
 };
-use piecelog_proto::{Result, Version};
+use piecelog_proto::{Error, ErrorKind, Result, Version};
 use piecelog_rpc::CallError;
 use tokio::time::Instant;
 
@@ -27,8 +27,10 @@ impl File {
             selector: selector.clone(),
         };
         let start_time = self.begin_tag_call();
-        let (version, _) = (self.send_request(build_request).await)
-            .inspect_err(|error| self.observe_selection(&selector, Err(error), start_time))?;
+        let (version, _) = (self.send_request(build_request).await).inspect_err(|error| {
+            self.observe_selection(&selector, Err(error), start_time);
+            self.observe_refused_tag(&tag, error, start_time);
+        })?;
         self.observe_selection(&selector, Ok(version), start_time);
         self.observe_new_tag(&tag, version, start_time);
         Ok(version)
@@ -74,7 +76,9 @@ impl File {
                 Err(failure) if should_repeat => has_joined |= failure.may_have_applied,
                 Err(failure) => {
                     let may_have_applied = failure.may_have_applied || has_joined;
-                    return Err(LeaseError::from(CallError { may_have_applied, ..failure }).into());
+                    let error = LeaseError::from(CallError { may_have_applied, ..failure }).into();
+                    self.observe_refused_tag(&request.tag, &error, start_time);
+                    return Err(error);
                 }
             }
         }
@@ -111,6 +115,13 @@ impl File {
                 self.refresh_version_bound();
                 return Ok(tags);
             }
+        }
+    }
+
+    /// `AlreadyExists` shows that the name of `tag` does not select the requested version.
+    pub(crate) fn observe_refused_tag(&self, tag: &NewTag, error: &Error, start_time: LogicalTime) {
+        if error.kind == ErrorKind::AlreadyExists {
+            self.observe_tag(&tag.name, TagState::Unknown, start_time);
         }
     }
 

@@ -390,3 +390,38 @@ fn a_stale_read_returns_no_version_from_before_the_rename_of_its_file() {
 fn a_stale_read_returns_no_version_from_before_the_rename_of_its_directory() {
     read_published_file_without_majority(true);
 }
+
+#[test]
+fn a_stale_open_returns_no_file_whose_absence_a_change_has_shown() {
+    for call in ["remove", "rename", "create_directory", "create"] {
+        run_cluster(3, async move |cluster, client| {
+            client.create("/run/grid", false).await.unwrap();
+            client.create("/other", false).await.unwrap();
+            sleep(Duration::from_secs(2)).await;
+            cluster.shut_down_node(0).await;
+            client.remove("/run/grid").await.unwrap();
+            let reader = cluster.connect_client().await;
+            let (result, expected) = match call {
+                "remove" => (reader.remove("/run/grid").await, Err(ErrorKind::NotFound)),
+                "rename" => {
+                    (reader.rename("/run/grid", "/other", true).await, Err(ErrorKind::NotFound))
+                }
+                "create_directory" => {
+                    client.remove("/run").await.unwrap();
+                    (reader.create_directory("/run", false).await, Ok(()))
+                }
+                _ => {
+                    client.create_directory("/run/grid", false).await.unwrap();
+                    (reader.create("/run/grid", true).await.map(drop), Err(ErrorKind::IsADirectory))
+                }
+            };
+            assert_eq!(result.map_err(|error| error.kind), expected, "{call}");
+            (1..3).for_each(|index| cluster.cut_power(index));
+            cluster.start_nodes([0]).await;
+            let result = reader.open_stale("/run/grid").await.map(drop);
+            assert_eq!(result.map_err(|error| error.kind), Err(ErrorKind::Unavailable), "{call}");
+            reader.open_stale("/other").await.unwrap();
+            cluster.start_nodes(1..3).await;
+        });
+    }
+}

@@ -223,6 +223,35 @@ fn a_stale_read_returns_no_tag_that_a_failed_call_lacked() {
 }
 
 #[test]
+fn a_stale_read_returns_no_version_that_a_refused_tag_has_excluded() {
+    for uses_path in [false, true] {
+        run_cluster(3, async move |cluster, client| {
+            let file = client.create("/file", false).await.unwrap();
+            for _ in 0..2 {
+                file.truncate(0).await.unwrap();
+            }
+            publish_version(&file, 1).await;
+            sleep(Duration::from_secs(2)).await;
+            cluster.shut_down_node(0).await;
+            publish_version(&file, 2).await;
+            let reading_client = cluster.connect_client().await;
+            let (reader, tag) =
+                (reading_client.open("/file").await.unwrap(), create_tag("published"));
+            let result = if uses_path {
+                reading_client.add_tag("/file@1", tag).await
+            } else {
+                reader.add_tag(tag, VersionSelector::Number(Version(1))).await
+            };
+            assert_eq!(result.unwrap_err().kind, ErrorKind::AlreadyExists);
+            (1..3).for_each(|index| cluster.cut_power(index));
+            cluster.start_nodes([0]).await;
+            assert_eq!(select_tag(&reader, "published", true).await, Err(ErrorKind::Unavailable));
+            cluster.start_nodes(1..3).await;
+        });
+    }
+}
+
+#[test]
 fn a_stale_read_respects_the_version_that_an_overlapping_pattern_has_selected() {
     for (old_version, new_version) in [(1, 2), (2, 1)] {
         run_cluster(3, async move |cluster, client| {
