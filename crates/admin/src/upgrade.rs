@@ -10,7 +10,7 @@ use piecelog_proto::membership::{GetFormatVersion, UpgradeFormat};
 use piecelog_proto::{FORMAT_VERSION, NodeId, format_error};
 use tokio::time::Instant;
 
-use crate::operations::{fetch_settings, repair_log_groups, send_change};
+use crate::operations::{fetch_settings, repair_log_groups, send_change, update_settings};
 
 pub(crate) const MAX_CONCURRENT_NODES: usize = 256;
 const NODE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -31,6 +31,8 @@ pub async fn upgrade_format(
         let request = UpgradeFormat { format_version: FORMAT_VERSION, redundancy, verified_nodes };
         send_change(client, &request).await?;
         redundancy
+    } else if let Some(redundancy) = redundancy.filter(|&value| value != previous_redundancy) {
+        update_settings(client, |settings| settings.redundancy = redundancy).await?.redundancy
     } else {
         map.settings.redundancy
     };

@@ -15,7 +15,7 @@ use serde_json::json;
 use tokio::sync::mpsc;
 
 use crate::arguments::{GlobalOptions, get_file_name, parse_size};
-use crate::output::{convert_stdout_error, print_message};
+use crate::output::{OutputClosed, convert_stdout_error, print_message};
 use crate::process::listen_for_termination;
 use crate::progress::create_progress_bar;
 use crate::standard_streams::is_same_file;
@@ -89,7 +89,15 @@ impl GetCommand {
         let Self { source, mut local } = self;
         // The report would follow the data in an output such as `/dev/stdout`.
         if local == Path::new("-") || is_same_file(&local, io::stdout()) {
-            return ReadCommand { source, offset: 0, length: None }.run(client, options).await;
+            return match (ReadCommand { source, offset: 0, length: None })
+                .run(client, options)
+                .await
+            {
+                Err(error) if error.is::<OutputClosed>() => {
+                    bail!("standard output was closed before the copy was complete")
+                }
+                result => result,
+            };
         }
         let snapshot = source.open_snapshot(client).await?;
         if local.as_os_str().as_encoded_bytes().ends_with(b"/") {

@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand, ValueEnum};
 use piecelog_admin::{create_token, list_tokens, revoke_token};
-use piecelog_client::{Client, ClusterAccess, load_config};
+use piecelog_client::{Client, ClusterAccess};
 use piecelog_launcher::config_files::write_private_toml;
 use piecelog_proto::Role;
 use piecelog_proto::membership::TokenInfo;
@@ -84,7 +84,7 @@ impl CreateCommand {
         if let Some(path) = &output {
             ensure!(!path.exists(), "--output {path:?} already exists");
         }
-        let access = load_config(options.config.as_deref())?;
+        let access = ClusterAccess::clone(&client.router().pool().get_access());
         let token = create_token(client, name.clone(), role, ttl).await?;
         let delivery = match output {
             Some(path) => write_private_toml(&path, &ClusterAccess { token, ..access }),

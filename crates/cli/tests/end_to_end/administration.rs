@@ -113,3 +113,19 @@ fn token_permits_its_role_until_it_is_revoked() {
     wait_until("the token is refused", || reader.build_command("ls").ok().is_err());
     assert_eq!(writer.run("read /file"), "saved");
 }
+
+#[test]
+fn upgrade_of_a_current_cluster_sets_the_redundancy() {
+    let cluster = TestCluster::start();
+    cluster.cli.run("upgrade --redundancy replicated");
+    assert!(cluster.cli.run("settings").contains("replicated"));
+}
+
+#[test]
+fn token_is_created_with_a_configuration_from_a_pipe() {
+    let cluster = TestCluster::start();
+    let (config, output) = (cluster.get_client_config_path(), cluster.get_local_path("plots.toml"));
+    let command = format!("token create plots --role reader --output {output}");
+    Cli::new("/dev/stdin").run_with_input(&command, std::fs::read(config).unwrap());
+    assert_eq!(Cli::new(output).run("ls /"), "");
+}

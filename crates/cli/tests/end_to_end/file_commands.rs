@@ -168,6 +168,15 @@ fn closed_output_ends_a_read_without_an_error() {
 }
 
 #[test]
+fn closed_output_fails_a_get() {
+    let cluster = TestCluster::start();
+    cluster.cli.run_with_input("put - /file", generate_data(0, 1 << 20));
+    let mut reader = cluster.cli.spawn("get /file -");
+    reader.0.stdout.take().unwrap().read_exact(&mut [0; 10]).unwrap();
+    assert_eq!(reader.0.wait().unwrap().code(), Some(1));
+}
+
+#[test]
 fn get_syncs_the_data_before_the_rename_and_the_directory_after_it() {
     let cluster = TestCluster::start();
     cluster.cli.run_with_input("put - /file", "saved");

@@ -1,0 +1,13 @@
+# `get` and `upgrade` exited with 0 without their effect, and `token create` refused a pipe
+
+**Found by** an independent test of the operator's tools. The previous release has all three.
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| `get PATH -` exited with 0 when its receiver died, which left a truncated backup | It ran `read`, which accepts `EPIPE` for `head` | `get` exits with 1 | `closed_output_fails_a_get` |
+| `upgrade --redundancy replicated` left `auto` on a cluster that already had the format | The value traveled only in the upgrade request | It changes the setting | `upgrade_of_a_current_cluster_sets_the_redundancy` |
+| `token create` failed with `--config <(...)` | It read the configuration a second time | It uses the client's copy | `token_is_created_with_a_configuration_from_a_pipe` |
+
+Each test fails without its fix.
+
+**Cost.** `get PATH - | head` now fails under `pipefail`; `read` does not.
