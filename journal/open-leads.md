@@ -17,3 +17,10 @@ Seen once, and not examined:
 - A node aborts if it can start exactly three threads.
 - `settings --retention 10y` is refused as above 10 years. A cluster that is formed again from the same files accepts revoked tokens.
 - By the code, the release of a `flock` commits no batch of a process that only inherited the descriptor.
+- gfortran 12 passes wrong elements for a section of a `character(:), allocatable` array, also to `print`.
+- `F_OFD_GETLK` with `F_UNLCK` misses the caller's own lock.
+- After a recovery and a full restart, space stayed allocated 20 s after `rm`. Three runs with longer waits were clean.
+- By the code, `status` and `pin ls` label live files as removed if no root replica answers within 2 s, and a recovery from a survivor that missed
+  a change of `cluster.token` may undo later revocations.
+- By the code, a backup `NAME.~N~` gets no minimum version for stale reads, and a creation that is pending on a log group without a majority blocks
+  later creations of that path.

@@ -387,3 +387,23 @@ def test_change_of_a_setuid_file_keeps_the_mode_that_another_machine_set(paths):
         paths[1].chmod(0o600)
         os.fchown(stream.fileno(), -1, -1)
     assert paths[1].stat().st_mode & 0o7777 == 0o600
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+def test_fstat_shows_a_mode_that_another_machine_set_after_a_rename(paths):
+    with paths[0].open("r+b") as stream:
+        paths[1].rename(paths[1].with_name("moved")).chmod(0o600)
+        time.sleep(0.5)
+        assert stat.S_IMODE(os.fstat(stream.fileno()).st_mode) == 0o600
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+def test_directory_that_another_machine_removed_has_no_entries(path, client, directory):
+    client.create_directory(f"{directory}/run")
+    with ExitStack() as stack:
+        descriptor = os.open(path.with_name("run"), os.O_RDONLY)
+        stack.callback(os.close, descriptor)
+        client.remove(f"{directory}/run")
+        with pytest.raises(OSError) as error:
+            os.unlink("log", dir_fd=descriptor)
+    assert error.value.errno == errno.ENOENT
