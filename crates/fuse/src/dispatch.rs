@@ -435,6 +435,9 @@ impl AsyncFilesystem for Dispatcher {
         let open_file = self.0.files.get_item(handle)?;
         let result = self.0.sync_writes(context.pid(), number, &open_file).await;
         open_file.has_closed_descriptor.store(true, Ordering::SeqCst);
+        if let Some(writer) = open_file.get_writer() {
+            writer.has_failed_close.fetch_or(result.is_err(), Ordering::SeqCst);
+        }
         let is_released = |request: &LockRequest| {
             request.owner == owner && request.inode_number == open_file.inode_number
         };

@@ -280,13 +280,17 @@ impl Mount {
         }
     }
 
-    /// Commits the batched writes to the file `key`, or to all files.
+    /// Commits the batched writes to the file `key`, or to all files. The latter omits a batch whose failure
+    /// a `close` has returned, because the kernel releases its file only some time after that call.
     pub(crate) async fn commit_batches(&self, key: Option<FileKey>) -> Result<()> {
         if !self.options.batch_writes {
             return Ok(());
         }
-        let files =
-            self.files.list_items(|open_file| key.is_none_or(|key| key == open_file.file.key()));
+        let has_failed_close = |writer: &Writer| writer.has_failed_close.load(Ordering::SeqCst);
+        let files = self.files.list_items(|open_file| match key {
+            Some(key) => key == open_file.file.key(),
+            None => !open_file.get_writer().is_some_and(has_failed_close),
+        });
         join_all(files.iter().map(|file| file.commit_batch())).await.into_iter().collect()
     }
 }

@@ -58,6 +58,8 @@ pub(crate) struct Writer {
     has_failed_write: AtomicBool,
     /// Whether an `fsync` or an unlock has returned the failure of the batch.
     pub(crate) has_reported_failure: AtomicBool,
+    /// Whether a `close` has returned the failure of the batch.
+    pub(crate) has_failed_close: AtomicBool,
     batch: Option<tokio::sync::Mutex<Batch>>,
     /// It is readable while a commit waits.
     batch_processes: BatchProcesses,
@@ -88,6 +90,7 @@ impl Writer {
             calls: UnfinishedCalls::default(),
             has_failed_write: AtomicBool::new(false),
             has_reported_failure: AtomicBool::new(false),
+            has_failed_close: AtomicBool::new(false),
             batch: options.batch_writes.then(|| Batch::new(batch_processes.clone()).into()),
             batch_processes,
             locked_file_keys: Mutex::default(),

@@ -233,6 +233,22 @@ def test_failed_batch_affects_only_its_descriptor(start_mount, file):
     assert file.read().data == b"new"
 
 
+def test_sigterm_does_not_repeat_the_error_of_a_close(start_mount, file):
+    mount = start_mount("--batch-writes")
+    descriptor = os.open(mount.path / file.path[1:], os.O_WRONLY)
+    # The duplicate delays the release of the file, which is otherwise asynchronous.
+    duplicate = os.dup(descriptor)
+    try:
+        os.write(descriptor, b"old")
+        file.restore(0, fence=True)
+        with expect_error(errno.ESTALE):
+            os.close(descriptor)
+        mount.stop()
+    finally:
+        with pytest.raises(OSError):
+            os.close(duplicate)
+
+
 @pytest.mark.parametrize("lock", [fcntl.flock, fcntl.lockf])
 @pytest.mark.parametrize("failure", ["fence", "expiry"])
 @pytest.mark.parametrize("first_call", ["unlock", "fsync"])

@@ -1,0 +1,13 @@
+# A mount that was stopped just after a failed `close` exited with an error
+
+**Found by** an audit of the tests: the teardown of `test_failed_batch_affects_only_its_descriptor` failed in 1 of 3 runs on two cores.
+
+**Symptom.** With `--batch-writes`, a `close` returned the failure of its batch. A SIGTERM directly afterwards sometimes made the mount exit with status 1 and the same error.
+
+**Cause.** The kernel releases a file asynchronously, after `close` has returned. Until then, the mount counted its failed batch among those that it commits at its exit.
+
+**Fix.** The exit omits a batch whose failure a `close` has returned. Such a batch accepts no further write, so nothing is left to commit.
+
+**Cost.** The exit status no longer shows such a failure even if another descriptor of that open remains. The `close` of that descriptor still fails.
+
+**Test.** `test_sigterm_does_not_repeat_the_error_of_a_close`.
