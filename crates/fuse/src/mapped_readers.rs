@@ -49,20 +49,6 @@ impl Mount {
         }
         Ok(())
     }
-
-    /// Returns whether the opener or a known reader of `pinned` maps a page of the node `number`.
-    pub(crate) async fn has_mapped_pages(
-        &self,
-        number: INodeNo,
-        open_file: &OpenFile,
-        pinned: &PinnedVersion,
-    ) -> bool {
-        let device = *self.device.wait().await;
-        let mut process_ids = pinned.readers.lock().process_ids.clone();
-        process_ids.extend(open_file.process_id);
-        let find_page = move || process_ids.iter().any(|&id| has_resident_page(id, number, device));
-        spawn_blocking(find_page).await.unwrap_or_default()
-    }
 }
 
 /// Returns `root_id` and its descendants.

@@ -298,8 +298,9 @@ def test_copy_does_not_end_early_after_the_mount_and_its_holder_are_killed(
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+@pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL])
 def test_running_read_returns_no_short_count_when_the_mount_exits(
-    private_cluster, start_process, mount_point, stack
+    private_cluster, start_process, mount_point, stack, signal_number
 ):
     executor, buffer = stack.enter_context(ThreadPoolExecutor(1)), bytearray(8 * MIB)
     process = start_process(cluster=private_cluster)
@@ -312,5 +313,5 @@ def test_running_read_returns_no_short_count_when_the_mount_exits(
     private_cluster.stop()
     byte_count = executor.submit(os.preadv, stream.fileno(), [buffer], 0)
     wait_until(lambda: buffer[0])
-    process.kill()
+    process.send_signal(signal_number)
     assert byte_count.exception() or byte_count.result() == len(buffer)

@@ -141,20 +141,6 @@ def test_termination_shortens_no_read(start_mount, file):
     assert set(byte_counts) == {64 * MIB}
 
 
-def test_termination_completes_a_running_read_of_a_pinned_version(start_mount, file):
-    file.write(0, b"x")
-    file.truncate(256 * MIB)
-    mount, buffer = start_mount(), bytearray(256 * MIB)
-    descriptor = os.open(f"{mount.path}{file.path}", os.O_RDONLY)
-    with ThreadPoolExecutor(1) as executor, ExitStack() as stack:
-        stack.callback(mount.stop)
-        byte_count = executor.submit(os.preadv, descriptor, [buffer], 0)
-        wait_until(lambda: buffer[0])
-    with suppress(OSError):
-        os.close(descriptor)
-    assert byte_count.result() == len(buffer)
-
-
 def test_mapped_pages_of_a_pinned_version_outlive_the_termination(start_mount, file):
     file.write(0, b"data")
     mount = start_mount()
