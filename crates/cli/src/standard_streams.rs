@@ -28,6 +28,11 @@ pub fn is_same_file(path: &Path, stream: impl AsFd) -> bool {
     stat(path).is_ok_and(|status| fstat(stream).map(get_identity) == Ok(get_identity(status)))
 }
 
+/// The standard library ignores `EBADF` from a closed output.
+pub fn is_output_closed() -> bool {
+    fcntl_getfl(std::io::stdout()).is_ok_and(|flags| flags & OFlags::ACCMODE == OFlags::RDONLY)
+}
+
 /// A link such as `/dev/stdin` would open the `/dev/null` of a closed input again, for reading.
 pub fn is_link_to_closed_input(path: &Path) -> bool {
     let stdin = std::io::stdin();

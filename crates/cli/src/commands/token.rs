@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, anyhow, ensure};
 use clap::{Args, Subcommand, ValueEnum};
 use piecelog_admin::{create_token, list_tokens, revoke_token};
 use piecelog_client::{Client, ClusterAccess};
@@ -14,6 +14,7 @@ use serde_json::json;
 
 use crate::arguments::{GlobalOptions, parse_duration};
 use crate::output::{format_table, format_time};
+use crate::standard_streams::is_output_closed;
 
 #[derive(Subcommand)]
 pub enum TokenCommand {
@@ -83,6 +84,8 @@ impl CreateCommand {
         };
         if let Some(path) = &output {
             ensure!(!path.exists(), "--output {path:?} already exists");
+        } else {
+            ensure!(!is_output_closed(), "standard output is closed: use --output");
         }
         let access = ClusterAccess::clone(&client.router().pool().get_access());
         let token = create_token(client, name.clone(), role, ttl).await?;
@@ -93,7 +96,10 @@ impl CreateCommand {
                 options.print_report(&report, token.as_str())
             }
         };
-        delivery.with_context(|| format!("token {name:?} was created but not saved; revoke it"))
+        // As a cause of the error, `OutputClosed` would give the exit code 0.
+        delivery.map_err(|error| {
+            anyhow!("token {name:?} was created but not saved; revoke it: {error:#}")
+        })
     }
 }
 

@@ -30,6 +30,19 @@ fn put_refuses_a_link_to_a_closed_standard_input() {
 }
 
 #[test]
+fn token_that_cannot_be_printed_is_an_error() {
+    let cluster = TestCluster::start();
+    let assertion = run_script(&cluster, "\"$0\" token create plots --role reader >&-");
+    assertion.code(1).stderr(contains("standard output is closed"));
+    let (reader, writer) = std::io::pipe().unwrap();
+    drop(reader);
+    let mut command = cluster.cli.build_process("token create plots --role reader");
+    let output = command.stdout(writer).output().unwrap();
+    assert_eq!(output.status.code(), Some(1));
+    assert!(String::from_utf8_lossy(&output.stderr).contains("created but not saved"));
+}
+
+#[test]
 fn get_keeps_the_owner_and_clears_setuid_and_setgid() {
     let cluster = TestCluster::start();
     cluster.cli.run_with_input("put - /file", "new");
