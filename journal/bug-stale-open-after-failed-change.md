@@ -14,4 +14,6 @@ Tags had the same mistake: after `AlreadyExists`, a stale read could select the 
 **Test.** `a_stale_open_returns_no_file_whose_absence_a_change_has_shown` and `a_stale_read_returns_no_version_that_a_refused_tag_has_excluded` fail without the fix.
 
 **Cost.** After such an error, or below a directory that the client has created, a stale call needs a majority until the client has seen that path or tag.
+An independent test confirmed that on a current replica: the creator of a directory cannot stale-open the files that others put there,
+and a rename that fails for its target affects the whole subtree of its source. The cost stays, because the alternative is a wrong answer.
 Each such error adds one entry to a bounded table.

@@ -57,7 +57,7 @@ impl ObservedPaths {
         let start_time = own.map(|own| own.start_time).unwrap_or_default();
         // The time at which the child of the current ancestor was last known to exist.
         let mut child_time = start_time.max(own.map(|own| own.listed_time).unwrap_or_default());
-        for ancestor in Path::new(path.as_str()).ancestors().skip(1).filter_map(Path::to_str) {
+        for ancestor in list_ancestors(path.as_str()) {
             let ancestor = self.by_path.get(ancestor).copied().unwrap_or_default();
             if ancestor.subtree_change_time > start_time || ancestor.listing_time > child_time {
                 return false;
@@ -88,13 +88,14 @@ impl ObservedPaths {
         start_time: LogicalTime,
     ) {
         let (directory, listing_time) = (directory.as_str(), self.clock.advance());
-        let state = PathState::Present(EntryKind::Directory);
-        self.record_state(directory, state, start_time).listing_time = listing_time;
+        // The entries come first, because `record_state` compares them with the previous listing.
         for entry in entries {
             let path = format!("{}/{}", directory.trim_end_matches('/'), entry.name);
             let state = PathState::Present(entry.kind);
             self.record_state(&path, state, start_time).listed_time = listing_time;
         }
+        let state = PathState::Present(EntryKind::Directory);
+        self.record_state(directory, state, start_time).listing_time = listing_time;
     }
 
     /// `kind` is that of the entry which `change` created, moved or removed.
@@ -204,19 +205,50 @@ impl ObservedPaths {
         if self.byte_count > MAX_TABLE_BYTES {
             self.discard_entries();
         }
+        let (end_time, mut ancestors) = (self.clock.advance(), list_ancestors(path).peekable());
+        let parent = ancestors.peek().and_then(|&parent| self.by_path.get(parent));
+        let parent_listing_time = parent.map(|parent| parent.listing_time).unwrap_or_default();
+        if matches!(state, PathState::Present(_)) {
+            ancestors.for_each(|ancestor| self.record_ancestor(ancestor, end_time));
+        }
         let observation = self.by_path.entry(path.into()).or_insert_with(|| {
             self.byte_count += ENTRY_BYTES + path.len();
             Observation::default()
         });
+        // A listing has lacked the path, so its former descendants are gone.
+        if parent_listing_time > observation.start_time.max(observation.listed_time) {
+            observation.subtree_change_time =
+                observation.subtree_change_time.max(parent_listing_time);
+        }
         let is_ambiguous = observation.end_time > start_time && observation.state != state;
         observation.state = if is_ambiguous { PathState::Unknown } else { state };
         observation.start_time = observation.start_time.max(start_time);
-        observation.end_time = self.clock.advance();
+        observation.end_time = end_time;
         if state != PathState::Present(EntryKind::Directory) {
             observation.subtree_change_time = observation.end_time;
         }
         observation
     }
+
+    /// Records that `path` is no file, because a call that ended at `end_time` saw a descendant.
+    fn record_ancestor(&mut self, path: &str, end_time: LogicalTime) {
+        match self.by_path.get_mut(path) {
+            Some(Observation { state: state @ PathState::Present(EntryKind::File(_)), .. }) => {
+                *state = PathState::Unknown;
+            }
+            Some(_) => {}
+            None => {
+                let state = PathState::Present(EntryKind::Directory);
+                self.byte_count += ENTRY_BYTES + path.len();
+                self.by_path
+                    .insert(path.into(), Observation { state, end_time, ..Default::default() });
+            }
+        }
+    }
+}
+
+fn list_ancestors(path: &str) -> impl Iterator<Item = &str> {
+    Path::new(path).ancestors().skip(1).filter_map(Path::to_str)
 }
 
 #[cfg(test)]
@@ -282,6 +314,52 @@ mod tests {
         let start_time = paths.begin_call();
         paths.record_listing(&parse_path("/"), &entries, start_time);
         assert!(permits_file(&paths, "/kept/grid", 2) && !permits_file(&paths, "/removed/grid", 1));
+    }
+
+    #[test]
+    fn a_directory_that_a_listing_lacked_has_none_of_its_former_entries() {
+        for is_listed in [false, true] {
+            let mut paths = ObservedPaths::default();
+            let entries = [DirectoryEntry { name: "run".into(), kind: EntryKind::Directory }];
+            let start_time = paths.begin_call();
+            paths.record_listing(&parse_path("/"), &[], start_time);
+            let start_time = paths.begin_call();
+            if is_listed {
+                paths.record_listing(&parse_path("/"), &entries, start_time);
+            } else {
+                let change = NamespaceChange::Remove { path: parse_path("/run") };
+                paths.record_failed_change(&change, ErrorKind::DirectoryNotEmpty, start_time);
+            }
+            assert!(!permits_file(&paths, "/run/grid", 1));
+            record_file(&mut paths, "/run/grid", 2);
+            let start_time = paths.begin_call();
+            paths.record_listing(&parse_path("/"), &entries, start_time);
+            assert!(permits_file(&paths, "/run/grid", 2));
+        }
+    }
+
+    #[test]
+    fn an_ancestor_of_a_present_path_is_no_file() {
+        let mut paths = ObservedPaths::default();
+        record_file(&mut paths, "/seen", 1);
+        for directory in ["/seen", "/unseen"] {
+            record_file(&mut paths, &format!("{directory}/run/part"), 2);
+            assert!(!permits_file(&paths, directory, 1));
+            assert!(permits_file(&paths, &format!("{directory}/run/part"), 2));
+        }
+        assert!(permits_file(&paths, "/unseen/other", 3));
+        record_file(&mut paths, "/seen", 4);
+        assert!(permits_file(&paths, "/seen", 4));
+    }
+
+    #[test]
+    #[should_panic(expected = "the error has shown that /run is a file")]
+    fn an_error_about_an_ancestor_excludes_its_other_descendants() {
+        let mut paths = ObservedPaths::default();
+        let start_time = paths.begin_call();
+        let change = NamespaceChange::Remove { path: parse_path("/run/other") };
+        paths.record_failed_change(&change, ErrorKind::NotADirectory, start_time);
+        assert!(!permits_file(&paths, "/run/grid", 1), "the error has shown that /run is a file");
     }
 
     #[test]
