@@ -24,3 +24,5 @@ Seen once, and not examined:
   a change of `cluster.token` may undo later revocations.
 - By the code, a backup `NAME.~N~` gets no minimum version for stale reads, and a creation that is pending on a log group without a majority blocks
   later creations of that path.
+- Open MPI prints a failed read of the mount, but returns success with the count 0. `rsync` once ran 30 s into an outage with a timeout of 2 s.
+- A read during the stop of a mount can get `EIO`, which SQLite would report as corruption. A failed clone is not recorded for later stale opens.

@@ -1,7 +1,9 @@
 """`umount` of a running mount."""
 
+import ctypes
 import fcntl
 import os
+import signal
 import subprocess
 import termios
 from contextlib import ExitStack
@@ -126,3 +128,25 @@ def test_unmount_during_the_start_blocks_no_other_file(neighbor_path, start_moun
     finally:
         os.close(directory)
     assert mount.process.wait(60) == 0
+
+
+@pytest.mark.xfail(strict=True, raises=subprocess.TimeoutExpired, reason="a known issue")
+def test_mount_that_is_covered_during_its_start_blocks_no_other_file(neighbor_path, cluster):
+    def resume_start():
+        # A SIGCONT can precede the injected SIGSTOP.
+        process.send_signal(signal.SIGCONT)
+        return process.poll() is not None or "mounted" in log_path.read_text()
+
+    path, log_path = (neighbor_path.with_name(name) for name in ("mount", "mount.log"))
+    path.mkdir()
+    launcher = ["strace", "-Df", "-o", os.devnull, "--trace=mount", f"--trace-path={path}"]
+    command = [*launcher, "--inject=mount:signal=SIGSTOP:when=1", "piecelog", "mount", path]
+    with ExitStack() as stack, log_path.open("w") as log:
+        process = subprocess.Popen(command, env=cluster.get_environment(), stderr=log)
+        stack.enter_context(process)
+        stack.callback(process.kill)
+        wait_until(lambda: f" {path} " in Path("/proc/self/mountinfo").read_text())
+        assert ctypes.CDLL(None).mount(b"none", bytes(path), b"tmpfs", 0, None) == 0
+        (path / "data").write_bytes(b"data")
+        wait_until(resume_start)
+        assert subprocess.check_output(["cat", path / "data"], timeout=3) == b"data"
