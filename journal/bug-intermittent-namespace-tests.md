@@ -13,6 +13,9 @@ during the pause. The name is then really absent, so `ENOENT` is the right answe
 are unchanged, and a creation that reports `ENOENT` must have created nothing. Waiting for the mount's state `T` would not help,
 because it does not recall requests.
 
+An independent review mutated the mount, and both tests still detect their original bugs. The second no longer detects `ENOENT` from a failed
+precondition, which it did in 1 of 2 runs. Four cases of `test_running_call_does_not_use_a_directory_that_takes_its_path` detect that.
+
 **Test.** Runs of the three cases on a loaded machine:
 
 | Variant | Failures before | Failures after |

@@ -9,6 +9,6 @@
 | **Open:** beside a path for which the client got `NotADirectory` | The error does not say which ancestor is a file | Not tried. Without a new field in the response, the client would have to distrust the whole top-level directory |
 
 **Test.** `a_directory_that_a_listing_lacked_has_none_of_its_former_entries` and `an_ancestor_of_a_present_path_is_no_file` fail without the fix.
-`an_error_about_an_ancestor_excludes_its_other_descendants` is expected to fail.
+`an_error_about_an_ancestor_excludes_its_other_descendants` is expected to fail. The original scripts now show only the open case.
 
 **Cost.** One table lookup for each component of a recorded path, which was not timed. Ancestors count toward the 50,000 paths that a client remembers.
