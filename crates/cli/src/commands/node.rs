@@ -29,9 +29,11 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 const QUERY_TIMEOUT: Duration = Duration::from_secs(3);
 const SPINNER_INTERVAL: Duration = Duration::from_millis(200);
 const HANDOVER_ADVICE: &str = "A node must hand over its pieces. A removal also waits while a log \
-    group is down or `piecelog fsck` reports unreadable pieces, which the node may have on an absent \
-    disk, and before `piecelog upgrade` for all other removed nodes. Start each node with all of its \
-    disks. If a node will not return with them, stop it and run `piecelog node remove --lost NAME`.";
+    group is down or a piece is missing or known to be corrupt, because the node may have it on an \
+    absent disk; `piecelog fsck` names the files. Start each node with all of its disks. If a node \
+    will not return with them, stop it and run `piecelog node remove --lost NAME`. Before `piecelog \
+    upgrade`, a removal also waits for all other removed nodes, and for removed files that `piecelog \
+    node recover` has revived, which `fsck` omits and the upgrade deletes.";
 
 #[derive(Subcommand)]
 pub enum NodeCommand {

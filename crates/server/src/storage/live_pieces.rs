@@ -5,22 +5,27 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use futures::future::join_all;
 use futures::{StreamExt, stream};
 use piecelog_proto::cluster::{ClusterMap, REPLICA_COUNT};
 use piecelog_proto::plan::PieceLocation;
 use piecelog_proto::reclamation::{
     GetPieceStates, ListLivePieces, LivePieceCursor, LivePieces, MAX_PIECES_PER_QUERY, PieceState,
 };
-use piecelog_proto::storage::{FragmentStatus, PartKind};
-use piecelog_proto::{GroupId, StorageGroupId};
+use piecelog_proto::repair::{CopyStatus, MAX_PIECES_PER_READ, VerifyPieces};
+use piecelog_proto::shard::Shard;
+use piecelog_proto::storage::{FragmentStatus, GetStorageStatus, PartKind};
+use piecelog_proto::{GroupId, NodeId, PieceId, StorageGroupId};
 use piecelog_rpc::ClusterRouter;
 use tokio::time::Instant;
 
-use super::node::QUERY_TIMEOUT;
+use super::node::{QUERY_TIMEOUT, call_node};
 use super::probe::probe_parts;
 use crate::NodeContext;
 
 const MAX_CONCURRENT_GROUP_COUNT: usize = 16;
+/// Allows for a slow disk, because the holder reads the data.
+const VERIFICATION_TIMEOUT: Duration = Duration::from_secs(30);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 const WARNING_INTERVAL: Duration = Duration::from_secs(30);
 
@@ -41,7 +46,7 @@ pub async fn fetch_live_pieces(
 }
 
 /// Returns once each piece that is live at the call has been found on its holders, or has died.
-/// It reads only indexes, and thus detects no corruption.
+/// It reads data only on holders that report corrupt pieces, and thus misses undetected corruption.
 pub async fn wait_for_readable_pieces(context: NodeContext) {
     let router = &context.cluster_router;
     for group in Vec::from_iter(router.get_map().list_log_groups()) {
@@ -101,14 +106,32 @@ async fn list_unreadable_pieces(
     for piece in pieces {
         groups.entry(map.locate_piece(piece.storage_group, piece.id)).or_default().push(piece);
     }
-    let probes = groups.into_iter().map(|(id, pieces)| probe_holders(router, &map, id, pieces));
+    let holders = groups.keys().filter_map(|id| map.storage_groups.get(id));
+    let holders = holders.flat_map(|group| group.list_holders()).filter(|&id| map.is_node_up(id));
+    let corrupt_counts = fetch_corrupt_piece_counts(router, holders.collect()).await;
+    let probes = (groups.into_iter())
+        .map(|(id, pieces)| probe_holders(router, &map, &corrupt_counts, id, pieces));
     stream::iter(Vec::from_iter(probes)).buffer_unordered(MAX_CONCURRENT_GROUP_COUNT).concat().await
 }
 
+/// Omits the `holders` that do not answer. A holder that evacuates a failed disk counts its pieces.
+async fn fetch_corrupt_piece_counts(
+    router: &ClusterRouter,
+    holders: BTreeSet<NodeId>,
+) -> BTreeMap<NodeId, u64> {
+    let calls = holders.into_iter().map(async |holder| {
+        let (status, _) = call_node(router, holder, &GetStorageStatus, QUERY_TIMEOUT).await.ok()?;
+        Some((holder, status.corrupt_piece_count))
+    });
+    join_all(calls).await.into_iter().flatten().collect()
+}
+
 /// Returns those of `pieces` of which the holders that answer have no copy and too few shards.
+/// A probe also finds corrupt parts, so a holder that has any must verify those that are needed.
 async fn probe_holders(
     router: &ClusterRouter,
     map: &ClusterMap,
+    corrupt_counts: &BTreeMap<NodeId, u64>,
     storage_group: StorageGroupId,
     pieces: Vec<PieceLocation>,
 ) -> Vec<PieceLocation> {
@@ -117,19 +140,52 @@ async fn probe_holders(
     let has_shards = group.list_memberships().any(|epoch| epoch.members.len() > REPLICA_COUNT);
     let kinds = [(PartKind::Stripes, has_shards), (PartKind::Copy, !group.scheme.is_coded())];
     let mut piece_slots = Vec::from_iter(pieces.into_iter().map(|piece| (piece, BTreeSet::new())));
+    let (intact_holders, damaged_holders): (Vec<_>, Vec<_>) = (group.list_holders().into_iter())
+        .filter(|holder| corrupt_counts.contains_key(holder))
+        .partition(|holder| corrupt_counts[holder] == 0);
     for (kind, _) in kinds.into_iter().filter(|&(_, is_expected)| is_expected) {
-        for holder in group.list_holders().into_iter().filter(|&holder| map.is_node_up(holder)) {
+        for &holder in &intact_holders {
             let ids = Vec::from_iter(piece_slots.iter().map(|(piece, _)| piece.id));
             let mut statuses = probe_parts(router, holder, &ids, kind).await.into_iter().flatten();
             piece_slots.retain_mut(|(_, slots)| match statuses.next() {
                 Some(FragmentStatus::Found { .. }) => false,
-                Some(FragmentStatus::Stripes(header)) => {
-                    slots.insert(header.shard.slot);
-                    slots.len() < header.shard.data_count.into()
-                }
+                Some(FragmentStatus::Stripes(header)) => !insert_shard(slots, header.shard),
                 _ => true,
             });
         }
     }
+    for holder in damaged_holders {
+        let ids = Vec::from_iter(piece_slots.iter().map(|(piece, _)| piece.id));
+        let mut statuses = fetch_verified_statuses(router, holder, &ids).await.into_iter();
+        piece_slots.retain_mut(|(_, slots)| match statuses.next() {
+            Some(CopyStatus::Valid { .. }) => false,
+            Some(CopyStatus::ValidShard(shard)) => !insert_shard(slots, shard),
+            _ => true,
+        });
+    }
     piece_slots.into_iter().map(|(piece, _)| piece).collect()
+}
+
+/// Adds the slot of `shard` to `slots`, and returns whether those suffice to decode the piece.
+fn insert_shard(slots: &mut BTreeSet<u8>, shard: Shard) -> bool {
+    slots.insert(shard.slot);
+    slots.len() >= shard.data_count.into()
+}
+
+/// Returns the statuses of a prefix of `pieces`, which ends at the first request that fails.
+async fn fetch_verified_statuses(
+    router: &ClusterRouter,
+    holder: NodeId,
+    pieces: &[PieceId],
+) -> Vec<CopyStatus> {
+    let mut statuses = Vec::new();
+    while statuses.len() < pieces.len() {
+        let batch = pieces[statuses.len()..].iter().take(MAX_PIECES_PER_READ);
+        let request = VerifyPieces { pieces: batch.copied().collect() };
+        match call_node(router, holder, &request, VERIFICATION_TIMEOUT).await {
+            Ok((response, _)) => statuses.extend(response),
+            Err(_) => break,
+        }
+    }
+    statuses
 }

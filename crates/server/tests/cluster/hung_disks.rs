@@ -1,16 +1,18 @@
 //! Disks whose reads hang: what clients, `fsck` and repair conclude, and how long they wait.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use piecelog_admin::{collect_cluster_status, verify_path};
 use piecelog_client::{Bytes, Client, ClientOptions, File};
 use piecelog_proto::cluster::NodeRoles;
 use piecelog_proto::membership::NodeChange;
-use piecelog_proto::storage::GetStorageStatus;
+use piecelog_proto::storage::{GetStorageStatus, StorageStatus};
 use piecelog_sim_platform::DirectoryFault;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::fixture::{TestCluster, change_node, create_spec, run_unstarted, wait_until_resolved};
+use crate::verification::list_volumes;
 
 /// The nodes before this one have only the log role, and the others only the storage role.
 const FIRST_STORAGE_INDEX: usize = 3;
@@ -222,11 +224,18 @@ async fn check_handover(cluster: &TestCluster, client: &Client, drained_indexes:
     let report = verify_path(client, "/", drop).await.unwrap();
     assert!(report.is_success() && report.pending_piece_count == 0, "pieces are lost: {report}");
     for &index in drained_indexes {
-        let endpoint = cluster.get_map().get_endpoint(cluster.get_node_id(index)).unwrap();
-        let deadline = Instant::now() + DETECTION_TIME;
-        let status = client.router().pool().call(&endpoint, &GetStorageStatus, deadline).await;
-        assert_eq!(status.unwrap().piece_count, 0);
+        assert_eq!(fetch_storage_status(cluster, client, index).await.piece_count, 0);
     }
+}
+
+async fn fetch_storage_status(
+    cluster: &TestCluster,
+    client: &Client,
+    index: usize,
+) -> StorageStatus {
+    let endpoint = cluster.get_map().get_endpoint(cluster.get_node_id(index)).unwrap();
+    let deadline = Instant::now() + DETECTION_TIME;
+    client.router().pool().call(&endpoint, &GetStorageStatus, deadline).await.unwrap()
 }
 
 fn drain_without_second_disks(old_count: usize, new_count: usize) {
@@ -416,6 +425,68 @@ fn a_removal_waits_for_absent_disks_with_the_only_copies() {
         cluster.wait_for_map(|map| map.nodes.len() == 6).await;
         check_handover(cluster, client, &[]).await;
     });
+}
+
+/// Flips a bit in each volume of the nodes at `indexes`, within the first copy or shard.
+fn corrupt_volumes(cluster: &TestCluster, indexes: Range<usize>) {
+    for disk in cluster.machines[indexes].iter().map(|machine| machine.disk()) {
+        list_volumes(disk).iter().for_each(|path| disk.flip_bit(path, PIECE_BYTES as u64 / 8));
+    }
+}
+
+/// Drains node 3, and corrupts all other parts of the first piece of `file`.
+async fn corrupt_piece_after_drain(cluster: &TestCluster, client: &Client, file: &File) {
+    append_pieces(file, 1).await;
+    drain_nodes(cluster, client, &[3]).await;
+    check_handover(cluster, client, &[3]).await;
+    corrupt_volumes(cluster, 4..cluster.machines.len());
+}
+
+#[test]
+fn a_removal_counts_no_part_that_is_known_to_be_corrupt() {
+    for storage_node_count in [4, 7] {
+        run_with_storage_nodes(storage_node_count, async |cluster, client, file| {
+            corrupt_piece_after_drain(cluster, client, file).await;
+            assert!(!verify_path(client, "/", drop).await.unwrap().is_success());
+            check_removals_wait(cluster, client, &[3]).await;
+            client.remove("/grid").await.unwrap();
+            cluster.wait_for_map(|map| map.nodes.len() == cluster.machines.len() - 1).await;
+        });
+    }
+}
+
+/// Known issue: the check reads no data on a node that has detected no corruption.
+#[test]
+#[should_panic(expected = "the nodes with the only copies were removed")]
+fn a_removal_counts_no_part_with_undetected_corruption() {
+    run_with_storage_nodes(4, async |cluster, client, file| {
+        corrupt_piece_after_drain(cluster, client, file).await;
+        check_removals_wait(cluster, client, &[3]).await;
+    });
+}
+
+/// Each holder has a corrupt part of another piece, which its read-only disks cannot replace.
+#[test]
+fn a_removal_counts_the_valid_parts_of_holders_with_corrupt_pieces() {
+    for storage_node_count in [4, 7] {
+        run_with_storage_nodes(storage_node_count, async |cluster, client, file| {
+            drain_nodes(cluster, client, &[3]).await;
+            append_pieces(file, 32).await;
+            let part_bytes = PIECE_BYTES / if storage_node_count == 4 { 1 } else { 4 };
+            for (index, machine) in cluster.machines[4..].iter().enumerate() {
+                let (disk, offset) = (machine.disk(), PIECE_BYTES / 8 + 2 * index * part_bytes);
+                disk.set_directory_fault(Some(("/".into(), DirectoryFault::ReadOnly)));
+                disk.flip_bit(&list_volumes(disk)[0], offset as u64);
+            }
+            verify_path(client, "/", drop).await.unwrap();
+            for index in 4..cluster.machines.len() {
+                let status = fetch_storage_status(cluster, client, index).await;
+                assert!(status.corrupt_piece_count > 0, "{status:?}");
+            }
+            change_nodes(cluster, client, &[3], NodeChange::Remove).await;
+            cluster.wait_for_map(|map| map.nodes.len() == cluster.machines.len() - 1).await;
+        });
+    }
 }
 
 #[test]

@@ -2,15 +2,16 @@
 
 use std::time::Duration;
 
-use piecelog_admin::{create_token, recover_groups, revoke_token};
-use piecelog_proto::cluster::ClusterMap;
+use piecelog_admin::{create_token, recover_groups, revoke_token, verify_path};
+use piecelog_proto::cluster::{ClusterMap, NodeRoles};
+use piecelog_proto::membership::NodeChange;
 use piecelog_proto::{ErrorKind, NodeId, Role};
 use piecelog_runtime::FileSystem;
 use piecelog_runtime::control_file::{ControlValue, read_control_file, write_control_file};
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
-use crate::fixture::TestCluster;
+use crate::fixture::{TestCluster, change_node};
 use crate::separate_log_group::run_with_separate_log_group;
 
 /// Has the layout of a node's file `identity`.
@@ -76,5 +77,39 @@ fn a_recovery_that_enables_format_version_3_deletes_the_removed_files() {
         let result = removed_file.stat().await.map(drop).map_err(|error| error.kind);
         assert_eq!(result, Err(ErrorKind::NotFound), "the removed file remains");
         linked_file.stat().await.unwrap();
+    });
+}
+
+/// Known issue: only the upgrade repeats the deletion that the recovery has lost.
+#[test]
+#[should_panic(expected = "the removal waits for a file without a path")]
+fn a_removal_ignores_a_file_that_a_recovery_revived_at_format_version_2() {
+    run_with_separate_log_group(async |cluster, client, log_indexes| {
+        drop(client);
+        restart_at_format_version_2(cluster).await;
+        let lost_nodes = [1, 2].map(|index| cluster.get_node_id(log_indexes[index]).to_string());
+        let client = cluster.connect_client().await;
+        let file = client.create("/removed", false).await.unwrap();
+        file.append(vec![1; 1 << 20].into()).await.unwrap();
+        sleep(Duration::from_secs(2)).await;
+        cluster.shut_down_node(log_indexes[0]).await;
+        client.remove("/removed").await.unwrap();
+        sleep(Duration::from_secs(120)).await;
+        log_indexes[1..].iter().for_each(|&index| cluster.wipe_node(index));
+        cluster.start_nodes([log_indexes[0]]).await;
+        recover_groups(&client, &lost_nodes).await.unwrap();
+
+        let index = cluster.add_machine();
+        cluster.configs.nodes[index].roles = NodeRoles { log: false, storage: true };
+        cluster.start_nodes([index]).await;
+        let node = cluster.get_node_id(index);
+        cluster.wait_for_map(|map| map.nodes.len() == 5 && map.nodes.contains_key(&node)).await;
+        change_node(&client, node, NodeChange::Remove).await.unwrap();
+        cluster.wait_for_map(|map| map.count_groups(node) == 0).await;
+        sleep(Duration::from_secs(60)).await;
+        assert!(verify_path(&client, "/", drop).await.unwrap().is_success());
+        let map = cluster.get_map();
+        assert_eq!(map.format_version, 2);
+        assert!(!map.nodes.contains_key(&node), "the removal waits for a file without a path");
     });
 }

@@ -49,7 +49,7 @@ fn run_with_file(
     });
 }
 
-fn list_volumes(disk: &Disk) -> Vec<PathBuf> {
+pub fn list_volumes(disk: &Disk) -> Vec<PathBuf> {
     let paths = disk.list_files().into_iter().map(|(path, _)| path);
     paths.filter(|path| path.extension() == Some("volume".as_ref())).collect()
 }
