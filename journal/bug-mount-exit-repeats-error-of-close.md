@@ -7,7 +7,9 @@
 **Cause.** The kernel releases a file asynchronously, after `close` has returned. Until then, the mount counted its failed batch among those that it commits at its exit.
 
 **Fix.** The exit omits a batch whose failure a `close` has returned. Such a batch accepts no further write, so nothing is left to commit.
+Only a `close` by the opener counts. The first fix counted any, and an independent test showed that the implicit `close` of a subprocess
+then made the mount exit with 0 after it had lost a batch.
 
 **Cost.** The exit status no longer shows such a failure even if another descriptor of that open remains. The `close` of that descriptor still fails.
 
-**Test.** `test_sigterm_does_not_repeat_the_error_of_a_close`.
+**Test.** `test_sigterm_does_not_repeat_the_error_of_a_close` and `test_sigterm_reports_a_lost_batch_that_only_a_child_has_closed`. Each fails without its fix.

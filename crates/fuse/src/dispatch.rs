@@ -27,6 +27,7 @@ use crate::locks::{LockRequest, WHOLE_FILE};
 use crate::mount::Mount;
 use crate::open_permissions::require_open_permission;
 use crate::system_call::MAX_REQUEST_BYTES;
+use crate::thread_status::find_process_id;
 use crate::writer::WritePart;
 
 const REQUIRED_CAPABILITIES: InitFlags = InitFlags::FUSE_POSIX_LOCKS
@@ -435,8 +436,12 @@ impl AsyncFilesystem for Dispatcher {
         let open_file = self.0.files.get_item(handle)?;
         let result = self.0.sync_writes(context.pid(), number, &open_file).await;
         open_file.has_closed_descriptor.store(true, Ordering::SeqCst);
-        if let Some(writer) = open_file.get_writer() {
-            writer.has_failed_close.fetch_or(result.is_err(), Ordering::SeqCst);
+        // A child closes its inherited descriptors at `execve`, where nobody receives the error.
+        if let Some(writer) = open_file.get_writer()
+            && result.is_err()
+            && find_process_id(context.pid()) == open_file.process_id
+        {
+            writer.has_failed_close.store(true, Ordering::SeqCst);
         }
         let is_released = |request: &LockRequest| {
             request.owner == owner && request.inode_number == open_file.inode_number

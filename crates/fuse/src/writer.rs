@@ -58,7 +58,7 @@ pub(crate) struct Writer {
     has_failed_write: AtomicBool,
     /// Whether an `fsync` or an unlock has returned the failure of the batch.
     pub(crate) has_reported_failure: AtomicBool,
-    /// Whether a `close` has returned the failure of the batch.
+    /// Whether a `close` by the opener has returned the failure of the batch.
     pub(crate) has_failed_close: AtomicBool,
     batch: Option<tokio::sync::Mutex<Batch>>,
     /// It is readable while a commit waits.

@@ -6,11 +6,12 @@ import os
 import signal
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from threading import Barrier
 
 import h5py
 import pytest
+from cluster_fixtures import wait_until
 from mount_calls import FLOCK_STRUCTURE, MIB, expect_error
 
 import piecelog
@@ -247,6 +248,22 @@ def test_sigterm_does_not_repeat_the_error_of_a_close(start_mount, file):
     finally:
         with pytest.raises(OSError):
             os.close(duplicate)
+
+
+def test_sigterm_reports_a_lost_batch_that_only_a_child_has_closed(cluster, tmp_path, file):
+    (path := tmp_path / "mount").mkdir()
+    command = ["piecelog", "mount", path, "--batch-writes", "--allow-cached-size"]
+    with ExitStack() as stack:
+        process = stack.enter_context(subprocess.Popen(command, env=cluster.get_environment()))
+        stack.callback(process.terminate)
+        wait_until(path.is_mount)
+        descriptor = os.open(path / file.path[1:], os.O_WRONLY)
+        os.write(descriptor, b"old")
+        file.restore(0, fence=True)
+        subprocess.check_call(["true"])
+    with pytest.raises(OSError):
+        os.close(descriptor)
+    assert process.returncode == 1
 
 
 @pytest.mark.parametrize("lock", [fcntl.flock, fcntl.lockf])
