@@ -1,15 +1,19 @@
 //! The paths that a client has looked up, listed or changed.
 
+use std::hash::BuildHasher;
 use std::path::Path;
 
 use piecelog_proto::namespace::{EntryKind, NamespaceChange};
 use piecelog_proto::path::StorePath;
 use piecelog_proto::{Error, ErrorKind};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxBuildHasher, FxHashMap};
 use serde::{Deserialize, Serialize};
 
 use super::{ENTRY_BYTES, LogicalTime, MAX_TABLE_BYTES};
 use crate::DirectoryEntry;
+
+/// The size of an entry of `ancestor_times`, with the spare capacity of its table.
+const ANCESTOR_BYTES: usize = 24;
 
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 enum PathState {
@@ -37,6 +41,8 @@ struct Observation {
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct ObservedPaths {
     by_path: FxHashMap<Box<str>, Observation>,
+    /// When a call for a descendant last showed that a path was no file, by the hash of that path.
+    ancestor_times: FxHashMap<u64, LogicalTime>,
     byte_count: usize,
     discard_time: LogicalTime,
     clock: LogicalTime,
@@ -55,6 +61,10 @@ impl ObservedPaths {
             return false;
         }
         let start_time = own.map(|own| own.start_time).unwrap_or_default();
+        let ancestor_time = self.ancestor_times.get(&FxBuildHasher.hash_one(path.as_str()));
+        if kind != EntryKind::Directory && ancestor_time.is_some_and(|&time| time > start_time) {
+            return false;
+        }
         // The time at which the child of the current ancestor was last known to exist.
         let mut child_time = start_time.max(own.map(|own| own.listed_time).unwrap_or_default());
         for ancestor in list_ancestors(path.as_str()) {
@@ -78,6 +88,9 @@ impl ObservedPaths {
             Err(ErrorKind::NotFound | ErrorKind::NotADirectory) => PathState::Absent,
             Err(_) => return,
         };
+        if !result.is_err_and(|error| error.kind == ErrorKind::NotADirectory) {
+            self.record_ancestors(path.as_str());
+        }
         self.record_state(path.as_str(), state, start_time);
     }
 
@@ -88,6 +101,7 @@ impl ObservedPaths {
         start_time: LogicalTime,
     ) {
         let (directory, listing_time) = (directory.as_str(), self.clock.advance());
+        self.record_ancestors(directory);
         // The entries come first, because `record_state` compares them with the previous listing.
         for entry in entries {
             let path = format!("{}/{}", directory.trim_end_matches('/'), entry.name);
@@ -144,6 +158,20 @@ impl ObservedPaths {
             // The result does not tell the name of the backup.
             NamespaceChange::LinkBackup { .. } => {}
         }
+        match change {
+            NamespaceChange::Rename { source, target, .. } => {
+                self.record_ancestors(source.as_str());
+                self.record_ancestors(target.as_str());
+            }
+            NamespaceChange::Remove { path }
+            | NamespaceChange::CreateFile { path, .. }
+            | NamespaceChange::CreateDirectory { path, .. }
+            | NamespaceChange::CreateOwned { path, .. }
+            | NamespaceChange::CloneFile { target: path, .. }
+            | NamespaceChange::SetAttributes { path, .. }
+            | NamespaceChange::SetOwner { path, .. }
+            | NamespaceChange::LinkBackup { path, .. } => self.record_ancestors(path.as_str()),
+        }
     }
 
     /// Records that the entry which `change` names may be absent, or of another type.
@@ -176,6 +204,9 @@ impl ObservedPaths {
             ) => (path, PathState::Unknown),
             _ => return,
         };
+        if error_kind != ErrorKind::NotADirectory {
+            self.record_ancestors(path.as_str());
+        }
         self.record_state(path.as_str(), state, start_time);
     }
 
@@ -205,12 +236,8 @@ impl ObservedPaths {
         if self.byte_count > MAX_TABLE_BYTES {
             self.discard_entries();
         }
-        let (end_time, mut ancestors) = (self.clock.advance(), list_ancestors(path).peekable());
-        let parent = ancestors.peek().and_then(|&parent| self.by_path.get(parent));
+        let parent = list_ancestors(path).next().and_then(|parent| self.by_path.get(parent));
         let parent_listing_time = parent.map(|parent| parent.listing_time).unwrap_or_default();
-        if matches!(state, PathState::Present(_)) {
-            ancestors.for_each(|ancestor| self.record_ancestor(ancestor, end_time));
-        }
         let observation = self.by_path.entry(path.into()).or_insert_with(|| {
             self.byte_count += ENTRY_BYTES + path.len();
             Observation::default()
@@ -223,25 +250,19 @@ impl ObservedPaths {
         let is_ambiguous = observation.end_time > start_time && observation.state != state;
         observation.state = if is_ambiguous { PathState::Unknown } else { state };
         observation.start_time = observation.start_time.max(start_time);
-        observation.end_time = end_time;
+        observation.end_time = self.clock.advance();
         if state != PathState::Present(EntryKind::Directory) {
             observation.subtree_change_time = observation.end_time;
         }
         observation
     }
 
-    /// Records that `path` is no file, because a call that ended at `end_time` saw a descendant.
-    fn record_ancestor(&mut self, path: &str, end_time: LogicalTime) {
-        match self.by_path.get_mut(path) {
-            Some(Observation { state: state @ PathState::Present(EntryKind::File(_)), .. }) => {
-                *state = PathState::Unknown;
-            }
-            Some(_) => {}
-            None => {
-                let state = PathState::Present(EntryKind::Directory);
-                self.byte_count += ENTRY_BYTES + path.len();
-                self.by_path
-                    .insert(path.into(), Observation { state, end_time, ..Default::default() });
+    /// Records that no ancestor of `path` is a file.
+    fn record_ancestors(&mut self, path: &str) {
+        let end_time = self.clock.advance();
+        for ancestor in list_ancestors(path) {
+            if self.ancestor_times.insert(FxBuildHasher.hash_one(ancestor), end_time).is_none() {
+                self.byte_count += ANCESTOR_BYTES;
             }
         }
     }
@@ -350,6 +371,30 @@ mod tests {
         assert!(permits_file(&paths, "/unseen/other", 3));
         record_file(&mut paths, "/seen", 4);
         assert!(permits_file(&paths, "/seen", 4));
+    }
+
+    #[test]
+    fn an_ancestor_of_a_missing_or_removed_path_is_no_file() {
+        let mut paths = ObservedPaths::default();
+        let start_time = paths.begin_call();
+        let change = NamespaceChange::Remove { path: parse_path("/removed/part") };
+        paths.record_change(&change, build_kind(2), start_time);
+        for (path, kind) in
+            [("/missing/part", ErrorKind::NotFound), ("/file/part", ErrorKind::NotADirectory)]
+        {
+            paths.record_lookup(&parse_path(path), Err(&Error::new(kind, "")), start_time);
+        }
+        assert!(!permits_file(&paths, "/removed", 1) && !permits_file(&paths, "/missing", 1));
+        assert!(permits_file(&paths, "/file", 1));
+    }
+
+    #[test]
+    fn ancestors_use_little_of_the_memory_limit() {
+        let mut paths = ObservedPaths::default();
+        for id in 0..30_000 {
+            record_file(&mut paths, &format!("/runs/{id}/output/final/state/grid"), id);
+        }
+        assert!(permits_file(&paths, "/runs/0/output/final/state/grid", 0));
     }
 
     #[test]
