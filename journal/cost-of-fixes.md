@@ -35,7 +35,7 @@ By the medians, reads are 14% slower and small writes 4% slower. The ranges of t
 
 ## At 3a4d841
 
-The same method, with three alternating runs. Later commits change only locks, `ls` and the repair of shards. No run had an error or a mismatch.
+The same method, with three alternating runs. No run had an error or a mismatch.
 
 | `piecelog bench forecast` | Figure | b3dce38 | 3a4d841 |
 |---|---|---|---|
@@ -45,3 +45,16 @@ The same method, with three alternating runs. Later commits change only locks, `
 | | Write p99, ms | 5.20, 4.86, 5.21 | 5.34, 5.00, 5.45 |
 
 By the medians, scans are 12% slower and small writes 3% slower.
+
+## At a05817c
+
+The same method, with three alternating runs. No run had an error or a mismatch.
+
+| `piecelog bench forecast` | Figure | b3dce38 | a05817c |
+|---|---|---|---|
+| `--rate 3000 --duration 20s` | Scans, GB/s | 3.5, 3.7, 3.3 | 3.0, 3.1, 3.0 |
+| | Slowest scan, ms | 495, 383, 440 | 595, 537, 630 |
+| `--rate 0 --readers 0 --write-size 16..4KiB --duration 8s` | Writes/s | 101,935; 110,942; 96,591 | 100,370; 98,288; 97,406 |
+| | Write p99, ms | 5.32, 4.90, 5.68 | 5.36, 5.67, 5.80 |
+
+By the medians, scans are 14% slower and small writes 4% slower. The ranges of the writes overlap.
