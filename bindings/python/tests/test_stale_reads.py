@@ -4,6 +4,7 @@ import pickle
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from threading import Barrier
 from types import SimpleNamespace
 
 import pytest
@@ -120,6 +121,34 @@ def test_forked_child_refuses_an_outdated_answer(outage):
             read_stale(outage.files["written"])
 
     run_forked(read_inherited_file)
+
+
+def test_concurrent_first_calls_of_a_forked_child_keep_its_memory(private_cluster):
+    def look_up_missing_path(index):
+        with pytest.raises(piecelog.NotFoundError):
+            client.open(f"/missing-{index}")
+
+    def open_concurrently():
+        def open_file(_):
+            barrier.wait()
+            client.open("/grid", allow_stale=True)
+
+        barrier = Barrier(8)
+        with ThreadPoolExecutor(barrier.parties) as executor:
+            list(executor.map(open_file, range(barrier.parties)))
+
+    # Without node 0, every commit needs node 2, and tells it of the preceding ones in its group.
+    private_cluster.kill_node(0)
+    with piecelog.connect(private_cluster.config) as writer:
+        writer.create("/grid").write(0, b"data")
+        writer.create_directory("/last")
+    client = piecelog.connect(private_cluster.config)
+    # The copy of these observations takes long enough for the child's threads to overlap.
+    with ThreadPoolExecutor(16) as executor:
+        list(executor.map(look_up_missing_path, range(20_000)))
+    private_cluster.kill_node(1)
+    for _ in range(5):
+        run_forked(open_concurrently)
 
 
 @pytest.mark.parametrize("name", OUTDATED_CALLS)

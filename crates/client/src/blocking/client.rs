@@ -181,9 +181,7 @@ impl Client {
     fn get_connection(&self) -> Result<&Connection> {
         let Shared { access, options, is_interrupted, connection, is_closed } = &*self.0;
         connection.get_or_replace(|inherited| {
-            // A lock that another thread held during the fork is never released.
-            let observations = (inherited.client.session.observations.try_lock())
-                .map_or_else(Observations::new_unknown, |observations| observations.clone());
+            let observations = clone_inherited_observations(&inherited.client);
             // The parent may have adopted other seeds and credentials, but never another cluster.
             let current = (options.config_path.as_deref())
                 .and_then(|path| load_config_again(path).ok())
@@ -209,4 +207,17 @@ impl Client {
     ) -> Result<File> {
         Ok(File::new(self.clone(), self.run_operation(open)?))
     }
+}
+
+/// A lock that another thread held during the fork is never released. But another thread of the child
+/// holds it only while it makes its own copy. This polls, because the queue of the lock is inherited too.
+fn clone_inherited_observations(client: &crate::Client) -> Observations {
+    const TIMEOUT_MS: usize = 1000;
+    for _ in 0..TIMEOUT_MS {
+        if let Some(observations) = client.session.observations.try_lock() {
+            return observations.clone();
+        }
+        std::thread::sleep(std::time::Duration::from_millis(1));
+    }
+    Observations::new_unknown()
 }
