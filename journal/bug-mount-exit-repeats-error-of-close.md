@@ -13,3 +13,7 @@ then made the mount exit with 0 after it had lost a batch.
 **Cost.** The exit status no longer shows such a failure even if another descriptor of that open remains. The `close` of that descriptor still fails.
 
 **Test.** `test_sigterm_does_not_repeat_the_error_of_a_close` and `test_sigterm_reports_a_lost_batch_that_only_a_child_has_closed`. Each fails without its fix.
+
+**Still open, and not tried.** A further independent test showed that the opener's own exit or `dup2` also closes a descriptor without receiving the error.
+The mount then exits with 0, where the previous release gave 1. `test_sigterm_reports_a_lost_batch_that_only_dup2_has_closed` is expected to fail.
+The fix stays: the remaining descriptor's `close` still fails, whereas the old bug gave a random exit status in plain use.

@@ -29,3 +29,4 @@ Seen once, and not examined:
   later creations of that path.
 - Open MPI prints a failed read of the mount, but returns success with the count 0. `rsync` once ran 30 s into an outage with a timeout of 2 s.
 - A read during the stop of a mount can get `EIO`, which SQLite would report as corruption. A failed clone is not recorded for later stale opens.
+- A mount in a child PID namespace gave `EPERM` for `open`. Parts that `fsck` calls incomplete appear to count as valid in the check of a removal.

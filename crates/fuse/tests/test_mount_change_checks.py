@@ -250,7 +250,8 @@ def test_sigterm_does_not_repeat_the_error_of_a_close(start_mount, file):
             os.close(duplicate)
 
 
-def test_sigterm_reports_a_lost_batch_that_only_a_child_has_closed(cluster, tmp_path, file):
+def stop_mount_after_lost_batch(cluster, tmp_path, file, close_implicitly):
+    """Return the exit status of a mount whose failed batch `close_implicitly` has closed."""
     (path := tmp_path / "mount").mkdir()
     command = ["piecelog", "mount", path, "--batch-writes", "--allow-cached-size"]
     with ExitStack() as stack:
@@ -260,10 +261,26 @@ def test_sigterm_reports_a_lost_batch_that_only_a_child_has_closed(cluster, tmp_
         descriptor = os.open(path / file.path[1:], os.O_WRONLY)
         os.write(descriptor, b"old")
         file.restore(0, fence=True)
-        subprocess.check_call(["true"])
+        close_implicitly(descriptor)
     with pytest.raises(OSError):
         os.close(descriptor)
-    assert process.returncode == 1
+    return process.returncode
+
+
+def test_sigterm_reports_a_lost_batch_that_only_a_child_has_closed(cluster, tmp_path, file):
+    def run_child(_):
+        subprocess.check_call(["true"])
+
+    assert stop_mount_after_lost_batch(cluster, tmp_path, file, run_child) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+def test_sigterm_reports_a_lost_batch_that_only_dup2_has_closed(cluster, tmp_path, file):
+    def replace_duplicate(descriptor):
+        with open(os.devnull) as stream:
+            os.close(os.dup2(stream.fileno(), os.dup(descriptor)))
+
+    assert stop_mount_after_lost_batch(cluster, tmp_path, file, replace_duplicate) == 1
 
 
 @pytest.mark.parametrize("lock", [fcntl.flock, fcntl.lockf])

@@ -465,6 +465,25 @@ fn a_removal_counts_no_part_with_undetected_corruption() {
     });
 }
 
+/// Known issue: a node forgets at its restart which pieces are corrupt.
+#[test]
+#[should_panic(expected = "a restart of the holders let the removal end")]
+fn a_removal_counts_no_corrupt_part_after_a_restart_of_its_holder() {
+    run_with_storage_nodes(4, async |cluster, client, file| {
+        corrupt_piece_after_drain(cluster, client, file).await;
+        append_pieces(file, 8).await;
+        assert!(!verify_path(client, "/", drop).await.unwrap().is_success());
+        check_removals_wait(cluster, client, &[3]).await;
+        for index in (4..cluster.machines.len()).cycle().take(30) {
+            cluster.shut_down_node(index).await;
+            cluster.start_nodes([index]).await;
+            sleep(Duration::from_millis(2370)).await;
+            let has_all_nodes = cluster.get_map().nodes.len() == cluster.machines.len();
+            assert!(has_all_nodes, "a restart of the holders let the removal end");
+        }
+    });
+}
+
 /// Each holder has a corrupt part of another piece, which its read-only disks cannot replace.
 #[test]
 fn a_removal_counts_the_valid_parts_of_holders_with_corrupt_pieces() {
