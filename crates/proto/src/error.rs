@@ -56,6 +56,16 @@ macro_rules! format_error {
     };
 }
 
+/// Fails with `InvalidArgument` and the formatted message unless the condition holds.
+#[macro_export]
+macro_rules! require {
+    ($condition:expr, $($argument:tt)*) => {
+        if !$condition {
+            return Err($crate::format_error!(InvalidArgument, $($argument)*).into());
+        }
+    };
+}
+
 /// The failure of one attempt of a remote call. Callers retry every variant except `Failed`,
 /// `LeaseEnded` and `ResultExpired`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

@@ -9,6 +9,7 @@ pub mod cluster;
 pub mod codec;
 pub mod compaction;
 pub mod consensus;
+pub mod control;
 pub mod disks;
 pub mod duration;
 mod error;
@@ -30,6 +31,7 @@ pub mod repair;
 pub mod shard;
 pub mod statistics;
 pub mod storage;
+pub mod usage;
 
 pub use error::{Error, ErrorKind, Result, RpcError};
 pub use id::*;

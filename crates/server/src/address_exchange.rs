@@ -12,14 +12,15 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use piecelog_proto::cluster::Endpoint;
+use piecelog_proto::control::ExchangeAddresses;
 use piecelog_proto::{GroupId, RpcError};
 use piecelog_rpc::Router;
+use piecelog_service::NodeContext;
 use tokio::time::Instant;
 
+use crate::NodeConfig;
 use crate::address_history::AddressHistory;
-use crate::protocol::ExchangeAddresses;
 use crate::replicas::ReplicaManager;
-use crate::{NodeConfig, NodeContext};
 
 const EXCHANGE_INTERVAL: Duration = Duration::from_secs(1);
 

@@ -8,10 +8,9 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use piecelog_proto::membership::{ListConnectedTokens, TokenInfo};
 use piecelog_proto::{FORMAT_VERSION, Result, Role, RpcError, format_error};
+use piecelog_root_service::token::{TokenClaims, is_node_token};
 use piecelog_rpc::{Authenticator, Grant, Router, Secret};
-
-use crate::NodeContext;
-use crate::token::{TokenClaims, is_node_token};
+use piecelog_service::NodeContext;
 
 const EXPIRY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 

@@ -6,8 +6,7 @@
 use piecelog_compactor::{WorkerOptions, start_worker};
 use piecelog_proto::NodeId;
 use piecelog_proto::cluster::ClusterMap;
-
-use crate::NodeContext;
+use piecelog_service::NodeContext;
 
 const MAX_WORKER_COUNT: usize = 256;
 

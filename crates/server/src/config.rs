@@ -8,12 +8,12 @@ use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
 use bytesize::ByteSize;
+use piecelog_controller::validation::{validate_name, validate_settings};
 use piecelog_proto::cluster::{
     ClusterSettings, NodeInfo, NodeRoles, NodeState, REPLICA_COUNT, Redundancy, RetentionPolicy,
 };
 use piecelog_proto::duration::deserialize_duration;
-use piecelog_proto::limits::MAX_NAME_BYTES;
-use piecelog_proto::{Result, format_error};
+use piecelog_proto::{Result, format_error, require};
 use piecelog_rpc::{
     ClusterAccess, NodeCertificate, describe_toml_error, parse_private_toml, redact_secrets,
 };
@@ -22,8 +22,6 @@ use serde::{Deserialize, Serialize, Serializer};
 const MAX_LOG_GROUP_COUNT: u16 = 1024;
 const MIN_DISK_CAPACITY: ByteSize = ByteSize::mib(128);
 const MIN_RATE: ByteSize = ByteSize::kib(64);
-const MIN_TIMEOUT: Duration = Duration::from_millis(100);
-const MAX_DURATION: Duration = Duration::from_secs(10 * 365 * 24 * 3600);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -153,16 +151,6 @@ impl Default for InitialSettings {
         ClusterSettings::default().into()
     }
 }
-
-/// Fails with `InvalidArgument` and the formatted message unless the condition holds.
-macro_rules! require {
-    ($condition:expr, $($argument:tt)*) => {
-        if !$condition {
-            return Err(piecelog_proto::format_error!(InvalidArgument, $($argument)*).into());
-        }
-    };
-}
-pub(crate) use require;
 
 impl NodeConfig {
     /// Describes a node with both roles and one disk, in a failure domain of its own. It is invalid
@@ -297,16 +285,6 @@ pub(crate) fn are_distinct<T: Ord>(values: impl IntoIterator<Item = T>) -> bool 
     values.into_iter().all(|value| seen.insert(value))
 }
 
-pub(crate) fn validate_name(key: &str, name: &str) -> Result<()> {
-    require!(
-        (1..=MAX_NAME_BYTES).contains(&name.len()),
-        "{key} has {} bytes, but must have 1 to {MAX_NAME_BYTES}",
-        name.len()
-    );
-    require!(!name.contains(char::is_control), "{key} {name:?} contains a control character");
-    Ok(())
-}
-
 fn validate_address(key: &str, address: &str) -> Result<()> {
     let parts = address.rsplit_once(':');
     require!(
@@ -316,21 +294,5 @@ fn validate_address(key: &str, address: &str) -> Result<()> {
         "{key} {:?} must have the form host:port",
         redact_secrets(address)
     );
-    Ok(())
-}
-
-pub(crate) fn validate_settings(settings: &ClusterSettings) -> Result<()> {
-    for (key, value, minimum) in [
-        ("retention", settings.retention.window, Duration::ZERO),
-        ("lease_timeout", settings.lease_timeout, MIN_TIMEOUT),
-        ("replacement_timeout", settings.replacement_timeout, MIN_TIMEOUT),
-    ] {
-        require!(
-            (minimum..=MAX_DURATION).contains(&value),
-            "{key} {value:?} must be between {minimum:?} and 10 years"
-        );
-    }
-    let max_index_bytes = settings.max_index_bytes;
-    require!(max_index_bytes >= 1 << 20, "max_index_size {max_index_bytes} must be at least 1 MiB");
     Ok(())
 }

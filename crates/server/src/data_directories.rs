@@ -6,12 +6,12 @@
 //! A directory on a failed disk is left out. If it held the identity, the node takes a new one, and
 //! keeps the pieces on its other disks.
 
-use std::fmt;
-use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::{fmt, io};
 
 use piecelog_proto::cluster::{ClusterMap, NodeRoles};
+use piecelog_proto::control::FoundingRecord;
 use piecelog_proto::disks::DiskStatus;
 use piecelog_proto::{ClusterId, FIRST_FORMAT_VERSION, FORMAT_VERSION, NodeId};
 use piecelog_runtime::control_file::{
@@ -22,7 +22,6 @@ use piecelog_runtime::{Environment, File, FileSystem, OpenMode, is_out_of_resour
 use piecelog_storage::{is_disk_failure, report_slow_opening, report_unusable_disk};
 use serde::{Deserialize, Serialize};
 
-use crate::protocol::FoundingRecord;
 use crate::provisioning::generate_id;
 use crate::{NodeConfig, NodeError};
 

@@ -15,22 +15,25 @@ use std::time::{Duration, SystemTime};
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use piecelog_controller::storage_commands::apply_storage_commands;
+use piecelog_controller::storage_placement::{ClusterUsage, plan_storage_commands};
+use piecelog_controller::validation::validate_role_counts;
+use piecelog_controller::voter_placement::place_initial_groups;
 use piecelog_proto::cluster::{ClusterMap, Endpoint, NodeInfo};
-use piecelog_proto::{NodeId, Result, RpcError};
+use piecelog_proto::control::{FormationState, FoundingRecord, GetFormationState};
+use piecelog_proto::{NodeId, Result, RpcError, require};
 use piecelog_rpc::Router;
 use piecelog_runtime::control_file::ControlValue;
+use piecelog_service::NodeContext;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, SetOnce};
 use tokio::time::Instant;
 
-use crate::config::{are_distinct, require};
+use crate::config::are_distinct;
 use crate::data_directories::{DataDirectories, Identity};
-use crate::protocol::{FormationState, FoundingRecord, GetFormationState};
-use crate::provisioning::{generate_id, validate_role_counts};
-use crate::root::place_initial_groups;
-use crate::storage::{ClusterUsage, apply_storage_commands, plan_storage_commands};
-use crate::{NodeConfig, NodeContext, NodeError};
+use crate::provisioning::generate_id;
+use crate::{NodeConfig, NodeError};
 
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(1);

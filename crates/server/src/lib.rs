@@ -8,32 +8,24 @@ mod address_history;
 mod authentication;
 mod compaction;
 mod config;
-mod context;
 mod data_directories;
-mod disk_faults;
 mod error;
-mod feature_level;
 mod formation;
 mod identity_scrub;
-mod lease_confirmation;
-pub mod log;
 mod map_service;
 mod monitoring;
 mod node;
-mod protocol;
+mod peer_router;
 mod provisioning;
 mod replicas;
-mod root;
 mod services;
-pub mod storage;
-mod token;
 
 pub use config::{InitialSettings, Limits, NodeConfig};
-pub use context::NodeContext;
 pub use error::NodeError;
 pub use node::{Node, NodeOptions};
+pub use piecelog_root_service::RootOptions;
+pub use piecelog_storage_service::StorageOptions;
 pub use provisioning::{
     ClusterConfigs, ClusterSpec, compute_formation_deadline, generate_cluster_configs,
     generate_node_config,
 };
-pub use root::RootOptions;

@@ -10,16 +10,16 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use piecelog_proto::cluster::{Endpoint, MapUpdate, NodeInfo};
+use piecelog_proto::control::{ExchangeAddresses, Heartbeat, Standing, WaitForMapUpdate};
 use piecelog_proto::membership::{GetFormatVersion, GetMapUpdate};
 use piecelog_proto::{ErrorKind, FORMAT_VERSION, GroupId, RpcError};
 use piecelog_rpc::Router;
+use piecelog_service::{CALL_TIMEOUT, NodeContext};
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::NodeError;
 use crate::address_history::AddressHistory;
-use crate::context::CALL_TIMEOUT;
 use crate::data_directories::DataDirectories;
-use crate::protocol::{ExchangeAddresses, Heartbeat, Standing, WaitForMapUpdate};
-use crate::{NodeContext, NodeError};
 
 /// After an update, a node waits this long for each node of the cluster before it asks again. That
 /// bounds the root leader's load at 5,000 updates a second, however fast the map changes.

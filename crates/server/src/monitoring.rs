@@ -17,10 +17,10 @@ use hyper::{Response, StatusCode};
 use hyper_util::rt::TokioIo;
 use piecelog_rpc::{RequestStatistics, Server};
 use piecelog_runtime::{Listener, Stream};
+use piecelog_service::disk_faults::fetch_disk_faults;
 
 use self::metrics::Metrics;
 pub(crate) use self::report::NodeReport;
-use crate::disk_faults::fetch_disk_faults;
 use crate::services::Services;
 
 /// Beyond this count, the oldest connection is closed.

@@ -6,16 +6,18 @@ use std::time::Duration;
 
 use piecelog_compactor::{SchedulerOptions, WorkerOptions};
 use piecelog_history::HistoryOptions;
+use piecelog_proto::usage::NodeUsage;
 use piecelog_raft::RaftOptions;
 use piecelog_rpc::{ClusterAccess, Server, ServerIdentity, ServerOptions};
 use piecelog_runtime::{Environment, Listener, Task};
+use piecelog_service::NodeContext;
+use piecelog_storage_service::StorageOptions;
 use piecelog_witness::WitnessOptions;
 use tokio::time::timeout;
 
 use crate::monitoring::{Monitor, NodeReport};
 use crate::services::Services;
-use crate::storage::{NodeUsage, StorageOptions};
-use crate::{Limits, NodeConfig, NodeContext, NodeError, RootOptions};
+use crate::{Limits, NodeConfig, NodeError, RootOptions};
 
 /// The limits for the two steps of a graceful shutdown.
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(1);

@@ -2,13 +2,13 @@
 
 use std::time::{Duration, SystemTime};
 
-use piecelog_proto::cluster::{NodeRoles, REPLICA_COUNT};
-use piecelog_proto::{ClusterId, Result};
+use piecelog_controller::validation::validate_role_counts;
+use piecelog_proto::{ClusterId, Result, require};
+use piecelog_root_service::token::TokenClaims;
 use piecelog_rpc::{CertificateAuthority, ClusterAccess, Secret};
 use piecelog_runtime::Environment;
 
-use crate::config::{are_distinct, require};
-use crate::token::TokenClaims;
+use crate::config::are_distinct;
 use crate::{InitialSettings, NodeConfig};
 
 /// The most seeds with each role. The cluster forms only when all seeds are running.
@@ -99,17 +99,6 @@ fn validate_nodes(nodes: &[NodeConfig]) -> Result<()> {
     let addresses: Vec<_> = nodes.iter().map(|node| &node.address).collect();
     require!(are_distinct(&addresses), "node addresses {addresses:?} must be distinct");
     validate_role_counts(nodes.iter().map(|node| node.roles))
-}
-
-pub(crate) fn validate_role_counts(roles: impl Iterator<Item = NodeRoles> + Clone) -> Result<()> {
-    let log_count = roles.clone().filter(|roles| roles.log).count();
-    let storage_count = roles.filter(|roles| roles.storage).count();
-    require!(
-        log_count.min(storage_count) >= REPLICA_COUNT,
-        "a cluster needs at least {REPLICA_COUNT} nodes with each role, but would have \
-         {log_count} with the log role and {storage_count} with the storage role"
-    );
-    Ok(())
 }
 
 fn select_seeds(nodes: &[NodeConfig]) -> Vec<String> {

@@ -19,25 +19,25 @@ use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
+use piecelog_log_service::{LogMachine, LogService};
 use piecelog_proto::cluster::ClusterMap;
 use piecelog_proto::consensus::{GetReplicaStatus, ReplicaStatus};
+use piecelog_proto::control::{FoundingRecord, GetGroupAssignment, WaitForReplicas};
 use piecelog_proto::disks::LogDiskFault;
 use piecelog_proto::{GroupId, NodeId, RpcError};
 use piecelog_raft::{GroupOrigin, RaftHost, Replica, StateMachine};
+use piecelog_root_service::{RootMachine, RootService};
 use piecelog_rpc::{ClusterRouter, Router};
 use piecelog_runtime::Task;
+use piecelog_service::{CALL_TIMEOUT, NodeContext};
 use piecelog_witness::DiskWitness;
 use tokio::sync::watch;
 use tokio::time::timeout;
 
 use self::leader::LeaderDuties;
-pub(crate) use self::leader::run_while_leading;
-use crate::context::{CALL_TIMEOUT, create_cluster_router};
 use crate::formation::Formation;
-use crate::log::{LogMachine, LogService};
-use crate::protocol::{FoundingRecord, GetGroupAssignment, WaitForReplicas};
-use crate::root::{RootMachine, RootService};
-use crate::{NodeConfig, NodeContext, NodeError, NodeOptions};
+use crate::peer_router::create_cluster_router;
+use crate::{NodeConfig, NodeError, NodeOptions};
 
 const REMOVAL_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 

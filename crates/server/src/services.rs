@@ -5,25 +5,26 @@ use std::sync::Arc;
 
 use futures::future::{OptionFuture, join};
 use piecelog_proto::consensus::VerifyRaftFiles;
+use piecelog_proto::control::{AnnounceMember, DiskFault, Standing};
 use piecelog_proto::disks::{DiskStatus, GetLogDiskFault, ListDisks, LogDiskFault};
 use piecelog_proto::statistics::GetRequestStatistics;
 use piecelog_rpc::Router;
 use piecelog_runtime::{DiskSpace, Environment, Task};
+use piecelog_service::NodeContext;
+use piecelog_service::disk_faults::report_disk_faults;
+use piecelog_storage_service::StorageService;
 
 use crate::address_exchange::AddressExchange;
 use crate::address_history::AddressHistory;
 use crate::authentication::TokenAuthenticator;
 use crate::compaction::run_compaction;
-use crate::context::create_cluster_router;
 use crate::data_directories::DataDirectories;
-use crate::disk_faults::report_disk_faults;
 use crate::formation::{Formation, check_conflict_record};
 use crate::identity_scrub::IdentityScrubber;
 use crate::map_service::MapService;
-use crate::protocol::{AnnounceMember, Standing};
+use crate::peer_router::create_cluster_router;
 use crate::replicas::ReplicaManager;
-use crate::storage::StorageService;
-use crate::{NodeConfig, NodeContext, NodeError, NodeOptions};
+use crate::{NodeConfig, NodeError, NodeOptions};
 
 pub(crate) struct Services {
     pub(crate) context: NodeContext,
@@ -121,6 +122,13 @@ impl Services {
         disks.chain(self.directories.failed_disks.clone()).collect()
     }
 
+    fn get_disk_fault(&self) -> DiskFault {
+        DiskFault {
+            has_failed_storage: self.storage.iter().any(|role| role.have_all_disks_failed()),
+            log: self.get_log_disk_fault(),
+        }
+    }
+
     pub(crate) fn get_log_disk_fault(&self) -> Option<LogDiskFault> {
         *self.replicas.as_ref()?.disk_fault.lock()
     }
@@ -188,7 +196,7 @@ impl Services {
             never = self.maps.run_map_cache(&self.directories) => Ok(never),
             error = self.formation.wait_for_conflict() => Err(error),
             never = self.address_exchange.run() => Ok(never),
-            never = report_disk_faults(&self) => Ok(never),
+            never = report_disk_faults(&self.context, || self.get_disk_fault()) => Ok(never),
             never = self.authenticator.run_revocations() => Ok(never),
         }
     }

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use parking_lot::Mutex;
+use piecelog_proto::usage::NodeUsage;
 use piecelog_runtime::Task;
-use piecelog_server::storage::NodeUsage;
 use piecelog_server::{Node, NodeConfig, NodeError, NodeOptions};
 use piecelog_sim_platform::Machine;
 

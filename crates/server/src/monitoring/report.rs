@@ -9,11 +9,11 @@ use std::sync::Arc;
 use piecelog_proto::NodeId;
 use piecelog_proto::cluster::{ClusterMap, NodeState};
 use piecelog_proto::consensus::ReplicaStatus;
+use piecelog_proto::control::DiskFaults;
 use piecelog_proto::disks::{DiskStatus, LogDiskFault};
 use piecelog_proto::log::LogGroupStatus;
 use piecelog_proto::storage::StorageStatus;
 
-use crate::disk_faults::DiskFaults;
 use crate::services::Services;
 
 const MISSING_WITNESS: &str = "waits for another voter to store this node's disk generation";

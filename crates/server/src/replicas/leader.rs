@@ -9,44 +9,21 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use piecelog_proto::cluster::{ClusterMap, NodeState, QUORUM_COUNT, REPLICA_COUNT};
+use piecelog_proto::control::{
+    FinishVoterChange, GetGroupAssignment, GroupAssignment, VoterChange, WaitForReplicas,
+};
 use piecelog_proto::{GroupId, NodeId, RpcError};
 use piecelog_raft::{Replica, StateMachine};
+use piecelog_service::{NodeContext, run_while_leading};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use super::fetch_replica_status;
-use crate::NodeContext;
-use crate::protocol::{
-    FinishVoterChange, GetGroupAssignment, GroupAssignment, VoterChange, WaitForReplicas,
-};
 
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 /// A leader ignores a transfer to a node that is behind at that moment.
 const TRANSFER_RETRY_DELAY: Duration = Duration::from_millis(50);
 const CHANGE_POLL_INTERVAL: Duration = Duration::from_secs(1);
-
-/// Runs `lead(term)` during each term in which `replica` leads, and cancels it when that ends.
-pub(crate) async fn run_while_leading<S: StateMachine, F: Future<Output = ()>>(
-    replica: &Replica<S>,
-    lead: impl Fn(u64) -> F,
-) {
-    let mut leadership = replica.watch_leadership();
-    while let Ok(term) = leadership.wait_for(|state| state.is_leading).await.map(|state| state.term)
-    {
-        let wait_for_end = async {
-            drop(leadership.wait_for(|state| !state.is_leading || state.term != term).await)
-        };
-        let lead_until_cancelled = async {
-            lead(term).await;
-            std::future::pending().await
-        };
-        tokio::select! {
-            biased;
-            () = wait_for_end => {}
-            () = lead_until_cancelled => {}
-        }
-    }
-}
 
 pub(super) struct LeaderDuties<S: StateMachine> {
     pub(super) context: NodeContext,

@@ -10,10 +10,9 @@ use futures::future::join_all;
 use piecelog_history::Command;
 use piecelog_proto::cluster::{ClusterMap, NodeState};
 use piecelog_proto::membership::{GetFormatVersion, RecoverGroups};
-use piecelog_proto::{GroupId, NodeId, RpcError};
+use piecelog_proto::{GroupId, NodeId, RpcError, require};
 
 use super::ReplicaManager;
-use crate::config::require;
 
 impl ReplicaManager {
     pub(super) async fn recover_groups(

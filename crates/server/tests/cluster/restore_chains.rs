@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use piecelog_history::{Command, Output};
+use piecelog_log_service::{LogMachine, LogService};
 use piecelog_proto::cluster::{ClusterMap, Endpoint, RetentionPolicy};
 use piecelog_proto::compaction::BLOCK_BYTES;
 use piecelog_proto::log::{Change, Commit, CommitImage, RequestHeader, VersionSelector};
@@ -13,8 +14,7 @@ use piecelog_proto::record::{Record, Run, UploadedPiece};
 use piecelog_proto::*;
 use piecelog_raft::{GroupOrigin, RaftHost, Replica};
 use piecelog_rpc::*;
-use piecelog_server::NodeContext;
-use piecelog_server::log::{LogMachine, LogService};
+use piecelog_service::NodeContext;
 use piecelog_sim_platform::{DirectoryFault, Disk, Simulation};
 use piecelog_witness::DiskWitness;
 use tokio::time::{Instant, sleep};

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use piecelog_client::{ErrorKind, File, VersionSelector};
 use piecelog_proto::checksum::CHUNK_BYTES;
 use piecelog_proto::storage::{GetStorageStatus, StorageStatus};
-use piecelog_server::storage::NodeUsage;
+use piecelog_proto::usage::NodeUsage;
 use tokio::time::sleep;
 
 use super::{Inspector, POLL_INTERVAL, wait_until};

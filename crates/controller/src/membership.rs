@@ -1,0 +1,319 @@
+//! The replicated membership: the cluster map, pending voter changes and departed identities.
+//!
+//! The hosts of a Raft group in the map always include all of its voters. A change first adds the
+//! new voters to the hosts, and drops the old ones only when the group has committed the change.
+
+mod recovery;
+#[cfg(test)]
+mod tests;
+
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use piecelog_proto::cluster::{ClusterMap, ClusterSettings, NodeInfo, NodeState};
+use piecelog_proto::control::{FinishVoterChange, GroupAssignment, Standing, VoterChange};
+use piecelog_proto::membership::{ChangeNode, NodeChange, UpgradeFormat};
+use piecelog_proto::{GroupId, NodeId, Result, RpcError, format_error, require};
+use serde::{Deserialize, Serialize};
+
+use crate::validation::{validate_role_counts, validate_settings};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum MembershipCommand {
+    /// Adds or updates a node, provided that `name_owner` still has its name.
+    RegisterNode {
+        node: NodeId,
+        info: NodeInfo,
+        name_owner: Option<NodeId>,
+    },
+    SetLiveness(Vec<(NodeId, bool)>),
+    ChangeNode(ChangeNode),
+    /// Drops the lost and removed nodes that belong to no group.
+    DropDepartedNodes,
+    SetSettings(ClusterSettings),
+    /// Supersedes any pending change of `group`.
+    BeginVoterChange {
+        group: GroupId,
+        voters: Vec<NodeId>,
+    },
+    FinishVoterChange(FinishVoterChange),
+    SetPreferredLeader {
+        group: GroupId,
+        node: NodeId,
+    },
+    UpgradeFormat(UpgradeFormat),
+    /// Like `DropDepartedNodes`, but only for these nodes. Needs feature level 3.
+    DropNodes(Vec<NodeId>),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Membership {
+    pub map: Arc<ClusterMap>,
+    pub voter_changes: BTreeMap<GroupId, VoterChange>,
+    /// The nodes in the map that an operator has asked to remove.
+    pending_removals: BTreeSet<NodeId>,
+    /// The identities that have left the map, and must never join again. A member has its entry
+    /// in advance while it drains because its disks have failed.
+    departed_nodes: BTreeMap<NodeId, Standing>,
+}
+
+impl Membership {
+    pub fn new(map: Arc<ClusterMap>) -> Self {
+        Self { map, ..Self::default() }
+    }
+
+    /// Returns `None` for an identity that has never joined.
+    pub fn get_standing(&self, node: NodeId) -> Option<Standing> {
+        match self.map.nodes.get(&node) {
+            Some(info) if info.state != NodeState::Lost => Some(Standing::Member),
+            Some(_) => Some(self.get_final_standing(node)),
+            None => self.departed_nodes.get(&node).copied(),
+        }
+    }
+
+    fn get_final_standing(&self, node: NodeId) -> Standing {
+        if self.pending_removals.contains(&node) { Standing::Removed } else { Standing::Lost }
+    }
+
+    /// Returns whether `node` drains, and not merely because its disks have failed.
+    pub fn is_drained_by_operator(&self, node: NodeId) -> bool {
+        self.map.nodes.get(&node).is_some_and(|info| info.state == NodeState::Draining)
+            && !self.departed_nodes.contains_key(&node)
+    }
+
+    /// Returns whether [`MembershipCommand::RegisterNode`] would change the map.
+    pub fn needs_registration(&self, node: NodeId, info: &NodeInfo) -> bool {
+        match self.get_standing(node) {
+            None => true,
+            Some(Standing::Member) => {
+                let known = &self.map.nodes[&node];
+                known.address != info.address || known.failure_domain != info.failure_domain
+            }
+            Some(Standing::Lost | Standing::Removed) => false,
+        }
+    }
+
+    pub fn find_name_owner(&self, name: &str) -> Option<NodeId> {
+        let mut nodes = self.map.nodes.iter();
+        let owner = nodes.find(|(_, info)| info.name == name && info.state != NodeState::Lost);
+        owner.map(|(&node, _)| node)
+    }
+
+    pub fn get_assignment(&self, group: GroupId) -> GroupAssignment {
+        let hosts = self.map.raft_groups.get(&group).cloned().unwrap_or_default();
+        let change = self.voter_changes.get(&group).cloned();
+        let change =
+            change.unwrap_or_else(|| VoterChange { map_version: 0, voters: hosts.clone() });
+        GroupAssignment { hosts, change }
+    }
+
+    pub fn list_droppable_nodes(&self) -> Vec<NodeId> {
+        let nodes = self.map.nodes.iter().filter(|&(node, info)| {
+            (info.state == NodeState::Lost || self.pending_removals.contains(node))
+                && self.map.count_groups(*node) == 0
+        });
+        nodes.map(|(&node, _)| node).collect()
+    }
+
+    /// Creates the next version of the map if `update` changes anything.
+    pub fn update_map<T>(&mut self, update: impl FnOnce(&mut ClusterMap) -> T) -> T {
+        let mut map = ClusterMap::clone(&self.map);
+        let output = update(&mut map);
+        if map != *self.map {
+            map.record_changes(&self.map);
+            self.map = Arc::new(map);
+        }
+        output
+    }
+
+    pub fn apply(&mut self, command: MembershipCommand) -> Result<(), RpcError> {
+        match command {
+            MembershipCommand::RegisterNode { node, info, name_owner } => {
+                self.register_node(node, info, name_owner)?;
+            }
+            MembershipCommand::SetLiveness(changes) => self.set_liveness(changes),
+            MembershipCommand::ChangeNode(request) => self.change_node(request)?,
+            MembershipCommand::DropDepartedNodes => self.drop_departed_nodes(),
+            MembershipCommand::DropNodes(nodes) => self.drop_nodes(|id| nodes.contains(id)),
+            MembershipCommand::SetSettings(settings) => {
+                validate_settings(&settings)?;
+                self.update_map(|map| map.settings = settings);
+            }
+            MembershipCommand::BeginVoterChange { group, voters } => {
+                self.begin_voter_change(group, voters);
+            }
+            MembershipCommand::FinishVoterChange(request) => self.finish_voter_change(request),
+            MembershipCommand::SetPreferredLeader { group, node } => self.update_map(|map| {
+                get_hosts(map, group).sort_by_key(|&host| host != node);
+            }),
+            MembershipCommand::UpgradeFormat(request) => self.upgrade_format(&request)?,
+        }
+        Ok(())
+    }
+
+    pub fn check_upgrade(&self, request: &UpgradeFormat) -> Result<()> {
+        match self.map.list_member_nodes().find(|node| !request.verified_nodes.contains(node)) {
+            Some(node) => {
+                Err(format_error!(Conflict, "node {node} has just joined: repeat the upgrade"))
+            }
+            None => Ok(()),
+        }
+    }
+
+    fn upgrade_format(&mut self, request: &UpgradeFormat) -> Result<()> {
+        self.check_upgrade(request)?;
+        let UpgradeFormat { format_version, redundancy, .. } = *request;
+        if !self.map.has_format_version(format_version) {
+            self.update_map(|map| {
+                (map.format_version, map.settings.redundancy) = (format_version, redundancy);
+            });
+        }
+        Ok(())
+    }
+
+    fn register_node(
+        &mut self,
+        node: NodeId,
+        info: NodeInfo,
+        name_owner: Option<NodeId>,
+    ) -> Result<(), RpcError> {
+        if !self.needs_registration(node, &info) {
+            return Ok(());
+        }
+        if name_owner != self.find_name_owner(&info.name) {
+            return Err(RpcError::Refused(format!("the owner of name {:?} changed", info.name)));
+        }
+        let predecessor = name_owner.filter(|&owner| owner != node);
+        if let Some(other) = predecessor.map(|owner| &self.map.nodes[&owner])
+            && other.is_up
+            && other.address != info.address
+        {
+            let (name, address) = (&other.name, &other.address);
+            let error = format_error!(AlreadyExists, "a node at {address} has the name {name:?}");
+            return Err(error.into());
+        }
+        // From format version 3, a new identity continues its predecessor's drain or removal,
+        // unless only the failure of the replaced disks caused that.
+        let former = predecessor
+            .filter(|former| {
+                self.map.has_format_version(3) && !self.departed_nodes.contains_key(former)
+            })
+            .unwrap_or(node);
+        let state = self.map.nodes.get(&former).map_or(NodeState::Active, |known| known.state);
+        if self.pending_removals.contains(&former) {
+            self.pending_removals.insert(node);
+        }
+        self.update_map(|map| {
+            if let Some(predecessor) = predecessor {
+                set_state(map, predecessor, NodeState::Lost);
+            }
+            map.nodes.insert(node, NodeInfo { state, ..info });
+        });
+        Ok(())
+    }
+
+    fn set_liveness(&mut self, changes: Vec<(NodeId, bool)>) {
+        self.update_map(|map| {
+            for (node, is_up) in changes {
+                if let Some(info) = map.nodes.get_mut(&node) {
+                    info.is_up = is_up && info.state != NodeState::Lost;
+                }
+            }
+        });
+    }
+
+    fn change_node(&mut self, ChangeNode { node, change }: ChangeNode) -> Result<()> {
+        let standing = self.get_standing(node);
+        let standing = standing.ok_or_else(|| format_error!(NotFound, "node {node} is unknown"))?;
+        if standing != Standing::Member {
+            require!(change != NodeChange::Activate, "node {node} is lost or removed");
+            return Ok(());
+        }
+        let state = match change {
+            NodeChange::ActivateRecoveredDisks if !self.departed_nodes.contains_key(&node) => {
+                return Ok(());
+            }
+            NodeChange::Activate | NodeChange::ActivateRecoveredDisks => NodeState::Active,
+            NodeChange::DrainFailedDisks if self.map.nodes[&node].state != NodeState::Active => {
+                return Ok(());
+            }
+            NodeChange::Drain | NodeChange::Remove | NodeChange::DrainFailedDisks => {
+                let others = self.map.nodes.iter().filter(|&(&other, _)| other != node);
+                let active = others.filter(|(_, info)| info.state == NodeState::Active);
+                validate_role_counts(active.map(|(_, info)| info.roles))?;
+                NodeState::Draining
+            }
+            NodeChange::DeclareLost => NodeState::Lost,
+        };
+        if change == NodeChange::DrainFailedDisks {
+            self.departed_nodes.insert(node, Standing::Lost);
+        } else {
+            self.departed_nodes.remove(&node);
+        }
+        if change == NodeChange::Remove {
+            self.pending_removals.insert(node);
+        } else if change != NodeChange::DeclareLost {
+            self.pending_removals.remove(&node);
+        }
+        self.update_map(|map| set_state(map, node, state));
+        Ok(())
+    }
+
+    fn drop_departed_nodes(&mut self) {
+        self.drop_nodes(|_| true);
+    }
+
+    fn drop_nodes(&mut self, is_selected: impl Fn(&NodeId) -> bool) {
+        for node in self.list_droppable_nodes().into_iter().filter(is_selected) {
+            self.departed_nodes.insert(node, self.get_final_standing(node));
+            self.pending_removals.remove(&node);
+            self.update_map(|map| map.nodes.remove(&node));
+        }
+    }
+
+    fn begin_voter_change(&mut self, group: GroupId, voters: Vec<NodeId>) {
+        self.update_map(|map| {
+            let hosts = get_hosts(map, group);
+            let new_hosts: Vec<_> = voters.iter().filter(|voter| !hosts.contains(voter)).collect();
+            hosts.extend(new_hosts);
+            // The version identifies the change, so it must rise even if the hosts stay the same.
+            map.version += 1;
+        });
+        self.voter_changes.insert(group, VoterChange { map_version: self.map.version, voters });
+    }
+
+    fn finish_voter_change(&mut self, FinishVoterChange { group, map_version }: FinishVoterChange) {
+        if let Entry::Occupied(change) = self.voter_changes.entry(group)
+            && change.get().map_version == map_version
+        {
+            let voters = change.remove().voters;
+            self.update_map(|map| map.raft_groups.insert(group, voters));
+        }
+    }
+}
+
+fn set_state(map: &mut ClusterMap, node: NodeId, state: NodeState) {
+    let info = map.nodes.get_mut(&node).expect("the caller found the node in the map");
+    info.state = state;
+    info.is_up &= state != NodeState::Lost;
+}
+
+fn get_hosts(map: &mut ClusterMap, group: GroupId) -> &mut Vec<NodeId> {
+    map.raft_groups.get_mut(&group).expect("Raft groups are never removed")
+}
+
+/// Below `level` 3, the only command drops all `candidates`, so it needs all of them in `nodes`.
+pub fn build_drop_command(
+    level: u32,
+    nodes: &[NodeId],
+    candidates: &[NodeId],
+) -> Option<MembershipCommand> {
+    if nodes.is_empty() {
+        None
+    } else if level >= 3 {
+        Some(MembershipCommand::DropNodes(nodes.to_vec()))
+    } else {
+        (nodes == candidates).then_some(MembershipCommand::DropDepartedNodes)
+    }
+}

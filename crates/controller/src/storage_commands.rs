@@ -1,0 +1,158 @@
+//! Applies storage commands to the cluster map, as part of the root state machine.
+//!
+//! An epoch is the version of the map in which it began. One number therefore tells a restarted
+//! node which epochs began after its restart, in all of its groups.
+
+use piecelog_proto::cluster::{ClusterMap, RedundancyScheme, StorageGroup, StorageMembership};
+use piecelog_proto::repair::StorageCommand;
+use piecelog_proto::{Epoch, NodeId, StorageGroupId};
+
+use crate::storage_placement::is_active_storage_node;
+
+/// Applies `commands`, and increments the version of `map` if they changed it. Returns the number
+/// of any epoch that they began.
+pub fn apply_storage_commands(map: &mut ClusterMap, commands: &[StorageCommand]) -> Epoch {
+    let new_epoch = Epoch(map.version + 1);
+    for command in commands {
+        if apply_command(map, command, new_epoch).is_some() {
+            map.version = new_epoch.0;
+        }
+    }
+    new_epoch
+}
+
+/// Returns `None` if the command has no effect.
+fn apply_command(map: &mut ClusterMap, command: &StorageCommand, new_epoch: Epoch) -> Option<()> {
+    match *command {
+        StorageCommand::CreateGroup { storage_group, members } => {
+            let group = StorageGroup::new(RedundancyScheme::REPLICATED, new_epoch, members.into());
+            create_group(map, storage_group, group)?;
+        }
+        StorageCommand::CreateCodedGroup { storage_group, scheme, ref members, ref subsets } => {
+            require(map.format_version >= 2 && members.len() == scheme.member_count())?;
+            let group = StorageGroup::new(scheme, new_epoch, members.clone());
+            create_group(map, storage_group, StorageGroup { subsets: subsets.clone(), ..group })?;
+        }
+        StorageCommand::ConvertToReplicated { storage_group, epoch, members } => {
+            members.iter().try_for_each(|&member| require_active(map, member))?;
+            let group = find_group(map, storage_group, epoch)?;
+            (group.scheme, group.subsets) = (RedundancyScheme::REPLICATED, Vec::new());
+            begin_epoch(group, new_epoch, members.into());
+        }
+        StorageCommand::ReplaceMember { storage_group, epoch, old_member, new_member } => {
+            require_active(map, new_member)?;
+            let group = find_group(map, storage_group, epoch)?;
+            let mut members = group.current.members.clone();
+            let slot = members.iter().position(|&member| member == old_member)?;
+            require(may_take_slot(group, new_member, slot))?;
+            members[slot] = new_member;
+            begin_epoch(group, new_epoch, members);
+        }
+        StorageCommand::Rejoin { node } => {
+            let groups = map.storage_groups.values_mut();
+            let mut groups =
+                groups.filter(|group| group.current.members.contains(&node)).peekable();
+            groups.peek()?;
+            groups.for_each(|group| begin_epoch(group, new_epoch, group.current.members.clone()));
+        }
+        StorageCommand::CompleteChange { storage_group, epoch } => {
+            let group = find_group(map, storage_group, epoch);
+            group.filter(|group| !group.previous.is_empty())?.previous.clear();
+        }
+        StorageCommand::SplitGroup { storage_group, epoch, halves } => {
+            require(map.format_version >= 2 && halves[0] != halves[1])?;
+            halves.iter().try_for_each(|&half| require_unused_id(map, half))?;
+            let mut group = find_group(map, storage_group, epoch)?.clone();
+            let members = group.current.members.clone();
+            begin_epoch(&mut group, new_epoch, members);
+            group.split_depth += 1;
+            let second_group = StorageGroup { subsets: Vec::new(), ..group.clone() };
+            map.storage_groups.remove(&storage_group);
+            map.storage_groups.extend(halves.into_iter().zip([group, second_group]));
+            map.split_groups.insert(storage_group, halves);
+        }
+        StorageCommand::SetPressure { storage_group, pressure } => {
+            require(map.format_version >= 2)?;
+            let group = map.storage_groups.get_mut(&storage_group);
+            group.filter(|group| group.pressure != pressure)?.pressure = pressure;
+        }
+    }
+    Some(())
+}
+
+fn create_group(map: &mut ClusterMap, id: StorageGroupId, group: StorageGroup) -> Option<()> {
+    group.current.members.iter().try_for_each(|&member| require_active(map, member))?;
+    require_unused_id(map, id)?;
+    map.storage_groups.insert(id, group);
+    Some(())
+}
+
+fn require_unused_id(map: &ClusterMap, id: StorageGroupId) -> Option<()> {
+    require(!map.storage_groups.contains_key(&id) && !map.split_groups.contains_key(&id))
+}
+
+/// A holder of a coded group keeps its slot until a complete change has removed it. In another
+/// slot, it would replace shards that the incomplete change still needs.
+pub fn may_take_slot(group: &StorageGroup, node: NodeId, slot: usize) -> bool {
+    !group.current.members.contains(&node)
+        && (!group.scheme.is_coded() || group.find_slot(node).is_none_or(|held| held == slot))
+}
+
+fn require(condition: bool) -> Option<()> {
+    condition.then_some(())
+}
+
+fn require_active(map: &ClusterMap, node: NodeId) -> Option<()> {
+    require(is_active_storage_node(map.nodes.get(&node)?))
+}
+
+fn find_group(map: &mut ClusterMap, id: StorageGroupId, epoch: Epoch) -> Option<&mut StorageGroup> {
+    map.storage_groups.get_mut(&id).filter(|group| group.current.epoch == epoch)
+}
+
+/// Of several epochs with the same members, `previous` keeps only the oldest, because the listings
+/// that cover it also cover the later ones. Repeated restarts thus do not grow the map.
+pub fn begin_epoch(group: &mut StorageGroup, epoch: Epoch, members: Vec<NodeId>) {
+    let ended = std::mem::replace(&mut group.current, StorageMembership { epoch, members });
+    if group.previous.iter().all(|membership| membership.members != ended.members) {
+        group.previous.push(ended);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::storage_placement::tests::create_cluster;
+
+    const GROUP: StorageGroupId = StorageGroupId(0);
+
+    #[test]
+    fn restarts_begin_epochs_without_growing_the_map() {
+        let mut map = create_cluster(3, 3);
+        let first_epoch = map.storage_groups[&GROUP].current.epoch;
+        for node in [1, 2, 1].map(NodeId) {
+            let epoch = apply_storage_commands(&mut map, &[StorageCommand::Rejoin { node }]);
+            let group = &map.storage_groups[&GROUP];
+            assert_eq!((group.current.epoch, map.version), (epoch, epoch.0));
+            assert_eq!(Vec::from_iter(group.previous.iter().map(|old| old.epoch)), [first_epoch]);
+        }
+    }
+
+    #[test]
+    fn commands_for_a_superseded_epoch_have_no_effect() {
+        let mut map = create_cluster(4, 4);
+        let StorageMembership { epoch, members } = map.storage_groups[&GROUP].current.clone();
+        let new_member = *map.nodes.keys().find(|node| !members.contains(node)).unwrap();
+        apply_storage_commands(&mut map, &[StorageCommand::Rejoin { node: members[0] }]);
+        let expected = map.clone();
+        let (storage_group, old_member) = (GROUP, members[1]);
+        let commands = [
+            StorageCommand::CreateGroup { storage_group, members: members.try_into().unwrap() },
+            StorageCommand::ReplaceMember { storage_group, epoch, old_member, new_member },
+            StorageCommand::CompleteChange { storage_group, epoch },
+            StorageCommand::Rejoin { node: NodeId(99) },
+        ];
+        apply_storage_commands(&mut map, &commands);
+        assert_eq!(map, expected);
+    }
+}

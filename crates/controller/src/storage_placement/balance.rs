@@ -1,0 +1,269 @@
+//! Moves slots from fuller to emptier nodes, and splits the groups that are too large for that.
+//!
+//! A move may supersede an incomplete change, because a full member can prevent its completion.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use piecelog_proto::cluster::{ClusterMap, StorageGroup};
+use piecelog_proto::repair::StorageCommand;
+use piecelog_proto::{NodeId, StorageGroupId};
+
+use super::Plan;
+use super::domains::Domains;
+use super::space::{NEGLIGIBLE_SHARE, NodeSpace, TOLERANCE};
+use crate::storage_commands::may_take_slot;
+
+/// The number of eligible nodes, emptiest first, that are tried before a group is split.
+const MAX_TARGET_COUNT: usize = 8;
+/// The smallest group has 1/256 of the weight of an unsplit one.
+const MAX_SPLIT_DEPTH: u8 = 8;
+/// A node causes no further split once it is in this many split groups. Each costs it a few
+/// messages a second.
+const MAX_SPLIT_GROUPS_PER_NODE: usize = 64;
+/// A group with this many incomplete epochs must complete its change first.
+const MAX_PREVIOUS_EPOCH_COUNT: usize = 8;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Purpose {
+    /// The utilizations of the source and the target must approach each other.
+    Balance,
+    /// The source has no space for pieces that it lacks, so any node with space is better.
+    Redundancy,
+}
+
+/// Orders the nodes by utilization. The bits of non-negative floats have the order of the floats.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Rank {
+    utilization_bits: u64,
+    node: NodeId,
+    domain: Option<usize>,
+}
+
+pub struct Balancer<'a, 'b> {
+    map: &'a ClusterMap,
+    domains: &'a Domains,
+    plan: &'a mut Plan<'b>,
+    ranking: BTreeSet<Rank>,
+    /// The groups of each node, largest first.
+    memberships: BTreeMap<NodeId, Vec<StorageGroupId>>,
+}
+
+impl<'a, 'b> Balancer<'a, 'b> {
+    pub fn new(map: &'a ClusterMap, domains: &'a Domains, plan: &'a mut Plan<'b>) -> Self {
+        let mut groups = Vec::from_iter(&map.storage_groups);
+        groups.sort_by_cached_key(|(id, _)| plan.space.get_slot_bytes(**id) as u64);
+        let mut memberships = BTreeMap::<_, Vec<_>>::new();
+        for (&id, group) in groups.into_iter().rev() {
+            for &member in &group.current.members {
+                memberships.entry(member).or_default().push(id);
+            }
+        }
+        let mut balancer = Self { map, domains, plan, ranking: BTreeSet::new(), memberships };
+        let nodes = balancer.plan.space.nodes.keys();
+        balancer.ranking = nodes.map(|&node| balancer.get_rank(node)).collect();
+        balancer
+    }
+
+    /// Relieves the fullest node that can be relieved, until there is none.
+    pub fn balance_nodes(&mut self) {
+        while let Some(Rank { node, .. }) = self.ranking.last().copied() {
+            let groups = self.memberships.get(&node).cloned().unwrap_or_default();
+            if !self.move_or_split(node, &groups, Purpose::Balance) {
+                self.ranking.pop_last();
+            }
+        }
+    }
+
+    /// Replaces the members that lack pieces for lack of space, and that are not about to gain any.
+    pub fn replace_blocked_members(&mut self) {
+        let mut blocked_nodes = self.plan.space.nodes.clone();
+        blocked_nodes.retain(|_, space| !space.usage.blocked_groups.is_empty());
+        for (&node, space) in &blocked_nodes {
+            for id in self.list_blocked_groups(node, space) {
+                self.return_slot(id, node);
+            }
+        }
+        if !self.plan.commands.is_empty() {
+            return;
+        }
+        let blocked_groups: BTreeSet<_> =
+            blocked_nodes.values().flat_map(|space| &space.usage.blocked_groups).collect();
+        for (&node, space) in &blocked_nodes {
+            let will_drop = |id: &StorageGroupId| {
+                let group = self.map.storage_groups.get(id);
+                group.is_none_or(|group| !group.current.members.contains(&node))
+                    && (!blocked_groups.contains(id) || self.plan.commands.contains_key(id))
+                    && space.get_stored_bytes(*id) >= NEGLIGIBLE_SHARE * space.capacity_bytes
+            };
+            if !space.usage.group_bytes.keys().any(will_drop) {
+                self.relieve_blocked_node(node, space);
+            }
+        }
+    }
+
+    /// Moves or splits a blocked group. If none has an eligible target, a full node gives up another
+    /// group, whose space then takes the missing pieces.
+    fn relieve_blocked_node(&mut self, node: NodeId, space: &NodeSpace) {
+        let blocked_groups = self.list_blocked_groups(node, space);
+        self.move_or_split(node, &blocked_groups, Purpose::Redundancy);
+        if self.plan.commands.is_empty()
+            && space.is_full()
+            && !blocked_groups.is_empty()
+            && blocked_groups.iter().all(|&id| self.plan.space.is_measured(id))
+        {
+            let mut groups = self.memberships[&node].clone();
+            groups.retain(|&id| {
+                space.get_stored_bytes(id) >= NEGLIGIBLE_SHARE * space.capacity_bytes
+            });
+            self.move_or_split(node, &groups, Purpose::Redundancy);
+        }
+    }
+
+    fn list_blocked_groups(&self, node: NodeId, space: &NodeSpace) -> Vec<StorageGroupId> {
+        let groups = self.memberships.get(&node).into_iter().flatten().copied();
+        groups.filter(|id| space.usage.blocked_groups.contains(id)).collect()
+    }
+
+    /// Moves the slot of `source` to the former member that can hold the most of it, if that is more
+    /// than `source` can. That member may be full, because it keeps its pieces until a change completes.
+    fn return_slot(&mut self, id: StorageGroupId, source: NodeId) {
+        let (space, group) = (&self.plan.space, &self.map.storage_groups[&id]);
+        if self.plan.commands.contains_key(&id) || !space.is_measured(id) {
+            return;
+        }
+        let compute_available_bytes = |node: &NodeId| {
+            let space = space.nodes.get(node)?;
+            Some(space.get_stored_bytes(id) as u64 + space.usage.free_bytes)
+        };
+        let may_replace = self.create_target_filter(group, source);
+        let target = (group.list_holders().into_iter())
+            .filter(|&node| may_replace(node, self.domains.get_index(node)))
+            .filter(|node| compute_available_bytes(node) > compute_available_bytes(&source))
+            .max_by_key(compute_available_bytes);
+        if let Some(target) = target {
+            self.move_slot(id, source, target);
+        }
+    }
+
+    /// Moves the slot of `source` in the first of `groups` that fits a target, and returns true.
+    /// Otherwise it splits the last group that is too large, unless the plan changes one of `groups`.
+    fn move_or_split(
+        &mut self,
+        source: NodeId,
+        groups: &[StorageGroupId],
+        purpose: Purpose,
+    ) -> bool {
+        let (space, mut large_group, mut is_changing) = (&self.plan.space, None, false);
+        let source_space = space.nodes[&source];
+        for &id in groups {
+            if self.plan.commands.contains_key(&id) || !space.is_measured(id) {
+                is_changing = true;
+                continue;
+            }
+            let (group, slot_bytes) =
+                (&self.map.storage_groups[&id], space.get_member_bytes(id, source));
+            for target in self.list_targets(group, source, purpose) {
+                let target_space = space.nodes[&target];
+                let min_bytes =
+                    NEGLIGIBLE_SHARE * source_space.capacity_bytes.min(target_space.capacity_bytes);
+                let max_bytes = self.compute_max_bytes(source_space, target_space, purpose);
+                if (slot_bytes < min_bytes && purpose == Purpose::Balance)
+                    || target_space.is_full()
+                    || !target_space.has_space(id, slot_bytes.min(max_bytes))
+                {
+                    continue;
+                }
+                if slot_bytes <= max_bytes {
+                    self.move_slot(id, source, target);
+                    return true;
+                }
+                if max_bytes > 4.0 * min_bytes && group.split_depth < MAX_SPLIT_DEPTH {
+                    large_group = Some(id);
+                }
+            }
+        }
+        if let Some(id) = large_group
+            && !is_changing
+            && self.count_split_groups(source) < MAX_SPLIT_GROUPS_PER_NODE
+        {
+            let halves = [(); 2].map(|()| self.plan.allocate_group_id());
+            let epoch = self.map.storage_groups[&id].current.epoch;
+            let command = StorageCommand::SplitGroup { storage_group: id, epoch, halves };
+            self.plan.commands.insert(id, command);
+        }
+        false
+    }
+
+    /// Returns the emptiest nodes that may replace `source`, or none unless all members are healthy.
+    fn list_targets(&self, group: &StorageGroup, source: NodeId, purpose: Purpose) -> Vec<NodeId> {
+        let nodes = &self.plan.space.nodes;
+        if group.previous.len() >= MAX_PREVIOUS_EPOCH_COUNT && purpose == Purpose::Balance
+            || !group.current.members.iter().all(|member| nodes.contains_key(member))
+        {
+            return Vec::new();
+        }
+        let source_utilization = nodes[&source].get_utilization();
+        let is_emptier = |rank: &Rank, tolerance: f64| match purpose {
+            Purpose::Balance => {
+                f64::from_bits(rank.utilization_bits) < source_utilization - tolerance
+            }
+            Purpose::Redundancy => f64::from_bits(rank.utilization_bits) < 1.0,
+        };
+        let may_replace = self.create_target_filter(group, source);
+        (self.ranking.iter())
+            .take_while(|rank| is_emptier(rank, TOLERANCE))
+            .filter(|rank| may_replace(rank.node, rank.domain))
+            .filter(|rank| is_emptier(rank, self.plan.space.compute_tolerance(source, rank.node)))
+            .map(|rank| rank.node)
+            .take(MAX_TARGET_COUNT)
+            .collect()
+    }
+
+    /// Returns a predicate for whether a node in a failure domain may replace `source`.
+    fn create_target_filter<'g>(
+        &self,
+        group: &'g StorageGroup,
+        source: NodeId,
+    ) -> impl Fn(NodeId, Option<usize>) -> bool + use<'g> {
+        let mut others = group.current.members.clone();
+        let slot = group.find_slot(source).expect("the source has a slot");
+        others.remove(slot);
+        let closed_domains = self.domains.list_closed(group.scheme, &others);
+        move |node, domain| !closed_domains.contains(&domain) && may_take_slot(group, node, slot)
+    }
+
+    /// A balancing move takes neither node far past the mean, so that no data moves twice, and it
+    /// reverses at most half of the difference between them, so that the moves end.
+    fn compute_max_bytes(&self, source: NodeSpace, target: NodeSpace, purpose: Purpose) -> f64 {
+        if purpose == Purpose::Redundancy {
+            // The overhead of the target's store grows with its pieces, by an unknown amount.
+            return target.get_assignable_bytes() / 2.0;
+        }
+        let excess = source.get_utilization() - self.plan.space.mean_utilization;
+        let deficit = self.plan.space.mean_utilization - target.get_utilization();
+        let equalizing_bytes =
+            (excess + deficit) / (source.capacity_bytes.recip() + target.capacity_bytes.recip());
+        (1.5 * equalizing_bytes)
+            .min((excess.max(0.0) + TOLERANCE / 2.0) * source.capacity_bytes)
+            .min((deficit.max(0.0) + TOLERANCE / 2.0) * target.capacity_bytes)
+            .min(target.get_assignable_bytes())
+    }
+
+    fn move_slot(&mut self, id: StorageGroupId, source: NodeId, target: NodeId) {
+        for node in [source, target] {
+            self.ranking.remove(&self.get_rank(node));
+        }
+        self.plan.replace_member(id, &self.map.storage_groups[&id], source, target);
+        self.ranking.extend([source, target].map(|node| self.get_rank(node)));
+    }
+
+    fn count_split_groups(&self, node: NodeId) -> usize {
+        let groups = self.memberships[&node].iter().map(|id| &self.map.storage_groups[id]);
+        groups.filter(|group| group.split_depth > 0).count()
+    }
+
+    fn get_rank(&self, node: NodeId) -> Rank {
+        let utilization_bits = self.plan.space.nodes[&node].get_utilization().to_bits();
+        Rank { utilization_bits, node, domain: self.domains.get_index(node) }
+    }
+}

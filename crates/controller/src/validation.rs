@@ -1,0 +1,47 @@
+//! Checks the names, settings and roles that operators supply.
+
+use std::time::Duration;
+
+use piecelog_proto::cluster::{ClusterSettings, NodeRoles, REPLICA_COUNT};
+use piecelog_proto::limits::MAX_NAME_BYTES;
+use piecelog_proto::{Result, require};
+
+const MIN_TIMEOUT: Duration = Duration::from_millis(100);
+const MAX_DURATION: Duration = Duration::from_secs(10 * 365 * 24 * 3600);
+
+pub fn validate_name(key: &str, name: &str) -> Result<()> {
+    require!(
+        (1..=MAX_NAME_BYTES).contains(&name.len()),
+        "{key} has {} bytes, but must have 1 to {MAX_NAME_BYTES}",
+        name.len()
+    );
+    require!(!name.contains(char::is_control), "{key} {name:?} contains a control character");
+    Ok(())
+}
+
+pub fn validate_settings(settings: &ClusterSettings) -> Result<()> {
+    for (key, value, minimum) in [
+        ("retention", settings.retention.window, Duration::ZERO),
+        ("lease_timeout", settings.lease_timeout, MIN_TIMEOUT),
+        ("replacement_timeout", settings.replacement_timeout, MIN_TIMEOUT),
+    ] {
+        require!(
+            (minimum..=MAX_DURATION).contains(&value),
+            "{key} {value:?} must be between {minimum:?} and 10 years"
+        );
+    }
+    let max_index_bytes = settings.max_index_bytes;
+    require!(max_index_bytes >= 1 << 20, "max_index_size {max_index_bytes} must be at least 1 MiB");
+    Ok(())
+}
+
+pub fn validate_role_counts(roles: impl Iterator<Item = NodeRoles> + Clone) -> Result<()> {
+    let log_count = roles.clone().filter(|roles| roles.log).count();
+    let storage_count = roles.filter(|roles| roles.storage).count();
+    require!(
+        log_count.min(storage_count) >= REPLICA_COUNT,
+        "a cluster needs at least {REPLICA_COUNT} nodes with each role, but would have \
+         {log_count} with the log role and {storage_count} with the storage role"
+    );
+    Ok(())
+}

@@ -1,0 +1,233 @@
+//! Decides which nodes vote in each Raft group, and which of them should lead it.
+//!
+//! In order of priority: every voter is usable, the voters of a group are in different failure
+//! domains, all log nodes have the same number of replicas, and all lead the same number.
+
+#[cfg(test)]
+pub(crate) mod tests;
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use piecelog_proto::cluster::{ClusterMap, NodeState, QUORUM_COUNT, REPLICA_COUNT};
+use piecelog_proto::disks::LogDiskFault;
+use piecelog_proto::{GroupId, NodeId};
+
+use crate::membership::{Membership, MembershipCommand};
+
+/// Returns the first voters of the root group and of `log_group_count` log groups.
+pub fn place_initial_groups(
+    map: &ClusterMap,
+    log_group_count: u16,
+) -> BTreeMap<GroupId, Vec<NodeId>> {
+    let mut placement = Placement::new(map, BTreeMap::new());
+    // The root group comes last, so that the log groups by themselves are spread evenly.
+    for group in (1..=log_group_count).map(GroupId).chain([GroupId::ROOT]) {
+        let leader = placement.list_candidates(&[]).min_by_key(|&node| {
+            let load = placement.get_load(node);
+            (load.leader_count, load.replica_count)
+        });
+        let mut voters = Vec::from_iter(leader);
+        while voters.len() < REPLICA_COUNT {
+            voters.push(placement.choose_voter(&voters, &voters).expect("three log nodes exist"));
+        }
+        placement.add_group(group, voters);
+    }
+    placement.groups
+}
+
+/// Returns the next step toward the best placement. `expired_nodes` have been down for longer than
+/// the replacement timeout. A node with one of `disk_faults` gets no further group.
+pub fn plan_raft_commands(
+    membership: &Membership,
+    expired_nodes: &BTreeSet<NodeId>,
+    disk_faults: &BTreeMap<NodeId, LogDiskFault>,
+) -> Vec<MembershipCommand> {
+    let map = &*membership.map;
+    let mut groups = map.raft_groups.clone();
+    let changes = membership.voter_changes.iter();
+    groups.extend(changes.map(|(&group, change)| (group, change.voters.clone())));
+    let mut placement = Placement::new(map, groups);
+    placement.faulty_nodes.extend(disk_faults.keys());
+    let commands = placement.replace_voters(|group, node| {
+        let has_unusable_disk = match disk_faults.get(&node) {
+            // A full node keeps its groups, but refuses those that a pending change adds.
+            Some(LogDiskFault::Full) => {
+                map.raft_groups[&group].iter().skip(REPLICA_COUNT).any(|&host| host == node)
+            }
+            Some(LogDiskFault::Hung { duration }) => *duration > map.settings.replacement_timeout,
+            None => false,
+        };
+        let is_unusable = has_unusable_disk
+            || expired_nodes.contains(&node)
+            || map.nodes[&node].state != NodeState::Active;
+        is_unusable && !must_defer_replacement(map, group)
+    });
+    // A move for balance costs a snapshot transfer, so only one runs at a time.
+    if commands.is_empty() && membership.voter_changes.is_empty() {
+        return placement
+            .plan_replica_move()
+            .map_or_else(|| placement.plan_leader_moves(), |step| vec![step]);
+    }
+    commands
+}
+
+/// Below format version 3, empty hosts would draw new files to a log group without a majority, which
+/// cannot change its voters anyway. If all absent voters are lost, it may have been recovered.
+fn must_defer_replacement(map: &ClusterMap, group: GroupId) -> bool {
+    let hosts = &map.raft_groups[&group];
+    let (up_hosts, down_hosts): (Vec<_>, Vec<NodeId>) =
+        hosts.iter().partition(|&&host| map.is_node_up(host));
+    !map.has_format_version(3)
+        && group != GroupId::ROOT
+        && hosts.len() == REPLICA_COUNT
+        && up_hosts.len() < QUORUM_COUNT
+        && down_hosts.iter().any(|host| map.nodes[host].state != NodeState::Lost)
+}
+
+#[derive(Clone, Copy, Default)]
+struct Load {
+    replica_count: isize,
+    /// Counts only log groups, because the root group is not on the data path.
+    leader_count: isize,
+}
+
+struct Placement<'a> {
+    map: &'a ClusterMap,
+    /// The voters of each group once its pending change is complete, preferred leader first.
+    groups: BTreeMap<GroupId, Vec<NodeId>>,
+    loads: BTreeMap<NodeId, Load>,
+    faulty_nodes: BTreeSet<NodeId>,
+}
+
+impl<'a> Placement<'a> {
+    fn new(map: &'a ClusterMap, groups: BTreeMap<GroupId, Vec<NodeId>>) -> Self {
+        let mut placement = Self {
+            map,
+            groups: BTreeMap::new(),
+            loads: BTreeMap::new(),
+            faulty_nodes: BTreeSet::new(),
+        };
+        groups.into_iter().for_each(|(group, voters)| placement.add_group(group, voters));
+        placement
+    }
+
+    fn add_group(&mut self, group: GroupId, voters: Vec<NodeId>) {
+        self.add_load(group, &voters, 1);
+        if let Some(previous) = self.groups.insert(group, voters) {
+            self.add_load(group, &previous, -1);
+        }
+    }
+
+    fn add_load(&mut self, group: GroupId, voters: &[NodeId], change: isize) {
+        for (index, &voter) in voters.iter().enumerate() {
+            let load = self.loads.entry(voter).or_default();
+            load.replica_count += change;
+            if index == 0 && group != GroupId::ROOT {
+                load.leader_count += change;
+            }
+        }
+    }
+
+    fn get_load(&self, node: NodeId) -> Load {
+        self.loads.get(&node).copied().unwrap_or_default()
+    }
+
+    fn list_candidates(&self, excluded: &[NodeId]) -> impl Iterator<Item = NodeId> {
+        let nodes = self.map.nodes.iter().filter(move |(node, info)| {
+            let is_usable = info.roles.log && info.is_up && info.state == NodeState::Active;
+            is_usable && !excluded.contains(node) && !self.faulty_nodes.contains(node)
+        });
+        nodes.map(|(&node, _)| node)
+    }
+
+    fn count_domain_conflicts(&self, node: NodeId, peers: &[NodeId]) -> isize {
+        let get_domain = |node: &NodeId| &self.map.nodes[node].failure_domain;
+        peers.iter().filter(|peer| get_domain(peer) == get_domain(&node)).count() as isize
+    }
+
+    fn choose_voter(&self, peers: &[NodeId], excluded: &[NodeId]) -> Option<NodeId> {
+        self.list_candidates(excluded).min_by_key(|&node| {
+            let load = self.get_load(node);
+            let conflict_count = self.count_domain_conflicts(node, peers);
+            (conflict_count, load.replica_count, Reverse(load.leader_count))
+        })
+    }
+
+    /// Returns `voters` with the best substitute for `voters[index]`, and by how much that lowers
+    /// the number of domain conflicts and the imbalance of replicas.
+    fn find_substitution(
+        &self,
+        voters: &[NodeId],
+        index: usize,
+    ) -> Option<(Vec<NodeId>, (isize, isize))> {
+        let mut peers = voters.to_vec();
+        let old = peers.remove(index);
+        let new = self.choose_voter(&peers, voters)?;
+        let gain = (
+            self.count_domain_conflicts(old, &peers) - self.count_domain_conflicts(new, &peers),
+            self.get_load(old).replica_count - self.get_load(new).replica_count - 1,
+        );
+        peers.insert(index, new);
+        Some((peers, gain))
+    }
+
+    fn replace_voters(
+        &mut self,
+        is_unusable: impl Fn(GroupId, NodeId) -> bool,
+    ) -> Vec<MembershipCommand> {
+        let mut commands = Vec::new();
+        for (group, voters) in self.groups.clone() {
+            if let Some(index) = voters.iter().position(|&voter| is_unusable(group, voter))
+                && let Some((voters, _)) = self.find_substitution(&voters, index)
+            {
+                self.add_group(group, voters.clone());
+                commands.push(MembershipCommand::BeginVoterChange { group, voters });
+            }
+        }
+        commands
+    }
+
+    fn list_healthy_groups(&self) -> impl Iterator<Item = (GroupId, &[NodeId])> {
+        let groups = self.groups.iter().map(|(&group, voters)| (group, voters.as_slice()));
+        groups.filter(|(_, voters)| voters.iter().all(|&voter| self.map.is_node_up(voter)))
+    }
+
+    fn plan_replica_move(&self) -> Option<MembershipCommand> {
+        let moves = self.list_healthy_groups().flat_map(|(group, voters)| {
+            (0..voters.len()).filter_map(move |index| {
+                let (voters, gain) = self.find_substitution(voters, index)?;
+                (gain > (0, 0)).then_some((gain, index, group, voters))
+            })
+        });
+        // Among equal gains, a higher index spares the leader.
+        let (_, _, group, voters) = moves.max()?;
+        Some(MembershipCommand::BeginVoterChange { group, voters })
+    }
+
+    fn plan_leader_moves(&self) -> Vec<MembershipCommand> {
+        self.loads.keys().find_map(|&node| self.find_leader_chain(node)).unwrap_or_default()
+    }
+
+    /// Searches breadth-first for a chain of transfers from `source` to a node that leads at least
+    /// two groups fewer. Single transfers alone get stuck when those two nodes share no group.
+    fn find_leader_chain(&self, source: NodeId) -> Option<Vec<MembershipCommand>> {
+        let mut visited = BTreeSet::from([source]);
+        let mut queue = VecDeque::from([(source, Vec::new())]);
+        while let Some((leader, chain)) = queue.pop_front() {
+            if self.get_load(source).leader_count - self.get_load(leader).leader_count > 1 {
+                return Some(chain);
+            }
+            let groups = self.list_healthy_groups();
+            for (group, voters) in
+                groups.filter(|&(group, voters)| group != GroupId::ROOT && voters[0] == leader)
+            {
+                for &node in voters.iter().filter(|&&voter| visited.insert(voter)) {
+                    let transfer = MembershipCommand::SetPreferredLeader { group, node };
+                    queue.push_back((node, [&chain[..], &[transfer]].concat()));
+                }
+            }
+        }
+        None
+    }
+}

@@ -1,0 +1,85 @@
+//! This node's replica of one log group, with the unreplicated state that serves it.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use piecelog_compactor::{Scheduler, SchedulerOptions};
+use piecelog_proto::cluster::ClusterSettings;
+use piecelog_proto::log::LogGroupStatus;
+use piecelog_raft::Replica;
+use piecelog_service::NodeContext;
+use tokio::sync::Notify;
+
+use super::LogMachine;
+use super::admission::Admission;
+use super::commits::SteppedCommits;
+use super::dead_chunk_queue::DeadChunkQueue;
+use super::inline_writes::InlineAdmission;
+use super::leader::LeaderState;
+use super::long_polls::Subscriptions;
+use super::query_threads::QueryThreads;
+
+pub(super) struct LogGroup {
+    pub context: NodeContext,
+    pub replica: Replica<LogMachine>,
+    /// `Some` while this node leads, but it follows a change of leadership with a short delay.
+    pub leader_state: Mutex<Option<LeaderState>>,
+    pub subscriptions: Subscriptions,
+    pub admission: Admission,
+    pub stepped_commits: SteppedCommits,
+    pub inline_admission: Mutex<InlineAdmission>,
+    /// Notified after each inline commit, which may have filled a pack.
+    pub inline_commits: Notify,
+    /// All groups of the node share them.
+    pub query_threads: Arc<QueryThreads>,
+    pub scheduler: Scheduler,
+    /// `Some` while this node leads.
+    pub dead_chunks: Mutex<Option<DeadChunkQueue>>,
+    /// Lets one scan for a space report or for pins run at a time.
+    pub space_scan: tokio::sync::Mutex<()>,
+}
+
+impl LogGroup {
+    pub fn new(
+        context: NodeContext,
+        replica: Replica<LogMachine>,
+        scheduler: SchedulerOptions,
+        query_threads: Arc<QueryThreads>,
+    ) -> Self {
+        Self {
+            context,
+            replica,
+            leader_state: Mutex::default(),
+            subscriptions: Subscriptions::default(),
+            admission: Admission::default(),
+            stepped_commits: SteppedCommits::default(),
+            inline_admission: Mutex::default(),
+            inline_commits: Notify::new(),
+            query_threads,
+            scheduler: Scheduler::new(scheduler),
+            dead_chunks: Mutex::default(),
+            space_scan: tokio::sync::Mutex::default(),
+        }
+    }
+
+    pub async fn run_background_work(self: Arc<Self>) {
+        futures::join!(self.run_leader_terms(), self.notify_subscribers(), self.watch_index());
+    }
+
+    pub fn get_settings(&self) -> ClusterSettings {
+        self.context.cluster_router.get_map().settings
+    }
+
+    pub fn get_status(&self) -> LogGroupStatus {
+        let is_leader = self.replica.get_leadership().is_leading;
+        let backlog = is_leader.then(|| self.scheduler.get_backlog());
+        let dead_bytes = self.dead_chunks.lock().as_ref().map_or(0, |queue| queue.dead_bytes);
+        let status = self.replica.read_state().get_status();
+        LogGroupStatus {
+            is_leader,
+            live_piece_bytes: status.live_piece_bytes.saturating_sub(dead_bytes),
+            compaction_backlog: backlog.unwrap_or_default(),
+            ..status
+        }
+    }
+}

@@ -1,0 +1,133 @@
+//! The log service, which connects the replicas of log groups on this node to the network.
+//!
+//! A request that changes state becomes a command, and is answered by a callback once the command
+//! is applied. A query reads the applied state, after a quorum check where I3 requires one. Only
+//! long polls and costly requests have a task of their own.
+
+mod admission;
+mod commands;
+mod commits;
+mod dead_chunk_queue;
+mod group;
+mod index_changes;
+mod inline_writes;
+mod leader;
+mod leases;
+mod locked_commits;
+mod long_polls;
+mod machine;
+mod pack_uploads;
+mod path_changes;
+mod pins;
+mod queries;
+mod query_threads;
+mod service_clock;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::RwLock;
+use piecelog_compactor::SchedulerOptions;
+use piecelog_history::MAX_FEATURE_LEVEL;
+use piecelog_proto::control::GetFeatureLevel;
+use piecelog_proto::log::{GetLogStatus, LogGroupStatus};
+use piecelog_proto::{GroupId, Request, RpcError};
+use piecelog_raft::Replica;
+use piecelog_rpc::{Responder, Router};
+use piecelog_runtime::Task;
+use piecelog_service::NodeContext;
+
+use self::group::LogGroup;
+pub use self::machine::LogMachine;
+use self::query_threads::QueryThreads;
+
+pub struct LogService {
+    context: NodeContext,
+    scheduler_options: SchedulerOptions,
+    query_threads: Arc<QueryThreads>,
+    /// Each attached group, and the task that runs its background work.
+    groups: RwLock<BTreeMap<GroupId, (Arc<LogGroup>, Task)>>,
+}
+
+impl LogService {
+    pub fn new(context: NodeContext, scheduler_options: SchedulerOptions) -> Arc<Self> {
+        let query_threads = Arc::default();
+        Arc::new(Self { context, scheduler_options, query_threads, groups: RwLock::default() })
+    }
+
+    pub fn register(self: &Arc<Self>, router: &mut Router) {
+        router.add_handler(self, |service, GetLogStatus, _, responder| {
+            responder.respond(Ok(service.list_statuses()));
+        });
+        router.add_handler(self, |_, GetFeatureLevel, _, responder| {
+            responder.respond(Ok(MAX_FEATURE_LEVEL));
+        });
+        let mut routes = GroupRoutes { service: self, router };
+        routes.add_commands();
+        routes.add_queries();
+        routes.add_long_polls();
+        routes.add_pin_requests();
+    }
+
+    /// Starts to serve `group`.
+    pub fn attach_replica(&self, group: GroupId, replica: Replica<LogMachine>) {
+        let log_group = Arc::new(LogGroup::new(
+            self.context.clone(),
+            replica,
+            self.scheduler_options.clone(),
+            self.query_threads.clone(),
+        ));
+        let task = self.context.environment.spawn(log_group.clone().run_background_work());
+        self.groups.write().insert(group, (log_group, task));
+    }
+
+    pub fn detach_replica(&self, group: GroupId) {
+        self.groups.write().remove(&group);
+    }
+
+    pub fn list_statuses(&self) -> Vec<LogGroupStatus> {
+        self.groups.read().values().map(|(group, _)| group.get_status()).collect()
+    }
+
+    fn get_group(&self, group: GroupId) -> Option<Arc<LogGroup>> {
+        self.groups.read().get(&group).map(|(group, _)| group.clone())
+    }
+}
+
+/// Registers the handlers of requests that address one log group.
+struct GroupRoutes<'a> {
+    service: &'a Arc<LogService>,
+    router: &'a mut Router,
+}
+
+impl GroupRoutes<'_> {
+    /// `handler` runs on the task of the connection, so it must return quickly.
+    fn add_handler<R: Request>(
+        &mut self,
+        handler: impl Fn(Arc<LogGroup>, R, Responder<R>) + Send + Sync + 'static,
+        get_group_id: fn(&R) -> GroupId,
+    ) {
+        self.router.add_handler(self.service, move |service, request, _, responder| match service
+            .get_group(get_group_id(&request))
+        {
+            Some(group) => handler(group, request, responder),
+            None => responder.respond(Err(RpcError::StaleMap)),
+        });
+    }
+
+    /// The future of `handler` runs on a task of its own.
+    fn add_async_handler<R: Request, F>(
+        &mut self,
+        handler: fn(Arc<LogGroup>, R) -> F,
+        get_group_id: fn(&R) -> GroupId,
+    ) where
+        F: Future<Output = Result<R::Response, RpcError>> + Send + 'static,
+    {
+        let environment = self.service.context.environment.clone();
+        let spawn_handler = move |group, request, responder: Responder<R>| {
+            let response = handler(group, request);
+            environment.spawn(async move { responder.respond(response.await) }).detach();
+        };
+        self.add_handler(spawn_handler, get_group_id);
+    }
+}

@@ -1,0 +1,91 @@
+//! Adapts the state of a log group to the Raft host.
+
+use std::ops::Deref;
+use std::time::Duration;
+
+use piecelog_history::{
+    Command, HistoryOptions, IndexChanges, LogState, MAX_FEATURE_LEVEL, Output,
+};
+use piecelog_proto::codec::DecodeError;
+use piecelog_proto::control::GetFeatureLevel;
+use piecelog_proto::{GroupId, RpcError};
+use piecelog_raft::{SnapshotChunks, StateMachine};
+use piecelog_service::feature_level::FeatureLevels;
+use piecelog_service::lease_timeout::LeaseTimeouts;
+
+pub struct LogMachine(LogState);
+
+impl LogMachine {
+    pub fn new(group: GroupId, options: HistoryOptions) -> Self {
+        Self(LogState::new(group, options))
+    }
+
+    pub(super) fn set_change_recording(&mut self, is_enabled: bool) {
+        self.0.set_change_recording(is_enabled);
+    }
+
+    pub(super) fn take_changes(&mut self) -> IndexChanges {
+        self.0.take_changes()
+    }
+}
+
+impl Deref for LogMachine {
+    type Target = LogState;
+
+    fn deref(&self) -> &LogState {
+        &self.0
+    }
+}
+
+impl FeatureLevels for LogMachine {
+    type Query = GetFeatureLevel;
+    const QUERY: GetFeatureLevel = GetFeatureLevel;
+    const MAX_LEVEL: u32 = MAX_FEATURE_LEVEL;
+
+    fn get_level(&self) -> u32 {
+        self.get_feature_level()
+    }
+
+    fn build_raise_command(level: u32) -> Command {
+        Command::RaiseFeatureLevel { level }
+    }
+}
+
+impl LeaseTimeouts for LogMachine {
+    fn get_replicated_timeout(&self) -> Option<Duration> {
+        self.get_lease_timeout()
+    }
+
+    fn build_timeout_command(timeout: Duration) -> Command {
+        Command::SetLeaseTimeout(timeout)
+    }
+}
+
+impl StateMachine for LogMachine {
+    type Command = Command;
+    type Output = Result<Output, RpcError>;
+
+    fn apply(&mut self, command: Command) -> Self::Output {
+        self.0.begin_command(command)
+    }
+
+    fn continue_command(&mut self) -> bool {
+        self.0.continue_command()
+    }
+
+    fn prefetch_state(&self, commands: &[Command]) {
+        self.0.prefetch_state(commands);
+    }
+
+    fn create_snapshot(&mut self) -> SnapshotChunks {
+        self.0.create_snapshot()
+    }
+
+    fn restore_chunk(&mut self, chunk: &[u8]) -> Result<(), DecodeError> {
+        self.0.restore_chunk(chunk)
+    }
+
+    fn validate_snapshot(&self) -> Result<(), String> {
+        self.0.validate_snapshot()
+    }
+}

@@ -1,0 +1,369 @@
+mod extreme_values;
+mod group_choice;
+mod replaced_files;
+
+use piecelog_controller::example_maps::create_map;
+use piecelog_proto::namespace::{ExpectedEntry, Precondition};
+use piecelog_proto::{ErrorKind, format_error};
+
+use super::*;
+
+struct Fixture {
+    namespace: Namespace,
+    map: ClusterMap,
+    feature_level: u32,
+    last_request_id: u128,
+    /// Sent with every request.
+    options: ChangeOptions,
+}
+
+impl Fixture {
+    fn new() -> Self {
+        Self {
+            namespace: Namespace::new(8, 0),
+            map: create_map(3, 3),
+            feature_level: 2,
+            last_request_id: 0,
+            options: ChangeOptions::default(),
+        }
+    }
+
+    fn create_request(&mut self, change: NamespaceChange) -> ChangeNamespace {
+        self.last_request_id += 1;
+        let known_revision = self.namespace.results.get_revision();
+        ChangeNamespace { request_id: self.last_request_id, known_revision, change }
+    }
+
+    fn apply_command(&mut self, command: NamespaceCommand) {
+        self.namespace.apply(command, &self.map, self.feature_level).unwrap();
+    }
+
+    fn send_request(&mut self, request: &ChangeNamespace) -> Result<ChangeProgress, RpcError> {
+        self.namespace.apply_request(
+            request.clone(),
+            self.options.clone(),
+            &self.map,
+            self.feature_level,
+            1,
+        )
+    }
+
+    fn begin_creation(&mut self, request: &ChangeNamespace) -> FileKey {
+        match self.send_request(request) {
+            Ok(ChangeProgress::Pending { file }) => file,
+            progress => panic!("expected a pending creation, got {progress:?}"),
+        }
+    }
+
+    /// Completes `request` as if every log group answered at once.
+    fn complete_request(&mut self, request: &ChangeNamespace) -> Result<EntryKind, ErrorKind> {
+        loop {
+            match self.send_request(request) {
+                Ok(ChangeProgress::Applied { entry, .. }) => return Ok(entry.kind),
+                Ok(ChangeProgress::Pending { file }) => {
+                    self.namespace.finish_creation(file, Ok(()), 1);
+                    self.finish_closing(file, 0, true);
+                }
+                Err(RpcError::Failed(error)) => return Err(error.kind),
+                Err(error) => panic!("unexpected error {error:?}"),
+            }
+        }
+    }
+
+    fn apply_change(&mut self, change: NamespaceChange) -> Result<EntryKind, ErrorKind> {
+        let request = self.create_request(change);
+        self.complete_request(&request)
+    }
+
+    fn create_file(&mut self, path: &str) -> FileKey {
+        match self.apply_change(build_create(path, false)) {
+            Ok(EntryKind::File(file)) => file,
+            result => panic!("expected a file, got {result:?}"),
+        }
+    }
+
+    fn get_kind(&self, path: &str) -> Result<EntryKind, ErrorKind> {
+        let entry = self.namespace.tree.get_entry(&parse_path(path));
+        entry.map(|entry| entry.kind).map_err(|error| error.kind)
+    }
+
+    fn set_precondition(&mut self, path: &str, expected: ExpectedEntry) {
+        self.options.preconditions = vec![Precondition { path: parse_path(path), expected }];
+    }
+
+    fn identify_directory(&self, path: &str) -> ExpectedEntry {
+        ExpectedEntry::Directory(self.namespace.tree.get_inode(&parse_path(path)).unwrap().id)
+    }
+
+    /// Applies the `change` of another client, which has no options.
+    fn apply_concurrent_change(&mut self, change: NamespaceChange) {
+        let options = std::mem::take(&mut self.options);
+        self.apply_change(change).unwrap();
+        self.options = options;
+    }
+
+    fn list_deletions(&self) -> Vec<FileKey> {
+        let deletions = self
+            .namespace
+            .intents
+            .iter()
+            .filter(|(_, intent)| matches!(intent, Intent::Delete { .. }));
+        deletions.map(|(&file, _)| file).collect()
+    }
+}
+
+fn parse_path(path: &str) -> StorePath {
+    StorePath::parse(path).unwrap()
+}
+
+fn build_create(path: &str, exist_ok: bool) -> NamespaceChange {
+    NamespaceChange::CreateFile { path: parse_path(path), exist_ok }
+}
+
+fn build_rename(source: &str, target: &str, replace: bool) -> NamespaceChange {
+    NamespaceChange::Rename { source: parse_path(source), target: parse_path(target), replace }
+}
+
+fn build_remove(path: &str) -> NamespaceChange {
+    NamespaceChange::Remove { path: parse_path(path) }
+}
+
+fn build_create_directory(path: &str) -> NamespaceChange {
+    NamespaceChange::CreateDirectory { path: parse_path(path), exist_ok: false }
+}
+
+fn build_set_mode(path: &str, mode: u16) -> NamespaceChange {
+    NamespaceChange::SetAttributes { path: parse_path(path), mode: Some(mode), modified: None }
+}
+
+#[test]
+fn a_path_appears_only_once_its_history_exists() {
+    let mut fixture = Fixture::new();
+    let requests =
+        [false, true, false].map(|exist_ok| fixture.create_request(build_create("/a/b", exist_ok)));
+    let file = fixture.begin_creation(&requests[0]);
+    assert_eq!(requests.each_ref().map(|request| fixture.begin_creation(request)), [file; 3]);
+    assert_eq!(fixture.get_kind("/a"), Err(ErrorKind::NotFound));
+    let expected = Ok(EntryKind::File(file));
+    assert_eq!(
+        requests.map(|request| fixture.complete_request(&request)),
+        [expected, expected, Err(ErrorKind::AlreadyExists)]
+    );
+    assert!(fixture.namespace.intents.is_empty());
+}
+
+#[test]
+fn a_creation_that_fails_or_loses_its_path_deletes_its_history() {
+    let mut fixture = Fixture::new();
+    let source = fixture.create_file("/source");
+    let target = parse_path("/clone");
+    let request =
+        fixture.create_request(NamespaceChange::CloneFile { source, version: Version(1), target });
+    let clone = fixture.begin_creation(&request);
+    assert_eq!(clone.group, source.group);
+    fixture.namespace.finish_creation(clone, Err(format_error!(VersionExpired, "expired")), 1);
+    assert_eq!(fixture.complete_request(&request), Err(ErrorKind::VersionExpired));
+
+    let request = fixture.create_request(build_create("/target", false));
+    let displaced = fixture.begin_creation(&request);
+    fixture.apply_change(build_rename("/source", "/target", false)).unwrap();
+    assert_eq!(fixture.complete_request(&request), Err(ErrorKind::AlreadyExists));
+    assert_eq!(fixture.list_deletions(), [clone, displaced]);
+}
+
+#[test]
+fn a_retry_returns_the_first_result_until_that_expires() {
+    let mut fixture = Fixture::new();
+    let first = fixture.create_file("/file");
+    let removal = fixture.create_request(build_remove("/file"));
+    fixture.complete_request(&removal).unwrap();
+    let second = fixture.create_file("/file");
+    for index in 0..7 {
+        assert_eq!(fixture.complete_request(&removal), Ok(EntryKind::File(first)));
+        fixture.create_file(&format!("/other{index}"));
+    }
+    assert_eq!(fixture.send_request(&removal), Err(RpcError::ResultExpired));
+    assert_eq!(fixture.get_kind("/file"), Ok(EntryKind::File(second)));
+}
+
+#[test]
+fn invalid_changes_leave_the_tree_unchanged() {
+    let mut fixture = Fixture::new();
+    for path in ["/a/file", "/b/file"] {
+        fixture.create_file(path);
+    }
+    let expected_tree = fixture.namespace.tree.clone();
+    for (change, expected) in [
+        (build_create("/a/file/x/y", true), ErrorKind::NotADirectory),
+        (build_create("/a", true), ErrorKind::IsADirectory),
+        (build_create("/", false), ErrorKind::AlreadyExists),
+        (build_remove("/"), ErrorKind::InvalidArgument),
+        (build_remove("/a"), ErrorKind::DirectoryNotEmpty),
+        (build_remove("/c/file"), ErrorKind::NotFound),
+        (build_rename("/c", "/d/e", true), ErrorKind::NotFound),
+        (build_rename("/a/file", "/b/file", false), ErrorKind::AlreadyExists),
+        (build_rename("/a/file", "/b", true), ErrorKind::IsADirectory),
+        (build_rename("/a", "/b/file", true), ErrorKind::NotADirectory),
+        (build_rename("/a", "/b", true), ErrorKind::DirectoryNotEmpty),
+        (build_rename("/a", "/a/x/y", true), ErrorKind::InvalidArgument),
+        (build_rename("/", "/x", true), ErrorKind::InvalidArgument),
+        (build_set_mode("/a", 0o10000), ErrorKind::InvalidArgument),
+    ] {
+        assert_eq!(fixture.apply_change(change.clone()), Err(expected), "{change:?}");
+        assert_eq!(fixture.namespace.tree, expected_tree);
+    }
+}
+
+#[test]
+fn a_rename_moves_a_subtree_and_deletes_a_replaced_file() {
+    let mut fixture = Fixture::new();
+    let [moved, replaced] = ["/a/b/moved", "/replaced"].map(|path| fixture.create_file(path));
+    let parent = fixture.namespace.tree.get_inode(&parse_path("/a/b")).unwrap();
+    fixture.apply_change(build_rename("/a", "/x/y", false)).unwrap();
+    let child = fixture.namespace.tree.get_child(parent.id, "moved").unwrap();
+    assert_eq!(child.entry.kind, EntryKind::File(moved));
+    let paths = fixture.namespace.tree.find_paths(&[moved.id, FileId(0)]);
+    assert_eq!(paths, [Some(parse_path("/x/y/b/moved")), None]);
+    let files = fixture.namespace.tree.find_files(|name| ["b", "moved"].contains(&name));
+    assert_eq!(files, [(moved, parse_path("/x/y/b/moved"))]);
+    fixture.apply_change(build_rename("/x/y/b/moved", "/replaced", true)).unwrap();
+    fixture.apply_change(build_rename("/replaced", "/replaced", true)).unwrap();
+    assert_eq!(fixture.get_kind("/a"), Err(ErrorKind::NotFound));
+    assert_eq!(fixture.get_kind("/replaced"), Ok(EntryKind::File(moved)));
+    assert_eq!(fixture.list_deletions(), []);
+    fixture.finish_closing(replaced, 0, true);
+    assert_eq!(fixture.list_deletions(), [replaced]);
+}
+
+#[test]
+fn a_removed_file_is_deleted_when_its_last_hold_ends() {
+    let mut fixture = Fixture::new();
+    let [removed, kept] = ["/removed", "/kept"].map(|path| fixture.create_file(path));
+    let build_hold = |holder, revision, files: &[FileKey]| {
+        NamespaceCommand::HoldFiles(HoldFiles { holder, revision, files: files.to_vec() })
+    };
+    fixture.apply_command(build_hold(1, 5, &[removed, kept]));
+    fixture.apply_command(build_hold(2, 5, &[removed]));
+    fixture.apply_change(build_remove("/removed")).unwrap();
+    fixture.apply_command(NamespaceCommand::ExpireHolder { holder: 1 });
+    fixture.apply_command(build_hold(2, 4, &[]));
+    assert_eq!(fixture.list_deletions(), []);
+    fixture.apply_command(build_hold(2, 6, &[]));
+    assert_eq!(fixture.list_deletions(), [removed]);
+}
+
+#[test]
+fn files_rotate_through_the_groups_and_list_in_pages() {
+    let mut fixture = Fixture::new();
+    let names: Vec<_> = (0..80).map(|index| format!("{index:03}")).collect();
+    for name in &names {
+        fixture.create_file(&format!("/directory/{name}"));
+    }
+    assert_eq!(Vec::from_iter(fixture.namespace.allocated_file_counts.values()), [&10; 8]);
+    fixture.create_file("/other/file");
+    let (tree, path) = (&fixture.namespace.tree, parse_path("/directory"));
+    let mut listed = Vec::<String>::new();
+    for has_more in [true, true, true, false] {
+        let page = tree.list_directory(&path, listed.last().cloned(), 20).unwrap();
+        assert_eq!(page.has_more, has_more);
+        listed.extend(page.entries.into_iter().map(|(name, _)| name));
+    }
+    assert_eq!(listed, names);
+}
+
+#[test]
+fn no_change_applies_to_a_directory_that_took_the_expected_path() {
+    let mut fixture = Fixture::new();
+    let source = fixture.create_file("/run/data");
+    fixture.set_precondition("/run", fixture.identify_directory("/run"));
+    fixture.apply_concurrent_change(build_rename("/run", "/previous", false));
+    assert_eq!(fixture.apply_change(build_create("/run/new", false)), Err(ErrorKind::Conflict));
+    fixture.apply_concurrent_change(build_create("/run/data", false));
+    let expected_tree = fixture.namespace.tree.clone();
+    for change in [
+        build_create("/run/new", false),
+        build_create("/run/data", true),
+        build_create_directory("/run/new"),
+        build_remove("/run/data"),
+        build_rename("/run/data", "/moved", true),
+        build_set_mode("/run", 0o700),
+        NamespaceChange::CloneFile { source, version: Version(0), target: parse_path("/run/new") },
+    ] {
+        assert_eq!(fixture.apply_change(change.clone()), Err(ErrorKind::Conflict), "{change:?}");
+        assert_eq!(fixture.namespace.tree, expected_tree);
+        assert!(fixture.namespace.intents.is_empty());
+    }
+}
+
+#[test]
+fn a_failed_precondition_reports_its_cause() {
+    let mut fixture = Fixture::new();
+    let [moved, held, removed] =
+        ["/a/moved", "/a/file", "/removed"].map(|path| fixture.create_file(path));
+    let hold = HoldFiles { holder: 1, revision: 1, files: vec![moved, held] };
+    fixture.apply_command(NamespaceCommand::HoldFiles(hold));
+    fixture.apply_concurrent_change(build_rename("/a/moved", "/a/file", true));
+    fixture.apply_concurrent_change(build_remove("/removed"));
+    for (path, entry, expected) in [
+        ("/a", ExpectedEntry::AnyFile, Err(ErrorKind::IsADirectory)),
+        ("/a/file", ExpectedEntry::AnyDirectory, Err(ErrorKind::NotADirectory)),
+        ("/a/moved", ExpectedEntry::AnyFile, Err(ErrorKind::NotFound)),
+        ("/a/moved", ExpectedEntry::File(moved), Err(ErrorKind::Conflict)),
+        ("/a/file", ExpectedEntry::File(held), Err(ErrorKind::NotFound)),
+        ("/a/file", ExpectedEntry::File(removed), Err(ErrorKind::NotFound)),
+        ("/a/file", ExpectedEntry::File(moved), Ok(EntryKind::File(moved))),
+        ("/a", ExpectedEntry::AnyDirectory, Ok(EntryKind::Directory)),
+    ] {
+        fixture.set_precondition(path, entry);
+        assert_eq!(fixture.apply_change(build_remove(path)), expected, "{path} {entry:?}");
+    }
+}
+
+#[test]
+fn the_preconditions_of_a_creation_apply_when_it_links_the_path() {
+    for is_moved_back in [false, true] {
+        let mut fixture = Fixture::new();
+        fixture.apply_concurrent_change(build_create_directory("/run"));
+        fixture.set_precondition("/run", fixture.identify_directory("/run"));
+        let request = fixture.create_request(build_create("/run/data", false));
+        let file = fixture.begin_creation(&request);
+        fixture.apply_concurrent_change(build_rename("/run", "/previous", false));
+        fixture.apply_concurrent_change(build_create_directory("/run"));
+        assert_eq!(fixture.begin_creation(&request), file);
+        let (expected, expected_deletions) = if is_moved_back {
+            fixture.apply_concurrent_change(build_rename("/previous", "/run", true));
+            (Ok(EntryKind::File(file)), vec![])
+        } else {
+            (Err(ErrorKind::Conflict), vec![file])
+        };
+        assert_eq!(fixture.complete_request(&request), expected);
+        assert_eq!(fixture.get_kind("/run/data").ok(), expected.ok());
+        assert_eq!(fixture.list_deletions(), expected_deletions);
+    }
+}
+
+#[test]
+fn a_retry_succeeds_although_its_precondition_no_longer_holds() {
+    let mut fixture = Fixture::new();
+    let file = fixture.create_file("/run/data");
+    fixture.set_precondition("/run", fixture.identify_directory("/run"));
+    let request = fixture.create_request(build_remove("/run/data"));
+    fixture.complete_request(&request).unwrap();
+    fixture.apply_concurrent_change(build_remove("/run"));
+    assert_eq!(fixture.complete_request(&request), Ok(EntryKind::File(file)));
+}
+
+#[test]
+fn the_creation_mode_applies_only_to_the_new_entry() {
+    let mut fixture = Fixture::new();
+    fixture.create_file("/existing");
+    fixture.options.creation_mode = Some(0o700);
+    fixture.create_file("/parent/file");
+    fixture.apply_change(build_create_directory("/directory")).unwrap();
+    fixture.apply_change(build_create("/existing", true)).unwrap();
+    let modes = ["/parent/file", "/directory", "/parent", "/existing"]
+        .map(|path| fixture.namespace.tree.get_entry(&parse_path(path)).unwrap().mode);
+    assert_eq!(modes, [0o700, 0o700, 0o755, 0o644]);
+    fixture.options.creation_mode = Some(0o10000);
+    assert_eq!(fixture.apply_change(build_create("/new", false)), Err(ErrorKind::InvalidArgument));
+}

@@ -1,0 +1,173 @@
+//! The membership requests that only nodes exchange.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use crate::cluster::{ClusterMap, Endpoint, MapUpdate, NodeInfo};
+use crate::log::RenewLease;
+use crate::namespace::{Entry, LookupPath};
+use crate::{GroupId, NodeId, define_methods};
+use serde::{Deserialize, Serialize};
+
+use crate::disks::LogDiskFault;
+use crate::usage::NodeUsage;
+
+define_methods! {
+    150, Node: GetFormationState => FormationState;
+    151, Node: Heartbeat => Standing;
+    152, Node: WaitForMapUpdate => Option<MapUpdate>;
+    153, Node: GetGroupAssignment => GroupAssignment;
+    154, Node: WaitForReplicas => ();
+    155, Node: FinishVoterChange => ();
+    156, Node: AnnounceMember => ();
+    157, Node: GetFeatureLevel => u32;
+    158, Node: GetRootFeatureLevel => u32;
+    164, Node: ExchangeAddresses => Vec<Endpoint>;
+    165, Node: ReportUsage => ();
+    168, Node: ReportDiskFault => ();
+    179, Node: ListDiskFaults => DiskFaults;
+    186, Node: ForwardedLookup => Entry;
+    187, Node: ForwardedRenewal => ();
+}
+
+/// Makes a host of the root group send `request` to the leader of `group`. Needs format version 3.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Forwarded<R> {
+    pub group: GroupId,
+    pub request: R,
+}
+
+pub type ForwardedLookup = Forwarded<LookupPath>;
+pub type ForwardedRenewal = Forwarded<RenewLease>;
+
+/// A node with a `fault` notifies each host of the root group once a second.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReportDiskFault {
+    pub node: NodeId,
+    pub fault: DiskFault,
+}
+
+/// Returns the faults that were reported to the recipient within the last seconds.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListDiskFaults;
+
+/// Each storage node sends it to the root leader about once a second, from format version 2.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReportUsage {
+    pub node: NodeId,
+    pub usage: NodeUsage,
+}
+
+/// The state from which the root group starts. It is the same on all nodes and never changes.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FoundingRecord {
+    /// Version 1, whose Raft groups list their first voters.
+    pub map: Arc<ClusterMap>,
+    pub unix_ms: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetFormationState {
+    /// Whether the sender will form the cluster if no seed has a founding record.
+    pub is_from_coordinator: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum FormationState {
+    Unformed { node: NodeId, info: NodeInfo },
+    Formed(FoundingRecord),
+}
+
+/// The root leader sends it to the addresses of the nodes that are down. A node with an empty disk
+/// thus finds the cluster even if all of its other seeds have left. The recipient fetches the map
+/// of `member`, and fails if that shows that a copy of its data directory has taken its identity.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AnnounceMember {
+    pub member: Endpoint,
+}
+
+/// Tells the recipient the address of a node that finds no root leader, and returns the addresses
+/// that the recipient knows for all hosts of the root group.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ExchangeAddresses {
+    pub sender: Endpoint,
+    /// The addresses that the sender's may replace.
+    pub own_addresses: BTreeSet<Arc<str>>,
+    /// The recipient fetches the sender's map if it is newer, so that `node recover` finds it.
+    pub map_version: u64,
+}
+
+/// Tells the root leader that a node is up, and adds or updates its entry in the map.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Heartbeat {
+    pub node: NodeId,
+    /// The node's configuration. `is_up` is false if it is shutting down, and `state` is ignored.
+    pub info: NodeInfo,
+}
+
+/// The relation of an identity to the cluster. Any value but `Member` is permanent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Standing {
+    Member,
+    Lost,
+    Removed,
+}
+
+/// Returns an update as soon as the recipient has one, or `None` after a heartbeat interval.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WaitForMapUpdate {
+    pub known_version: u64,
+}
+
+/// A linearizable read from the root group.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetGroupAssignment {
+    pub group: GroupId,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GroupAssignment {
+    /// Includes every node that is a voter, or that a change may make one.
+    pub hosts: Vec<NodeId>,
+    /// If no change is pending, it has version 0 and its voters are the hosts.
+    pub change: VoterChange,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VoterChange {
+    /// The map version that began the change, which identifies it.
+    pub map_version: u64,
+    pub voters: Vec<NodeId>,
+}
+
+/// Succeeds once the recipient has opened the replicas that `map_version`, or a later version,
+/// assigns to it, and will remove none because of an earlier version. If its disk is full, it then
+/// fails with `NoSpace`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WaitForReplicas {
+    pub map_version: u64,
+}
+
+/// Tells the root that the committed membership of `group` is that of its [`VoterChange`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FinishVoterChange {
+    pub group: GroupId,
+    pub map_version: u64,
+}
+
+/// Asks for the highest feature level of log groups that the recipient supports.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetFeatureLevel;
+
+/// Like [`GetFeatureLevel`], for the root group.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetRootFeatureLevel;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskFault {
+    /// Every disk of the piece store has failed or hangs.
+    pub has_failed_storage: bool,
+    pub log: Option<LogDiskFault>,
+}
+
+pub type DiskFaults = BTreeMap<NodeId, DiskFault>;

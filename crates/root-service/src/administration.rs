@@ -1,0 +1,221 @@
+//! Serves the requests with which nodes and operators change the membership and the tokens.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use piecelog_controller::membership::MembershipCommand;
+use piecelog_proto::cluster::Endpoint;
+use piecelog_proto::control::{
+    AnnounceMember, FinishVoterChange, GetGroupAssignment, GroupAssignment, Heartbeat,
+    ListDiskFaults, ReportDiskFault, ReportUsage, Standing,
+};
+use piecelog_proto::file_listing::ListFiles;
+use piecelog_proto::membership::{
+    AdminChange, AdminRevision, ApplyAdminChange, ChangeNode, CreateToken, ListTokens, NodeChange,
+    RevokeToken, SetClusterSettings, TokenInfo, UpgradeFormat,
+};
+use piecelog_proto::repair::ChangeStorageGroups;
+use piecelog_proto::{Epoch, FORMAT_VERSION, Request, RpcError, require};
+use piecelog_rpc::Router;
+use piecelog_service::feature_level::FeatureLevels;
+
+use super::RootService;
+use super::machine::{RootCommand, RootMachine, RootOutput};
+use crate::token::compute_key_digest;
+
+impl RootService {
+    pub(super) fn register_administration(self: &Arc<Self>, router: &mut Router) {
+        router.add_async_handler(self, Self::receive_heartbeat);
+        router.add_handler(self, |service, ReportUsage { node, usage }, _, responder| {
+            let record_usage =
+                |_| usage.replace_report(service.usage.lock().entry(node).or_default());
+            responder.respond(service.get_leading_replica().map(record_usage));
+        });
+        router.add_handler(self, |service, report: ReportDiskFault, _, responder| {
+            service.disk_faults.record_report(report);
+            responder.respond(Ok(()));
+        });
+        router.add_handler(self, |service, ListDiskFaults, _, responder| {
+            responder.respond(Ok(service.disk_faults.list_faults()));
+        });
+        router.add_async_handler(self, |service, request: ListFiles| async move {
+            let tree = service.query_latest(|state| state.namespace.tree.clone()).await?;
+            Ok(service.context.environment.run_blocking(move || tree.list_files(&request)).await?)
+        });
+        router.add_async_handler(self, Self::get_group_assignment);
+        router.add_async_handler(self, Self::change_storage_groups);
+        router.add_async_handler(
+            self,
+            |service, ApplyAdminChange { revision, change }| async move {
+                service.apply_admin_change(Some(revision), change).await
+            },
+        );
+        self.register_admin_change(router, AdminChange::Node);
+        self.register_admin_change(router, AdminChange::Settings);
+        self.register_admin_change(router, AdminChange::Revocation);
+        router.add_async_handler(self, Self::upgrade_format);
+        router.add_async_handler(self, Self::create_token);
+        router.add_async_handler(self, Self::list_tokens);
+        router.add_async_handler(self, |service, request: FinishVoterChange| async move {
+            let command = MembershipCommand::FinishVoterChange(request);
+            service.execute_command(RootCommand::Membership(command)).await.map(drop)
+        });
+    }
+
+    /// Serves a request by applying its change at any revision.
+    fn register_admin_change<R: Request<Response = ()>>(
+        self: &Arc<Self>,
+        router: &mut Router,
+        create_change: fn(R) -> AdminChange,
+    ) {
+        router.add_async_handler(self, move |service, request: R| async move {
+            service.apply_admin_change(None, create_change(request)).await.map(drop)
+        });
+    }
+
+    async fn receive_heartbeat(
+        self: Arc<Self>,
+        heartbeat: Heartbeat,
+    ) -> Result<Standing, RpcError> {
+        let node = heartbeat.node;
+        let idle_time =
+            if heartbeat.info.is_up { Duration::ZERO } else { self.options.down_timeout };
+        let replica = self.get_leading_replica()?;
+        if replica.read_state().membership.needs_registration(node, &heartbeat.info) {
+            self.register_node(heartbeat).await?;
+        }
+        self.node_timers.set_idle_time(node, idle_time);
+        replica.read_state().membership.get_standing(node).ok_or(RpcError::StaleMap)
+    }
+
+    /// Checks that the node answers at its address after reading the owner of its name. A delayed
+    /// heartbeat from a wiped identity can therefore not displace that identity's successor.
+    async fn register_node(&self, Heartbeat { node, info }: Heartbeat) -> Result<(), RpcError> {
+        let name_owner = self.get_replica()?.read_state().membership.find_name_owner(&info.name);
+        let endpoint = Endpoint { node: Some(node), address: info.address.clone() };
+        let member = self.context.cluster_router.get_endpoint(self.context.node_id);
+        let announcement = AnnounceMember { member: member.ok_or(RpcError::StaleMap)? };
+        self.context.call_node(&endpoint, &announcement).await.map_err(|error| {
+            RpcError::Refused(format!("the root group cannot reach the node's address: {error}"))
+        })?;
+        let (name, command) =
+            (info.name.clone(), MembershipCommand::RegisterNode { node, info, name_owner });
+        self.execute_command(RootCommand::Membership(command)).await?;
+        tracing::info!(%node, name, %endpoint, "registered a node");
+        Ok(())
+    }
+
+    async fn apply_admin_change(
+        &self,
+        expected: Option<AdminRevision>,
+        change: AdminChange,
+    ) -> Result<Result<(), AdminRevision>, RpcError> {
+        if let AdminChange::Node(ChangeNode { node, change: NodeChange::DeclareLost }) = change {
+            self.context.require_unreachable(node).await?;
+            // If the root group is waiting for the node, it cannot commit the declaration first.
+            if self.get_replica()?.get_leadership().leader.is_none() {
+                self.host.declare_lost(node);
+            }
+        }
+        let mut change_count = self.admin_change_count.lock().await;
+        let replica = self.get_leading_replica()?;
+        let term = replica.get_leadership().term;
+        let map = self.query_latest(|state| state.membership.map.clone()).await?;
+        let revision = AdminRevision { term, change_count: *change_count };
+        if expected.is_some_and(|expected| expected != revision) {
+            return Ok(Err(revision));
+        }
+        *change_count += 1;
+        let command = match change {
+            // The command would cancel a removal, which includes the drain.
+            AdminChange::Node(ChangeNode { node, change: NodeChange::Drain })
+                if replica.read_state().membership.is_drained_by_operator(node) =>
+            {
+                return Ok(Ok(()));
+            }
+            AdminChange::Node(request) => {
+                RootCommand::Membership(MembershipCommand::ChangeNode(request))
+            }
+            AdminChange::Settings(SetClusterSettings { settings }) => {
+                let (required, enabled) = (settings.get_format_version(), map.format_version);
+                require!(
+                    required <= enabled,
+                    "redundancy and max_index_size need format version {required}, but the cluster \
+                     has {enabled}: run `piecelog upgrade` first"
+                );
+                RootCommand::Membership(MembershipCommand::SetSettings(settings))
+            }
+            AdminChange::Revocation(RevokeToken { name }) => {
+                let lost_token = replica.read_state().tokens.find_lost_token(&name);
+                if let Some(token) = lost_token {
+                    replica.execute_in_term(term, RootCommand::AddToken(token)).await??;
+                }
+                RootCommand::RevokeTokens { name }
+            }
+        };
+        let output = replica.execute_in_term(term, command).await?;
+        self.publish_map(&replica);
+        output.map(|_| Ok(()))
+    }
+
+    async fn upgrade_format(self: Arc<Self>, request: UpgradeFormat) -> Result<(), RpcError> {
+        let version = request.format_version;
+        require!(version <= FORMAT_VERSION, "format_version {version} exceeds {FORMAT_VERSION}");
+        let mut change_count = self.admin_change_count.lock().await;
+        *change_count += 1;
+        // A node that is not verified may be unable to decode the command.
+        self.query_latest(|state| state.membership.check_upgrade(&request)).await??;
+        let command = MembershipCommand::UpgradeFormat(request);
+        self.execute_command(RootCommand::Membership(command)).await.map(drop)
+    }
+
+    async fn get_group_assignment(
+        self: Arc<Self>,
+        GetGroupAssignment { group }: GetGroupAssignment,
+    ) -> Result<GroupAssignment, RpcError> {
+        self.query_latest(|state| state.membership.get_assignment(group)).await
+    }
+
+    async fn change_storage_groups(
+        self: Arc<Self>,
+        request: ChangeStorageGroups,
+    ) -> Result<Epoch, RpcError> {
+        match self.execute_command(RootCommand::Storage(request.commands)).await? {
+            RootOutput::Epoch(epoch) => Ok(epoch),
+            output => unreachable!("storage commands have the output {output:?}"),
+        }
+    }
+
+    /// Ends the tokens that an earlier `cluster.token` has signed, from feature level 3.
+    pub(super) async fn record_token_key(&self) -> Result<(), RpcError> {
+        let digest = compute_key_digest(&self.node_token);
+        let has_changed =
+            |state: &RootMachine| state.get_level() >= 3 && state.token_key_digest != Some(digest);
+        if self.query_latest(has_changed).await? {
+            let unix_ms = self.context.environment.get_unix_ms();
+            self.execute_command(RootCommand::SetTokenKey { digest, unix_ms }).await?;
+        }
+        Ok(())
+    }
+
+    async fn create_token(self: Arc<Self>, request: CreateToken) -> Result<String, RpcError> {
+        self.record_token_key().await?;
+        let CreateToken { id, name, role, lifetime } = request;
+        let created_unix_ms = self.context.environment.get_unix_ms();
+        let expires_unix_ms = lifetime.map(|lifetime| {
+            created_unix_ms.saturating_add(lifetime.as_millis().try_into().unwrap_or(u64::MAX))
+        });
+        let token =
+            TokenInfo { id, name, role, created_unix_ms, expires_unix_ms, is_revoked: false };
+        match self.execute_command(RootCommand::AddToken(token)).await? {
+            RootOutput::Claims(claims) => Ok(claims.sign(&self.node_token).as_str().into()),
+            output => unreachable!("adding a token has the output {output:?}"),
+        }
+    }
+
+    async fn list_tokens(self: Arc<Self>, _: ListTokens) -> Result<Vec<TokenInfo>, RpcError> {
+        self.record_token_key().await?;
+        let now_unix_ms = self.context.environment.get_unix_ms();
+        self.query_latest(|state| state.tokens.list_tokens(now_unix_ms)).await
+    }
+}

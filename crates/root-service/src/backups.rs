@@ -1,0 +1,44 @@
+//! Removes each backup of a replaced file once its last tag has ended, on the root leader.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use piecelog_namespace::{NamespaceCommand, get_key_range};
+use piecelog_proto::publication::{FindUntaggedFiles, MAX_PAGE_ITEMS};
+use piecelog_proto::{GroupId, RpcError};
+
+use super::RootService;
+use super::machine::RootCommand;
+
+const SCAN_INTERVAL: Duration = Duration::from_secs(1);
+
+impl RootService {
+    /// Each log group has its own loop, so that an unavailable group delays no other.
+    pub(super) async fn remove_untagged_backups(&self) {
+        let Ok(replica) = self.get_replica() else { return };
+        let groups = Vec::from_iter(replica.read_state().membership.map.list_log_groups());
+        let scan_periodically = |group| async move {
+            loop {
+                tokio::time::sleep(SCAN_INTERVAL).await;
+                if let Err(error) = self.scan_backups(group).await {
+                    tracing::debug!(%error, %group, "a scan of backups will be repeated");
+                }
+            }
+        };
+        join_all(groups.into_iter().map(scan_periodically)).await;
+    }
+
+    async fn scan_backups(&self, group: GroupId) -> Result<(), RpcError> {
+        let backups = self.read_namespace(|namespace| namespace.replaced_files.backups.clone())?;
+        let ids = Vec::from_iter(backups.range(get_key_range(group)).map(|(file, _)| file.id));
+        for page in ids.chunks(MAX_PAGE_ITEMS) {
+            let query = FindUntaggedFiles { group, files: page.to_vec() };
+            let files = self.context.call_group(group, &query).await?;
+            if !files.is_empty() {
+                let command = NamespaceCommand::BeginClosing { files };
+                self.execute_command(RootCommand::Namespace(command)).await?;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,194 @@
+//! The root leader's control loop: it detects failures and moves groups to healthy nodes.
+//!
+//! It keeps no durable state of its own. A new leader restarts every timeout.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use piecelog_controller::membership::MembershipCommand;
+use piecelog_controller::storage_placement::{SlotDeficits, plan_storage_commands};
+use piecelog_controller::voter_placement::plan_raft_commands;
+use piecelog_namespace::NamespaceCommand;
+use piecelog_proto::cluster::{ClusterMap, Endpoint, NodeState};
+use piecelog_proto::control::AnnounceMember;
+use piecelog_proto::disks::LogDiskFault;
+use piecelog_proto::{FileId, FileKey, GroupId, NodeId, RpcError};
+use piecelog_raft::Replica;
+use piecelog_service::NodeContext;
+use piecelog_service::lease_timeout::{get_enforced_lease_timeout, replicate_lease_timeout};
+use tokio::time::Instant;
+
+use super::machine::RootCommand;
+use super::{RootMachine, RootService};
+
+const TICK: Duration = Duration::from_millis(100);
+/// The interval at which placement is planned for new usage reports alone.
+const PLAN_INTERVAL: Duration = Duration::from_secs(1);
+/// Each node adds this to the interval, which bounds the share of time that planning takes.
+const PLAN_INTERVAL_PER_NODE: Duration = Duration::from_millis(5);
+/// Must be far below [`super::RootOptions::formation_delay`].
+const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(500);
+
+pub(super) struct Controller<'a> {
+    service: &'a RootService,
+    replica: &'a Replica<RootMachine>,
+    term: u64,
+    /// The map version and the expired nodes of the last plan that was executed.
+    planned_inputs: (u64, BTreeSet<NodeId>),
+    next_plan_time: Instant,
+    slot_deficits: SlotDeficits,
+}
+
+impl<'a> Controller<'a> {
+    pub(super) fn new(
+        service: &'a RootService,
+        replica: &'a Replica<RootMachine>,
+        term: u64,
+    ) -> Self {
+        service.disk_timers.clear();
+        service.node_timers.clear();
+        service.holder_timers.clear();
+        service.usage.lock().clear();
+        let (planned_inputs, next_plan_time) = (Default::default(), Instant::now());
+        Self {
+            service,
+            replica,
+            term,
+            planned_inputs,
+            next_plan_time,
+            slot_deficits: SlotDeficits::default(),
+        }
+    }
+
+    pub(super) async fn run(self) {
+        let replication = replicate_lease_timeout(&self.service.context, self.replica, self.term);
+        futures::join!(replication, self.run_ticks());
+    }
+
+    async fn run_ticks(mut self) {
+        loop {
+            tokio::time::sleep(TICK).await;
+            if let Err(error) = self.run_tick().await {
+                tracing::debug!(%error, "a controller command failed");
+            }
+        }
+    }
+
+    async fn run_tick(&mut self) -> Result<(), RpcError> {
+        let map = self.replica.read_state().membership.map.clone();
+        let down_timeout = self.service.options.down_timeout;
+        let nodes = map
+            .nodes
+            .iter()
+            .map(|(&node, info)| (node, if info.is_up { Duration::ZERO } else { down_timeout }));
+        let idle_times = self.service.node_timers.advance(nodes, TICK);
+        self.update_liveness(&map, &idle_times).await?;
+        let replacement_timeout = down_timeout.max(map.settings.replacement_timeout);
+        let expired_nodes = (idle_times.into_iter().chain(self.measure_disk_failures(&map)))
+            .filter_map(|(node, duration)| (duration > replacement_timeout).then_some(node));
+        self.update_placement(expired_nodes.collect()).await?;
+        let lease_timeout = get_enforced_lease_timeout(&self.service.context, self.replica);
+        self.expire_holders(lease_timeout.max(map.settings.lease_timeout)).await
+    }
+
+    /// A node without a working disk is replaced like one that is down, and stays active. If most
+    /// nodes have none, the cause is shared, and the others could not hold their data.
+    fn measure_disk_failures(&self, map: &ClusterMap) -> BTreeMap<NodeId, Duration> {
+        let faults = self.service.disk_faults.list_faults();
+        let nodes = map.nodes.iter().filter(|(_, info)| info.roles.storage && info.is_up);
+        let (mut failed_nodes, working_nodes): (Vec<_>, Vec<_>) = nodes
+            .map(|(&node, _)| (node, Duration::ZERO))
+            .partition(|(node, _)| faults.get(node).is_some_and(|fault| fault.has_failed_storage));
+        if failed_nodes.len() > working_nodes.len() {
+            failed_nodes.clear();
+        }
+        self.service.disk_timers.advance(failed_nodes.into_iter(), TICK)
+    }
+
+    async fn update_liveness(
+        &self,
+        map: &ClusterMap,
+        idle_times: &BTreeMap<NodeId, Duration>,
+    ) -> Result<(), RpcError> {
+        let mut changes = Vec::new();
+        for (node, info) in &map.nodes {
+            let is_up = idle_times[node] <= self.service.options.down_timeout;
+            if is_up != info.is_up && info.state != NodeState::Lost {
+                tracing::info!(%node, name = info.name, is_up, "the liveness of a node changed");
+                changes.push((*node, is_up));
+            }
+        }
+        if changes.is_empty() {
+            return Ok(());
+        }
+        self.execute_command(RootCommand::Membership(MembershipCommand::SetLiveness(changes))).await
+    }
+
+    async fn update_placement(&mut self, expired_nodes: BTreeSet<NodeId>) -> Result<(), RpcError> {
+        let inputs = (self.replica.read_state().membership.map.version, expired_nodes);
+        if inputs == self.planned_inputs && Instant::now() < self.next_plan_time {
+            return Ok(());
+        }
+        let membership = self.replica.read_state().membership.clone();
+        for command in plan_raft_commands(&membership, &inputs.1, &self.list_disk_faults()) {
+            tracing::info!(?command, "changing the membership");
+            self.execute_command(RootCommand::Membership(command)).await?;
+        }
+        self.service.usage.lock().retain(|&node, _| membership.map.is_node_up(node));
+        let mut usage = self.service.usage.lock().clone();
+        self.slot_deficits.annotate_usage(&membership.map, &mut usage, Instant::now());
+        let storage_commands = plan_storage_commands(&membership.map, &inputs.1, &usage);
+        if !storage_commands.is_empty() {
+            tracing::info!(group_count = storage_commands.len(), "changing storage groups");
+            tracing::debug!(?storage_commands, ?usage);
+            self.execute_command(RootCommand::Storage(storage_commands)).await?;
+        }
+        self.planned_inputs = inputs;
+        self.next_plan_time = Instant::now()
+            + PLAN_INTERVAL
+            + PLAN_INTERVAL_PER_NODE * membership.map.nodes.len() as u32;
+        Ok(())
+    }
+
+    fn list_disk_faults(&self) -> BTreeMap<NodeId, LogDiskFault> {
+        let faults = self.service.disk_faults.list_faults().into_iter();
+        faults.filter_map(|(node, fault)| Some((node, fault.log?))).collect()
+    }
+
+    async fn expire_holders(&self, timeout: Duration) -> Result<(), RpcError> {
+        let holders = self.replica.read_state().namespace.holds.list_holders();
+        let holders = holders.into_iter().map(|holder| (holder, Duration::ZERO));
+        let idle_times = self.service.holder_timers.advance(holders, TICK);
+        if idle_times.values().any(|time| (timeout / 2..timeout / 2 + TICK).contains(time)) {
+            // A silent holder may be waiting for a stalled log. This command, which has no effect,
+            // then stops the timers.
+            let file = FileKey { group: GroupId::ROOT, id: FileId(0) };
+            let command = NamespaceCommand::FinishDeletion { file };
+            self.execute_command(RootCommand::Namespace(command)).await?;
+        }
+        for (holder, idle_time) in idle_times {
+            if idle_time > timeout {
+                let command = NamespaceCommand::ExpireHolder { holder };
+                self.execute_command(RootCommand::Namespace(command)).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn execute_command(&self, command: RootCommand) -> Result<(), RpcError> {
+        self.replica.execute_in_term(self.term, command).await?.map(drop)
+    }
+}
+
+pub(super) async fn announce_leader(context: &NodeContext) {
+    loop {
+        tokio::time::sleep(ANNOUNCEMENT_INTERVAL).await;
+        let map = context.cluster_router.get_map();
+        let Some(member) = context.cluster_router.get_endpoint(context.node_id) else { continue };
+        let announcement = AnnounceMember { member };
+        for info in map.nodes.values().filter(|info| !info.is_up) {
+            let endpoint = Endpoint { node: None, address: info.address.clone() };
+            let _ = context.cluster_router.pool().notify(&endpoint, &announcement, Vec::new());
+        }
+    }
+}

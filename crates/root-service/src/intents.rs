@@ -1,0 +1,132 @@
+//! Drives the namespace's intents to completion, on the root leader.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use piecelog_namespace::{Creation, Intent, NamespaceCommand};
+use piecelog_proto::log::{
+    CloneHistory, CreateHistory, CreateHistoryWithRetention, DeleteHistories,
+};
+use piecelog_proto::publication::{CloseTags, FindUntaggedFiles, UntaggedFile};
+use piecelog_proto::{ErrorKind, FileKey, RpcError};
+use piecelog_raft::Replica;
+use piecelog_service::NodeContext;
+
+use super::RootMachine;
+use super::machine::RootCommand;
+
+/// The limit is per log group, so that an unavailable group delays no other.
+const MAX_RUNNING_INTENTS_PER_GROUP: usize = 64;
+const RETRY_DELAY: Duration = Duration::from_millis(100);
+
+pub(super) async fn drive_intents(context: &NodeContext, replica: &Replica<RootMachine>) {
+    let mut applied_index = replica.watch_applied_index();
+    let mut running_files = BTreeSet::new();
+    let mut attempts = FuturesUnordered::new();
+    loop {
+        for (file, intent) in select_intents(&replica.read_state(), &mut running_files) {
+            attempts.push(async move {
+                if let Err(error) = execute_intent(context, replica, file, intent).await {
+                    tracing::debug!(%error, ?file, "an intent will be repeated");
+                    tokio::time::sleep(RETRY_DELAY).await;
+                }
+                file
+            });
+        }
+        let mut finished_file = tokio::select! {
+            biased;
+            Some(file) = attempts.next() => Some(file),
+            Ok(()) = applied_index.changed() => None,
+            else => return,
+        };
+        while let Some(file) = finished_file {
+            running_files.remove(&file);
+            finished_file = attempts.next().now_or_never().flatten();
+        }
+    }
+}
+
+/// Returns the intents to start, and adds their files to `running_files`.
+fn select_intents(
+    state: &RootMachine,
+    running_files: &mut BTreeSet<FileKey>,
+) -> Vec<(FileKey, Intent)> {
+    let groups = state.membership.map.list_log_groups();
+    groups
+        .flat_map(|group| state.namespace.list_intents(group).take(MAX_RUNNING_INTENTS_PER_GROUP))
+        .filter(|&(&file, _)| running_files.insert(file))
+        .map(|(&file, intent)| (file, intent.clone()))
+        .collect()
+}
+
+async fn execute_intent(
+    context: &NodeContext,
+    replica: &Replica<RootMachine>,
+    file: FileKey,
+    intent: Intent,
+) -> Result<(), RpcError> {
+    let command = match intent {
+        Intent::Create(creation)
+        | Intent::CreateIf(creation, _)
+        | Intent::CreateOwned(creation, ..) => {
+            let result = match create_history(context, replica, file, creation).await {
+                Err(RpcError::Failed(error)) => Err(error),
+                result => Ok(result?),
+            };
+            let unix_ms = context.environment.get_unix_ms();
+            NamespaceCommand::FinishCreation { file, result, unix_ms }
+        }
+        Intent::Delete { last_id } => {
+            let request = DeleteHistories { group: file.group, files: file.id..=last_id };
+            context.call_group(file.group, &request).await?;
+            NamespaceCommand::FinishDeletion { file }
+        }
+        Intent::CloseTags { tag_revision } => {
+            close_tags(context, UntaggedFile { file, tag_revision }).await?
+        }
+    };
+    replica.execute(RootCommand::Namespace(command)).await?.map(drop)
+}
+
+async fn close_tags(
+    context: &NodeContext,
+    attempt: UntaggedFile,
+) -> Result<NamespaceCommand, RpcError> {
+    let FileKey { group, id } = attempt.file;
+    let is_closed = match context.call_group(group, &CloseTags(attempt)).await {
+        Err(RpcError::Failed(error)) if error.kind == ErrorKind::Conflict => false,
+        result => result.map(|()| true)?,
+    };
+    if !is_closed {
+        // The tags that caused the conflict may have ended, in which case no backup is needed.
+        let files =
+            context.call_group(group, &FindUntaggedFiles { group, files: vec![id] }).await?;
+        if files.iter().any(|file| file.tag_revision > attempt.tag_revision) {
+            return Ok(NamespaceCommand::BeginClosing { files });
+        }
+    }
+    let unix_ms = context.environment.get_unix_ms();
+    Ok(NamespaceCommand::FinishClosing { attempt, is_closed, unix_ms })
+}
+
+async fn create_history(
+    context: &NodeContext,
+    replica: &Replica<RootMachine>,
+    file: FileKey,
+    creation: Creation,
+) -> Result<(), RpcError> {
+    let map = replica.read_state().membership.map.clone();
+    if map.has_format_version(3) {
+        let (clone_source, retention) = (creation.clone_source, map.settings.retention);
+        let request = CreateHistoryWithRetention { file, clone_source, retention };
+        return context.call_group(file.group, &request).await;
+    }
+    match creation.clone_source {
+        None => context.call_group(file.group, &CreateHistory { file }).await,
+        Some((source, version)) => {
+            context.call_group(file.group, &CloneHistory { source, version, target: file.id }).await
+        }
+    }
+}

@@ -1,0 +1,208 @@
+//! The root group, which holds the namespace, the membership and the cluster map.
+//!
+//! It is not on the data path: open files stay usable while it is unavailable.
+
+mod administration;
+mod backups;
+mod controller;
+mod gateway_requests;
+mod idle_timers;
+mod intents;
+mod lease_checks;
+mod lost_deletions;
+mod lost_versions;
+mod machine;
+mod path_requests;
+mod removals;
+mod renamed_versions;
+mod served_urls;
+mod temporary_files;
+pub mod token;
+mod tokens;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::{Mutex, RwLock};
+use piecelog_controller::storage_placement::ClusterUsage;
+use piecelog_proto::cluster::ClusterMap;
+use piecelog_proto::control::{Forwarded, GetRootFeatureLevel};
+use piecelog_proto::log::RenewLease;
+use piecelog_proto::namespace::LookupPath;
+use piecelog_proto::{NodeId, Request, RpcError};
+use piecelog_raft::{RaftHost, Replica};
+use piecelog_rpc::{Router, Secret};
+use piecelog_service::disk_faults::DiskFaultTable;
+use piecelog_service::feature_level::{FeatureLevels, raise_feature_level};
+use piecelog_service::{NodeContext, run_while_leading};
+
+use self::controller::{Controller, announce_leader};
+use self::idle_timers::IdleTimers;
+pub use self::machine::RootMachine;
+use self::machine::{RootCommand, RootOutput};
+
+#[derive(Clone, Debug)]
+pub struct RootOptions {
+    pub heartbeat_interval: Duration,
+    /// A node without a heartbeat for this long is marked as down.
+    pub down_timeout: Duration,
+    /// A preferred leader gets its groups back once it has been up for this long.
+    pub leader_return_delay: Duration,
+    /// Seeds with empty disks wait this long for an existing cluster to announce itself before they
+    /// form one. It covers `down_timeout` twice, because a new root leader restarts that.
+    pub formation_delay: Duration,
+    /// The most entries in one page of a directory listing.
+    pub max_page_length: usize,
+    /// The number of namespace results that are kept for retries. It must be equal on all nodes.
+    pub max_result_count: usize,
+}
+
+impl Default for RootOptions {
+    fn default() -> Self {
+        Self {
+            heartbeat_interval: Duration::from_millis(500),
+            down_timeout: Duration::from_secs(3),
+            leader_return_delay: Duration::from_secs(10),
+            formation_delay: Duration::from_secs(8),
+            max_page_length: 2048,
+            max_result_count: 100_000,
+        }
+    }
+}
+
+/// Serves the requests to the root group, on every node that may host a replica of it.
+pub struct RootService {
+    context: NodeContext,
+    host: RaftHost,
+    options: RootOptions,
+    node_token: Secret,
+    replica: RwLock<Option<Replica<RootMachine>>>,
+    node_timers: IdleTimers<NodeId>,
+    /// For how long each node has had no working disk while most others had one.
+    disk_timers: IdleTimers<NodeId>,
+    holder_timers: IdleTimers<u64>,
+    usage: Mutex<ClusterUsage>,
+    disk_faults: DiskFaultTable,
+    /// Locked from the comparison of an `AdminRevision` until its change is applied.
+    admin_change_count: tokio::sync::Mutex<u64>,
+}
+
+impl RootService {
+    pub fn new(
+        context: NodeContext,
+        host: RaftHost,
+        options: RootOptions,
+        node_token: Secret,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            context,
+            host,
+            options,
+            node_token,
+            replica: RwLock::default(),
+            node_timers: IdleTimers::default(),
+            disk_timers: IdleTimers::default(),
+            holder_timers: IdleTimers::default(),
+            usage: Mutex::default(),
+            disk_faults: DiskFaultTable::default(),
+            admin_change_count: Default::default(),
+        })
+    }
+
+    pub fn register(self: &Arc<Self>, router: &mut Router) {
+        self.register_path_requests(router);
+        self.register_administration(router);
+        router.add_async_handler(self, Self::record_served_version);
+        router.add_async_handler(self, Self::forward_call::<LookupPath>);
+        router.add_async_handler(self, Self::forward_call::<RenewLease>);
+        router.add_handler(self, |_, GetRootFeatureLevel, _, responder| {
+            responder.respond(Ok(RootMachine::MAX_LEVEL));
+        });
+    }
+
+    pub fn set_replica(&self, replica: Option<Replica<RootMachine>>) {
+        *self.replica.write() = replica;
+    }
+
+    /// Publishes each map that `replica` applies, and performs the duties of the root leader.
+    pub async fn run_replica(self: Arc<Self>, replica: Replica<RootMachine>) {
+        let publish_maps = async {
+            let mut applied_index = replica.watch_applied_index();
+            applied_index.mark_changed();
+            while applied_index.changed().await.is_ok() {
+                self.publish_map(&replica);
+            }
+        };
+        let (service, replica) = (&*self, &replica);
+        let lead = run_while_leading(replica, |term| async move {
+            tokio::join!(
+                Controller::new(service, replica, term).run(),
+                announce_leader(&service.context),
+                removals::drop_departed_nodes(&service.context, replica, term),
+                async {
+                    raise_feature_level(&service.context, replica, term).await;
+                    // It fails only if the leadership ends.
+                    let _ = service.record_token_key().await;
+                },
+                intents::drive_intents(&service.context, replica),
+                service.remove_untagged_backups(),
+                service.retry_barrier_indexes(),
+                service.remove_abandoned_files()
+            );
+        });
+        tokio::join!(publish_maps, lead);
+    }
+
+    /// With `newest_map`, the command enables format version 3.
+    pub async fn force_sole_voter(
+        &self,
+        newest_map: Option<Arc<ClusterMap>>,
+    ) -> Result<(), RpcError> {
+        let command =
+            newest_map.map_or(RootCommand::RecoverFromMinority, RootCommand::RecoverWithMap);
+        self.get_replica()?.force_sole_voter(command).await
+    }
+
+    pub fn get_applied_map(&self) -> Result<Arc<ClusterMap>, RpcError> {
+        Ok(self.get_replica()?.read_state().membership.map.clone())
+    }
+
+    async fn forward_call<R: Request>(
+        self: Arc<Self>,
+        Forwarded { group, request }: Forwarded<R>,
+    ) -> Result<R::Response, RpcError> {
+        self.context.call_group(group, &request).await
+    }
+
+    fn publish_map(&self, replica: &Replica<RootMachine>) {
+        let map = replica.read_state().membership.map.clone();
+        self.context.cluster_router.install_map(map);
+    }
+
+    fn get_replica(&self) -> Result<Replica<RootMachine>, RpcError> {
+        self.replica.read().clone().ok_or(RpcError::StaleMap)
+    }
+
+    /// Returns the replica if it believes that it leads, which takes no round trip.
+    fn get_leading_replica(&self) -> Result<Replica<RootMachine>, RpcError> {
+        let replica = self.get_replica()?;
+        let leadership = replica.get_leadership();
+        let leader = leadership.leader.filter(|&leader| leader != self.context.node_id);
+        if leadership.is_leading { Ok(replica) } else { Err(RpcError::NotLeader { leader }) }
+    }
+
+    /// Runs `query` on a state that reflects every command committed before the call.
+    async fn query_latest<T>(&self, query: impl FnOnce(&RootMachine) -> T) -> Result<T, RpcError> {
+        let replica = self.get_replica()?;
+        replica.wait_for_read_barrier().await?;
+        Ok(query(&replica.read_state()))
+    }
+
+    /// When this returns, the map that the node serves reflects `command`.
+    async fn execute_command(&self, command: RootCommand) -> Result<RootOutput, RpcError> {
+        let replica = self.get_replica()?;
+        let output = replica.execute(command).await?;
+        self.publish_map(&replica);
+        output
+    }
+}

@@ -1,0 +1,427 @@
+//! The state machine of the root group.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use piecelog_controller::membership::{Membership, MembershipCommand};
+use piecelog_controller::storage_commands::apply_storage_commands;
+use piecelog_namespace::{
+    BarrierIndexes, ChangeProgress, EntryKey, Namespace, NamespaceCommand, UndecidedFile,
+};
+use piecelog_proto::cluster::ClusterMap;
+use piecelog_proto::codec::{self, DecodeError};
+use piecelog_proto::control::{FoundingRecord, GetRootFeatureLevel};
+use piecelog_proto::gateway::{RecordServedVersion, VersionKey};
+use piecelog_proto::membership::TokenInfo;
+use piecelog_proto::namespace::{Inode, InodeDetails};
+use piecelog_proto::repair::StorageCommand;
+use piecelog_proto::{Epoch, FileKey, GroupId, RpcError};
+use piecelog_raft::{SnapshotChunks, StateMachine};
+use piecelog_service::feature_level::FeatureLevels;
+use piecelog_service::lease_timeout::LeaseTimeouts;
+use serde::{Deserialize, Serialize};
+
+use super::RootOptions;
+use super::served_urls::ServedUrls;
+use super::tokens::TokenRegistry;
+use crate::token::TokenClaims;
+
+const ENTRIES_PER_CHUNK: usize = 16_384;
+/// An upper bound for the number of committed commands that the last surviving replica lacks.
+const MAX_LOST_COMMAND_COUNT: u64 = 1 << 30;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum RootCommand {
+    Namespace(NamespaceCommand),
+    Membership(MembershipCommand),
+    Storage(Vec<StorageCommand>),
+    AddToken(TokenInfo),
+    RevokeTokens {
+        name: String,
+    },
+    /// Skips the numbers that commands lost with the majority may have used.
+    RecoverFromMinority,
+    RecordServedVersion(RecordServedVersion),
+    RaiseFeatureLevel(u32),
+    /// Like `RecoverFromMinority`, but first adopts the newest map that any node has.
+    RecoverWithMap(Arc<ClusterMap>),
+    /// Records the digest of the key that signs tokens, and ends the tokens of any other key.
+    SetTokenKey {
+        digest: u64,
+        unix_ms: u64,
+    },
+    /// Records the timeout of holds that every leader must enforce. Needs feature level 3.
+    SetLeaseTimeout(Duration),
+}
+
+#[derive(Debug)]
+pub enum RootOutput {
+    Done,
+    Progress(ChangeProgress),
+    Epoch(Epoch),
+    Claims(TokenClaims),
+    OnlyServedVersion(Option<VersionKey>),
+}
+
+/// Its large parts are shared or persistent, so a clone is cheap.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RootMachine {
+    pub(crate) namespace: Namespace,
+    pub membership: Membership,
+    pub(crate) tokens: TokenRegistry,
+    #[serde(skip)]
+    pub(crate) served_urls: ServedUrls,
+    #[serde(skip)]
+    feature_level: u32,
+    /// `None` below feature level 3.
+    #[serde(skip)]
+    pub(crate) token_key_digest: Option<u64>,
+    /// The tokens of each earlier key, whose revocations apply again if that key returns.
+    #[serde(skip)]
+    retired_tokens: BTreeMap<u64, TokenRegistry>,
+    #[serde(skip)]
+    lease_timeout: Option<Duration>,
+}
+
+/// A snapshot is one `State`, followed by the fields that it lacks.
+#[derive(Serialize, Deserialize)]
+enum SnapshotChunk {
+    State(Box<RootMachine>),
+    Inodes(Vec<(EntryKey, Inode)>),
+    UrlFilterWords(Vec<(u32, u64)>),
+    UrlVersions(Vec<(u128, VersionKey)>),
+    /// Absent at level 0, when a host may be unable to decode it.
+    FeatureLevel(u32),
+    UndecidedFiles(Vec<(FileKey, UndecidedFile)>),
+    Backups(Vec<(FileKey, EntryKey)>),
+    InodeDetails(Vec<(u64, InodeDetails)>),
+    TokenKeyDigest(u64),
+    LeaseTimeout(Duration),
+    RetiredTokens(Vec<(u64, TokenRegistry)>),
+    Barriers(Vec<(u64, u64)>),
+    BarrierIndexes(BarrierIndexes),
+}
+
+fn split_map<M: Clone + IntoIterator>(
+    map: &M,
+    create_chunk: fn(Vec<M::Item>) -> SnapshotChunk,
+) -> impl Iterator<Item = SnapshotChunk> + use<M> {
+    // `into_iter` takes linear time, so `flatten` defers it to the thread that encodes.
+    let mut entries = std::iter::once(map.clone()).flatten();
+    std::iter::from_fn(move || {
+        let chunk: Vec<_> = entries.by_ref().take(ENTRIES_PER_CHUNK).collect();
+        (!chunk.is_empty()).then(|| create_chunk(chunk))
+    })
+}
+
+impl RootMachine {
+    pub fn new(founding: &FoundingRecord, options: &RootOptions) -> Self {
+        Self {
+            namespace: Namespace::new(options.max_result_count, founding.unix_ms),
+            membership: Membership::new(founding.map.clone()),
+            tokens: TokenRegistry::new(founding.unix_ms),
+            served_urls: ServedUrls::default(),
+            feature_level: 0,
+            lease_timeout: None,
+            token_key_digest: None,
+            retired_tokens: BTreeMap::new(),
+        }
+    }
+
+    fn skip_lost_commands(&mut self) {
+        Arc::make_mut(&mut self.membership.map).skip_versions(MAX_LOST_COMMAND_COUNT);
+        self.namespace.skip_changes(MAX_LOST_COMMAND_COUNT, &self.membership.map);
+        // Storage nodes may have sealed the epochs that this replica knows.
+        self.membership.update_map(|map| {
+            let commands = map.nodes.keys().map(|&node| StorageCommand::Rejoin { node });
+            apply_storage_commands(map, &Vec::from_iter(commands))
+        });
+    }
+
+    fn publish_revocations(&mut self) {
+        self.membership.update_map(|map| {
+            map.revoked_tokens = self.tokens.list_revoked_ids().collect();
+        });
+    }
+}
+
+impl FeatureLevels for RootMachine {
+    type Query = GetRootFeatureLevel;
+    const QUERY: GetRootFeatureLevel = GetRootFeatureLevel;
+    const MAX_LEVEL: u32 = 3;
+
+    fn get_level(&self) -> u32 {
+        self.feature_level
+    }
+
+    fn build_raise_command(level: u32) -> RootCommand {
+        RootCommand::RaiseFeatureLevel(level)
+    }
+}
+
+impl LeaseTimeouts for RootMachine {
+    fn get_replicated_timeout(&self) -> Option<Duration> {
+        self.lease_timeout
+    }
+
+    fn build_timeout_command(timeout: Duration) -> RootCommand {
+        RootCommand::SetLeaseTimeout(timeout)
+    }
+}
+
+impl StateMachine for RootMachine {
+    type Command = RootCommand;
+    type Output = Result<RootOutput, RpcError>;
+
+    fn apply(&mut self, command: RootCommand) -> Self::Output {
+        Ok(match command {
+            RootCommand::Namespace(command) => {
+                let progress =
+                    self.namespace.apply(command, &self.membership.map, self.feature_level)?;
+                progress.map_or(RootOutput::Done, RootOutput::Progress)
+            }
+            RootCommand::Membership(command) => {
+                self.membership.apply(command)?;
+                RootOutput::Done
+            }
+            RootCommand::Storage(commands) => RootOutput::Epoch(
+                self.membership.update_map(|map| apply_storage_commands(map, &commands)),
+            ),
+            RootCommand::AddToken(token) => {
+                let claims = self.tokens.add_token(token, self.feature_level)?;
+                self.publish_revocations();
+                RootOutput::Claims(claims)
+            }
+            RootCommand::SetTokenKey { digest, unix_ms } => {
+                if let Some(old) = self.token_key_digest.replace(digest) {
+                    self.retired_tokens.insert(old, self.tokens.clone());
+                    match self.retired_tokens.remove(&digest) {
+                        Some(tokens) => self.tokens = tokens,
+                        None => self.tokens.expire_all_tokens(unix_ms),
+                    }
+                    self.publish_revocations();
+                }
+                RootOutput::Done
+            }
+            RootCommand::RecoverFromMinority => {
+                self.skip_lost_commands();
+                RootOutput::Done
+            }
+            RootCommand::RecoverWithMap(map) => {
+                self.membership.adopt_map(map);
+                self.tokens.restore_revocations(&self.membership.map.revoked_tokens);
+                self.skip_lost_commands();
+                RootOutput::Done
+            }
+            RootCommand::RecordServedVersion(request) => {
+                RootOutput::OnlyServedVersion(self.served_urls.record_version(&request))
+            }
+            RootCommand::SetLeaseTimeout(timeout) => {
+                self.lease_timeout = Some(timeout);
+                RootOutput::Done
+            }
+            RootCommand::RaiseFeatureLevel(level) => {
+                self.feature_level = self.feature_level.max(level);
+                RootOutput::Done
+            }
+            RootCommand::RevokeTokens { name } => {
+                self.tokens.revoke_tokens(&name)?;
+                self.publish_revocations();
+                RootOutput::Done
+            }
+        })
+    }
+
+    fn create_snapshot(&mut self) -> SnapshotChunks {
+        let state = SnapshotChunk::State(Box::new(self.clone()));
+        let indexes = self.namespace.barrier_indexes.clone();
+        let chunks = std::iter::once(state)
+            .chain(
+                (self.feature_level > 0).then_some(SnapshotChunk::FeatureLevel(self.feature_level)),
+            )
+            .chain(self.token_key_digest.map(SnapshotChunk::TokenKeyDigest))
+            .chain(split_map(&self.retired_tokens, SnapshotChunk::RetiredTokens))
+            .chain(self.lease_timeout.map(SnapshotChunk::LeaseTimeout))
+            .chain(split_map(&self.namespace.tree.inodes, SnapshotChunk::Inodes))
+            .chain(split_map(&self.namespace.tree.details, SnapshotChunk::InodeDetails))
+            .chain(split_map(&self.namespace.tree.barriers, SnapshotChunk::Barriers))
+            .chain((indexes.last_barrier > 0).then_some(SnapshotChunk::BarrierIndexes(indexes)))
+            .chain(split_map(
+                &self.namespace.replaced_files.undecided,
+                SnapshotChunk::UndecidedFiles,
+            ))
+            .chain(split_map(&self.namespace.replaced_files.backups, SnapshotChunk::Backups))
+            .chain(split_map(&self.served_urls.filter_words, SnapshotChunk::UrlFilterWords))
+            .chain(split_map(&self.served_urls.only_versions, SnapshotChunk::UrlVersions));
+        Box::new(chunks.map(|chunk| codec::encode(&chunk)))
+    }
+
+    fn restore_chunk(&mut self, chunk: &[u8]) -> Result<(), DecodeError> {
+        match codec::decode(chunk)? {
+            SnapshotChunk::State(state) => *self = *state,
+            SnapshotChunk::Inodes(inodes) => self.namespace.tree.store_inodes(inodes),
+            SnapshotChunk::InodeDetails(details) => self.namespace.tree.details.extend(details),
+            SnapshotChunk::Barriers(barriers) => self.namespace.tree.barriers.extend(barriers),
+            SnapshotChunk::BarrierIndexes(indexes) => self.namespace.barrier_indexes = indexes,
+            SnapshotChunk::UndecidedFiles(files) => {
+                self.namespace.replaced_files.undecided.extend(files)
+            }
+            SnapshotChunk::Backups(files) => self.namespace.replaced_files.backups.extend(files),
+            SnapshotChunk::UrlFilterWords(words) => self.served_urls.filter_words.extend(words),
+            SnapshotChunk::UrlVersions(urls) => self.served_urls.only_versions.extend(urls),
+            SnapshotChunk::TokenKeyDigest(digest) => self.token_key_digest = Some(digest),
+            SnapshotChunk::RetiredTokens(tokens) => self.retired_tokens.extend(tokens),
+            SnapshotChunk::LeaseTimeout(timeout) => self.lease_timeout = Some(timeout),
+            SnapshotChunk::FeatureLevel(level) => self.feature_level = level,
+        }
+        Ok(())
+    }
+
+    fn validate_snapshot(&self) -> Result<(), String> {
+        let map = &self.membership.map;
+        if !self.namespace.tree.inodes.contains_key(&EntryKey::default()) {
+            return Err("the root directory is missing".into());
+        }
+        if !map.raft_groups.contains_key(&GroupId::ROOT) || map.list_log_groups().next().is_none() {
+            return Err(format!("the map has only the Raft groups {:?}", map.raft_groups.keys()));
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use piecelog_controller::example_maps::create_map;
+    use piecelog_proto::namespace::{ChangeNamespace, ChangeOptions, NamespaceChange, Owner};
+    use piecelog_proto::path::StorePath;
+    use piecelog_proto::publication::UntaggedFile;
+
+    use super::*;
+    use crate::served_urls::tests::create_request;
+
+    #[test]
+    fn a_restored_token_key_restores_its_revocations() {
+        let founding = FoundingRecord { map: create_map(3, 3).into(), unix_ms: 1 };
+        let mut machine = RootMachine::new(&founding, &RootOptions::default());
+        machine.apply(RootCommand::RevokeTokens { name: "admin".into() }).unwrap();
+        for (digest, expected_count) in [(1, 1), (2, 0), (1, 1)] {
+            machine.apply(RootCommand::SetTokenKey { digest, unix_ms: 2 }).unwrap();
+            assert_eq!(machine.membership.map.revoked_tokens.len(), expected_count);
+            for chunk in Vec::from_iter(machine.create_snapshot()) {
+                machine.restore_chunk(&chunk).unwrap();
+            }
+        }
+    }
+
+    #[test]
+    fn inode_details_need_level_3_survive_a_snapshot_and_end_with_their_entry() {
+        let founding = FoundingRecord { map: create_map(3, 3).into(), unix_ms: 1 };
+        let mut restored = RootMachine::new(&founding, &RootOptions::default());
+        let (mut machine, mut request_id) = (restored.clone(), 0);
+        let mut count_details = |machine: &mut RootMachine, change| {
+            request_id += 1;
+            let request = ChangeNamespace { request_id, known_revision: 0, change };
+            let command = NamespaceCommand::Change { request, unix_ms: 2 };
+            machine.apply(RootCommand::Namespace(command)).unwrap();
+            machine.namespace.tree.details.len()
+        };
+        let [old, new] = ["/old", "/new"].map(|path| move || StorePath::parse(path).unwrap());
+        count_details(
+            &mut machine,
+            NamespaceChange::CreateDirectory { path: new(), exist_ok: false },
+        );
+        let rename = NamespaceChange::Rename { source: new(), target: old(), replace: true };
+        assert_eq!(count_details(&mut machine, rename.clone()), 0);
+        machine.apply(RootCommand::RaiseFeatureLevel(3)).unwrap();
+        for user_id in [1, 2] {
+            let owner = Owner { user_id, group_id: 3 };
+            let creation = NamespaceChange::CreateOwned { path: new(), is_directory: true, owner };
+            count_details(&mut machine, creation);
+            machine
+                .apply(RootCommand::Namespace(NamespaceCommand::AddBarrier { path: new() }))
+                .unwrap();
+            assert_eq!(count_details(&mut machine, rename.clone()), 1);
+        }
+        machine.create_snapshot().for_each(|chunk| restored.restore_chunk(&chunk).unwrap());
+        assert!(restored == machine);
+        assert_eq!(count_details(&mut restored, NamespaceChange::Remove { path: old() }), 0);
+        assert!(restored.namespace.tree.barriers.is_empty());
+    }
+
+    #[test]
+    fn a_snapshot_restores_undecided_files_and_backups() {
+        let founding = FoundingRecord { map: create_map(3, 3).into(), unix_ms: 1 };
+        let mut restored = RootMachine::new(&founding, &RootOptions::default());
+        let (mut machine, mut request_id) = (restored.clone(), 0);
+        machine.apply(RootCommand::RaiseFeatureLevel(3)).unwrap();
+        let mut apply_change = |machine: &mut RootMachine, change| {
+            request_id += 1;
+            let request = ChangeNamespace { request_id, known_revision: 0, change };
+            let command = NamespaceCommand::Change { request, unix_ms: 2 };
+            let output = machine.apply(RootCommand::Namespace(command)).unwrap();
+            let RootOutput::Progress(ChangeProgress::Pending { file }) = output else {
+                return None;
+            };
+            let command = NamespaceCommand::FinishCreation { file, result: Ok(()), unix_ms: 2 };
+            machine.apply(RootCommand::Namespace(command)).unwrap();
+            Some(file)
+        };
+        let [backup, _] = ["/a/t", "/b/t"].map(|path| {
+            let [source, target] = ["/source", path].map(|path| StorePath::parse(path).unwrap());
+            let [replaced, _] = [&target, &source].map(|path| {
+                let creation = NamespaceChange::CreateFile { path: path.clone(), exist_ok: false };
+                apply_change(&mut machine, creation).unwrap()
+            });
+            apply_change(&mut machine, NamespaceChange::Rename { source, target, replace: true });
+            replaced
+        });
+        let attempt = UntaggedFile { file: backup, tag_revision: 0 };
+        let command = NamespaceCommand::FinishClosing { attempt, is_closed: false, unix_ms: 2 };
+        machine.apply(RootCommand::Namespace(command)).unwrap();
+        let [directory, source, target] =
+            ["/c/d", "/a", "/c"].map(|path| StorePath::parse(path).unwrap());
+        for change in [
+            NamespaceChange::CreateDirectory { path: directory.clone(), exist_ok: false },
+            NamespaceChange::Remove { path: directory },
+            NamespaceChange::Rename { source, target, replace: true },
+        ] {
+            apply_change(&mut machine, change);
+        }
+        let replaced_files = &machine.namespace.replaced_files;
+        assert_eq!((replaced_files.undecided.len(), replaced_files.backups.len()), (1, 1));
+        machine.create_snapshot().for_each(|chunk| restored.restore_chunk(&chunk).unwrap());
+        assert_eq!(restored, machine);
+    }
+
+    #[test]
+    fn a_snapshot_restores_the_same_state() {
+        let founding = FoundingRecord { map: create_map(3, 3).into(), unix_ms: 1 };
+        let mut restored = RootMachine::new(&founding, &RootOptions::default());
+        let mut machine = restored.clone();
+        for index in 0..2 * ENTRIES_PER_CHUNK {
+            let path = StorePath::parse(&format!("/run/{index}")).unwrap();
+            let change = match index % 10 {
+                0 => NamespaceChange::CreateFile { path, exist_ok: false },
+                _ => NamespaceChange::CreateDirectory { path, exist_ok: false },
+            };
+            let request = ChangeNamespace { request_id: index as u128, known_revision: 0, change };
+            let creation_mode = (index % 20 == 0).then_some(0o700);
+            let options = ChangeOptions { creation_mode, ..Default::default() };
+            let command = NamespaceCommand::ChangeIf { request, options, unix_ms: 2 };
+            machine.apply(RootCommand::Namespace(command)).unwrap();
+        }
+        machine.apply(RootCommand::RecordServedVersion(create_request(1, 1))).unwrap();
+        assert_eq!(machine.create_snapshot().count(), 5);
+        machine.apply(RootCommand::RaiseFeatureLevel(1)).unwrap();
+        let (expected, chunks) = (machine.clone(), machine.create_snapshot());
+        machine.apply(RootCommand::RevokeTokens { name: "admin".into() }).unwrap();
+        let chunks: Vec<_> = chunks.collect();
+        restored.restore_chunk(&chunks[0]).unwrap();
+        assert_eq!(restored.validate_snapshot(), Err("the root directory is missing".into()));
+        chunks[1..].iter().for_each(|chunk| restored.restore_chunk(chunk).unwrap());
+        assert_eq!(restored.validate_snapshot(), Ok(()));
+        assert_eq!(chunks.len(), 6);
+        assert!(restored == expected && restored != machine);
+    }
+}

@@ -1,0 +1,12 @@
+//! What the root, log and storage services of a node share.
+
+mod context;
+pub mod disk_faults;
+pub mod feature_level;
+mod forwarded_calls;
+mod leadership;
+mod lease_confirmation;
+pub mod lease_timeout;
+
+pub use context::{CALL_TIMEOUT, NodeContext};
+pub use leadership::run_while_leading;

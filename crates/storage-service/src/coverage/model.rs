@@ -1,0 +1,367 @@
+//! An exhaustive model of epoch changes, for one piece in one storage group of either scheme.
+//!
+//! A node seals an epoch by learning a later map version, and remembers no seal across a restart.
+//! It learns a version only when it must, which permits the most uploads. One node may lose the
+//! piece in a restart or a wipe. Each planted bug removes one rule.
+
+mod state;
+mod tests;
+
+use std::collections::BTreeSet;
+
+use piecelog_controller::storage_commands::may_take_slot;
+use piecelog_proto::cluster::{REPLICA_COUNT, RedundancyScheme};
+use stateright::{Model, Property};
+
+use self::state::{Node, State};
+use super::*;
+use crate::piece_repair::{Answer, Part, PieceRepair, Step};
+
+const SAFETY: &str = "a committed piece survives one more loss, unless a fault is unrepaired";
+const LIVENESS: &str = "a change whose required members are not lost can always make progress";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Bug {
+    ListsWithoutSealing,
+    TrustsRestartedNode,
+    AcceptsOldEpochAfterRestart,
+    CombinesAcknowledgementsOfTwoEpochs,
+    CoversOnlyNewestEpoch,
+    DropsBeforeCompletion,
+    DropsAfterUploadOfLaterEpoch,
+    RequiresIntactListings,
+    AcknowledgesWithoutParity,
+    SkipsWithoutProof,
+    NeverSkipsOrphans,
+    ChangesSlotOfHolder,
+    AcceptsDelayedUploadOfOtherSlot,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Action {
+    /// `silent_node` does not answer the requests of the repair that the listing causes.
+    ListAndRepair {
+        member: NodeId,
+        holder: NodeId,
+        silent_node: Option<NodeId>,
+    },
+    CompleteChange,
+    RefreshClient,
+    Upload(NodeId),
+    /// An upload of the first epoch, which the client has abandoned, arrives.
+    DeliverDelayedUpload(NodeId),
+    Drop {
+        node: NodeId,
+        map_version: usize,
+    },
+    Replace {
+        old_member: NodeId,
+        new_member: NodeId,
+    },
+    /// Makes the nodes 0, 1 and this one the members of a replicated group.
+    Convert(NodeId),
+    Restart {
+        node: NodeId,
+        loses_piece: bool,
+    },
+    Wipe(NodeId),
+}
+
+#[derive(Debug)]
+struct EpochModel {
+    scheme: RedundancyScheme,
+    bug: Option<Bug>,
+    max_change_count: usize,
+    /// Without faults, replacements are the only changes.
+    has_faults: bool,
+    /// The number of members that may be listing at once. It multiplies the number of states.
+    concurrent_member_count: usize,
+}
+
+fn require(condition: bool) -> Option<()> {
+    condition.then_some(())
+}
+
+/// By symmetry, the first change concerns node 0.
+fn count_change(state: &mut State, node: NodeId) -> Option<()> {
+    state.change_count += 1;
+    require(state.change_count > 1 || node == NodeId(0))
+}
+
+impl EpochModel {
+    fn has_bug(&self, bug: Bug) -> bool {
+        self.bug == Some(bug)
+    }
+
+    fn list_and_repair(
+        &self,
+        state: &mut State,
+        member: NodeId,
+        holder: NodeId,
+        silent_node: Option<NodeId>,
+    ) -> Option<()> {
+        let group = state.get_latest_group();
+        let mut listings = std::mem::take(&mut state.node_mut(member).listings);
+        listings.resize(state.nodes.len(), Listing::Pending);
+        for id in [member, holder] {
+            listings[id.0 as usize] = self.request_listing(state, id);
+        }
+        let has_target = state.node(member).part == Part::find_expected(&group, member);
+        if !has_target && holder != member && state.node(holder).part.is_some() {
+            self.repair_piece(state, member, holder, silent_node)?;
+        }
+        let is_partial = self.has_bug(Bug::CoversOnlyNewestEpoch);
+        let start_index = if is_partial { group.previous.len() - 1 } else { 0 };
+        if is_covered(&group.previous[start_index..], |id| listings[id.0 as usize]) {
+            state.node_mut(member).synchronized_epoch = group.current.epoch;
+        } else {
+            state.node_mut(member).listings = listings;
+        }
+        Some(())
+    }
+
+    /// Returns `None` if the piece is deferred.
+    fn repair_piece(
+        &self,
+        state: &mut State,
+        member: NodeId,
+        source: NodeId,
+        silent_node: Option<NodeId>,
+    ) -> Option<()> {
+        let group = state.get_latest_group();
+        let (target, mut holders) = (Part::find_expected(&group, member)?, group.list_holders());
+        holders.sort_by_key(|&holder| holder != source);
+        let mut repair = PieceRepair::new(&group, target, &holders);
+        loop {
+            match repair.plan_step() {
+                Step::Ask(sources) => {
+                    for id in sources {
+                        let answer = (Some(id) != silent_node).then(|| Answer {
+                            listing: self.request_listing(state, id),
+                            part: state.node(id).part,
+                            is_corrupt: false,
+                        });
+                        repair.record_answer(id, answer.unwrap_or_default());
+                    }
+                }
+                Step::Copy(_) | Step::Decode => {
+                    state.node_mut(member).part = Some(target);
+                    return Some(());
+                }
+                Step::Skip => return require(!self.has_bug(Bug::NeverSkipsOrphans)),
+                Step::Defer => return require(self.has_bug(Bug::SkipsWithoutProof)),
+            }
+        }
+    }
+
+    fn request_listing(&self, state: &mut State, id: NodeId) -> Listing {
+        let epoch = state.get_latest_group().current.epoch;
+        let node = state.node_mut(id);
+        if !node.is_lost && !self.has_bug(Bug::ListsWithoutSealing) {
+            node.map_version = epoch.0 as usize;
+        }
+        match self.bug {
+            Some(Bug::RequiresIntactListings) if node.first_epoch > Epoch(0) => Listing::Pending,
+            _ if node.is_lost => Listing::Damaged,
+            Some(Bug::TrustsRestartedNode) => Listing::Intact { first_epoch: Epoch(0) },
+            _ => Listing::Intact { first_epoch: node.first_epoch },
+        }
+    }
+
+    fn complete_change(state: &mut State) -> Option<()> {
+        let group = state.get_latest_group();
+        let is_synchronized = list_required_members(&group, |id| state.node(id).is_lost)
+            .all(|id| state.node(id).synchronized_epoch == group.current.epoch);
+        require(!group.previous.is_empty() && is_synchronized)?;
+        state.map_versions.push(StorageGroup { previous: Vec::new(), ..(*group).clone() }.into());
+        Some(())
+    }
+
+    fn refresh_client(&self, state: &mut State) -> Option<()> {
+        let known_epoch = state.map_versions[state.client_map_version].current.epoch;
+        let latest_epoch = state.get_latest_group().current.epoch;
+        require(!state.is_committed && known_epoch < latest_epoch)?;
+        state.client_map_version = latest_epoch.0 as usize;
+        if !self.has_bug(Bug::CombinesAcknowledgementsOfTwoEpochs) {
+            state.clear_acknowledgements();
+        }
+        Some(())
+    }
+
+    fn upload_piece(&self, state: &mut State, id: NodeId) -> Option<()> {
+        require(!state.is_committed)?;
+        self.store_upload(state, id, state.client_map_version)?;
+        state.node_mut(id).has_acknowledged = true;
+        let quorum_count = state.map_versions[state.client_map_version].scheme.quorum_count()
+            - usize::from(self.has_bug(Bug::AcknowledgesWithoutParity));
+        if state.nodes.iter().filter(|node| node.has_acknowledged).count() == quorum_count {
+            (state.is_committed, state.client_map_version) = (true, 0);
+            state.clear_acknowledgements();
+        }
+        Some(())
+    }
+
+    fn store_upload(&self, state: &mut State, id: NodeId, map_version: usize) -> Option<()> {
+        let group = &state.map_versions[map_version];
+        require(group.current.members.contains(&id))?;
+        let (epoch, part) = (group.current.epoch, Part::find_expected(group, id));
+        let known_epoch = state.map_versions[state.node(id).map_version].current.epoch;
+        let node = state.node_mut(id);
+        let has_forgotten_seals =
+            node.first_epoch > Epoch(0) && self.has_bug(Bug::AcceptsOldEpochAfterRestart);
+        require(known_epoch.max(node.first_epoch) <= epoch || has_forgotten_seals)?;
+        let is_superseded = epoch < node.highest_upload_epoch && part != node.part;
+        require(!is_superseded || self.has_bug(Bug::AcceptsDelayedUploadOfOtherSlot))?;
+        (node.part, node.highest_upload_epoch) = (part, epoch.max(node.highest_upload_epoch));
+        Some(())
+    }
+
+    fn drop_piece(&self, state: &mut State, id: NodeId, map_version: usize) -> Option<()> {
+        let group = state.map_versions[map_version].clone();
+        require(!group.current.members.contains(&id))?;
+        require(group.find_slot(id).is_none() || self.has_bug(Bug::DropsBeforeCompletion))?;
+        let node = state.node_mut(id);
+        let is_map_current = node.highest_upload_epoch <= group.current.epoch;
+        (node.part, node.map_version) = (None, map_version);
+        require(is_map_current || self.has_bug(Bug::DropsAfterUploadOfLaterEpoch))
+    }
+
+    fn replace_member(&self, state: &mut State, old: NodeId, new: NodeId) -> Option<()> {
+        count_change(state, old)?;
+        let group = state.get_latest_group();
+        let (slot, mut members) = (group.find_slot(old)?, group.current.members.clone());
+        let ignores_slots = self.has_bug(Bug::ChangesSlotOfHolder) && !members.contains(&new);
+        require(may_take_slot(&group, new, slot) || ignores_slots)?;
+        members[slot] = new;
+        state.begin_change(members);
+        Some(())
+    }
+
+    fn convert_group(state: &mut State, third_member: NodeId) -> Option<()> {
+        count_change(state, NodeId(0))?;
+        state.begin_change(vec![NodeId(0), NodeId(1), third_member]);
+        Some(())
+    }
+
+    fn restart_node(state: &mut State, id: NodeId, loses_piece: bool) -> Option<()> {
+        count_change(state, id)?;
+        let (first_epoch, map_version) = (state.get_next_epoch(), state.map_versions.len() - 1);
+        if loses_piece {
+            state.node_mut(id).part.take()?;
+            require(state.fault.replace((id, first_epoch)).is_none())?;
+        }
+        let node = state.node_mut(id);
+        (node.map_version, node.first_epoch) = (map_version, first_epoch);
+        (node.highest_upload_epoch, node.listings) = Default::default();
+        let members = state.get_latest_group().current.members.clone();
+        if members.contains(&id) {
+            state.begin_change(members);
+        }
+        Some(())
+    }
+
+    fn wipe_node(state: &mut State, id: NodeId) -> Option<()> {
+        let Node { has_acknowledged, synchronized_epoch, .. } = *state.node(id);
+        *state.node_mut(id) =
+            Node { is_lost: true, has_acknowledged, synchronized_epoch, ..Node::default() };
+        require(state.fault.replace((id, state.get_next_epoch())).is_none())
+    }
+
+    /// Listings only add knowledge, so repeating them completes the change.
+    fn is_live(&self, state: &State) -> bool {
+        let group = state.get_latest_group();
+        let is_lost = |id| state.node(id).is_lost;
+        let mut actions = vec![Action::CompleteChange];
+        self.list_repair_actions(state, &mut actions);
+        group.previous.is_empty()
+            || list_required_members(&group, is_lost).any(is_lost)
+            || actions.into_iter().any(|action| self.next_state(state, action).is_some())
+    }
+
+    fn list_repair_actions(&self, state: &State, actions: &mut Vec<Action>) {
+        let group = state.get_latest_group();
+        let holders = group.list_holders();
+        let members = BTreeSet::from_iter(&group.current.members).into_iter().filter(|&&id| {
+            let node = state.node(id);
+            !group.previous.is_empty()
+                && !node.is_lost
+                && node.synchronized_epoch < group.current.epoch
+        });
+        for &member in members.take(self.concurrent_member_count) {
+            let needs_repair = state.node(member).part != Part::find_expected(&group, member);
+            let others = holders.iter().filter(|&&id| needs_repair && id != member);
+            for silent_node in [None].into_iter().chain(others.copied().map(Some)) {
+                let create_action = |&holder| Action::ListAndRepair { member, holder, silent_node };
+                actions.extend(holders.iter().map(create_action));
+            }
+        }
+    }
+}
+
+impl Model for EpochModel {
+    type State = State;
+    type Action = Action;
+
+    fn init_states(&self) -> Vec<State> {
+        vec![State::new(self.scheme)]
+    }
+
+    fn actions(&self, state: &State, actions: &mut Vec<Action>) {
+        let group = state.get_latest_group();
+        actions.extend([Action::CompleteChange, Action::RefreshClient]);
+        self.list_repair_actions(state, actions);
+        let nodes = (0..state.nodes.len() as u64).map(NodeId);
+        for node in nodes.filter(|&id| !state.node(id).is_lost) {
+            actions.push(Action::Upload(node));
+            actions.extend(self.has_faults.then_some(Action::Wipe(node)));
+            if state.node(node).part.is_some() {
+                let map_versions = state.node(node).map_version..state.map_versions.len();
+                actions.extend(map_versions.map(|map_version| Action::Drop { node, map_version }));
+                actions.push(Action::DeliverDelayedUpload(node));
+            }
+            if state.change_count < self.max_change_count {
+                let create_action = |&old_member| Action::Replace { old_member, new_member: node };
+                actions.extend(group.current.members.iter().map(create_action));
+            }
+            if state.change_count < self.max_change_count && self.has_faults {
+                if group.scheme.is_coded() && node.0 as usize + 1 >= REPLICA_COUNT {
+                    actions.push(Action::Convert(node));
+                }
+                actions
+                    .extend([false, true].map(|loses_piece| Action::Restart { node, loses_piece }));
+            }
+        }
+    }
+
+    fn next_state(&self, last_state: &State, action: Action) -> Option<State> {
+        let mut next_state = last_state.clone();
+        let state = &mut next_state;
+        match action {
+            Action::ListAndRepair { member, holder, silent_node } => {
+                self.list_and_repair(state, member, holder, silent_node)
+            }
+            Action::CompleteChange => Self::complete_change(state),
+            Action::RefreshClient => self.refresh_client(state),
+            Action::Upload(node) => self.upload_piece(state, node),
+            Action::DeliverDelayedUpload(node) => self.store_upload(state, node, 0),
+            Action::Drop { node, map_version } => self.drop_piece(state, node, map_version),
+            Action::Replace { old_member, new_member } => {
+                self.replace_member(state, old_member, new_member)
+            }
+            Action::Convert(node) => Self::convert_group(state, node),
+            Action::Restart { node, loses_piece } => Self::restart_node(state, node, loses_piece),
+            Action::Wipe(node) => Self::wipe_node(state, node),
+        }?;
+        (next_state != *last_state).then_some(next_state)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        let safety = Property::always(SAFETY, |_, state: &State| state.is_safe());
+        let liveness = Property::always(LIVENESS, Self::is_live);
+        match self.bug {
+            None => vec![safety, liveness],
+            Some(Bug::RequiresIntactListings | Bug::NeverSkipsOrphans) => vec![liveness],
+            Some(_) => vec![safety],
+        }
+    }
+}

@@ -1,0 +1,99 @@
+//! The state of the model, and its safety property.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use piecelog_controller::storage_commands::begin_epoch;
+use piecelog_proto::cluster::{REPLICA_COUNT, RedundancyScheme, StorageGroup};
+use piecelog_proto::{Epoch, NodeId};
+
+use crate::coverage::Listing;
+use crate::piece_repair::Part;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Node {
+    pub map_version: usize,
+    pub first_epoch: Epoch,
+    pub highest_upload_epoch: Epoch,
+    pub part: Option<Part>,
+    pub is_lost: bool,
+    pub has_acknowledged: bool,
+    /// By node. It is empty before the first listing of an epoch and after the last.
+    pub listings: Vec<Listing>,
+    /// The last epoch for which the node has told its peers that it is synchronized.
+    pub synchronized_epoch: Epoch,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct State {
+    pub map_versions: Vec<Arc<StorageGroup>>,
+    pub nodes: Vec<Node>,
+    pub client_map_version: usize,
+    pub is_committed: bool,
+    pub change_count: usize,
+    /// The node that lost its data, and the first epoch that can repair the loss.
+    pub fault: Option<(NodeId, Epoch)>,
+}
+
+impl State {
+    /// Returns a group of `scheme` and one spare node.
+    pub fn new(scheme: RedundancyScheme) -> Self {
+        let members = (0..scheme.member_count() as u64).map(NodeId).collect();
+        Self {
+            map_versions: vec![StorageGroup::new(scheme, Epoch(0), members).into()],
+            nodes: vec![Node::default(); scheme.member_count() + 1],
+            ..Self::default()
+        }
+    }
+
+    pub fn get_latest_group(&self) -> Arc<StorageGroup> {
+        self.map_versions.last().unwrap().clone()
+    }
+
+    pub fn get_next_epoch(&self) -> Epoch {
+        Epoch(self.map_versions.len() as u64)
+    }
+
+    pub fn begin_change(&mut self, members: Vec<NodeId>) {
+        let mut group = StorageGroup::clone(&self.get_latest_group());
+        if members.len() == REPLICA_COUNT {
+            group.scheme = RedundancyScheme::REPLICATED;
+        }
+        begin_epoch(&mut group, self.get_next_epoch(), members);
+        self.map_versions.push(group.into());
+        for node in &mut self.nodes {
+            (node.listings, node.synchronized_epoch) = Default::default();
+        }
+    }
+
+    pub fn clear_acknowledgements(&mut self) {
+        self.nodes.iter_mut().for_each(|node| node.has_acknowledged = false);
+    }
+
+    pub fn node(&self, id: NodeId) -> &Node {
+        &self.nodes[id.0 as usize]
+    }
+
+    pub fn node_mut(&mut self, id: NodeId) -> &mut Node {
+        &mut self.nodes[id.0 as usize]
+    }
+
+    pub fn is_safe(&self) -> bool {
+        let group = self.get_latest_group();
+        let holders = group.list_holders();
+        let is_degraded = self.fault.is_some_and(|(id, repair_epoch)| {
+            let is_lost_member = self.node(id).is_lost && holders.contains(&id);
+            is_lost_member || group.previous.first().unwrap_or(&group.current).epoch < repair_epoch
+        });
+        let is_readable_without = |excluded: Option<&NodeId>| {
+            let survivors = holders.iter().filter(|&id| Some(id) != excluded);
+            let parts = BTreeSet::from_iter(survivors.filter_map(|&id| self.node(id).part));
+            parts.first().is_some_and(|&part| match part {
+                Part::Copy => true,
+                Part::Shard { data_count, .. } => parts.len() >= data_count.into(),
+            })
+        };
+        !self.is_committed
+            || holders.iter().all(|id| is_readable_without(Some(id).filter(|_| !is_degraded)))
+    }
+}

@@ -1,0 +1,88 @@
+//! The storage role: serves pieces, keeps each one redundant, and deletes the dead ones.
+//!
+//! The role has no durable state besides the pieces. After every start, the node rejoins its groups
+//! under new epochs, compares its pieces with its peers', and asks which of them are dead.
+
+mod arrivals;
+mod backlog;
+mod conversion;
+mod coverage;
+mod damaged_files;
+mod decoding;
+mod disk_health;
+mod epoch_gate;
+mod handlers;
+mod handover;
+mod live_pieces;
+mod membership;
+mod node;
+mod options;
+mod piece_repair;
+mod probe;
+mod reclamation;
+mod repair;
+mod repair_handlers;
+mod scrub;
+mod shard_replacement;
+mod synchronizer;
+mod transfer;
+mod usage;
+mod verification;
+
+use std::io;
+use std::sync::Arc;
+
+use piecelog_proto::disks::DiskStatus;
+use piecelog_proto::storage::StorageStatus;
+use piecelog_proto::usage::NodeUsage;
+use piecelog_rpc::Router;
+use piecelog_runtime::Task;
+use piecelog_service::NodeContext;
+
+pub use self::live_pieces::wait_for_readable_pieces;
+use self::node::StorageNode;
+pub use self::options::StorageOptions;
+
+/// Dropping the service stops its background work.
+pub struct StorageService {
+    node: Arc<StorageNode>,
+    _tasks: [Task; 6],
+}
+
+impl StorageService {
+    /// Recovers the piece store. Reads work at once, and uploads once the root group has answered.
+    pub async fn start(context: &NodeContext, options: StorageOptions) -> io::Result<Self> {
+        let node = Arc::new(StorageNode::open(context, options).await?);
+        let environment = &context.environment;
+        let tasks = [
+            environment.spawn(membership::follow_membership(node.clone())),
+            environment.spawn(reclamation::reclaim_pieces(node.clone())),
+            environment.spawn(scrub::scrub_pieces(node.clone())),
+            environment.spawn(scrub::replace_corrupt_pieces(node.clone())),
+            environment.spawn(disk_health::drain_on_disk_failure(node.clone())),
+            environment.spawn(handover::repair_offered_pieces(node.clone())),
+        ];
+        Ok(Self { node, _tasks: tasks })
+    }
+
+    pub fn register(&self, router: &mut Router) {
+        handlers::register_handlers(&self.node, router);
+        repair_handlers::register_handlers(&self.node, router);
+    }
+
+    pub fn measure_usage(&self) -> NodeUsage {
+        usage::UsageMeter::default().measure_usage(&self.node)
+    }
+
+    pub fn list_disks(&self) -> Vec<DiskStatus> {
+        self.node.store.list_disks()
+    }
+
+    pub fn have_all_disks_failed(&self) -> bool {
+        self.node.store.get_failure_time().is_some()
+    }
+
+    pub fn get_status(&self) -> StorageStatus {
+        repair_handlers::get_status(&self.node)
+    }
+}

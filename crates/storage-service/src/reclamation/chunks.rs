@@ -1,0 +1,34 @@
+//! Releases the chunks of live pieces that the leader of their log group reports as dead (I6).
+
+use std::sync::Arc;
+
+use piecelog_proto::reclamation::{DeadChunkCursor, DeadChunks, ListDeadChunks};
+use piecelog_proto::{GroupId, PieceId};
+use tokio::time::Instant;
+
+use super::DELETES_PER_STEP;
+use crate::node::{QUERY_TIMEOUT, StorageNode};
+
+pub async fn release_dead_chunks(node: Arc<StorageNode>, group: GroupId) {
+    let router = &node.cluster_router;
+    let mut cursor = DeadChunkCursor::default();
+    loop {
+        node.sleep_with_jitter(node.options.reclamation_interval).await;
+        while router.get_map().has_format_version(2) {
+            let request =
+                ListDeadChunks { group, storage_groups: node.store.list_storage_groups(), cursor };
+            let deadline = Instant::now() + QUERY_TIMEOUT;
+            let Ok(page) = router.call_group(group, &request, deadline).await else { break };
+            for pieces in page.pieces.chunks(DELETES_PER_STEP) {
+                for &DeadChunks { piece: (lease, sequence), ref chunks, .. } in pieces {
+                    node.store.release_chunks(PieceId { group, lease, sequence }, chunks);
+                }
+                tokio::task::yield_now().await;
+            }
+            cursor = page.next_cursor;
+            if !page.has_more {
+                break;
+            }
+        }
+    }
+}

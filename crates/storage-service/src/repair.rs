@@ -1,0 +1,349 @@
+//! Runs the [`PieceRepair`] of many pieces together, with one request per holder and round.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::Ordering::Relaxed;
+
+use futures::future::join_all;
+use piecelog_controller::storage_placement::is_lost;
+use piecelog_proto::checksum::CHUNK_BYTES;
+use piecelog_proto::cluster::{ClusterMap, StorageGroup};
+use piecelog_proto::repair::{FetchStoredParts, RestoreChunks};
+use piecelog_proto::shard::ChunkRanges;
+use piecelog_proto::{Epoch, NodeId, PieceId, RpcError, StorageGroupId};
+use piecelog_storage::{Piece, PieceError, PutCause};
+use tokio::sync::oneshot;
+use tokio::time::{Instant, timeout};
+
+use super::coverage::Listing;
+use super::decoding::decode_part;
+use super::node::{StorageNode, TRANSFER_TIMEOUT};
+use super::piece_repair::{Answer, Part, PieceRepair, Step};
+use super::shard_replacement::{Decision, decide_puts, get_stored_slot};
+use super::transfer::fetch_from_holder;
+
+/// What the random read and the index updates of one piece count toward the repair rate.
+const PIECE_COST_BYTES: usize = 8 << 10;
+
+/// Why a piece waits for a holder that did not answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Deferral {
+    /// The piece may have been acknowledged, so no change completes without it (I8).
+    Required,
+    /// The piece was not acknowledged or has been dead, but that holder may have what it lacks.
+    Optional,
+}
+
+/// Durably stores the node's part of each of `pieces` that can be recovered, at the repair rate.
+/// Returns the deferred pieces, which need a holder that did not answer. `pieces` is not empty, and
+/// all were uploaded to `origin` and are in one of its successors. Those of `former_members` that
+/// are no longer holders are asked last.
+pub async fn repair_pieces(
+    node: &StorageNode,
+    origin: StorageGroupId,
+    first_source: NodeId,
+    former_members: &[NodeId],
+    pieces: &[PieceId],
+) -> Result<Vec<(PieceId, Deferral)>, RpcError> {
+    let map = node.cluster_router.get_map();
+    let storage_group = map.locate_piece(origin, pieces[0]);
+    if pieces.iter().any(|&piece| map.locate_piece(origin, piece) != storage_group) {
+        return Err(RpcError::StaleMap);
+    }
+    let group = map.storage_groups.get(&storage_group).ok_or(RpcError::StaleMap)?;
+    let target = Part::find_expected(group, node.id).ok_or(RpcError::StaleMap)?;
+    let mut holders = group.list_holders();
+    let start_index = holders.iter().position(|&holder| holder == first_source).unwrap_or(0);
+    holders.rotate_left(start_index);
+    holders.extend(former_members.iter().filter(|&&id| group.find_slot(id).is_none()));
+    let mut batch = Batch::new(&map, origin, group, target, &holders, pieces);
+    for (&id, PendingPiece { repair, .. }) in &mut batch.pending {
+        if node.store.is_on_failed_disk(id) {
+            repair.postpone_holder(node.id);
+        }
+    }
+    while !batch.pending.is_empty() {
+        let start_time = Instant::now();
+        let byte_count = batch.run_round(node).await;
+        if let Part::Shard { slot, .. } = target {
+            batch.retain_safe_shards(node, &holders, slot).await;
+        }
+        let results = Vec::from_iter(batch.recovered.drain(..).map(|piece| {
+            assert_eq!(Part::from(piece.shard), target, "a node stores only its own slot (I8)");
+            submit_part(node, piece, storage_group, group.current.epoch)
+        }));
+        let cost_bytes = byte_count + results.len() * PIECE_COST_BYTES;
+        node.repair_throttle.consume_bytes(start_time, cost_bytes).await;
+        for result in results {
+            wait_for_put(node, result).await?;
+        }
+        node.repaired_bytes.fetch_add(byte_count as u64, Relaxed);
+    }
+    Ok(batch.deferred)
+}
+
+fn submit_part(
+    node: &StorageNode,
+    part: Piece,
+    storage_group: StorageGroupId,
+    epoch: Epoch,
+) -> oneshot::Receiver<Result<(), RpcError>> {
+    let (sender, receiver) = oneshot::channel();
+    let completion = |result| drop(sender.send(result));
+    node.store_piece(part, storage_group, epoch, PutCause::Repair, completion);
+    receiver
+}
+
+/// Fails if the put may be queued for a disk that hangs, so that its repetition takes another disk.
+async fn wait_for_put(
+    node: &StorageNode,
+    mut completion: oneshot::Receiver<Result<(), RpcError>>,
+) -> Result<(), RpcError> {
+    loop {
+        if let Ok(result) = timeout(TRANSFER_TIMEOUT, &mut completion).await {
+            return result
+                .map_err(|_| RpcError::Interrupted("the piece store has stopped".into()))?;
+        }
+        if let Some(failure) = node.store.list_disks().into_iter().find_map(|disk| disk.failure) {
+            return Err(RpcError::Interrupted(failure));
+        }
+    }
+}
+
+/// Returns a copy of a piece from the holders of its group, without storing it.
+pub async fn recover_copy(
+    node: &StorageNode,
+    origin: StorageGroupId,
+    piece: PieceId,
+) -> Option<Piece> {
+    let map = node.cluster_router.get_map();
+    let group = map.storage_groups.get(&map.locate_piece(origin, piece))?;
+    let holders = group.list_holders();
+    let batch = Batch::new(&map, origin, group, Part::Copy, &holders, &[piece]);
+    batch.recover_part(node).await
+}
+
+/// Replaces the node's part if it has released some of `live_chunks`, and other holders have them.
+/// The new part has every chunk of the old one, so a wrong request loses nothing.
+pub async fn restore_chunks(
+    node: &StorageNode,
+    RestoreChunks { piece: id, live_chunks }: RestoreChunks,
+) -> Result<(), RpcError> {
+    let Ok(old_part) = node.store.read_piece(id).await else { return Ok(()) };
+    if !old_part.released.overlaps_piece_chunks(old_part.shard, &live_chunks) {
+        return Ok(());
+    }
+    let (map, origin, start_time) =
+        (node.cluster_router.get_map(), old_part.storage_group, Instant::now());
+    let (storage_group, target) = (map.locate_piece(origin, id), Part::from(old_part.shard));
+    let group = (map.storage_groups.get(&storage_group))
+        .filter(|group| Part::find_expected(group, node.id) == Some(target))
+        .ok_or(RpcError::StaleMap)?;
+    let holders = group.list_holders();
+    let batch = Batch { live_chunks, ..Batch::new(&map, origin, group, target, &holders, &[id]) };
+    let Some(source) = batch.recover_part(node).await else { return Ok(()) };
+    node.repair_throttle.consume_bytes(start_time, source.data.len() + PIECE_COST_BYTES).await;
+    let part = merge_parts(old_part, &source);
+    wait_for_put(node, submit_part(node, part, storage_group, group.current.epoch)).await
+}
+
+/// Fills the released chunks of `part` from `source`, which is the same copy or shard.
+fn merge_parts(mut part: Piece, source: &Piece) -> Piece {
+    let (mut data, mut released) = (part.data.to_vec(), Vec::new());
+    let chunks = data.chunks_mut(CHUNK_BYTES).zip(source.data.chunks(CHUNK_BYTES));
+    for (index, (chunk, source_chunk)) in
+        (0..).zip(chunks).filter(|(index, _)| part.released.contains(*index))
+    {
+        if source.released.contains(index) {
+            released.push(index..index + 1);
+            continue;
+        }
+        let index = index as usize;
+        chunk.copy_from_slice(source_chunk);
+        part.checksums[index] = source.checksums[index];
+        if part.shard.is_some() {
+            part.stripe_checksums[index] = source.stripe_checksums[index];
+        }
+    }
+    Piece { data: data.into(), released: released.into(), ..part }
+}
+
+struct Batch<'a> {
+    map: &'a ClusterMap,
+    origin: StorageGroupId,
+    group: &'a StorageGroup,
+    pending: BTreeMap<PieceId, PendingPiece<'a>>,
+    /// The holders that are not asked again.
+    failed_holders: BTreeSet<NodeId>,
+    /// A part that has released one of these chunks counts as corrupt.
+    live_chunks: ChunkRanges,
+    recovered: Vec<Piece>,
+    decoded_pieces: BTreeSet<PieceId>,
+    deferred: Vec<(PieceId, Deferral)>,
+}
+
+struct PendingPiece<'a> {
+    repair: PieceRepair<'a>,
+    parts: BTreeMap<NodeId, Piece>,
+}
+
+impl<'a> Batch<'a> {
+    fn new(
+        map: &'a ClusterMap,
+        origin: StorageGroupId,
+        group: &'a StorageGroup,
+        target: Part,
+        holders: &'a [NodeId],
+        pieces: &[PieceId],
+    ) -> Self {
+        let pending = pieces.iter().map(|&id| {
+            let repair = PieceRepair::new(group, target, holders);
+            (id, PendingPiece { repair, parts: BTreeMap::new() })
+        });
+        let (failed_holders, live_chunks, recovered, decoded_pieces, deferred) = Default::default();
+        Self {
+            map,
+            origin,
+            group,
+            pending: pending.collect(),
+            failed_holders,
+            live_chunks,
+            recovered,
+            decoded_pieces,
+            deferred,
+        }
+    }
+
+    /// Runs a batch of one piece to its end.
+    async fn recover_part(mut self, node: &StorageNode) -> Option<Piece> {
+        while !self.pending.is_empty() {
+            self.run_round(node).await;
+        }
+        self.recovered.pop()
+    }
+
+    /// Returns the number of fetched bytes. Each holder returns a bounded prefix of the same order,
+    /// so the parts in memory are those of a few rounds.
+    async fn run_round(&mut self, node: &StorageNode) -> usize {
+        let (storage_group, epoch) = (self.origin, self.group.current.epoch);
+        let requests = self.plan_requests(node.id);
+        let calls = requests.iter().map(|(&holder, pieces)| {
+            let request = FetchStoredParts { epoch, pieces: pieces.clone() };
+            fetch_from_holder(node, holder, storage_group, request)
+        });
+        let mut byte_count = 0;
+        for (result, (holder, pieces)) in join_all(calls).await.into_iter().zip(requests) {
+            match result {
+                Ok(transfer) => {
+                    byte_count += transfer.byte_count;
+                    // The read may have timed out, which would delay each further round too.
+                    if transfer.results.iter().any(is_unreadable) {
+                        self.pending
+                            .values_mut()
+                            .for_each(|piece| piece.repair.postpone_holder(holder));
+                    }
+                    for (id, result) in pieces.iter().zip(transfer.results) {
+                        let pending = self.pending.get_mut(id).expect("the piece was requested");
+                        let result = result.and_then(|part| {
+                            let is_incomplete =
+                                part.released.overlaps_piece_chunks(part.shard, &self.live_chunks);
+                            if is_incomplete { Err(PieceError::Corrupt) } else { Ok(part) }
+                        });
+                        pending.record_result(holder, transfer.listing, result);
+                    }
+                }
+                Err(error) => {
+                    tracing::debug!(%storage_group, %holder, %error, "a holder did not answer");
+                    self.failed_holders.insert(holder);
+                }
+            }
+        }
+        self.finish_pieces();
+        byte_count
+    }
+
+    /// Removes the recovered shards of `slot` whose puts could destroy a shard that their piece needs.
+    async fn retain_safe_shards(&mut self, node: &StorageNode, holders: &[NodeId], slot: u8) {
+        let needs_check = |id: &PieceId| match get_stored_slot(node, *id) {
+            Some(stored_slot) => stored_slot != slot,
+            None => !self.decoded_pieces.contains(id),
+        };
+        let ids = Vec::from_iter(self.recovered.iter().map(|piece| piece.id).filter(needs_check));
+        if ids.is_empty() {
+            return;
+        }
+        let is_peer = |&holder: &NodeId| holder != node.id && !is_lost(self.map, holder);
+        let peers = Vec::from_iter(holders.iter().copied().filter(is_peer));
+        let is_reachable = |peer| self.map.is_node_up(peer) && !self.failed_holders.contains(&peer);
+        let decisions = decide_puts(node, self.group, &peers, is_reachable, &ids).await;
+        for (id, decision) in ids.into_iter().zip(decisions) {
+            if decision != Decision::Store {
+                self.recovered.retain(|piece| piece.id != id);
+            }
+            if decision == Decision::Defer {
+                self.deferred.push((id, Deferral::Required));
+            }
+        }
+    }
+
+    fn plan_requests(&mut self, own_id: NodeId) -> BTreeMap<NodeId, Vec<PieceId>> {
+        let mut requests = BTreeMap::<_, Vec<_>>::new();
+        for (&id, PendingPiece { repair, .. }) in &mut self.pending {
+            let is_silent = |&holder: &NodeId| {
+                (holder != own_id && !self.map.is_node_up(holder))
+                    || self.failed_holders.contains(&holder)
+            };
+            while let Step::Ask(holders) = repair.plan_step() {
+                let Some(holder) = holders.iter().copied().find(is_silent) else {
+                    holders.iter().for_each(|&holder| requests.entry(holder).or_default().push(id));
+                    break;
+                };
+                let is_lost = is_lost(self.map, holder);
+                let listing = if is_lost { Listing::Damaged } else { Listing::Pending };
+                repair.record_answer(holder, Answer { listing, ..Answer::default() });
+            }
+        }
+        requests
+    }
+
+    fn finish_pieces(&mut self) {
+        self.pending.retain(|&id, PendingPiece { repair, parts }| {
+            match repair.plan_step() {
+                Step::Ask(_) => return true,
+                Step::Copy(holder) => self.recovered.extend(parts.remove(&holder)),
+                Step::Decode => match decode_part(&Vec::from_iter(parts.values()), repair.target) {
+                    Ok(piece) => {
+                        self.recovered.push(piece);
+                        self.decoded_pieces.insert(id);
+                    }
+                    Err(error) => {
+                        tracing::warn!(piece = %id, holders = ?parts.keys(), %error, "cannot decode");
+                        repair.record_decode_failure();
+                        return true;
+                    }
+                },
+                Step::Skip if repair.may_be_recoverable() => self.deferred.push((id, Deferral::Optional)),
+                Step::Skip => {}
+                Step::Defer => self.deferred.push((id, Deferral::Required)),
+            }
+            false
+        });
+    }
+}
+
+fn is_unreadable(result: &Result<Piece, PieceError>) -> bool {
+    matches!(result, Err(PieceError::Corrupt | PieceError::TimedOut))
+}
+
+impl PendingPiece<'_> {
+    fn record_result(
+        &mut self,
+        holder: NodeId,
+        listing: Listing,
+        result: Result<Piece, PieceError>,
+    ) {
+        let is_corrupt = is_unreadable(&result);
+        let part = result.as_ref().ok().map(|piece| piece.shard.into());
+        self.repair.record_answer(holder, Answer { listing, part, is_corrupt });
+        self.parts.extend(result.map(|piece| (holder, piece)));
+    }
+}
