@@ -23,8 +23,8 @@ impl Mount {
             return Err(Errno::EFBIG);
         }
         let _guard = self.shutdown.admit_request()?;
-        open_file.commit_batch().await?;
-        let file = self.prepare_size_change(&open_file.file).await.require_leases(&locked_files);
+        let file =
+            self.locks.select_write_handle(&open_file.file, None).require_leases(&locked_files);
         let deadline = Instant::now() + self.client.options().timeout;
         loop {
             match write_last_byte(&file, size).await {

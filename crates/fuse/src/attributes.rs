@@ -5,7 +5,7 @@ use std::time::{Duration, Instant, SystemTime};
 use fuser::asynchronous::{AttrResponse, StatfsResponse};
 use fuser::{Errno, FileAttr, FileHandle, FileType, INodeNo, SetAttr, TimeOrNow};
 use piecelog_admin::collect_cluster_status;
-use piecelog_client::{ByteRange, EntryKind, FileStatus, Snapshot, Version, VersionSelector};
+use piecelog_client::{EntryKind, FileStatus, Snapshot, Version, VersionSelector};
 use piecelog_proto::cluster::RedundancyScheme;
 use piecelog_proto::limits::MAX_FILE_BYTES;
 use piecelog_proto::namespace::{Entry, ModificationTime, NamespaceChange, Owner};
@@ -100,10 +100,6 @@ impl Mount {
         });
         let status = match open_file {
             Some(file) => {
-                // `read_guard` seeks before a read, which must see the descriptor's own writes.
-                if is_seek && is_own_thread(thread_id) {
-                    file.commit_batch().await?;
-                }
                 if let (Access::Snapshot(pinned), true) = (&file.access, is_seek) {
                     self.pass_read_barrier(number, pinned, thread_id).await?;
                 }
@@ -111,20 +107,7 @@ impl Mount {
                     self.refresh_open_entry(number, &file).await?;
                     node = self.get_node(number)?;
                 }
-                let mut status = file.fetch_status().await?;
-                if let Some(writer) = file.get_writer()
-                    && is_seek
-                    && !is_own_thread(thread_id)
-                {
-                    let other_opens = self.list_other_batches(&file);
-                    if other_opens.iter().any(|other| !other.is_snapshot()) {
-                        let extension = ByteRange::new(status.size, u64::MAX);
-                        writer.settle_other_batches(&other_opens, extension).await;
-                        status = file.fetch_status().await?;
-                    }
-                    writer.preallocation.record_seek(status.size);
-                }
-                status
+                file.fetch_status().await?
             }
             None => {
                 let status = self.fetch_status(&node).await;
@@ -176,12 +159,6 @@ impl Mount {
         .filter(|&owner| owner != old_owner);
         if owner.is_some() && !self.has_inode_details() {
             return Err(Errno::EPERM);
-        }
-        if let EntryKind::File(key) = node.entry.kind {
-            self.settle_batches(key).await;
-        }
-        if let Some(open_file) = node.open_file.upgrade() {
-            open_file.commit_batch().await?;
         }
         if let Some(size) = changes.size {
             self.truncate_file(self.identify_caller(thread_id, number), &node, handle, size)
@@ -322,7 +299,7 @@ impl Mount {
             None => self.client.open_key(node.get_file_key()?).await.map_err(convert_error)?,
         };
         let (file, locks) = self.bind_to_process_locks(caller.thread_id, &file).await?;
-        let file = self.prepare_size_change(&file).await;
+        let file = self.locks.select_write_handle(&file, None);
         locks.run_change(async { file.truncate(size).await.map(drop).map_err(convert_error) }).await
     }
 }

@@ -1,4 +1,4 @@
-//! Gives the other changes of a file the checks of a write: expired locks, fences and pending batches.
+//! Gives the other changes of a file the checks of a write: expired locks and fences.
 
 use std::cell::LazyCell;
 use std::collections::BTreeMap;
@@ -8,7 +8,7 @@ use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use fuser::{Errno, LockOwner};
-use futures::future::{join_all, try_join_all};
+use futures::future::try_join_all;
 use piecelog_client::{EntryKind, ErrorKind, File, FileKey, GroupId};
 use piecelog_proto::LeaseId;
 use piecelog_proto::path::StorePath;
@@ -22,23 +22,10 @@ use crate::thread_status::find_process_id;
 pub(crate) struct ProcessLocks {
     /// One locked file for each lease.
     files: BTreeMap<(GroupId, Option<LeaseId>), File>,
-    /// All locked files of a call. A merge omits them.
-    pub(crate) file_keys: Vec<FileKey>,
     lease_timeout: Duration,
 }
 
 impl ProcessLocks {
-    pub(crate) fn merge_locks(&mut self, other: Self) {
-        if !other.files.is_empty() {
-            self.files.extend(other.files);
-            self.lease_timeout = other.lease_timeout;
-        }
-    }
-
-    pub(crate) fn iter_files(&self) -> impl Iterator<Item = &File> {
-        self.files.values()
-    }
-
     pub(crate) async fn confirm_leases(&self) -> Result<()> {
         let confirmations = Vec::from_iter(self.files.values().map(File::confirm_lease));
         try_join_all(confirmations).await.map(drop).map_err(convert_error)
@@ -93,29 +80,6 @@ impl Mount {
         if is_fenced { Err(Errno::ESTALE) } else { Ok(()) }
     }
 
-    /// Returns the locks whose release commits a batched append of `thread_id`. It needs none of their leases.
-    pub(crate) fn collect_append_locks(&self, thread_id: u32) -> ProcessLocks {
-        if !self.options.batch_writes {
-            return ProcessLocks::default();
-        }
-        let file_keys = self.list_process_locks(thread_id).iter().map(File::key).collect();
-        ProcessLocks { file_keys, ..Default::default() }
-    }
-
-    /// Makes the release of the exclusive `flock`s of `thread_id` commit its batched write to the file `key`.
-    pub(crate) fn add_flock_keys(&self, locks: &mut ProcessLocks, thread_id: u32, key: FileKey) {
-        if self.options.batch_writes {
-            let process_id = LazyCell::new(|| find_process_id(thread_id).unwrap_or(0));
-            for (holder_process_id, handle, locked_key) in self.locks.list_protecting_flocks(key) {
-                // `flock FD` takes the lock for the process that has opened the file.
-                let opener_id = self.files.get_item(handle).ok().and_then(|file| file.process_id);
-                if holder_process_id == *process_id || opener_id == Some(*process_id) {
-                    locks.file_keys.push(locked_key);
-                }
-            }
-        }
-    }
-
     /// Fails with `ESTALE` unless all `fcntl` locks of `owner` are valid. It must follow the grant of a
     /// range, or `owner` could combine the states before and after another holder's transaction. The
     /// grant has confirmed its own lease, which does not suffice if the call `has_pins` that it advanced later.
@@ -130,7 +94,6 @@ impl Mount {
         }
         let add_lease = |file: File| ((file.key().group, file.get_bound_lease_id()), file);
         ProcessLocks {
-            file_keys: locked_files.iter().map(File::key).collect(),
             files: locked_files.into_iter().map(add_lease).collect(),
             lease_timeout: self.client.router().poll_lease_timeout(),
         }
@@ -143,12 +106,6 @@ impl Mount {
         holders.into_iter().filter(|(id, _)| *id == *process_id).map(|(_, file)| file).collect()
     }
 
-    /// Commits the earlier writes to `file`, and returns the handle through which to change its size.
-    pub(crate) async fn prepare_size_change(&self, file: &File) -> File {
-        self.settle_batches(file.key()).await;
-        self.locks.select_write_handle(file, None)
-    }
-
     /// Fails with `ESTALE` if an expired lock forbids writes to the file `key`. The root group does
     /// not know the leases, so this must precede each change of a name or of attributes. Returns a
     /// handle that is bound to the lease of the file's locks.
@@ -157,51 +114,29 @@ impl Mount {
         file.confirm_lease().await.map(|()| file).map_err(convert_error)
     }
 
-    /// Must precede a call that moves, replaces or removes `path`. A file that `is_moved` gets its
-    /// new name with all writes that have returned. Returns the handle of [`Self::confirm_locks`].
+    /// Must precede a call that moves, replaces or removes `path`. The file keeps a name if it
+    /// `is_moved`. Returns the handle of [`Self::confirm_locks`].
     pub(crate) async fn prepare_name_change(
         &self,
         path: &StorePath,
         is_moved: bool,
     ) -> Result<Option<File>> {
-        let needs_commit = is_moved && self.options.batch_writes;
-        if self.locks.is_empty() && !needs_commit {
+        if self.locks.is_empty() {
             return Ok(None);
         }
         match self.client.lookup(path.as_str()).await {
             Ok(EntryKind::File(key)) => {
-                if needs_commit {
-                    self.commit_batches(Some(key)).await?;
-                }
-                if self.locks.has_exclusive_range(key, |_| true) {
-                    // Once `path` is free, another process can create and lock a new file there.
-                    self.settle_protected_batches(key).await;
-                }
                 let file = self.confirm_locks(key).await?;
                 if !is_moved && self.locks.has_holders(key) {
                     self.add_removal_marker(key).await?;
                 }
                 Ok(Some(file))
             }
-            Ok(EntryKind::Directory) if needs_commit => {
-                self.commit_batches_below(path).await.map(|()| None)
-            }
             Err(error) if !matches!(error.kind, ErrorKind::NotFound | ErrorKind::NotADirectory) => {
                 Err(convert_error(error))
             }
             _ => Ok(None),
         }
-    }
-
-    /// Commits the batches of the files that were opened below `directory`.
-    async fn commit_batches_below(&self, directory: &StorePath) -> Result<()> {
-        let prefix = format!("{directory}/");
-        let mut files = self.files.list_items(|file| !file.is_snapshot());
-        files.retain(|file| {
-            let node = file.number.get().and_then(|&number| self.get_node(number).ok());
-            node.is_some_and(|node| node.path.starts_with(&prefix))
-        });
-        join_all(files.iter().map(|file| file.commit_batch())).await.into_iter().collect()
     }
 }
 

@@ -27,7 +27,6 @@ use crate::locks::{LockRequest, WHOLE_FILE};
 use crate::mount::Mount;
 use crate::open_permissions::require_open_permission;
 use crate::system_call::MAX_REQUEST_BYTES;
-use crate::thread_status::find_process_id;
 use crate::writer::WritePart;
 
 const REQUIRED_CAPABILITIES: InitFlags = InitFlags::FUSE_POSIX_LOCKS
@@ -311,12 +310,11 @@ impl AsyncFilesystem for Dispatcher {
         let (length, is_append) = (data.len() as u32, flags.0 & libc::O_APPEND != 0);
         let file = async {
             // An append overwrites nothing, and a process must be able to log that it has lost a lock.
-            let (file, mut locks) = if is_append {
-                (open_file.file.clone(), self.0.collect_append_locks(context.pid()))
+            let (file, locks) = if is_append {
+                (open_file.file.clone(), Default::default())
             } else {
                 self.0.bind_to_process_locks(context.pid(), &open_file.file).await?
             };
-            self.0.add_flock_keys(&mut locks, context.pid(), file.key());
             Ok((self.0.locks.select_write_handle(&file, owner), locks))
         };
         let part = WritePart {
@@ -324,23 +322,15 @@ impl AsyncFilesystem for Dispatcher {
             offset,
             data: Bytes::from_owner(data),
             is_append,
-            other_opens: self.0.list_other_batches(&open_file),
         };
         open_file
             .get_writer()
             .ok_or(Errno::EBADF)?
             .write_part(file, part, &self.0.shutdown)
             .await?;
-        // The kernel sends no `fsync` after a direct write. `O_SYNC` includes this bit.
-        let is_synchronous = flags.0 & libc::O_DSYNC != 0;
-        if is_synchronous {
-            open_file.commit_batch().await?;
-        }
         let (cache, end) = (&self.0.kernel_cache, offset + u64::from(length));
         self.0.record_write(open_file.file.key(), number, end).await;
-        if is_synchronous || !self.0.options.batch_writes {
-            cache.refresh_process(&open_file, if is_append { u64::MAX } else { end }).await;
-        }
+        cache.refresh_process(&open_file, if is_append { u64::MAX } else { end }).await;
         Ok(length)
     }
 
@@ -417,9 +407,7 @@ impl AsyncFilesystem for Dispatcher {
         _is_data_only: bool,
     ) -> Result<()> {
         let open_file = self.0.files.get_item(handle)?;
-        let result = self.0.sync_writes(context.pid(), number, &open_file).await;
-        open_file.record_batch_result(result);
-        result
+        self.0.sync_writes(context.pid(), number, &open_file).await
     }
 
     async fn flush(
@@ -436,13 +424,6 @@ impl AsyncFilesystem for Dispatcher {
         let open_file = self.0.files.get_item(handle)?;
         let result = self.0.sync_writes(context.pid(), number, &open_file).await;
         open_file.has_closed_descriptor.store(true, Ordering::SeqCst);
-        // A child closes its inherited descriptors at `execve`, where nobody receives the error.
-        if let Some(writer) = open_file.get_writer()
-            && result.is_err()
-            && find_process_id(context.pid()) == open_file.process_id
-        {
-            writer.has_failed_close.store(true, Ordering::SeqCst);
-        }
         let is_released = |request: &LockRequest| {
             request.owner == owner && request.inode_number == open_file.inode_number
         };
@@ -462,7 +443,6 @@ impl AsyncFilesystem for Dispatcher {
             return Ok(());
         }
         let open_file = self.0.files.remove_item(handle)?;
-        let result = open_file.commit_batch().await;
         self.0.release_locks(open_file.file.key(), |request| request.handle == handle).await;
         self.0.kernel_cache.remove_open(open_file.file.key(), handle);
         let root = open_file.root.clone();
@@ -470,7 +450,7 @@ impl AsyncFilesystem for Dispatcher {
             self.0.free_page_cache(number);
         }
         tokio::spawn(self.0.clone().remove_marks(number, root));
-        result
+        Ok(())
     }
 
     async fn getlk(
@@ -494,7 +474,6 @@ impl AsyncFilesystem for Dispatcher {
             lock_type,
             process_id: 0,
             is_ofd_wait: false,
-            is_hdf5_flock: false,
         };
         self.0.find_lock_conflict(self.0.resolve_lock_range(context.pid(), request).await?).await
     }
@@ -522,7 +501,6 @@ impl AsyncFilesystem for Dispatcher {
             lock_type,
             process_id,
             is_ofd_wait: false,
-            is_hdf5_flock: false,
         };
         let request = self.0.resolve_lock_range(context.pid(), request).await?;
         let _caller = self.0.kernel_cache.lookups.register_caller(context.pid());
@@ -550,7 +528,6 @@ impl AsyncFilesystem for Dispatcher {
             lock_type,
             process_id,
             is_ofd_wait: false,
-            is_hdf5_flock: false,
         };
         let _caller = self.0.kernel_cache.lookups.register_caller(context.pid());
         self.0.set_flock(context, number, request, !non_blocking).await

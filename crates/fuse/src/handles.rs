@@ -1,28 +1,26 @@
 //! Open files. A read-only one is a pinned version, and any other follows the latest version.
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::sync::{Arc, LazyLock, OnceLock};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
 use fuser::{Errno, FileHandle, INodeNo};
 use futures::TryStreamExt;
-use futures::future::join_all;
 use parking_lot::Mutex;
 use piecelog_client::{ByteRange, File, FileKey, TransactionMode, VersionSelector};
 use rustc_hash::FxHashMap;
 
 use crate::attributes::VersionStatus;
-use crate::batch::PendingVersion;
 use crate::caller::Caller;
 use crate::error::{Result, convert_error, convert_read_error};
 use crate::holds::Hold;
 use crate::mount::Mount;
 use crate::mount_root::MountRoot;
 use crate::parallel_readahead::ParallelReadahead;
+use crate::pending_version::PendingVersion;
 use crate::pinned_version::PinnedVersion;
 use crate::system_call::{Activity, find_activity, is_copy_shortened};
-use crate::thread_status::find_process_id;
 use crate::writer::Writer;
 
 /// The kernel releases a file and its `flock` only after `close` has returned. A request that conflicts
@@ -109,7 +107,7 @@ impl OpenFile {
     pub(crate) async fn fetch_status(&self) -> Result<VersionStatus> {
         match &self.access {
             Access::Snapshot(version) => Ok(version.get_status()),
-            Access::Latest(writer) => writer.fetch_status(&self.file).await,
+            Access::Latest(_) => Ok(self.file.stat().await.map_err(convert_error)?.into()),
         }
     }
 
@@ -142,8 +140,7 @@ impl OpenFile {
                     .await
             }
             Access::Latest(writer) if is_direct => {
-                let (other_opens, shutdown) = (mount.list_other_batches(self), &mount.shutdown);
-                writer.read_part(read_handle, caller, offset, length, &other_opens, shutdown).await
+                writer.read_part(read_handle, caller, offset, length, &mount.shutdown).await
             }
             // In some kernels, splicing ignores `FOPEN_DIRECT_IO`, and would return these pages
             // again after they are overwritten. `EINVAL` makes callers fall back to `read`.
@@ -158,20 +155,6 @@ impl OpenFile {
             }
         }
     }
-
-    pub(crate) async fn commit_batch(&self) -> Result<()> {
-        match &self.access {
-            Access::Snapshot(..) => Ok(()),
-            Access::Latest(writer) => writer.commit_batch().await,
-        }
-    }
-
-    /// Records the `result` of an `fsync` or an unlock, and returns whether it is their first failure.
-    pub(crate) fn record_batch_result(&self, result: Result<()>) -> bool {
-        let record_failure =
-            |writer: &Writer| !writer.has_reported_failure.swap(true, Ordering::Relaxed);
-        result.is_err() && self.get_writer().is_some_and(record_failure)
-    }
 }
 
 impl Mount {
@@ -183,7 +166,7 @@ impl Mount {
         open_file: &OpenFile,
     ) -> Result<()> {
         let Some(writer) = open_file.get_writer() else { return Ok(()) };
-        writer.flush_writes(thread_id).await?;
+        writer.flush_writes(thread_id)?;
         self.kernel_cache.publish_writes(open_file.file.key(), number).await;
         Ok(())
     }
@@ -215,9 +198,6 @@ impl Mount {
         offset: u64,
     ) -> Result<u64> {
         let _guard = self.shutdown.admit_request()?;
-        source.commit_batch().await?;
-        target.commit_batch().await?;
-        self.settle_batches(target.file.key()).await;
         let snapshot = source.file.pin(source.use_selector()).await.map_err(convert_error)?;
         self.kernel_cache.refresh_process(source, snapshot.size()).await;
         // The kernel ends `range` at its last known size, which may be that of an earlier version.
@@ -242,69 +222,4 @@ impl Mount {
         }
         Ok(byte_count)
     }
-
-    /// Returns the other opens of the same file that may have a batch.
-    pub(crate) fn list_other_batches(&self, open_file: &OpenFile) -> Vec<Arc<OpenFile>> {
-        if !self.options.batch_writes {
-            return Vec::new();
-        }
-        let key = open_file.file.key();
-        self.files.list_items(|other| other.file.key() == key && !std::ptr::eq(other, open_file))
-    }
-
-    /// Orders the batched writes to the file `key` before a call. Their descriptors report any failure.
-    pub(crate) async fn settle_batches(&self, key: FileKey) {
-        let _ = self.commit_batches(Some(key)).await;
-    }
-
-    /// Like [`Self::settle_batches`], for the writes to other files under a lock on the file `key`.
-    /// It must precede the release of that lock, whose lease their commit confirms.
-    pub(crate) async fn settle_protected_batches(&self, key: FileKey) {
-        if self.options.batch_writes {
-            let files = self.files.list_items(|file| !file.is_snapshot());
-            let writers = files.iter().filter_map(|file| file.get_writer());
-            join_all(Vec::from_iter(writers.map(|writer| writer.settle_protected_batch(key))))
-                .await;
-        }
-    }
-
-    /// Like [`Self::settle_batches`], for the process of `thread_id` and the opens that satisfy `is_selected`.
-    pub(crate) async fn settle_process_batches(
-        &self,
-        thread_id: u32,
-        is_selected: impl Fn(&OpenFile) -> bool,
-    ) {
-        if self.options.batch_writes {
-            let files = self.files.list_items(|file| !file.is_snapshot() && is_selected(file));
-            settle_process_opens(thread_id, &files).await;
-        }
-    }
-
-    /// Commits the batched writes to the file `key`, or to all files. The latter omits a batch whose failure
-    /// a `close` has returned, because the kernel releases its file only some time after that call.
-    pub(crate) async fn commit_batches(&self, key: Option<FileKey>) -> Result<()> {
-        if !self.options.batch_writes {
-            return Ok(());
-        }
-        let has_failed_close = |writer: &Writer| writer.has_failed_close.load(Ordering::SeqCst);
-        let files = self.files.list_items(|open_file| match key {
-            Some(key) => key == open_file.file.key(),
-            None => !open_file.get_writer().is_some_and(has_failed_close),
-        });
-        join_all(files.iter().map(|file| file.commit_batch())).await.into_iter().collect()
-    }
-}
-
-/// Commits the batches of those `files` that the process of `thread_id` has opened or has written to.
-pub(crate) async fn settle_process_opens(thread_id: u32, files: &[Arc<OpenFile>]) {
-    let process_id = LazyLock::new(|| find_process_id(thread_id));
-    let settle_open = async |file: &Arc<OpenFile>| {
-        if let Some(writer) = file.get_writer()
-            && (file.process_id == *process_id || writer.has_batched_write(*process_id))
-        {
-            // Its own descriptor reports a failure.
-            let _ = writer.commit_batch().await;
-        }
-    };
-    join_all(Vec::from_iter(files.iter().map(settle_open))).await;
 }

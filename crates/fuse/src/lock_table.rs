@@ -46,11 +46,8 @@ impl Holder {
     }
 
     fn has_exclusive_range(&self) -> bool {
-        self.last_request.kind == LockKind::Fcntl && self.has_write_range()
-    }
-
-    fn has_write_range(&self) -> bool {
-        self.ranges.iter().any(|(_, &held_type)| held_type == LockType::Write)
+        self.last_request.kind == LockKind::Fcntl
+            && self.ranges.iter().any(|(_, &held_type)| held_type == LockType::Write)
     }
 
     /// Records that a request to unlock or downgrade `range` has an unknown outcome.
@@ -119,20 +116,6 @@ impl LockTable {
             .filter(|holder| holder.last_request.kind == LockKind::Fcntl)
             .filter(|holder| !holder.uncertain_ranges.is_empty() && !holder.ranges.is_empty())
             .map(|holder| holder.process_id)
-            .collect()
-    }
-
-    /// Returns the process, handle and file of each exclusive `flock` that may protect writes to the file `key`.
-    /// If that file has one of its own, the others belong to unrelated output.
-    pub(crate) fn list_protecting_flocks(&self, key: FileKey) -> Vec<(u32, FileHandle, FileKey)> {
-        let is_flock = |holder: &&Holder| holder.last_request.kind == LockKind::Flock;
-        let holders = self.holders.lock();
-        if holders.get(&key).into_iter().flatten().filter(is_flock).any(Holder::has_write_range) {
-            return Vec::new();
-        }
-        (holders.values().flatten().filter(is_flock))
-            .filter(|holder| holder.has_write_range() && !holder.last_request.is_hdf5_flock)
-            .map(|holder| (holder.process_id, holder.last_request.handle, holder.file.key()))
             .collect()
     }
 
@@ -232,17 +215,6 @@ impl LockTable {
         (self.holders.lock().get(&key).into_iter().flatten()).any(|holder| {
             holder.last_request.kind == LockKind::Fcntl && holder.process_id == process_id
         })
-    }
-
-    /// Returns whether a holder whose last request satisfies `is_selected` has an exclusive lock
-    /// of either kind on the file `key`.
-    pub(crate) fn has_exclusive_range(
-        &self,
-        key: FileKey,
-        is_selected: impl Fn(&LockRequest) -> bool,
-    ) -> bool {
-        (self.holders.lock().get(&key).into_iter().flatten())
-            .any(|holder| is_selected(&holder.last_request) && holder.has_write_range())
     }
 
     pub(crate) fn has_holders(&self, key: FileKey) -> bool {

@@ -12,7 +12,6 @@ use crate::error::{Result, convert_error};
 use crate::handles::{OpenFile, RELEASE_DELAY};
 use crate::lock_table::{Holder, try_release_holder};
 use crate::mount::Mount;
-use crate::snapshot_flock::is_called_by_hdf5;
 use crate::system_call::{find_lock_distance_from_end, is_setting_ofd_lock};
 
 pub(crate) const WHOLE_FILE: ByteRange = ByteRange { start: 0, end: 1 << 63 };
@@ -31,8 +30,6 @@ pub(crate) struct LockRequest {
     pub(crate) lock_type: LockType,
     pub(crate) process_id: u32,
     pub(crate) is_ofd_wait: bool,
-    /// HDF5 locks each file that it writes, which protects no other. Only `--batch-writes` sets this.
-    pub(crate) is_hdf5_flock: bool,
 }
 
 impl LockRequest {
@@ -106,9 +103,7 @@ impl Mount {
         result?;
         if request.lock_type == LockType::Unlock {
             self.record_unlocks(open_file.file.key());
-            // Like `close`, an unlock takes effect even if it reports the failure of a batch.
-            let result = open_file.commit_batch().await;
-            return if open_file.record_batch_result(result) { result } else { Ok(()) };
+            return Ok(());
         }
         if open_file.is_snapshot() {
             // The previous holder may have removed the file.
@@ -151,25 +146,10 @@ impl Mount {
         mut request: LockRequest,
         is_blocking: bool,
     ) -> Result<()> {
-        self.settle_batches(open_file.file.key()).await;
-        if request.lock_type != LockType::Write
-            && self
-                .locks
-                .has_exclusive_range(open_file.file.key(), |last| last.owner == request.owner)
-        {
-            self.settle_protected_batches(open_file.file.key()).await;
-        }
-        if request.lock_type != LockType::Unlock {
-            open_file.commit_batch().await?;
-        }
         if request.is_redundant(open_file) {
             return Ok(());
         }
         if request.kind == LockKind::Flock {
-            request.is_hdf5_flock = self.options.batch_writes
-                && request.lock_type == LockType::Write
-                && !is_blocking
-                && is_called_by_hdf5(context.pid()).await;
             if self.locks.send_request(open_file, request, future::ready(())).await? {
                 return Ok(());
             }
@@ -215,18 +195,12 @@ impl Mount {
         key: FileKey,
         is_released: impl Fn(&LockRequest) -> bool,
     ) {
-        if self.locks.has_exclusive_range(key, &is_released) {
-            self.settle_protected_batches(key).await;
-        }
         for (file, unlock) in self.locks.take_waiting_ranges(key, &is_released) {
-            self.settle_batches(key).await;
             // A repetition could release a later lock. After a failure, the next close releases all.
             let _ = file.set_lock(unlock, future::ready(())).await;
         }
         for holder in self.locks.remove_holders(key, is_released) {
             self.record_unlocks(key);
-            // The holder may have written through another descriptor, which reports any failure.
-            self.settle_batches(key).await;
             if !try_release_holder(&holder).await || holder.has_failed_request {
                 self.spawn_release(holder);
             }

@@ -30,10 +30,6 @@ use crate::shutdown::Shutdown;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct MountOptions {
-    /// Makes a descriptor's writes one version at fsync, close or unlock. Small writes become many
-    /// times faster (journal/mount.md). It is off because a tag would miss the writes of a program
-    /// that never calls fsync; turn it on for programs that close or sync after each step.
-    pub batch_writes: bool,
     /// Accepts calls whose length cannot be determined. It is off because other writes may then
     /// land in the middle of a large call (journal/mount.md); turn it on for io_uring, or where the
     /// mount may not trace its callers, if no concurrent calls overlap or append.

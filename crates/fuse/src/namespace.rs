@@ -52,11 +52,6 @@ impl Mount {
         let mut node = self.find_node(parent_id, path.as_str()).await?;
         loop {
             self.hold_if_retried(&node).await?;
-            // An open pins the version of its lookup, which must include the writes of its own process.
-            self.settle_process_batches(thread_id, |file| {
-                node.get_file_key() == Ok(file.file.key())
-            })
-            .await;
             match self.fetch_status(&node).await {
                 // A rename may have replaced the file since the path was resolved.
                 Err(Errno::ENOENT | Errno::EINVAL) => {}

@@ -139,7 +139,7 @@ impl Mount {
             if flags.0 & libc::O_TRUNC != 0 {
                 let _guard = self.shutdown.admit_request()?;
                 let (file, locks) = self.bind_to_process_locks(thread_id, &file).await?;
-                let file = self.prepare_size_change(&file).await;
+                let file = self.locks.select_write_handle(&file, None);
                 let truncation = async {
                     if file.stat().await.map_err(convert_error)?.size > 0 {
                         file.truncate(0).await.map_err(convert_error)?;

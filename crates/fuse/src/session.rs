@@ -50,17 +50,12 @@ pub async fn serve_mount(
         tracing::info!(%error, "sequential reads use the default readahead of the kernel");
     }
     report_readiness();
-    let commit_batches = async || {
-        let result = mount.commit_batches(None).await;
-        result.map_err(|number| io::Error::from_raw_os_error(number.code()))
-    };
     tokio::select! {
-        result = requests => return commit_batches().await.and(result?),
+        result = requests => return result?,
         () = termination => mount.prepare_unmount().await,
         _ = mount.held_files.renew_holds() => {}
     }
-    let result = commit_batches().await;
-    result.and(spawn_blocking(move || mount_point.unmount(device, unmounter)).await?)
+    spawn_blocking(move || mount_point.unmount(device, unmounter)).await?
 }
 
 fn build_config(options: MountOptions) -> Config {

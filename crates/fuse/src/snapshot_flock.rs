@@ -103,7 +103,7 @@ async fn is_hdf5_reader(thread_id: u32, pinned: &PinnedVersion) -> Result<bool> 
     Ok(is_called_by_hdf5(thread_id).await)
 }
 
-pub(crate) async fn is_called_by_hdf5(thread_id: u32) -> bool {
+async fn is_called_by_hdf5(thread_id: u32) -> bool {
     find_calling_library(thread_id).await.is_some_and(|name| name.starts_with("libhdf5"))
 }
 

@@ -264,7 +264,7 @@ pub(crate) async fn find_calling_library(thread_id: u32) -> Option<String> {
     })
 }
 
-pub(crate) async fn read_mappings(thread_id: u32) -> Option<String> {
+async fn read_mappings(thread_id: u32) -> Option<String> {
     // The read can wait for a page fault, which this process may have to serve.
     let mappings = spawn_blocking(move || fs::read(format!("/proc/{thread_id}/maps"))).await;
     Some(String::from_utf8_lossy(&mappings.ok()?.ok()?).into_owned())

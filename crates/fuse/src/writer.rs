@@ -11,24 +11,17 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use fuser::Errno;
-use futures::future::OptionFuture;
 use futures::{Stream, StreamExt, TryFutureExt, TryStreamExt, stream};
-use parking_lot::Mutex;
-use piecelog_client::{ByteRange, File, FileKey, TransactionMode, VersionSelector, WriteRange};
-use rustc_hash::FxHashSet;
+use piecelog_client::{ByteRange, File, TransactionMode, VersionSelector, WriteRange};
 
 use crate::append_position::AppendPosition;
-use crate::attributes::VersionStatus;
-use crate::batch::{Batch, BatchProcesses, PendingVersion};
 use crate::caller::Caller;
 use crate::caller_memory::CallerBuffers;
 use crate::caller_stop::CallerStop;
 use crate::change_checks::ProcessLocks;
 use crate::error::{Result, convert_error, convert_read_error};
-use crate::fill_values::FillDetector;
-use crate::handles::{OpenFile, settle_process_opens};
 use crate::mount::MountOptions;
-use crate::preallocation::Preallocation;
+use crate::pending_version::PendingVersion;
 use crate::short_counts::correct_short_call;
 use crate::shutdown::Shutdown;
 use crate::system_call::{
@@ -48,27 +41,14 @@ pub(crate) struct WritePart {
     pub(crate) offset: u64,
     pub(crate) data: Bytes,
     pub(crate) is_append: bool,
-    /// Their batches precede this write wherever they overlap with it.
-    pub(crate) other_opens: Vec<Arc<OpenFile>>,
 }
 
 pub(crate) struct Writer {
     options: MountOptions,
     calls: UnfinishedCalls,
     has_failed_write: AtomicBool,
-    /// Whether an `fsync` or an unlock has returned the failure of the batch.
-    pub(crate) has_reported_failure: AtomicBool,
-    /// Whether a `close` by the opener has returned the failure of the batch.
-    pub(crate) has_failed_close: AtomicBool,
-    batch: Option<tokio::sync::Mutex<Batch>>,
-    /// It is readable while a commit waits.
-    batch_processes: BatchProcesses,
-    /// The other files whose locks may protect the batch. It is readable while a commit waits.
-    locked_file_keys: Mutex<FxHashSet<FileKey>>,
     pub(crate) is_writable: bool,
     pub(crate) append_position: Arc<AppendPosition>,
-    pub(crate) preallocation: Preallocation,
-    fill_detector: FillDetector,
 }
 
 /// Reads `range` from the latest version. It fails if the locks that bind `file` were lost by then.
@@ -84,20 +64,12 @@ async fn fetch_chunks(file: &File, range: ByteRange) -> piecelog_client::Result<
 
 impl Writer {
     pub(crate) fn new(options: MountOptions, device: u64, is_writable: bool) -> Self {
-        let batch_processes = BatchProcesses::default();
         Self {
             options,
             calls: UnfinishedCalls::default(),
             has_failed_write: AtomicBool::new(false),
-            has_reported_failure: AtomicBool::new(false),
-            has_failed_close: AtomicBool::new(false),
-            batch: options.batch_writes.then(|| Batch::new(batch_processes.clone()).into()),
-            batch_processes,
-            locked_file_keys: Mutex::default(),
             is_writable,
             append_position: Arc::new(AppendPosition::new(device)),
-            preallocation: Preallocation::default(),
-            fill_detector: FillDetector::default(),
         }
     }
 
@@ -108,7 +80,7 @@ impl Writer {
         part: WritePart,
         shutdown: &Shutdown,
     ) -> Result<()> {
-        let WritePart { caller, offset, data, is_append: has_append_flag, other_opens } = part;
+        let WritePart { caller, offset, data, is_append: has_append_flag } = part;
         let (direction, length) = (Direction::Write, data.len() as u64);
         let request = Request { caller, direction, offset, length, has_append_flag };
         if let Some(mut call) = self.calls.take_continued_call(request).await
@@ -120,7 +92,7 @@ impl Writer {
         let _guard = shutdown.admit_request()?;
         let result = async {
             let (file, locks) = file.await?;
-            self.store_call(&file, request, data, &other_opens, locks, shutdown).await
+            self.store_call(&file, request, data, locks, shutdown).await
         }
         .await;
         self.has_failed_write.fetch_or(result.is_err(), Relaxed);
@@ -155,7 +127,6 @@ impl Writer {
         caller: Caller,
         offset: u64,
         length: u64,
-        other_opens: &[Arc<OpenFile>],
         shutdown: &Shutdown,
     ) -> Result<Bytes> {
         let request =
@@ -164,13 +135,8 @@ impl Writer {
             Some(call) => (None, call),
             None => {
                 let guard = shutdown.admit_request()?;
-                // `EIO` means that the commit has timed out. See `convert_read_error`.
-                (self.commit_batch().await)
-                    .map_err(|error| if error == Errno::EIO { Errno::ETIMEDOUT } else { error })?;
                 let arguments = self.describe_call(request).await?;
                 let remainder = ByteRange::new(offset, offset + arguments.byte_count);
-                self.settle_other_batches(other_opens, remainder).await;
-                self.preallocation.record_read(remainder);
                 let call = UnfinishedCall {
                     first_request: request,
                     arguments,
@@ -189,53 +155,10 @@ impl Writer {
     }
 
     /// Succeeds only if every write that has returned is durable.
-    pub(crate) async fn flush_writes(&self, thread_id: u32) -> Result<()> {
+    pub(crate) fn flush_writes(&self, thread_id: u32) -> Result<()> {
         // The thread may have been killed during a call.
         self.calls.remove_call(thread_id);
-        self.commit_batch().await
-    }
-
-    pub(crate) async fn commit_batch(&self) -> Result<()> {
-        match &self.batch {
-            Some(batch) => batch.lock().await.commit().await,
-            None => Ok(()),
-        }
-    }
-
-    /// Commits the batch if a lock on the file `key` protects it. Its own descriptor reports a failure.
-    pub(crate) async fn settle_protected_batch(&self, key: FileKey) {
-        if let Some(batch) = &self.batch
-            && self.locked_file_keys.lock().contains(&key)
-        {
-            let mut batch = batch.lock().await;
-            let _ = batch.commit().await;
-            self.locked_file_keys.lock().clear();
-        }
-    }
-
-    /// Commits the batches of `other_opens` that write to `range`, before this descriptor observes it.
-    /// It could otherwise overwrite them with what it has observed.
-    pub(crate) async fn settle_other_batches(
-        &self,
-        other_opens: &[Arc<OpenFile>],
-        range: ByteRange,
-    ) {
-        if self.is_writable {
-            for other in other_opens.iter().filter_map(|other| other.get_writer()?.batch.as_ref()) {
-                other.lock().await.commit_overlap(range).await;
-            }
-        }
-    }
-
-    pub(crate) fn has_batched_write(&self, process_id: Option<u32>) -> bool {
-        self.batch_processes.has_process(process_id)
-    }
-
-    pub(crate) async fn fetch_status(&self, file: &File) -> Result<VersionStatus> {
-        let batch = OptionFuture::from(self.batch.as_ref().map(|batch| batch.lock())).await;
-        let mut status = VersionStatus::from(file.stat().await.map_err(convert_error)?);
-        status.size = batch.map_or(status.size, |batch| batch.predict_size(status.size));
-        Ok(status)
+        Ok(())
     }
 
     async fn describe_call(&self, request: Request) -> Result<SystemCall> {
@@ -254,7 +177,7 @@ impl Writer {
     ) -> Result<()> {
         if self.options.allow_cached_size
             || !CallerStop::is_impossible(thread_id)
-            || self.fetch_status(file).await?.size == offset
+            || file.stat().await.map_err(convert_error)?.size == offset
         {
             return Ok(());
         }
@@ -272,7 +195,6 @@ impl Writer {
         file: &File,
         request: Request,
         data: Bytes,
-        other_opens: &[Arc<OpenFile>],
         locks: ProcessLocks,
         shutdown: &Shutdown,
     ) -> Result<UnfinishedCall> {
@@ -287,8 +209,7 @@ impl Writer {
         let range = ByteRange::from_offset(offset, byte_count).map_err(|_| Errno::EFBIG)?;
         let is_append = arguments.is_append.unwrap_or(request.has_append_flag);
         let mode = if is_append { TransactionMode::Append } else { TransactionMode::Write };
-        let append_descriptor =
-            arguments.moved_descriptor.filter(|_| is_append && self.batch.is_none());
+        let append_descriptor = arguments.moved_descriptor.filter(|_| is_append);
         if append_descriptor.is_some() {
             self.require_append_position(file, thread_id, offset).await?;
         }
@@ -302,30 +223,6 @@ impl Writer {
         };
         let mut chunks =
             chunks.inspect_ok(|(_, data)| call.chunks.extend(is_append.then(|| data.clone())));
-        if let Some(batch) = &self.batch {
-            locks.confirm_leases().await?;
-            let chunks: Vec<_> = chunks.try_collect().await?;
-            let is_preallocation = !is_append && self.preallocation.record_write(range, &chunks);
-            let is_fill = !is_append
-                && call.arguments.moved_descriptor.is_none()
-                && self.fill_detector.is_fill(thread_id, &chunks).await;
-            if is_append {
-                settle_process_opens(thread_id, other_opens).await;
-            }
-            for other in other_opens.iter().filter_map(|other| other.get_writer()?.batch.as_ref()) {
-                other.lock().await.commit_before(mode, range).await;
-            }
-            let mut batch = batch.lock().await;
-            let is_only_call = batch.is_empty();
-            self.locked_file_keys.lock().extend(&locks.file_keys);
-            batch.add_call(thread_id, file, mode, chunks, locks).await?;
-            if is_fill || is_preallocation && is_only_call {
-                batch.commit().await?;
-            }
-            drop(batch);
-            complete_byte_count(&call).await;
-            return Ok(call);
-        }
         let commit = if range.len() <= MAX_REQUEST_BYTES.into()
             && let Some((offset, data)) = chunks.try_next().await?
         {

@@ -7,7 +7,6 @@ import os
 import signal
 import socket
 import struct
-import subprocess
 import threading
 import tomllib
 from concurrent.futures import ThreadPoolExecutor
@@ -195,12 +194,7 @@ def test_delayed_change_under_an_expired_lock_has_no_effect(
         assert error.errno in (errno.ESTALE, errno.EIO)
 
 
-def close_ignoring_errors(stream):
-    with suppress(OSError):
-        stream.close()
-
-
-@pytest.mark.parametrize("change", ["inline", "upload", "truncate", "allocate", "batch"])
+@pytest.mark.parametrize("change", ["inline", "upload", "truncate", "allocate"])
 def test_delayed_commit_under_an_expired_lock_has_no_effect(
     commit_proxied_cluster, start_mount, change
 ):
@@ -218,7 +212,7 @@ def test_delayed_commit_under_an_expired_lock_has_no_effect(
         return json.loads(cluster.run_command("stat", f"/{name}", "--json"))["log_group"]
 
     cluster, proxy = commit_proxied_cluster, commit_proxied_cluster.proxy
-    mount = start_mount(*(["--batch-writes"] if change == "batch" else []), cluster=cluster)
+    mount = start_mount(cluster=cluster)
     other_mount = start_mount(cluster=cluster)
     proxy.lock_group = create_file("db")
     name = next(name for name in map(str, range(100)) if create_file(name) != proxy.lock_group)
@@ -228,9 +222,6 @@ def test_delayed_commit_under_an_expired_lock_has_no_effect(
         ThreadPoolExecutor() as executor,
     ):
         journal = stack.enter_context((mount.path / name).open("wb", buffering=0))
-        if change == "batch":
-            # The close of a failed batch fails too.
-            stack.callback(close_ignoring_errors, journal)
         fcntl.lockf(database, fcntl.LOCK_EX)
         proxy.armed.set()
         result = executor.submit(change_journal)
@@ -272,20 +263,3 @@ def test_shared_lock_fails_if_it_expires_before_it_pins_a_version(
             proxy.answered.set()
         with expect_error(errno.ESTALE):
             lock.result()
-
-
-def test_lookup_does_not_wait_for_the_batch_of_another_process(commit_proxied_cluster, start_mount):
-    proxy = commit_proxied_cluster.proxy
-    path = start_mount("--batch-writes", cluster=commit_proxied_cluster).path / "grid"
-    path.touch()
-    proxy.armed.set()
-    with (
-        subprocess.Popen(["dd", "if=/dev/zero", f"of={path}", "bs=4", "count=1"]),
-        ThreadPoolExecutor() as executor,
-    ):
-        try:
-            assert proxy.held.wait(TIMEOUT_SECONDS)
-            assert executor.submit(path.stat).result(15).st_size == 0
-        finally:
-            proxy.released.set()
-    assert path.stat().st_size == 4

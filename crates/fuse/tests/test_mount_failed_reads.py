@@ -61,15 +61,3 @@ def test_sqlite_reports_no_corruption_in_an_outage(private_cluster, start_mount,
         with pause_cluster(private_cluster), pytest.raises(sqlite3.DatabaseError) as error:
             connection.execute("select count(*) from t")
     assert error.value.sqlite_errorname == "SQLITE_IOERR_READ"
-
-
-def test_read_whose_batch_times_out_reports_the_timeout(private_cluster, start_mount):
-    mount = start_mount("--batch-writes", "--timeout", "2s", cluster=private_cluster)
-    descriptor = os.open(mount.path / "grid", os.O_RDWR | os.O_CREAT)
-    try:
-        os.write(descriptor, b"data")
-        with pause_cluster(private_cluster), expect_error(errno.ETIMEDOUT):
-            os.pread(descriptor, 4, 0)
-    finally:
-        with expect_error(errno.EIO):
-            os.close(descriptor)

@@ -83,15 +83,11 @@ def test_copy_reflects_the_writes_before_any_other_call(source, path, file, obse
         assert copy_range(source, path, offset, MIB) == bytes([index])
 
 
-@pytest.mark.parametrize("options", [[], ["--batch-writes"]])
 @pytest.mark.parametrize("mode", ["wb", "ab"])
-def test_copy_reflects_a_write_through_another_descriptor(start_mount, file, mode, options):
-    path = start_mount(*options).path / file.path[1:]
+def test_copy_reflects_a_write_through_another_descriptor(path, mode):
     with path.open("r+b") as source, path.open(mode, buffering=0) as writer:
         for offset in range(10):
             writer.write(bytes([offset + 1]))
-            if options:
-                os.fsync(writer)
             assert copy_range(source.fileno(), path, offset, MIB) == bytes([offset + 1])
 
 

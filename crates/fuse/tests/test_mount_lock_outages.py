@@ -213,32 +213,6 @@ def test_process_with_an_expired_lock_changes_no_other_file(private_cluster, sta
     assert path.read_bytes() == b"newer"
 
 
-@pytest.mark.parametrize("prefix", [b"", b"unlocked"])
-def test_batch_of_another_file_fails_after_the_expiry_of_its_lock(
-    private_cluster, start_mount, prefix
-):
-    """The leases of the journals are younger, so most outlive that of the lock."""
-    paused_mount = start_mount("--batch-writes", cluster=private_cluster)
-    other_mount = start_mount(cluster=private_cluster)
-    paths = [paused_mount.path / f"journal{index}" for index in range(8)]
-    with (
-        (paused_mount.path / "db").open("wb") as database,
-        (other_mount.path / "db").open("wb") as successor,
-    ):
-        journals = [os.open(path, os.O_WRONLY | os.O_CREAT) for path in paths]
-        for journal in journals:
-            os.write(journal, prefix)
-        fcntl.lockf(database, fcntl.LOCK_EX)
-        for journal in journals:
-            os.write(journal, bytes(MIB))
-        with pause_processes(paused_mount.process.pid):
-            fcntl.lockf(successor, fcntl.LOCK_EX)
-        with ThreadPoolExecutor(len(journals)) as executor:
-            closes = [executor.submit(os.close, journal) for journal in journals]
-    assert all(isinstance(close.exception(), OSError) for close in closes)
-    assert {path.read_bytes() for path in paths} == {prefix}
-
-
 def test_write_in_progress_does_not_commit_after_the_expiry_of_its_lock(start_mount, tmp_path):
     """A failover during the pause makes the lease of the journal outlive that of the lock."""
 

@@ -33,25 +33,11 @@ def test_lock_of_a_new_descriptor_keeps_the_unread_version_of_the_parent(path, f
         assert reader.read() == b"old"
 
 
-def test_process_reads_its_batched_appends_in_their_order(start_mount, file):
-    path = start_mount("--batch-writes").path / file.path[1:]
+def test_process_reads_its_appends_in_their_order(path):
     with path.open("ab", buffering=0) as first, path.open("ab", buffering=0) as second:
         for stream, data in [(first, b"1"), (second, b"2"), (first, b"3")]:
             stream.write(data)
         assert path.read_bytes() == b"123"
-
-
-def test_child_reads_its_batched_appends_to_an_inherited_descriptor(start_mount, file):
-    source = """import os, sys
-second = os.open(sys.argv[1], os.O_WRONLY)
-os.write(1, b"1")
-assert os.stat(sys.argv[1]).st_size == 1
-for descriptor, data in [(1, b"2"), (second, b"3"), (1, b"4")]:
-    os.pwritev(descriptor, [data], 0, os.RWF_APPEND)"""
-    path = start_mount("--batch-writes").path / file.path[1:]
-    with path.open("wb") as stream:
-        subprocess.check_call([sys.executable, "-c", source, path], stdout=stream)
-    assert path.read_bytes() == b"1234"
 
 
 @pytest.mark.parametrize("previous_holder", ["parent", "child"])

@@ -42,28 +42,23 @@ def test_mpi_io(write_grid, implementation, mode):
 
 
 @pytest.mark.parametrize("initial_size", [0, 1000, 20_000_000])
-def test_batched_preallocation_keeps_the_data_of_other_ranks(
+def test_preallocation_keeps_the_data_of_other_ranks(
     cluster, start_mount, file, tmp_path, initial_size
 ):
     size = 20_000_000
     file.write(0, b"o" * initial_size)
-    paths = [start_mount("--batch-writes").path / file.path[1:] for _ in range(2)]
+    paths = [start_mount().path / file.path[1:] for _ in range(2)]
     run_command("mpicc.mpich", Path(__file__).with_name("programs") / "preallocate.c", cwd=tmp_path)
     command = ["mpiexec.mpich", "-n", "2", tmp_path / "a.out", str(size), *paths]
     run_command(*command, env=cluster.get_environment())
     assert file.read().data.count(b"n") == size
 
 
-LONG_FILL_VALUE = pytest.param(
-    3, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
-)
-
-
-@pytest.mark.parametrize("member_count", [1, LONG_FILL_VALUE])
-def test_batched_fill_values_keep_the_data_of_other_ranks(
+@pytest.mark.parametrize("member_count", [1, 3])
+def test_fill_values_keep_the_data_of_other_ranks(
     cluster, start_mount, file, tmp_path, member_count
 ):
-    paths = [start_mount("--batch-writes").path / file.path[1:] for _ in range(2)]
+    paths = [start_mount().path / file.path[1:] for _ in range(2)]
     flags = run_command("pkg-config", "--cflags", "--libs", "hdf5-mpich").split()
     source = Path(__file__).with_name("programs") / "fill_value.c"
     run_command("mpicc.mpich", source, *flags, cwd=tmp_path)
@@ -71,18 +66,6 @@ def test_batched_fill_values_keep_the_data_of_other_ranks(
     run_command(*command, env=cluster.get_environment())
     with h5py.File(paths[0]) as result:
         assert np.array_equal(result["values"][:].ravel(), np.arange(1000 * member_count))
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a known issue")
-def test_batch_of_a_serial_program_that_links_mpi_is_one_version(start_mount, file, tmp_path):
-    path = start_mount("--batch-writes").path / file.path[1:]
-    run_command(
-        "mpicc.mpich", Path(__file__).with_name("programs") / "serial_zeros.c", cwd=tmp_path
-    )
-    run_command(tmp_path / "a.out", path)
-    assert file.read().data == b"head" + bytes(64) + b"tail"
-    if (version_count := file.stat().version) != 1:
-        pytest.fail(f"the batch became {version_count} versions")
 
 
 def test_fortran_direct_access_with_halos(write_grid):

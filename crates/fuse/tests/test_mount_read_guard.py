@@ -145,15 +145,6 @@ def test_copy_of_cached_pages_to_another_mount_returns(paths, file):
             assert copy_range(stream.fileno(), paths[1], 0, 3) == b"old"
 
 
-def test_sendfile_reflects_the_batch_of_its_descriptor(start_mount, file):
-    file.write(0, b"old")
-    path = start_mount("--batch-writes").path / file.path[1:]
-    with path.open("r+b", buffering=0) as stream:
-        stream.write(b"new")
-        with mmap.mmap(stream.fileno(), 3, mmap.MAP_PRIVATE | mmap.MAP_POPULATE), allow_refusal():
-            assert read_with_sendfile(stream.fileno()) == b"new"
-
-
 def test_copy_is_current_after_a_restart_that_the_kernel_refused(path, file):
     with path.open("r+b") as stream:
         for _ in range(10):

@@ -90,8 +90,7 @@ def test_calls_during_the_termination_do_not_restore_the_cache(start_mount, file
                 os.close(descriptor)
 
 
-@pytest.mark.parametrize("options", [[], ["--batch-writes"]])
-def test_termination_shortens_and_loses_no_append(start_mount, file, options):
+def test_termination_shortens_and_loses_no_append(start_mount, file):
     def append_until_failure(path):
         with pytest.raises(OSError), open(path, "ab", buffering=0) as stream:
             while True:
@@ -99,7 +98,7 @@ def test_termination_shortens_and_loses_no_append(start_mount, file, options):
 
     data, byte_counts = bytes(8 * MIB), []
     for _ in range(5):
-        mount, min_count = start_mount(*options), len(byte_counts) + 4
+        mount, min_count = start_mount(), len(byte_counts) + 4
         with ThreadPoolExecutor(4) as executor, ExitStack() as stack:
             stack.callback(mount.stop)
             results = executor.map(append_until_failure, [f"{mount.path}{file.path}"] * 4)
@@ -108,21 +107,6 @@ def test_termination_shortens_and_loses_no_append(start_mount, file, options):
         assert set(byte_counts) == {len(data)}
         assert file.stat().size >= sum(byte_counts)
     file.truncate(0)
-
-
-def test_close_during_the_termination_commits_the_batch(start_mount, file):
-    for round_index in range(5):
-        mount = start_mount("--batch-writes")
-        path = f"{mount.path}{file.path}"
-        descriptors = [os.open(path, os.O_RDWR | os.O_APPEND) for _ in range(50)]
-        for descriptor in descriptors:
-            os.write(descriptor, b"x")
-        mount.process.terminate()
-        for descriptor in descriptors:
-            with suppress(OSError):
-                os.close(descriptor)
-        mount.stop()
-        assert file.stat().size == 50 * (round_index + 1)
 
 
 def test_termination_shortens_no_read(start_mount, file):

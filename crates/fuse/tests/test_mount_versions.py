@@ -2,7 +2,6 @@
 
 import contextlib
 import errno
-import fcntl
 import mmap
 import os
 import random
@@ -183,33 +182,6 @@ def test_call_of_unknown_length_is_refused_by_default(start_mount, file):
     assert file.stat().size == 1
 
 
-def test_batched_writes_commit_at_fsync_unlock_and_close(start_mount, file):
-    with (start_mount("--batch-writes").path / file.path[1:]).open("r+b", buffering=0) as stream:
-        stream.writelines([b"a"] * 100 + [b"b" * 3 * MIB])
-        assert (file.stat().version, os.fstat(stream.fileno()).st_size) == (0, 3 * MIB + 100)
-        os.fsync(stream)
-        assert file.read() == (1, b"a" * 100 + b"b" * 3 * MIB)
-
-        fcntl.lockf(stream, fcntl.LOCK_EX)
-        stream.writelines([b"c", b"d"])
-        fcntl.lockf(stream, fcntl.LOCK_UN)
-        assert file.stat().version == 2
-        os.pwrite(stream.fileno(), b"e", 0)
-        assert os.pread(stream.fileno(), 2, 0) == b"ea"
-        stream.writelines([b"f", b"g"])
-    assert file.read(3 * MIB + 100) == (4, b"cdfg")
-
-
-def test_termination_commits_batches_and_unmounts_a_busy_mount(start_mount, file):
-    mount = start_mount("--batch-writes")
-    descriptor = os.open(mount.path / file.path[1:], os.O_WRONLY)
-    os.write(descriptor, b"pending")
-    mount.stop()
-    assert file.read() == (1, b"pending")
-    with pytest.raises(OSError):
-        os.close(descriptor)
-
-
 def test_outage_does_not_shorten_a_read_of_the_latest_version(start_mount, private_cluster):
     path = start_mount("--timeout", "10s", cluster=private_cluster).path / "grid"
     data, buffer = b"a" * (128 * MIB), bytearray(128 * MIB)
@@ -252,3 +224,12 @@ def test_killed_mount_exits_during_a_very_large_read(cluster, file, tmp_path):
     finally:
         mount.kill()
         subprocess.run(["umount", "--force", "--lazy", tmp_path], check=True)
+
+
+def test_removed_batch_option_names_its_alternative(cluster, tmp_path):
+    command = ["piecelog", "mount", tmp_path, "--batch-writes"]
+    result = subprocess.run(
+        command, env=cluster.get_environment(), capture_output=True, text=True, timeout=60
+    )
+    assert result.returncode == 1
+    assert "--batch-writes has been removed" in result.stderr and "omit it" in result.stderr

@@ -3,7 +3,7 @@
 use std::os::fd::RawFd;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::Args;
 use piecelog_client::{Client, ClientOptions, Environment, load_config};
 use piecelog_fuse::{
@@ -20,9 +20,8 @@ const MAX_CONCURRENT_UPLOADS: usize = 48;
 pub struct MountCommand {
     /// An existing directory
     directory: PathBuf,
-    /// Commit a descriptor's writes together at fsync, close or unlock; until then they are neither
-    /// durable nor visible
-    #[arg(long)]
+    /// A removed option, which gives an error
+    #[arg(long, hide = true)]
     batch_writes: bool,
     /// Accept calls whose length cannot be determined, although a large write then becomes several
     /// versions and a large read may span versions
@@ -65,13 +64,13 @@ impl MountCommand {
             allow_other,
             read_only,
         } = self;
-        let mount_options = MountOptions {
-            batch_writes,
-            allow_split_calls,
-            allow_cached_size,
-            allow_other,
-            read_only,
-        };
+        ensure!(
+            !batch_writes,
+            "--batch-writes has been removed, because it could lose data; omit it, and write in \
+             larger calls, with collective MPI-IO, or in one transaction of the client library"
+        );
+        let mount_options =
+            MountOptions { allow_split_calls, allow_cached_size, allow_other, read_only };
         drop_capabilities().context("cannot drop capabilities")?;
         // SAFETY: Nothing else uses inherited descriptors. Their callers must not wait for a cluster.
         unsafe { adopt_stored_groups() }.context("cannot adopt the descriptors in LISTEN_FDS")?;
