@@ -228,8 +228,9 @@ def test_killed_mount_exits_during_a_very_large_read(cluster, file, tmp_path):
 
 def test_removed_batch_option_names_its_alternative(cluster, tmp_path):
     command = ["piecelog", "mount", tmp_path, "--batch-writes"]
+    environment = cluster.get_environment()
     result = subprocess.run(
-        command, env=cluster.get_environment(), capture_output=True, text=True, timeout=60
+        command, env=environment, check=False, capture_output=True, text=True, timeout=60
     )
     assert result.returncode == 1
     assert "--batch-writes has been removed" in result.stderr and "omit it" in result.stderr

@@ -1,0 +1,67 @@
+//! Threads that make system calls on this mount.
+//!
+//! Such a call waits for its response even after SIGKILL. The thread therefore has a descriptor table
+//! without `/dev/fuse`, so that the connection can still end. It also lacks the descriptors of the
+//! runtime, so it must not wake a task. The threads that it spawns share its table.
+
+use std::io;
+use std::os::fd::{OwnedFd, RawFd};
+use std::sync::mpsc;
+use std::thread::Builder;
+
+use nix::sys::signal::SigSet;
+use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
+use tokio::task::spawn_blocking;
+
+use crate::caller::thread_status::find_process_id;
+
+/// Runs `start` on a new helper thread and returns when it has. The thread then passes the result
+/// to `finish`.
+pub(crate) async fn start_helper_thread<T>(
+    start: impl FnOnce() -> io::Result<T> + Send + 'static,
+    finish: impl FnOnce(T) + Send + 'static,
+) -> io::Result<()> {
+    let (sender, receiver) = mpsc::channel();
+    Builder::new().spawn(move || match isolate_thread().and_then(|()| start()) {
+        Ok(value) => {
+            let _ = sender.send(Ok(()));
+            finish(value);
+        }
+        Err(error) => drop(sender.send(Err(error))),
+    })?;
+    spawn_blocking(move || receiver.recv()).await?.map_err(io::Error::other)?
+}
+
+pub(crate) fn is_own_thread(thread_id: u32) -> bool {
+    signal_thread(std::process::id(), thread_id, 0).is_ok()
+}
+
+pub(crate) fn signal_thread(process_id: u32, thread_id: u32, signal: i32) -> io::Result<()> {
+    // SAFETY: The call has no pointer arguments.
+    check_result(unsafe { libc::syscall(libc::SYS_tgkill, process_id, thread_id, signal) })
+}
+
+/// Duplicates `descriptor` of `thread_id` into the table of this helper thread.
+pub(crate) fn duplicate_descriptor(thread_id: u32, descriptor: RawFd) -> io::Result<OwnedFd> {
+    let open_pidfd = |id: Option<u32>, flags| {
+        let id = id.and_then(|id| Pid::from_raw(id as i32)).ok_or(rustix::io::Errno::SRCH)?;
+        pidfd_open(id, PidfdFlags::from_bits_retain(flags))
+    };
+    // Before Linux 6.9, only a process has a pidfd.
+    let owner = open_pidfd(Some(thread_id), libc::PIDFD_THREAD)
+        .or_else(|_| open_pidfd(find_process_id(thread_id), 0))?;
+    Ok(pidfd_getfd(owner, descriptor, PidfdGetfdFlags::empty())?)
+}
+
+fn isolate_thread() -> io::Result<()> {
+    // The runtime's signal handler writes to one of its descriptors.
+    SigSet::all().thread_block()?;
+    // SAFETY: Only this new thread loses descriptors, and it uses none but the standard streams.
+    check_result(unsafe {
+        libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_UNSHARE)
+    })
+}
+
+fn check_result(result: libc::c_long) -> io::Result<()> {
+    Ok(nix::Error::result(result).map(drop)?)
+}

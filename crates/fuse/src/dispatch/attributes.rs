@@ -1,0 +1,159 @@
+//! `getattr` and `setattr`, which involve all layers.
+
+use std::time::Duration;
+
+use fuser::asynchronous::AttrResponse;
+use fuser::{Errno, FileHandle, INodeNo, SetAttr};
+use piecelog_client::EntryKind;
+use piecelog_proto::limits::MAX_FILE_BYTES;
+use piecelog_proto::namespace::Owner;
+
+use crate::caller::Caller;
+use crate::caller::helper_threads::is_own_thread;
+use crate::dispatch::Dispatcher;
+use crate::error::{Result, convert_error};
+use crate::files::ChangeGuard;
+use crate::files::handles::{Access, OpenFile};
+use crate::kernel_cache::attributes::build_attributes;
+use crate::kernel_cache::nodes::Node;
+
+/// The kernel checks the attributes before each read of a pinned version. Only its link count changes.
+const SNAPSHOT_ATTRIBUTE_TTL: Duration = Duration::from_millis(250);
+
+impl Dispatcher {
+    pub(crate) async fn get_attributes(
+        &self,
+        thread_id: u32,
+        number: INodeNo,
+        is_seek: bool,
+    ) -> Result<AttrResponse> {
+        let mut node = self.kernel.get_node(number)?;
+        let update = self.kernel.cache.lookups.find_update(thread_id);
+        let update_status = update.and_then(|(other, status)| (other == number).then_some(status));
+        if let Some(status) = update_status.filter(|_| is_seek) {
+            return Ok(AttrResponse::new(Duration::ZERO, build_attributes(&node, status)));
+        }
+        // The permission checks of helper threads need only the mode, and must not wait for a group.
+        let is_opening = update_status.is_some() || self.kernel.read_guard.is_listener(thread_id);
+        if is_opening {
+            // This makes the kernel discard the attributes after the check.
+            self.kernel.notifier.wait().inval_inode(number, -1, 0)?;
+        }
+        if is_opening || number == INodeNo::ROOT && is_own_thread(thread_id) {
+            return Ok(AttrResponse::new(
+                Duration::ZERO,
+                build_attributes(&node, Default::default()),
+            ));
+        }
+        // Seeks that queue on the inode lock would otherwise delay the shutdown one after another.
+        self.kernel.shutdown.require_running()?;
+        let open_file = OpenFile::from_node(&node);
+        let is_snapshot = open_file.as_ref().is_some_and(|file| file.is_snapshot());
+        // While a process locks an inherited descriptor, the mount must notice every other reader.
+        let is_cacheable = open_file.as_ref().is_some_and(|file| {
+            matches!(&file.access, Access::Snapshot(pinned)
+                if !pinned.readers.lock().has_lock_of_other_process(file.process_id))
+        });
+        let status = match open_file {
+            Some(file) => {
+                if let (Access::Snapshot(pinned), true) = (&file.access, is_seek) {
+                    self.locks.pass_read_barrier(number, pinned, thread_id).await?;
+                }
+                if !is_seek {
+                    self.namespace.refresh_open_entry(number, &file).await?;
+                    node = self.kernel.get_node(number)?;
+                }
+                file.fetch_status().await?
+            }
+            None => {
+                let status = self.files.fetch_status(&node).await;
+                status.map_err(|error| self.namespace.request_new_lookup(&node, error))?
+            }
+        };
+        if let EntryKind::File(key) = node.entry.kind {
+            self.kernel.nodes.lock().get_node(number)?.record_size(status.size);
+            self.kernel.cache.record_attributes(key, number, status, thread_id).await;
+            if is_seek && !is_snapshot {
+                self.kernel.cache.set_exact_size(key, number, status).await?;
+            }
+        } else {
+            node = self.namespace.confirm_path(number).await?;
+            self.kernel.nodes.lock().get_node(number)?.record_entry(&node);
+        }
+        self.kernel.shutdown.require_running()?;
+        self.kernel.nodes.lock().get_node(number)?.reported_status = Some(status);
+        let ttl = if is_cacheable && is_seek { SNAPSHOT_ATTRIBUTE_TTL } else { Duration::ZERO };
+        Ok(AttrResponse::new(ttl, build_attributes(&node, status)))
+    }
+
+    pub(crate) async fn set_attributes(
+        &self,
+        thread_id: u32,
+        number: INodeNo,
+        changes: SetAttr,
+        handle: Option<FileHandle>,
+    ) -> Result<AttrResponse> {
+        let node = self.kernel.get_node(number)?;
+        if node.selector.is_some() {
+            return Err(Errno::EROFS);
+        }
+        let old_owner = node.get_owner();
+        let owner = Some(Owner {
+            user_id: changes.uid.unwrap_or(old_owner.user_id),
+            group_id: changes.gid.unwrap_or(old_owner.group_id),
+        })
+        .filter(|&owner| owner != old_owner);
+        if owner.is_some() && !self.namespace.has_inode_details() {
+            return Err(Errno::EPERM);
+        }
+        if let Some(size) = changes.size {
+            self.truncate_file(self.kernel.identify_caller(thread_id, number), &node, handle, size)
+                .await?;
+            self.kernel.cache.record_write(node.get_file_key()?, number, size).await;
+        }
+        let mode = changes.mode.map(|mode| mode.bits());
+        // A truncation sets the time by itself.
+        let time = changes.mtime.filter(|_| changes.size.is_none());
+        if owner.is_some() || mode.is_some() || time.is_some() {
+            let change = self.namespace.store_attributes(number, owner, mode, time);
+            let node = self.locks.run_under_process_locks(thread_id, change).await?;
+            // After a later `ESTALE`, the kernel would repeat the change on another directory.
+            if node.entry.kind == EntryKind::Directory {
+                let attributes = build_attributes(&node, Default::default());
+                return Ok(AttrResponse::new(Duration::ZERO, attributes));
+            }
+        }
+        self.get_attributes(thread_id, number, false).await
+    }
+
+    async fn truncate_file(
+        &self,
+        caller: Caller,
+        node: &Node,
+        handle: Option<FileHandle>,
+        size: u64,
+    ) -> Result<()> {
+        if size > MAX_FILE_BYTES {
+            return Err(Errno::EFBIG);
+        }
+        let _guard = self.kernel.shutdown.admit_request()?;
+        let file = match handle {
+            Some(handle) => {
+                let open_file = self.files.opens.get_item(handle)?;
+                let writer = open_file.get_writer().ok_or(Errno::EBADF)?;
+                let may_be_rollback = async {
+                    let key = open_file.file.key();
+                    let updated_size = (open_file.number.get())
+                        .and_then(|&number| self.kernel.cache.find_size(key, number));
+                    Ok(size == updated_size.unwrap_or(node.cached_size)
+                        && size < open_file.fetch_status().await?.size)
+                };
+                writer.require_explicit_truncation(caller, size, may_be_rollback).await?;
+                open_file.file.clone()
+            }
+            None => self.client.open_key(node.get_file_key()?).await.map_err(convert_error)?,
+        };
+        let (file, locks) = self.locks.bind_change(caller.thread_id, &file).await?;
+        locks.run_change(async { file.truncate(size).await.map(drop).map_err(convert_error) }).await
+    }
+}

@@ -1,0 +1,577 @@
+//! Unpacks the kernel's requests, and passes them to the layers.
+
+pub(crate) mod attributes;
+pub(crate) mod open;
+
+use std::ffi::OsStr;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Instant;
+
+use bytes::Bytes;
+use fuser::asynchronous::{
+    AsyncFilesystem, AttrResponse, DirEntList, DirEntListBuilder, EntryResponse, LockResponse,
+    OpenResponse, ReadResponse, RequestContext, StatfsResponse, WriteData,
+};
+use fuser::{
+    CopyFileRangeFlags, Errno, FallocateFlags, FileHandle, FopenFlags, Forget, INodeNo, InitFlags,
+    KernelConfig, LockOwner, LockType, Mode, OpenAccMode, OpenFlags, Owner, RenameFlags,
+    SecurityContext, SetAttr, Whence, WriteFlags,
+};
+use piecelog_client::{ByteRange, Client};
+use piecelog_proto::log::locks::LockKind;
+use piecelog_proto::namespace::{self, ExpectedEntry};
+
+use crate::caller::helper_threads::is_own_thread;
+use crate::caller::system_call::MAX_REQUEST_BYTES;
+use crate::error::Result;
+use crate::files::Files;
+use crate::files::handles::OpenFile;
+use crate::files::writer::WritePart;
+use crate::kernel_cache::KernelState;
+use crate::kernel_cache::attributes::VersionStatus;
+use crate::locks::Locks;
+use crate::locks::requests::{LockRequest, WHOLE_FILE};
+use crate::namespace::Namespace;
+use crate::namespace::open_permissions::require_open_permission;
+
+const REQUIRED_CAPABILITIES: InitFlags = InitFlags::FUSE_POSIX_LOCKS
+    .union(InitFlags::FUSE_FLOCK_LOCKS)
+    .union(InitFlags::FUSE_ATOMIC_O_TRUNC)
+    .union(InitFlags::FUSE_AUTO_INVAL_DATA)
+    .union(InitFlags::FUSE_PARALLEL_DIROPS)
+    // The kernel would otherwise clear a setuid bit by storing its cached mode.
+    .union(InitFlags::FUSE_HANDLE_KILLPRIV)
+    .union(InitFlags::FUSE_MAX_PAGES);
+/// The most readahead and release requests that the kernel has outstanding.
+const MAX_BACKGROUND_REQUEST_COUNT: u16 = 256;
+/// The handle of the descriptors that helper threads open. No open file has it.
+const HELPER_HANDLE: FileHandle = FileHandle(0);
+const HELPER_OPEN_FLAGS: FopenFlags = FopenFlags::FOPEN_DIRECT_IO
+    .union(FopenFlags::FOPEN_KEEP_CACHE)
+    .union(FopenFlags::FOPEN_NOFLUSH);
+
+pub(crate) struct Dispatcher {
+    client: Client,
+    kernel: Arc<KernelState>,
+    files: Arc<Files>,
+    locks: Arc<Locks>,
+    namespace: Namespace,
+}
+
+impl Dispatcher {
+    pub(crate) fn new(client: Client, kernel: Arc<KernelState>, files: Arc<Files>) -> Self {
+        let locks = Arc::new(Locks::new(client.clone(), kernel.clone(), files.clone()));
+        let namespace =
+            Namespace::new(client.clone(), kernel.clone(), files.clone(), locks.clone());
+        Self { client, kernel, files, locks, namespace }
+    }
+}
+
+impl AsyncFilesystem for Dispatcher {
+    async fn init(&self, config: &mut KernelConfig) -> io::Result<()> {
+        // The parts of one call must arrive in order, and while its thread waits.
+        config.remove_capabilities(InitFlags::FUSE_ASYNC_DIO);
+        config.set_max_write(MAX_REQUEST_BYTES).expect("the size is within the limit of fuser");
+        config.set_max_background(MAX_BACKGROUND_REQUEST_COUNT).expect("the count is positive");
+        config
+            .add_capabilities(REQUIRED_CAPABILITIES)
+            .map_err(|missing| io::Error::other(format!("the kernel lacks {missing:?}")))
+    }
+
+    async fn lookup(
+        &self,
+        context: &RequestContext,
+        parent: INodeNo,
+        name: &OsStr,
+    ) -> Result<EntryResponse> {
+        if let Some(update) = self.kernel.cache.lookups.find_update(context.pid()) {
+            return self.kernel.build_update_entry(update);
+        }
+        self.kernel.wait_for_read_guard().await;
+        self.namespace.look_up_name(context.pid(), parent, name).await
+    }
+
+    async fn forget(&self, forgets: &[Forget]) {
+        let mut nodes = self.kernel.nodes.lock();
+        forgets.iter().for_each(|forget| nodes.forget_lookups(forget.ino(), forget.nlookup()));
+    }
+
+    async fn getattr(
+        &self,
+        context: &RequestContext,
+        number: INodeNo,
+        handle: Option<FileHandle>,
+    ) -> Result<AttrResponse> {
+        if let Some(response) = self.kernel.find_update_response(context.pid()) {
+            return response;
+        }
+        let _caller = handle.map(|_| self.kernel.cache.lookups.register_caller(context.pid()));
+        // The kernel names a handle only for `lseek`, and before a read without direct I/O.
+        self.get_attributes(context.pid(), number, handle.is_some()).await
+    }
+
+    async fn setattr(
+        &self,
+        context: &RequestContext,
+        number: INodeNo,
+        changes: SetAttr,
+        handle: Option<FileHandle>,
+        _kill_suid_gid: bool,
+    ) -> Result<AttrResponse> {
+        self.set_attributes(context.pid(), number, changes, handle).await
+    }
+
+    async fn statfs(&self, _: &RequestContext, _: INodeNo) -> Result<StatfsResponse> {
+        Ok(self.namespace.get_statistics().await)
+    }
+
+    async fn mkdir(
+        &self,
+        context: &RequestContext,
+        parent: INodeNo,
+        name: &OsStr,
+        mode: Mode,
+        _umask: Mode,
+        creator: Owner,
+        _: &[SecurityContext<'_>],
+    ) -> Result<EntryResponse> {
+        let path = self.namespace.build_path(parent, name)?;
+        let directory = self.kernel.get_node(parent)?;
+        let creation = self.namespace.create_directory(&directory, path, mode, creator);
+        self.locks.run_under_process_locks(context.pid(), creation).await
+    }
+
+    async fn create(
+        &self,
+        context: &RequestContext,
+        parent: INodeNo,
+        name: &OsStr,
+        mode: Mode,
+        _umask: Mode,
+        flags: OpenFlags,
+        _kill_suid_gid: bool,
+        creator: Owner,
+        _: &[SecurityContext<'_>],
+    ) -> Result<(EntryResponse, OpenResponse)> {
+        let exist_ok = flags.0 & libc::O_EXCL == 0;
+        if flags.acc_mode() == OpenAccMode::O_RDWR {
+            self.kernel.require_read_guard()?;
+        }
+        self.files.held_files.require_capacity()?;
+        let deadline = Instant::now() + self.client.options().timeout;
+        let (node, flags, (handle, response)) = loop {
+            let (path, mut flags) = (self.namespace.build_path(parent, name)?, flags);
+            let creation = async {
+                self.namespace.link_backup(context.pid(), &path).await?;
+                self.namespace
+                    .create_file(&self.kernel.get_node(parent)?, path, mode, creator, exist_ok)
+                    .await
+            };
+            let (mut node, is_new) =
+                self.locks.run_under_process_locks(context.pid(), creation).await?;
+            if is_new {
+                // Others may have written to the file since its creation.
+                flags.0 &= !libc::O_TRUNC;
+            } else if self.namespace.has_inode_details() {
+                let caller = namespace::Owner { user_id: creator.uid, group_id: creator.gid };
+                require_open_permission(
+                    context.pid(),
+                    caller,
+                    &self.kernel.get_node(parent)?,
+                    &node,
+                    flags,
+                )?;
+            }
+            match self.open_node(context.pid(), &mut node, flags).await {
+                // Another client has removed the file before its hold, and the kernel would retry only once.
+                Err(Errno::ENOENT) if Instant::now() < deadline => {}
+                Err(error) => return Err(self.namespace.request_new_lookup(&node, error)),
+                Ok(open) => break (node, flags, open),
+            }
+        };
+        let status = match OpenFile::from_node(&node).filter(|file| file.is_snapshot()) {
+            Some(file) => file.fetch_status().await?,
+            None => VersionStatus::default(),
+        };
+        let (number, entry) = self.namespace.register_node(node, status);
+        self.files.track_open(number, handle, flags).await?;
+        Ok((entry, response))
+    }
+
+    async fn unlink(&self, context: &RequestContext, parent: INodeNo, name: &OsStr) -> Result<()> {
+        let child = self.namespace.build_path(parent, name)?;
+        let (path, tagged_file) =
+            (child.path.clone(), self.namespace.hold_tagged_file(&child.path).await?);
+        let locked_files = self.locks.list_process_locks(context.pid());
+        let removal = self.namespace.remove_path(child, ExpectedEntry::AnyFile, locked_files);
+        self.locks.run_under_process_locks(context.pid(), removal).await?;
+        if let Some(file) = tagged_file {
+            self.namespace.removed_files.insert_file(context.pid(), path, file);
+        }
+        Ok(())
+    }
+
+    async fn rmdir(&self, context: &RequestContext, parent: INodeNo, name: &OsStr) -> Result<()> {
+        let child = self.namespace.build_path(parent, name)?;
+        let expected = self
+            .namespace
+            .directory_lookups
+            .find_expected_entry(context.pid(), child.path.as_str());
+        let removal = self.namespace.remove_path(
+            child,
+            expected,
+            self.locks.list_process_locks(context.pid()),
+        );
+        self.locks.run_under_process_locks(context.pid(), removal).await
+    }
+
+    async fn rename(
+        &self,
+        context: &RequestContext,
+        parent: INodeNo,
+        name: &OsStr,
+        new_parent: INodeNo,
+        new_name: &OsStr,
+        flags: RenameFlags,
+        _: Option<Owner>,
+    ) -> Result<()> {
+        let source = self.namespace.build_path(parent, name)?;
+        let target = self.namespace.build_path(new_parent, new_name)?;
+        let locked_files = self.locks.list_process_locks(context.pid());
+        let rename = self.namespace.rename_path(source, target, flags, locked_files);
+        self.locks.run_under_process_locks(context.pid(), rename).await
+    }
+
+    async fn opendir(&self, _: &RequestContext, _: INodeNo, _: OpenFlags) -> Result<OpenResponse> {
+        Ok(OpenResponse::new(
+            self.namespace.listings.insert_item(Arc::default()),
+            FopenFlags::empty(),
+        ))
+    }
+
+    async fn readdir(
+        &self,
+        _: &RequestContext,
+        number: INodeNo,
+        handle: FileHandle,
+        offset: u64,
+        mut builder: DirEntListBuilder,
+    ) -> Result<DirEntList> {
+        let listing = self.namespace.listings.get_item(handle)?;
+        if offset == 0 || listing.lock().is_empty() {
+            let entries = self.namespace.list_directory(number).await?;
+            *listing.lock() = entries;
+        }
+        let listing = listing.lock();
+        for (index, (name, ino, file_type)) in listing.iter().enumerate().skip(offset as usize) {
+            if builder.add(index as u64 + 1, name, *ino, *file_type).is_err() {
+                break;
+            }
+        }
+        Ok(builder.build())
+    }
+
+    async fn releasedir(&self, _: INodeNo, handle: FileHandle, _: OpenFlags) -> Result<()> {
+        self.namespace.listings.remove_item(handle).map(drop)
+    }
+
+    async fn open(
+        &self,
+        context: &RequestContext,
+        number: INodeNo,
+        flags: OpenFlags,
+        _kill_suid_gid: bool,
+    ) -> Result<OpenResponse> {
+        if self.kernel.read_guard.record_event_open(context.pid(), number)
+            || self.kernel.cache.lookups.find_update(context.pid()).is_some()
+        {
+            return Ok(OpenResponse::new(HELPER_HANDLE, HELPER_OPEN_FLAGS));
+        }
+        self.open_number(context.pid(), number, flags).await
+    }
+
+    async fn read(
+        &self,
+        context: &RequestContext,
+        number: INodeNo,
+        handle: FileHandle,
+        offset: u64,
+        size: u32,
+        _: OpenFlags,
+        owner: Option<LockOwner>,
+    ) -> Result<ReadResponse> {
+        let open_file = self.files.opens.get_item(handle)?;
+        let _token = open_file.get_writer().map(|_| self.kernel.shutdown.register_call());
+        // The kernel names an owner only in direct I/O.
+        let (key, is_direct) = (open_file.file.key(), owner.is_some());
+        if !is_direct {
+            self.kernel.cache.record_page_read(key, number);
+        }
+        let caller = self.kernel.identify_caller(context.pid(), number);
+        let file = self.locks.table.select_read_handle(&open_file, handle, owner);
+        let data = open_file
+            .read_range(&file, caller, is_direct, offset, size.into(), &self.kernel.shutdown)
+            .await;
+        if let Err(error) = data
+            && open_file.is_snapshot()
+        {
+            let size = open_file.fetch_status().await?.size;
+            self.files.fail_whole_read(context.pid(), number, size, error).await;
+        }
+        let data = data?;
+        // In any other read, an update would wait for the pages that the read has locked.
+        if is_direct && !open_file.is_snapshot() {
+            let end = if data.is_empty() { 0 } else { offset + data.len() as u64 };
+            self.files.refresh_process(&open_file, end).await;
+        }
+        Ok(ReadResponse::new(data))
+    }
+
+    async fn write(
+        &self,
+        context: &RequestContext,
+        number: INodeNo,
+        handle: FileHandle,
+        offset: u64,
+        data: WriteData,
+        _: WriteFlags,
+        flags: OpenFlags,
+        owner: Option<LockOwner>,
+    ) -> Result<u32> {
+        let _token = self.kernel.shutdown.register_call();
+        let open_file = self.files.opens.get_item(handle)?;
+        let (length, is_append) = (data.len() as u32, flags.0 & libc::O_APPEND != 0);
+        let file = async {
+            // An append overwrites nothing, and a process must be able to log that it has lost a lock.
+            let (file, locks) = if is_append {
+                (open_file.file.clone(), Default::default())
+            } else {
+                self.locks.bind_to_process_locks(context.pid(), &open_file.file).await?
+            };
+            Ok((self.locks.table.select_write_handle(&file, owner), locks))
+        };
+        let part = WritePart {
+            caller: self.kernel.identify_caller(context.pid(), number),
+            offset,
+            data: Bytes::from_owner(data),
+            is_append,
+        };
+        open_file
+            .get_writer()
+            .ok_or(Errno::EBADF)?
+            .write_part(file, part, &self.kernel.shutdown)
+            .await?;
+        let end = offset + u64::from(length);
+        self.files.record_write(open_file.file.key(), number, end).await;
+        self.files.refresh_process(&open_file, if is_append { u64::MAX } else { end }).await;
+        Ok(length)
+    }
+
+    async fn fallocate(
+        &self,
+        context: &RequestContext,
+        number: INodeNo,
+        handle: FileHandle,
+        offset: u64,
+        length: u64,
+        mode: FallocateFlags,
+    ) -> Result<()> {
+        if !mode.is_empty() {
+            return Err(Errno::EOPNOTSUPP);
+        }
+        let _token = self.kernel.shutdown.register_call();
+        let (open_file, end) = (self.files.opens.get_item(handle)?, offset.saturating_add(length));
+        let file = self.locks.table.select_write_handle(&open_file.file, None);
+        let file = file.require_leases(&self.locks.list_process_locks(context.pid()));
+        let extension = self.files.extend_file(&file, end);
+        self.locks.run_under_process_locks(context.pid(), extension).await?;
+        self.files.record_write(open_file.file.key(), number, end).await;
+        self.files.refresh_process(&open_file, end).await;
+        Ok(())
+    }
+
+    async fn lseek(
+        &self,
+        context: &RequestContext,
+        _: INodeNo,
+        handle: FileHandle,
+        offset: u64,
+        whence: Whence,
+    ) -> Result<u64> {
+        let open_file = self.files.opens.get_item(handle)?;
+        if is_own_thread(context.pid()) {
+            let writer = open_file.get_writer().ok_or(Errno::ENXIO)?;
+            return writer.append_position.find_correction().ok_or(Errno::ENXIO);
+        }
+        // Holes count as data.
+        let size = open_file.fetch_status().await?.size;
+        let position = if whence == Whence::Data { offset } else { size };
+        if offset < size { Ok(position) } else { Err(Errno::ENXIO) }
+    }
+
+    async fn copy_file_range(
+        &self,
+        context: &RequestContext,
+        _: INodeNo,
+        source: FileHandle,
+        source_offset: u64,
+        target_number: INodeNo,
+        target: FileHandle,
+        target_offset: u64,
+        length: u64,
+        _: CopyFileRangeFlags,
+    ) -> Result<u64> {
+        let (source, target) =
+            (self.files.opens.get_item(source)?, self.files.opens.get_item(target)?);
+        let range = ByteRange::new(source_offset, source_offset.saturating_add(length));
+        let bound_target = self.locks.bind_change(context.pid(), &target.file);
+        let byte_count = self
+            .files
+            .copy_range(context.pid(), &source, range, bound_target, target_offset)
+            .await?;
+        if byte_count > 0 {
+            let end = target_offset + byte_count;
+            self.files.record_write(target.file.key(), target_number, end).await;
+            self.files.refresh_process(&target, end).await;
+        }
+        Ok(byte_count)
+    }
+
+    async fn fsync(
+        &self,
+        context: &RequestContext,
+        number: INodeNo,
+        handle: FileHandle,
+        _is_data_only: bool,
+    ) -> Result<()> {
+        let open_file = self.files.opens.get_item(handle)?;
+        self.files.sync_writes(context.pid(), number, &open_file).await
+    }
+
+    async fn flush(
+        &self,
+        context: &RequestContext,
+        number: INodeNo,
+        handle: FileHandle,
+        owner: LockOwner,
+    ) -> Result<()> {
+        if is_own_thread(context.pid()) {
+            return Ok(());
+        }
+        self.kernel.record_cached_reads();
+        let open_file = self.files.opens.get_item(handle)?;
+        let result = self.files.sync_writes(context.pid(), number, &open_file).await;
+        open_file.has_closed_descriptor.store(true, Ordering::SeqCst);
+        let is_released = |request: &LockRequest| {
+            request.owner == owner && request.inode_number == open_file.inode_number
+        };
+        self.locks.release_locks(open_file.file.key(), is_released).await;
+        result.and(self.kernel.shutdown.require_running())
+    }
+
+    async fn release(
+        &self,
+        number: INodeNo,
+        handle: FileHandle,
+        _: OpenFlags,
+        _: Option<LockOwner>,
+        _needs_flush: bool,
+    ) -> Result<()> {
+        if handle == HELPER_HANDLE {
+            return Ok(());
+        }
+        let open_file = self.files.opens.remove_item(handle)?;
+        self.locks.release_locks(open_file.file.key(), |request| request.handle == handle).await;
+        self.kernel.cache.remove_open(open_file.file.key(), handle);
+        let root = open_file.root.clone();
+        if Arc::into_inner(open_file).is_some_and(|file| file.is_snapshot()) {
+            self.files.free_page_cache(number);
+        }
+        tokio::spawn(self.kernel.clone().remove_marks(number, root));
+        Ok(())
+    }
+
+    async fn getlk(
+        &self,
+        context: &RequestContext,
+        _: INodeNo,
+        handle: FileHandle,
+        owner: LockOwner,
+        start: u64,
+        last: u64,
+        lock_type: LockType,
+    ) -> Result<Option<LockResponse>> {
+        let (kind, range) = (LockKind::Fcntl, ByteRange::new(start, last + 1));
+        let inode_number = self.files.opens.get_item(handle)?.inode_number;
+        let request = LockRequest {
+            handle,
+            inode_number,
+            kind,
+            owner,
+            range,
+            lock_type,
+            process_id: 0,
+            is_ofd_wait: false,
+        };
+        self.locks
+            .find_lock_conflict(self.locks.resolve_lock_range(context.pid(), request).await?)
+            .await
+    }
+
+    async fn setlk(
+        &self,
+        context: &RequestContext,
+        number: INodeNo,
+        handle: FileHandle,
+        owner: LockOwner,
+        start: u64,
+        last: u64,
+        lock_type: LockType,
+        process_id: u32,
+        non_blocking: bool,
+    ) -> Result<()> {
+        let (kind, range) = (LockKind::Fcntl, ByteRange::new(start, last + 1));
+        let inode_number = self.files.opens.get_item(handle)?.inode_number;
+        let request = LockRequest {
+            handle,
+            inode_number,
+            kind,
+            owner,
+            range,
+            lock_type,
+            process_id,
+            is_ofd_wait: false,
+        };
+        let request = self.locks.resolve_lock_range(context.pid(), request).await?;
+        let _caller = self.kernel.cache.lookups.register_caller(context.pid());
+        self.locks.set_range_lock(context, number, request, !non_blocking).await
+    }
+
+    async fn flock(
+        &self,
+        context: &RequestContext,
+        number: INodeNo,
+        handle: FileHandle,
+        owner: LockOwner,
+        lock_type: LockType,
+        process_id: u32,
+        non_blocking: bool,
+    ) -> Result<()> {
+        let (kind, range) = (LockKind::Flock, WHOLE_FILE);
+        let inode_number = self.files.opens.get_item(handle)?.inode_number;
+        let request = LockRequest {
+            handle,
+            inode_number,
+            kind,
+            owner,
+            range,
+            lock_type,
+            process_id,
+            is_ofd_wait: false,
+        };
+        let _caller = self.kernel.cache.lookups.register_caller(context.pid());
+        self.locks.set_flock(context, number, request, !non_blocking).await
+    }
+}

@@ -1,0 +1,52 @@
+//! Open files: their reads, writes and copies.
+
+pub(crate) mod allocation;
+pub(crate) mod ambiguous_opens;
+pub(crate) mod failed_reads;
+pub(crate) mod handles;
+pub(crate) mod holds;
+pub(crate) mod open;
+pub(crate) mod parallel_readahead;
+pub(crate) mod pending_version;
+pub(crate) mod pinned_version;
+pub(crate) mod prefetch;
+pub(crate) mod status;
+pub(crate) mod unfinished_calls;
+pub(crate) mod writer;
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use piecelog_client::Client;
+
+use crate::error::Result;
+use crate::files::handles::{HandleTable, OpenFile};
+use crate::files::holds::HeldFiles;
+use crate::kernel_cache::KernelState;
+use crate::kernel_cache::inode_numbers::PrivateNumbers;
+
+/// The conditions under which a change may be sent. The layer `locks` provides them.
+pub(crate) trait ChangeGuard {
+    async fn run_change<T>(&self, change: impl Future<Output = Result<T>>) -> Result<T>;
+}
+
+pub(crate) struct Files {
+    client: Client,
+    kernel: Arc<KernelState>,
+    pub(crate) opens: HandleTable<OpenFile>,
+    pub(crate) held_files: Arc<HeldFiles>,
+    private_numbers: Mutex<PrivateNumbers>,
+}
+
+impl Files {
+    pub(crate) fn new(client: Client, kernel: Arc<KernelState>) -> Self {
+        let held_files = Arc::new(HeldFiles::new(client.clone()));
+        Self {
+            client,
+            kernel,
+            opens: HandleTable::new(),
+            held_files,
+            private_numbers: Mutex::default(),
+        }
+    }
+}

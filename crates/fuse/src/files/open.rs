@@ -1,0 +1,170 @@
+//! Opens a node, and decides whether it reads a pinned or the latest version.
+//!
+//! A node is opened again only through `/proc/PID/fd` or a bind mount of its file. Concurrent opens
+//! share its size and pages, so one that would need another version fails with `ESTALE`.
+
+use std::sync::{Arc, OnceLock};
+
+use fuser::asynchronous::OpenResponse;
+use fuser::{Errno, FileHandle, FopenFlags, INodeNo, OpenAccMode, OpenFlags};
+use piecelog_client::{File, Snapshot, VersionSelector};
+
+use crate::caller::thread_status::{StatField, find_process_id, read_stat_field};
+use crate::error::{Result, convert_error};
+use crate::files::handles::{Access, OpenFile};
+use crate::files::parallel_readahead::ParallelReadahead;
+use crate::files::pinned_version::PinnedVersion;
+use crate::files::writer::Writer;
+use crate::files::{ChangeGuard, Files};
+use crate::kernel_cache::attributes::VersionStatus;
+use crate::kernel_cache::nodes::Node;
+
+impl Files {
+    /// Reports to the kernel cache that the node `number` has just been opened with `flags`.
+    pub(crate) async fn track_open(
+        &self,
+        number: INodeNo,
+        handle: FileHandle,
+        flags: OpenFlags,
+    ) -> Result<()> {
+        let (node, open_file) = (self.kernel.get_node(number)?, self.opens.get_item(handle)?);
+        open_file.number.get_or_init(|| number);
+        let mut status = node.reported_status.unwrap_or_default();
+        if flags.0 & libc::O_TRUNC != 0 {
+            self.kernel.nodes.lock().get_node(number)?.record_size(0);
+            if status.size > 0 {
+                (status.version, status.size) = (status.version.next(), 0);
+                self.refresh_process(&open_file, 0).await;
+            }
+        }
+        if !open_file.is_snapshot() && flags.acc_mode() != OpenAccMode::O_WRONLY {
+            self.kernel.cache.add_open(
+                &open_file.file,
+                open_file.process_id,
+                number,
+                handle,
+                status,
+            );
+        }
+        self.kernel.shutdown.require_running()
+    }
+
+    /// Opens `node`. `bind_change` returns the handle and the guard for the truncation of `O_TRUNC`.
+    pub(crate) async fn open_file<F: Future<Output = Result<(File, impl ChangeGuard)>>>(
+        &self,
+        thread_id: u32,
+        node: &mut Node,
+        flags: OpenFlags,
+        bind_change: impl FnOnce(File) -> F,
+    ) -> Result<(FileHandle, OpenResponse)> {
+        let key = node.get_file_key()?;
+        let is_read_only =
+            flags.acc_mode() == OpenAccMode::O_RDONLY && flags.0 & libc::O_TRUNC == 0;
+        if !is_read_only && node.selector.is_some() {
+            return Err(Errno::EROFS);
+        }
+        let is_snapshot = is_read_only && node.selector != Some(VersionSelector::Latest);
+        let first_open = OpenFile::from_node(node);
+        require_shareable_node(
+            first_open.as_ref().is_none_or(|file| file.is_snapshot() == is_snapshot),
+        )?;
+        if !is_snapshot && flags.acc_mode() != OpenAccMode::O_WRONLY {
+            require_shareable_node(!node.has_been_pinned)?;
+            self.kernel.require_read_guard()?;
+        }
+        let hold = self.held_files.hold_file(key).await?;
+        let (file, access) = if is_snapshot {
+            let (file, selector) =
+                (self.client.attach_file(key, 0), node.selector.clone().unwrap_or_default());
+            let reported = node.reported_status.filter(|_| first_open.is_none());
+            let snapshot = pin_with_reported_size(&file, selector, reported).await?;
+            let (file, version) = (snapshot.file().clone(), PinnedVersion::new(snapshot).await?);
+            if let Some(Access::Snapshot(first)) = first_open.as_ref().map(|file| &file.access) {
+                require_shareable_node(first.get_status().version == version.get_status().version)?;
+                first.record_reopen();
+                version.record_reopen();
+            }
+            (file, Access::Snapshot(Box::new(version)))
+        } else {
+            let file = self.client.open_key(key).await.map_err(convert_error)?;
+            if flags.0 & libc::O_TRUNC != 0 {
+                let _guard = self.kernel.shutdown.admit_request()?;
+                let (file, locks) = bind_change(file.clone()).await?;
+                let truncation = async {
+                    if file.stat().await.map_err(convert_error)?.size > 0 {
+                        file.truncate(0).await.map_err(convert_error)?;
+                    }
+                    Ok(())
+                };
+                locks.run_change(truncation).await?;
+            }
+            let is_writable = flags.0 & libc::O_ACCMODE != libc::O_RDONLY;
+            let writer =
+                Writer::new(self.kernel.options, *self.kernel.device.wait().await, is_writable);
+            (file, Access::Latest(Box::new(writer)))
+        };
+        let version = match &access {
+            Access::Snapshot(pinned) => pinned.get_status().version,
+            Access::Latest(_) => Default::default(),
+        };
+        let mut file = OpenFile {
+            file,
+            process_id: find_process_id(thread_id),
+            stack_address: read_stat_field(thread_id, StatField::StackAddress).ok(),
+            has_closed_descriptor: false.into(),
+            inode_number: node.compute_inode_number(version),
+            number: OnceLock::new(),
+            has_selected_version: is_snapshot && node.selector.is_some(),
+            access,
+            readahead: ParallelReadahead::default(),
+            root: self.kernel.cache.lookups.acquire_root().await,
+            _hold: hold,
+            _first_open: first_open.clone(),
+        };
+        let may_be_ambiguous =
+            is_read_only && node.shares_number_across_versions() && first_open.is_none();
+        let is_ambiguous = may_be_ambiguous && self.has_ambiguous_descriptor(&file).await;
+        // Until the file is in the table, a concurrent open would not find it.
+        let mut private_numbers = self.private_numbers.lock();
+        if is_ambiguous || may_be_ambiguous && self.has_ambiguous_open(&file) {
+            file.inode_number = private_numbers.allocate_number();
+        }
+        let file = Arc::new(file);
+        node.first_open = Some(Arc::downgrade(first_open.as_ref().unwrap_or(&file)) as _);
+        node.is_pinned = Some(is_snapshot);
+        node.has_been_pinned |= is_snapshot;
+
+        // Direct I/O also makes the kernel refuse shared mappings. Writing back their whole pages
+        // would overwrite the bytes of other writers.
+        let direct_flags = FopenFlags::FOPEN_DIRECT_IO | FopenFlags::FOPEN_PARALLEL_DIRECT_WRITES;
+        let open_flags = if is_snapshot { FopenFlags::empty() } else { direct_flags };
+        let handle = self.opens.insert_item(file);
+        Ok((handle, OpenResponse::new(handle, open_flags)))
+    }
+}
+
+fn require_shareable_node(is_shareable: bool) -> Result<()> {
+    if is_shareable {
+        return Ok(());
+    }
+    tracing::warn!(
+        "refusing to reopen a file at another version; open its path in a directory of the mount"
+    );
+    Err(Errno::ESTALE)
+}
+
+/// Pins `selector`, or the `reported` version if the size has changed since. `sendfile`, `splice`,
+/// `copy_file_range` and `mmap` use the size that the kernel fetched earlier in the same `open`.
+async fn pin_with_reported_size(
+    file: &File,
+    selector: VersionSelector,
+    reported: Option<VersionStatus>,
+) -> Result<Snapshot> {
+    let snapshot = file.pin(selector).await.map_err(convert_error)?;
+    match reported.filter(|status| status.size != snapshot.size()) {
+        Some(status) => {
+            file.pin(VersionSelector::Number(status.version)).await.map_err(convert_error)
+        }
+        None => Ok(snapshot),
+    }
+}

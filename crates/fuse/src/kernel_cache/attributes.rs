@@ -1,0 +1,97 @@
+//! The attributes that the kernel receives for a node.
+
+use std::time::{Duration, SystemTime};
+
+use fuser::{FileAttr, FileType};
+use piecelog_client::{EntryKind, FileStatus, Version};
+use piecelog_proto::limits::MAX_FILE_BYTES;
+use piecelog_proto::namespace::{ModificationTime, Owner};
+use rustix::process::{getgid, getuid};
+
+use crate::kernel_cache::nodes::Node;
+
+/// `st_blksize`, by which programs such as `cp` size their buffers.
+const PREFERRED_IO_BYTES: u32 = 1 << 20;
+
+/// The attributes of one version of a file.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) struct VersionStatus {
+    pub(crate) version: Version,
+    pub(crate) size: u64,
+    pub(crate) commit_unix_ms: u64,
+}
+
+impl VersionStatus {
+    /// What a terminated mount leaves in the kernel.
+    pub(crate) const FINAL: Self =
+        Self { version: Version(u64::MAX), size: MAX_FILE_BYTES, commit_unix_ms: 0 };
+
+    pub(crate) fn increment_time(self, distance_ms: u64) -> Self {
+        Self { commit_unix_ms: self.commit_unix_ms + distance_ms, ..self }
+    }
+
+    /// Returns the commit time since the epoch, with a fraction of a millisecond that names the version.
+    pub(crate) fn compute_unique_time(self) -> Duration {
+        Duration::from_millis(self.commit_unix_ms)
+            + Duration::from_nanos(self.version.0 % 999_999 + 1)
+    }
+}
+
+impl From<FileStatus> for VersionStatus {
+    fn from(status: FileStatus) -> Self {
+        Self { version: status.version, size: status.size, commit_unix_ms: status.modified_unix_ms }
+    }
+}
+
+pub(crate) fn get_file_type(kind: EntryKind) -> FileType {
+    if kind == EntryKind::Directory { FileType::Directory } else { FileType::RegularFile }
+}
+
+pub(crate) fn build_attributes(node: &Node, status: VersionStatus) -> FileAttr {
+    let (ino, kind) = (node.compute_inode_number(status.version), get_file_type(node.entry.kind));
+    let modified = node.entry.modified;
+    let time = convert_from_unix_ns(if modified.version == status.version {
+        modified.unix_ns
+    } else {
+        ModificationTime::from_unix_ms(status.commit_unix_ms).unix_ns
+    });
+    let changed_unix_ms = match node.entry.kind {
+        EntryKind::File(_) => node.details.changed_unix_ms.max(Some(status.commit_unix_ms)),
+        EntryKind::Directory => node.details.changed_unix_ms,
+    };
+    let changed = changed_unix_ms.map_or(modified, ModificationTime::from_unix_ms);
+    let owner = node.get_owner();
+    FileAttr {
+        ino,
+        size: status.size,
+        blocks: status.size.div_ceil(512),
+        atime: time,
+        mtime: time,
+        ctime: convert_from_unix_ns(changed.unix_ns),
+        crtime: time,
+        kind,
+        perm: node.entry.mode,
+        nlink: (!node.is_unlinked).into(),
+        uid: owner.user_id,
+        gid: owner.group_id,
+        rdev: 0,
+        blksize: PREFERRED_IO_BYTES,
+        flags: 0,
+    }
+}
+
+fn convert_from_unix_ns(unix_ns: i64) -> SystemTime {
+    let distance = Duration::from_nanos(unix_ns.unsigned_abs());
+    if unix_ns < 0 { SystemTime::UNIX_EPOCH - distance } else { SystemTime::UNIX_EPOCH + distance }
+}
+
+/// Returns the owner of the entries that have none.
+pub(crate) fn get_default_owner() -> Owner {
+    Owner { user_id: getuid().as_raw(), group_id: getgid().as_raw() }
+}
+
+impl Node {
+    pub(crate) fn get_owner(&self) -> Owner {
+        self.details.owner.unwrap_or_else(get_default_owner)
+    }
+}

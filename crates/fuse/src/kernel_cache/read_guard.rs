@@ -1,0 +1,291 @@
+//! Updates the kernel's size and pages of a file before a call reads the latest version from them.
+//!
+//! `sendfile`, `splice`, `copy_file_range` and asynchronous reads can return without a FUSE request.
+//! Every read does cause a fanotify permission event, and waits for the response. journal/mount.md has
+//! the rejected designs.
+
+use std::hash::BuildHasher;
+use std::os::fd::{AsRawFd, BorrowedFd, RawFd};
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, OnceLock, mpsc};
+use std::{io, mem, thread};
+
+use fuser::{Errno, INodeNo};
+use futures::future::join_all;
+use nix::sys::fanotify::{
+    EventFFlags, Fanotify, FanotifyEvent, FanotifyResponse, InitFlags, MarkFlags, MaskFlags,
+    Response,
+};
+use parking_lot::{Mutex, RwLock};
+use rustc_hash::{FxBuildHasher, FxHashMap};
+use rustix::fs::{CWD, SeekFrom, seek};
+use tokio::runtime::{Builder, Runtime};
+use tokio::sync::SetOnce;
+
+use crate::caller::cached_status::read_cached_status;
+use crate::caller::helper_threads::start_helper_thread;
+use crate::caller::stop::restart_call;
+use crate::caller::system_call::{ReadKind, classify_read};
+use crate::error::Result;
+use crate::kernel_cache::KernelState;
+use crate::kernel_cache::access_events::{AccessEvents, AccessMarks};
+use crate::kernel_cache::event_marks::MarkRemoval;
+use crate::kernel_cache::guard_holder::{MAX_EVENT_DESCRIPTOR, start_holder, watch_unmount};
+use crate::kernel_cache::nodes::Node;
+use crate::kernel_cache::service_manager::store_groups;
+
+/// A response wakes all callers that wait on its group, so the nodes are spread over several. By
+/// default, Linux allows 128 groups per user, and `access_events` has another.
+const GROUP_COUNT: usize = 3;
+
+#[derive(Default)]
+pub(crate) struct ReadGuard {
+    is_running: SetOnce<bool>,
+    pub(crate) access_events: AccessEvents,
+    /// For each listening thread, the nodes of the events that it is receiving, in their order.
+    event_nodes: Mutex<FxHashMap<u32, Vec<INodeNo>>>,
+    pub(crate) mark_removals: OnceLock<mpsc::Sender<MarkRemoval>>,
+    /// Limits the closed nodes in `mark_removals` to one, so that they delay no lock.
+    pub(crate) removal_lock: tokio::sync::Mutex<()>,
+    /// A listener holds it from its check of `delayed_events` until it has added the marks.
+    pub(crate) addition_lock: RwLock<()>,
+    /// For each node with a read barrier, the threads whose events wait for its end.
+    pub(crate) delayed_events: Mutex<FxHashMap<INodeNo, FxHashMap<u32, mpsc::Sender<()>>>>,
+}
+
+/// Returns the index of the group that receives the later events of the node `number`.
+pub(crate) fn select_group(number: INodeNo) -> usize {
+    FxBuildHasher.hash_one(number) as usize % GROUP_COUNT
+}
+
+impl ReadGuard {
+    pub(crate) fn is_listener(&self, thread_id: u32) -> bool {
+        self.event_nodes.lock().contains_key(&thread_id)
+    }
+
+    /// Returns whether `thread_id` opens the node `number` by receiving an event.
+    pub(crate) fn record_event_open(&self, thread_id: u32, number: INodeNo) -> bool {
+        self.event_nodes.lock().get_mut(&thread_id).map(|nodes| nodes.push(number)).is_some()
+    }
+}
+
+impl KernelState {
+    pub(crate) async fn start_read_guard(self: &Arc<Self>, directory: PathBuf) {
+        let (kernel, access_group) = (self.clone(), self.read_guard.access_events.create_group());
+        let start = move || start_listeners(&kernel, &directory, access_group);
+        let result = start_helper_thread(start, drop).await;
+        if let Err(error) = &result
+            && !self.options.allow_cached_size
+        {
+            tracing::warn!(%error, "{MISSING_GUARD_MESSAGE}");
+        }
+        let _ = self.read_guard.is_running.set(result.is_ok());
+    }
+
+    /// Returns `None` unless the node `number` has a barrier, whose end disconnects the receiver.
+    pub(crate) fn delay_event(
+        &self,
+        number: INodeNo,
+        thread_id: u32,
+    ) -> Option<mpsc::Receiver<()>> {
+        let (sender, receiver) = mpsc::channel();
+        self.read_guard.delayed_events.lock().get_mut(&number)?.insert(thread_id, sender);
+        Some(receiver)
+    }
+
+    /// Must precede each lookup, because a file that is opened before the start causes no events.
+    pub(crate) async fn wait_for_read_guard(&self) {
+        self.read_guard.is_running.wait().await;
+    }
+
+    /// Fails if a descriptor that reads the latest version could return an earlier one.
+    pub(crate) fn require_read_guard(&self) -> Result<()> {
+        if self.read_guard.is_running.get() == Some(&true) || self.options.allow_cached_size {
+            return Ok(());
+        }
+        tracing::error!("{MISSING_GUARD_MESSAGE}");
+        Err(Errno::EPERM)
+    }
+}
+
+const MISSING_GUARD_MESSAGE: &str = "cannot use fanotify, so the mount refuses to open a file \
+    read-write or as NAME@; run it as root within fs.fanotify.max_user_groups and \
+    fs.inotify.max_user_instances, or pass --allow-cached-size";
+
+fn start_listeners(
+    kernel: &Arc<KernelState>,
+    directory: &Path,
+    access_group: Option<RawFd>,
+) -> io::Result<()> {
+    // The kernel would allow the calls that do not fit into a limited queue.
+    let flags =
+        InitFlags::FAN_CLASS_CONTENT | InitFlags::FAN_REPORT_TID | InitFlags::FAN_UNLIMITED_QUEUE;
+    // A blocking open would wait for the holder of a lease.
+    let event_flags = EventFFlags::O_RDONLY | EventFFlags::O_NONBLOCK | EventFFlags::O_CLOEXEC;
+    let create_group = |_| Fanotify::init(flags, event_flags);
+    let groups: Arc<[_]> = (0..GROUP_COUNT).map(create_group).collect::<nix::Result<_>>()?;
+    let unmount_watch = watch_unmount(directory)?;
+    store_groups(&unmount_watch, &groups);
+    start_holder(unmount_watch, groups.clone())?;
+    // Without them, the mount notices only the readers that send a request.
+    let access_marks =
+        access_group.and_then(|group| AccessMarks::duplicate_group(group).ok()).map(Arc::new);
+    kernel.start_mark_removals(groups.clone(), access_marks.clone())?;
+    for index in 0..GROUP_COUNT {
+        let runtime = Builder::new_current_thread().enable_time().build()?;
+        let listener = Arc::new(Listener {
+            kernel: kernel.clone(),
+            groups: groups.clone(),
+            access_marks: access_marks.clone(),
+            index,
+        });
+        thread::Builder::new().spawn(move || listener.receive_events(&runtime))?;
+    }
+    let flags = MarkFlags::FAN_MARK_ADD | MarkFlags::FAN_MARK_FILESYSTEM;
+    Ok(groups[0].mark(flags, MaskFlags::FAN_ACCESS_PERM, CWD, Some(directory))?)
+}
+
+/// Receives the events of the group at `index`. The first event of each node goes to group 0.
+struct Listener {
+    kernel: Arc<KernelState>,
+    groups: Arc<[Fanotify]>,
+    access_marks: Option<Arc<AccessMarks>>,
+    index: usize,
+}
+
+impl Listener {
+    fn receive_events(self: Arc<Self>, runtime: &Runtime) {
+        let thread_id = rustix::thread::gettid().as_raw_pid() as u32;
+        let take_nodes =
+            || mem::take(self.kernel.read_guard.event_nodes.lock().entry(thread_id).or_default());
+        take_nodes();
+        loop {
+            // The kernel denies a call whose event it cannot deliver.
+            let events = self.groups[self.index].read_events().unwrap_or_else(|error| {
+                tracing::warn!(%error, "refusing a read whose event cannot be received");
+                Vec::new()
+            });
+            let events: Vec<_> = events.into_iter().zip(take_nodes()).collect();
+            // A response would wake the other callers, whose arguments are then unreadable.
+            let kinds = runtime.block_on(join_all(events.iter().map(|(event, number)| {
+                classify_read(self.kernel.identify_caller(event.pid() as u32, *number))
+            })));
+            for ((event, number), kind) in events.into_iter().zip(kinds) {
+                PendingRead { listener: self.clone(), event, number }.check_call(kind);
+            }
+        }
+    }
+}
+
+/// A call on the node `number` that waits for its response. Unless allowed, it fails with `EPERM`.
+struct PendingRead {
+    listener: Arc<Listener>,
+    event: FanotifyEvent,
+    number: INodeNo,
+}
+
+impl PendingRead {
+    fn check_call(self, kind: io::Result<ReadKind>) {
+        let kernel = self.listener.kernel.clone();
+        let (options, thread_id) = (kernel.options, self.event.pid() as u32);
+        let guard = kernel.read_guard.addition_lock.read();
+        if let Some(barrier_end) = kernel.delay_event(self.number, thread_id) {
+            return drop(thread::Builder::new().spawn(move || {
+                let _ = barrier_end.recv();
+                self.allow_after_barrier(thread_id, kind);
+            }));
+        }
+        let is_pinned = self.update_node(|node| node.is_pinned == Some(true));
+        if let Some(marks) = self.listener.access_marks.as_ref().filter(|_| is_pinned) {
+            let _ = marks.add_mark(self.get_file());
+        }
+        // A failure costs only time.
+        let _ = self.move_later_events(is_pinned);
+        drop(guard);
+        match if is_pinned { Ok(ReadKind::Direct) } else { kind } {
+            Ok(ReadKind::Direct) => self.allow_call(),
+            Ok(_) if self.get_file().as_raw_fd() > MAX_EVENT_DESCRIPTOR => {
+                tracing::warn!(thread_id, "refusing over {MAX_EVENT_DESCRIPTOR} concurrent copies");
+            }
+            Ok(kind) => drop(thread::Builder::new().spawn(move || {
+                if let Err(error) = self.allow_after_update(thread_id, kind) {
+                    tracing::warn!(thread_id, %error, "refusing a read that uses a cached size");
+                }
+            })),
+            Err(error) if options.accept_unknown_call(thread_id, &error).is_ok() => {
+                self.allow_call();
+            }
+            Err(_) => {}
+        }
+    }
+
+    fn allow_after_barrier(&self, thread_id: u32, kind: io::Result<ReadKind>) {
+        if !matches!(kind, Ok(ReadKind::Copy { .. })) {
+            return self.allow_call();
+        }
+        // The kernel has clamped the copy to the size of the previous version.
+        if let Err(error) = restart_call(thread_id, || self.send_response(Response::FAN_DENY)) {
+            tracing::warn!(thread_id, %error, "refusing a copy whose version a lock has advanced");
+        }
+    }
+
+    fn allow_after_update(&self, thread_id: u32, kind: ReadKind) -> io::Result<()> {
+        let cached_size = read_cached_status(self.get_file(), Path::new(""))?.stx_size;
+        let min_size = self.update_node(|node| node.min_sizes.insert(thread_id, u64::MAX));
+        // The mount updates the size and the pages before it answers a seek.
+        let size = seek(self.get_file(), SeekFrom::End(0));
+        // The kernel clamped a copy before the event, and only a restart tells to which size.
+        if let ReadKind::Copy { offset } = kind
+            && size.is_ok_and(|size| offset < size)
+            && offset >= cached_size.min(min_size.unwrap_or(0))
+        {
+            return restart_call(thread_id, || self.send_response(Response::FAN_DENY));
+        }
+        self.update_node(|node| node.min_sizes.remove(&thread_id));
+        size?;
+        self.allow_call();
+        Ok(())
+    }
+
+    /// Moves the node's events from group 0 to its own group. A pinned version needs none.
+    fn move_later_events(&self, is_pinned: bool) -> nix::Result<()> {
+        self.update_node(|node| node.has_marks = true);
+        let add_mark = |index: usize, flags| {
+            let flags = flags | MarkFlags::FAN_MARK_ADD;
+            let group = &self.listener.groups[index];
+            group.mark(flags, MaskFlags::FAN_ACCESS_PERM, self.get_file(), None::<&Path>)
+        };
+        if !is_pinned {
+            let index = select_group(self.number);
+            if index == self.listener.index {
+                return Ok(());
+            }
+            add_mark(index, MarkFlags::empty())?;
+        }
+        add_mark(0, MarkFlags::FAN_MARK_IGNORED_MASK | MarkFlags::FAN_MARK_IGNORED_SURV_MODIFY)
+    }
+
+    fn update_node<T: Default>(&self, update: impl FnOnce(&mut Node) -> T) -> T {
+        self.listener.kernel.nodes.lock().get_node(self.number).map(update).unwrap_or_default()
+    }
+
+    fn allow_call(&self) {
+        self.send_response(Response::FAN_ALLOW);
+    }
+
+    /// The kernel rejects every response but the first.
+    fn send_response(&self, response: Response) {
+        let response = FanotifyResponse::new(self.get_file(), response);
+        let _ = self.listener.groups[self.listener.index].write_response(response);
+    }
+
+    fn get_file(&self) -> BorrowedFd<'_> {
+        self.event.fd().expect("an unlimited queue reports no overflow")
+    }
+}
+
+impl Drop for PendingRead {
+    fn drop(&mut self) {
+        self.send_response(Response::FAN_DENY);
+    }
+}

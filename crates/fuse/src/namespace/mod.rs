@@ -1,0 +1,60 @@
+//! Names, directories, and the attributes that the root group stores.
+
+pub(crate) mod attribute_changes;
+pub(crate) mod directory_lookups;
+pub(crate) mod entries;
+pub(crate) mod inode_details;
+pub(crate) mod listings;
+pub(crate) mod lookup_retries;
+pub(crate) mod open_permissions;
+pub(crate) mod recreated_files;
+pub(crate) mod statistics;
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use parking_lot::Mutex;
+use piecelog_admin::SpaceStatus;
+use piecelog_client::Client;
+
+use crate::files::Files;
+use crate::files::handles::HandleTable;
+use crate::kernel_cache::KernelState;
+use crate::locks::Locks;
+use crate::namespace::directory_lookups::DirectoryLookups;
+use crate::namespace::listings::Listing;
+use crate::namespace::lookup_retries::RetriedPaths;
+use crate::namespace::recreated_files::RemovedFiles;
+
+pub(crate) struct Namespace {
+    client: Client,
+    kernel: Arc<KernelState>,
+    files: Arc<Files>,
+    locks: Arc<Locks>,
+    pub(crate) listings: HandleTable<Mutex<Listing>>,
+    pub(crate) directory_lookups: DirectoryLookups,
+    pub(crate) removed_files: RemovedFiles,
+    retried_paths: RetriedPaths,
+    space_cache: tokio::sync::Mutex<Option<(Instant, SpaceStatus)>>,
+}
+
+impl Namespace {
+    pub(crate) fn new(
+        client: Client,
+        kernel: Arc<KernelState>,
+        files: Arc<Files>,
+        locks: Arc<Locks>,
+    ) -> Self {
+        Self {
+            client,
+            kernel,
+            files,
+            locks,
+            listings: HandleTable::new(),
+            directory_lookups: DirectoryLookups::default(),
+            removed_files: RemovedFiles::default(),
+            retried_paths: RetriedPaths::default(),
+            space_cache: tokio::sync::Mutex::default(),
+        }
+    }
+}
