@@ -3,9 +3,9 @@
 Independent tests reported these, but had no time to show that they break a promise.
 
 - `close`, `statx` and `sendfile` still run on runtime threads.
-- Not reproduced: a commit that stalls inside its leader for a lease timeout may outlive its lock (`bug-mount-expired-writer-damages-journal.md`). No test stalls a leader between the renewal and the proposal.
-- Not reproduced: `status` counts freed chunks beyond 2^25 rows of a log group (`bug-status-counts-freed-chunks.md`). No test has that many.
-- Not reproduced: a former member of b3dce38 deletes its shard of an undecodable piece (`bug-slot-change-overwrites-shard.md`). A simulated cluster cannot run that release.
+- Not reproduced: a commit that stalls inside its leader for a lease timeout may outlive its lock (`mount-locks/mount-expired-writer-damages-journal.md`). No test stalls a leader between the renewal and the proposal.
+- Not reproduced: `status` counts freed chunks beyond 2^25 rows of a log group (`monitoring/status-counts-freed-chunks.md`). No test has that many.
+- Not reproduced: a former member of b3dce38 deletes its shard of an undecodable piece (`storage/slot-change-overwrites-shard.md`). A simulated cluster cannot run that release.
 - `status` says `healthy` while a removal waits for an unreadable piece.
 - By the code, the check of a removal counts the parts on a disk that has failed at run time until its node marks one piece as corrupt. A node without another working disk does so only when a read fails.
 - A holder that is up but silent costs the check of a removal 3 s for each page of pieces.

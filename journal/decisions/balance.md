@@ -59,7 +59,7 @@ job to a few nodes, so we chose the last design. Changing groups without steerin
 
 On disks that are overwritten within seconds, the simulator showed a move in nearly every second. The tolerance
 therefore widens by the share overwritten in the last 20 s (no longer for a lasting difference:
-bug-k48-spread-under-overwrites.md). It also showed targets that had space by their live
+../bugs/storage/spread-under-overwrites.md). It also showed targets that had space by their live
 bytes but not after the overhead of their store, so a target's free bytes now limit a move. A new node that
 still overflowed blocked its groups for ever, until a full former member was allowed to resume its slot.
 

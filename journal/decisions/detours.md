@@ -36,4 +36,4 @@ took at most 374 ms while the packets to any one node were dropped (one run of e
 - Long polls probed a follower once a second, which cannot meet a limit of 1 s. They now probe every 750 ms,
   and each probe adds a keepalive to the leader. A waiting client thus sends 2.7 frames a second instead of 1.
 - Long polls bypass the relay's batches, because an unanswered batch delays later commits by up to 20 ms.
-- A leader saw a relayed read as a node's, so it [did not count](bug-k47-relayed-reads-do-not-count.md) toward compaction.
+- A leader saw a relayed read as a node's, so it [did not count](../bugs/rpc/relayed-reads-do-not-count.md) toward compaction.

@@ -176,7 +176,7 @@ The holder first polled each group's `fdinfo` for the mark of the superblock. Th
 The holder and the closing process could not be killed. The holder now waits for inotify's `IN_UNMOUNT`.
 
 Any other reader of that `fdinfo` can hit the same deadlock. Marks that pin their inodes and are flushed periodically would avoid it, but a read
-during the flush could then see the ignore mark of group 0 and miss the mark of its own group. [A later change](bug-k22-fdinfo-deadlock.md) removes each mark instead.
+during the flush could then see the ignore mark of group 0 and miss the mark of its own group. [A later change](../bugs/mount/fdinfo-deadlock.md) removes each mark instead.
 
 If every process with the groups is killed, Linux allows the reads, and no user-space design changes that.
 

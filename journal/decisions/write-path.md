@@ -46,7 +46,7 @@ The 4 KiB writers took almost as long as the large ones on written blocks. One w
 | Busy polling for up to 500 µs | `single` | 1.23 ms, 1.0 cores | 0.82 ms, 3.0 cores |
 | | `small`, 384 in flight | 53,000/s, 4.5 cores | 53,500/s, 4.4 cores |
 
-- The earlier trial of `O_DIRECT` (`baseline.md`) gained nothing because it still blocked a pool thread:
+- The earlier trial of `O_DIRECT` (`../measurements/baseline.md`) gained nothing because it still blocked a pool thread:
   1.46 against 1.51 ms. Buffered writes through io_uring go to a kernel thread, and gained 6% on a shared
   machine. Only the combination removes the wakeups.
 - A direct write can outlive a killed process, so recovery waits for a lock that the write's file holds.

@@ -84,7 +84,7 @@ literal and borrowed it again in a later field; with the applier waiting to writ
 stopped. The single-threaded simulator cannot show this.
 
 **Disks.** Run 10 filled 138 of 150 GB with an empty compaction backlog: cold blocks crept toward 2.5
-times their visible bytes while the budget was unused. `compaction.md` has the new ranking. The other
+times their visible bytes while the budget was unused. `../decisions/compaction.md` has the new ranking. The other
 half of the growth is each reader's pin, so usage is a sawtooth with the period of a scan. The full run
 therefore got 12 GiB per node instead of 7, and scans short enough for three periods.
 

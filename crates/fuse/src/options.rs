@@ -9,11 +9,11 @@ use crate::error::Result;
 #[derive(Clone, Copy, Debug, Default)]
 pub struct MountOptions {
     /// Accepts calls whose length cannot be determined. It is off because other writes may then
-    /// land in the middle of a large call (journal/mount.md); turn it on for io_uring, or where the
+    /// land in the middle of a large call (journal/decisions/mount.md); turn it on for io_uring, or where the
     /// mount may not trace its callers, if no concurrent calls overlap or append.
     pub allow_split_calls: bool,
     /// Accepts the kernel's cached file size where the mount cannot correct it. It is off because a
-    /// copy may then end early (journal/mount.md); turn it on to open files read-write without
+    /// copy may then end early (journal/decisions/mount.md); turn it on to open files read-write without
     /// `CAP_SYS_ADMIN`, if no program splices from a file that another is changing.
     pub allow_cached_size: bool,
     pub allow_other: bool,

@@ -8,7 +8,7 @@
 and from then on serves it without asking the store.
 
 **Fix.** The reader ignores fsspec's block list and its `close` hook. It stores each block with a SHA-256 digest of the cluster,
-file, version, index and data. This replaces the label file of [the earlier design](fsspec-paths-and-writers.md).
+file, version, index and data. This replaces the label file of [the earlier design](../../decisions/fsspec-paths-and-writers.md).
 
 **Cost.** One digest per block read, not timed. A completely cached file needs the cluster to open. Old cache directories should
 be cleared, because fsspec still serves their complete files.

@@ -8,7 +8,7 @@ ignored `fs.transaction`.
 **Cause.** fsspec never asks the store about a completely cached file, `OpenFile.__exit__` only calls `close`, and a transaction
 knows only writers.
 
-**Fix.** No cache file counts as complete ([K93](bug-k93-blockcache-returns-zeros.md)). During an exception, `close` looks for
+**Fix.** No cache file counts as complete ([K93](blockcache-returns-zeros.md)). During an exception, `close` looks for
 `OpenFile.__exit__` on the stack; the exception alone would also discard a file that a handler closes on purpose. In a
 transaction, `copy` writes through a writer, and `mv`, `rm` and `rmdir` are refused. Deferring them was rejected: a later writer
 of the same path would open the file that is about to be moved.

@@ -6,7 +6,7 @@
 
 **Fix.** A second record per URL holds the version of which fsspec has received ranges. Its whole-file requests for another version get 409. If the URL changes first, the record is closed with a placeholder, so a program that only calls `cat` keeps getting each version. Both sides write the record with `only_if_first`, which decides a race. No format changed.
 
-Refusing every request of fsspec once the URL has changed needed no record, but would have broken all polling with `cat`. journal/gateway.md shows why nothing identifies one handle, which is also why the 409 is permanent.
+Refusing every request of fsspec once the URL has changed needed no record, but would have broken all polling with `cat`. journal/decisions/gateway.md shows why nothing identifies one handle, which is also why the 409 is permanent.
 
 **Test.** `test_fsspec_read_of_the_whole_file_mixes_no_versions`, which fails without the fix.
 

@@ -1,6 +1,6 @@
 # A stale open contradicted what the client had seen of an ancestor
 
-**Found by** an independent test of `bug-stale-open-after-failed-change.md`. The previous release has all three cases, and that fix gave the first two more triggers.
+**Found by** an independent test of `stale-open-after-failed-change.md`. The previous release has all three cases, and that fix gave the first two more triggers.
 
 | Symptom: a stale open returns a removed file | Cause | Fix |
 |---|---|---|

@@ -6,7 +6,7 @@
 
 **Cause.** Each sent all settings without a condition.
 
-**Fix.** The command reads the settings after the leader's revision, and repeats both if another change came first ([delayed changes](bug-delayed-admin-change.md)).
+**Fix.** The command reads the settings after the leader's revision, and repeats both if another change came first ([delayed changes](delayed-admin-change.md)).
 
 **Tests.** `concurrent_changes_of_different_settings_both_take_effect`.
 

@@ -4,7 +4,7 @@
 
 **Symptom.** Two nodes moved together as copies. After a power loss, the old machines booted before the third node, and one version number got two contents.
 
-**Cause.** A regression of [K19's fix](bug-k19-majority-address-change.md). Before it, the move never completed.
+**Cause.** A regression of [K19's fix](majority-address-change.md). Before it, the move never completed.
 
 **Fix.** The file `addresses` records the ctime of the directory's lock file. A file-level copy takes no part in the exchange of addresses until an operator deletes that record. Announcements to former addresses were rejected, because the originals may boot first.
 

@@ -1,6 +1,6 @@
 # Three commands grow with the limits of one client or file
 
-**Suspected** in [bounded log work](bounded-log-work.md): ending a lease with 262,144 pins, completing a collective tag of 1,048,576 ranks, and
+**Suspected** in [bounded log work](../../decisions/bounded-log-work.md): ending a lease with 262,144 pins, completing a collective tag of 1,048,576 ranks, and
 applying 524,288 runs in one block. The question was whether they stop a log group or cause an election.
 
 Measured on a shared machine with a load of about three times its cores, so the times are high:

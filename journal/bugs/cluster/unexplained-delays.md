@@ -1,6 +1,6 @@
 # Two unexplained delays that did not repeat
 
-**Found by** independent fault runs (verification.md, "Not explained"). One aborted about 30 s into a cut-off of the root
+**Found by** independent fault runs (../../decisions/verification.md, "Not explained"). One aborted about 30 s into a cut-off of the root
 leader (K27). In another, the wait for a healthy status after a power loss took three minutes too long (K28).
 
 **Attempt to reproduce.** A debug build, three nodes, on a shared and overloaded machine:

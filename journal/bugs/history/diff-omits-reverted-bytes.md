@@ -11,4 +11,4 @@ the oldest contiguous version. Conditional writes compare with the latest versio
 **Tests.** `diff_of_held_versions_has_the_bytes_that_are_zero_again`. The property tests required only the bytes that differ; they now
 require all written bytes. Both fail without the fix.
 
-**Cost.** For writes pruned below feature level 3, such a diff may include later truncations; see [false conflicts](bug-k17-false-conflicts.md).
+**Cost.** For writes pruned below feature level 3, such a diff may include later truncations; see [false conflicts](false-conflicts.md).

@@ -6,7 +6,7 @@ and the snapshot then gave `VersionExpired`.
 **Cause.** The next renewal carried a settlement, so its answer waited for a commit, and the client sent nothing more. The leader aged the
 lease although the group could commit nothing.
 
-**Fix.** Leases age by the [service clock](bug-k67-pause-expires-tags.md), which stops behind an unapplied clock command. Once any lease
+**Fix.** Leases age by the [service clock](pause-expires-tags.md), which stops behind an unapplied clock command. Once any lease
 has been silent for half its timeout, each scan proposes such a command. More frequent renewals by the client would not have protected
 the clients of the previous release.
 

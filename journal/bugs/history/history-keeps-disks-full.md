@@ -1,6 +1,6 @@
 # Writes did not resume on disks that history had filled (documented retention)
 
-**Found by** a rerun of the stress script that had led to [the release of dead chunks](dead-chunks.md), at a quarter of its size: a file of 300 MiB on three
+**Found by** a rerun of the stress script that had led to [the release of dead chunks](../../decisions/dead-chunks.md), at a quarter of its size: a file of 300 MiB on three
 disks of 512 MiB. After 171 MiB of random overwrites, writes got `NoSpace` for over 180 s, although the retention window is 60 s. b3dce38 does the same.
 
 **Cause.** Not compaction, whose backlog was 0. A version also stays for 24 hours while less than the history size, by default 256 MiB, has been written since.

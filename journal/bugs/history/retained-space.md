@@ -34,6 +34,6 @@ The test of random overwrites had lost its small pieces too, and now runs with b
 | Suspicion | Result |
 |---|---|
 | Ended leases are not in the memory estimate | Confirmed: 500,000 leases with one live write each took 352 bytes each, and the estimate was 82. From feature level 3, each is charged 270 bytes (`ended_leases_are_charged_while_their_pieces_are_live`) |
-| An image of a hole stays live beyond a truncated size | Only the property test makes such an image, because [compaction keeps holes](dead-chunks.md). Not run |
+| An image of a hole stays live beyond a truncated size | Only the property test makes such an image, because [compaction keeps holes](../../decisions/dead-chunks.md). Not run |
 | The root keeps the IDs of departed nodes | It needs them to refuse those nodes, and there is one for each replacement. Not run |
 | Disk usage was not flat in the full-size run | That run needs its machines, and was not repeated |

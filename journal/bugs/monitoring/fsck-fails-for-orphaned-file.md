@@ -1,6 +1,6 @@
 # `fsck` failed for ever on a file that a recovery before the upgrade had revived
 
-**Found by** an independent test of operations. It is a regression of the check of removed files (`bug-fsck-skips-removed-files.md`).
+**Found by** an independent test of operations. It is a regression of the check of removed files (`fsck-skips-removed-files.md`).
 
 **Symptom.** At format version 2, the survivor of a log group missed a removal whose pieces were then reclaimed. After `node recover` and `upgrade`,
 `fsck` reported an unreadable `removed file ID`, which no command could remove.

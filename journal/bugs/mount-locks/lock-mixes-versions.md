@@ -38,7 +38,7 @@ Independent tests of that fix found three more cases.
 
 A test of these fixes still mixed the parent's versions if it had once had a lock, or read pages that a child had cached. An unlock now ends the exemption of its
 process and invalidates the attributes, and they are not cached while a process locks an inherited descriptor. The test is
-`test_lock_keeps_the_version_that_the_parent_reads_after_an_unlock`. A process that uses only cached pages has [its own entry](bug-lock-moves-pin-in-use.md).
+`test_lock_keeps_the_version_that_the_parent_reads_after_an_unlock`. A process that uses only cached pages has [its own entry](lock-moves-pin-in-use.md).
 
 That test also reported the wait for a slow `sendfile`, which ends in `ENOLCK`. Skipping that descriptor would give stale reads under the lock, and advancing it in
 the background was not tried. `test_blocked_sendfile_does_not_fail_the_lock_of_another_descriptor` is expected to fail.

@@ -1,6 +1,6 @@
 # A shared lock moved a pin that was in use
 
-**Found by** independent tests of the fixes to the mount. [K89](bug-k89-lock-mixes-versions.md) has the earlier cases.
+**Found by** independent tests of the fixes to the mount. [K89](lock-mixes-versions.md) has the earlier cases.
 
 ## A process that has read only cached pages
 

@@ -6,7 +6,7 @@
 
 **Cause.** SQLite locks its pending byte, locks its shared range, and unlocks the pending byte. If that unlock fails, it considers itself unlocked, and never releases the shared range.
 Once the lease has expired, that range refuses each new lock of the process. For other databases, this is a regression of the fix in
-[bug-mount-attached-read-outlives-shared-lock.md](bug-mount-attached-read-outlives-shared-lock.md).
+[mount-attached-read-outlives-shared-lock.md](mount-attached-read-outlives-shared-lock.md).
 
 **Open.** No fix was tried. The mount could ignore the expired shared ranges of a holder with a failed request. But a program that still relies on them could then combine the states
 before and after another machine's transaction, which is worse than an error.

@@ -3,7 +3,7 @@
 **Found by** an independent test of the mount, which paused all nodes at each of 9 lock calls of SQLite, in 3 journal modes.
 
 **Symptom.** An outage beyond `--timeout` fails a commit, and no lease expires. Afterwards, other databases of the process give `SQLITE_CANTOPEN`, and other files `ESTALE`, in 12 of the 27 cases.
-The next statement or the close of the failed connection ends that. It is a regression of the fix in [bug-mount-failed-release-unfences-sqlite.md](bug-mount-failed-release-unfences-sqlite.md).
+The next statement or the close of the failed connection ends that. It is a regression of the fix in [mount-failed-release-unfences-sqlite.md](mount-failed-release-unfences-sqlite.md).
 
 **Cause.** The unlock of the pending byte fails. SQLite keeps its shared range, considers itself the exclusive holder, and repeats the unlock only at its next statement. Until then, the mount fences the process.
 

@@ -6,7 +6,7 @@
 that lacks `CAP_SYS_ADMIN`, which therefore refuses such opens by default.
 
 The only exact design delays each write until every mount has been told. That is the lock on the write path that the store exists to avoid, and a paused mount would still
-outlive it (mount.md, "The last 250 ms"). Nothing new was built.
+outlive it (../../decisions/mount.md, "The last 250 ms"). Nothing new was built.
 
 **Test.** `test_fionread_reflects_a_completed_write`, expected to fail.
 

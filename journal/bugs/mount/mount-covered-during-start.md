@@ -1,6 +1,6 @@
 # A mount that is covered during its start puts its guard on the other file system
 
-**Found by** an independent test of `bug-guard-on-parent-file-system.md`. The code before that fix has it too. **Open.**
+**Found by** an independent test of `guard-on-parent-file-system.md`. The code before that fix has it too. **Open.**
 
 **Symptom.** Two mounts started at once on one directory. In 3 of 40 starts, both reported success, and reads hung or got `EPERM`.
 

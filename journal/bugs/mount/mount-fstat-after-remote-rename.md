@@ -4,7 +4,7 @@
 
 **Symptom.** Machine A has a file open. B renames it, and runs `chmod` and `utime`. `fstat` on A keeps the old mode and time. The size and the data are right.
 
-**Cause.** `refresh_open_entry` finds the entry by its path. The root group has no index from files to paths (`namespace.md`).
+**Cause.** `refresh_open_entry` finds the entry by its path. The root group has no index from files to paths (`../../decisions/namespace.md`).
 
 **Fix.** Not tried. It needs that index in the root's state and a new request. Failing `fstat` with `ESTALE` instead would break
 every reader of a file that is published by a rename.

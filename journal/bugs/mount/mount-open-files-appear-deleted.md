@@ -3,7 +3,7 @@
 **Found by** an independent test of the connectors: after any lookup of its path, `/proc/self/exe` of a program on the mount ends in `(deleted)`.
 
 **Cause.** Each lookup returns a new node, so `fuse_dentry_revalidate` invalidates the entry that the open file uses. That node is what gives each open its own version
-(mount.md, "One version per reader"), and a name has only one valid entry.
+(../../decisions/mount.md, "One version per reader"), and a name has only one valid entry.
 
 Reusing the node for `stat` would help only until the next open of the path. It was not tried.
 

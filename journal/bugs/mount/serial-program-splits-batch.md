@@ -5,7 +5,7 @@
 **Symptom.** With `--batch-writes`, a serial program that was linked with parallel HDF5 wrote ten mostly constant datasets. Its file became 13 versions, of which 12 were unreadable.
 With data that does not repeat, the zero padding of its metadata still gave 3 versions.
 
-**Cause.** The [detection of fill values](bug-batched-fill-values.md) takes every process that has loaded `libmpi` for one of several ranks.
+**Cause.** The [detection of fill values](batched-fill-values.md) takes every process that has loaded `libmpi` for one of several ranks.
 
 **No fix yet.** The mount could also require a launcher's variable, such as `PMI_RANK` or `PMIX_RANK`, in the environment of the process. That was not built: under
 any launcher that the list omits, fill values would again overwrite the data of other ranks, and there was no time to test launchers. Reverting the detection has the

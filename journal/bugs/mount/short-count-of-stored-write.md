@@ -7,7 +7,7 @@ and returns the count so far.
 
 | Option | Result |
 |---|---|
-| Commit at the last request | The same loop then reports a failed commit as a short write of data that was never stored (mount.md, "Whole calls") |
+| Commit at the last request | The same loop then reports a failed commit as a short write of data that was never stored (../../decisions/mount.md, "Whole calls") |
 | **Replace the count and the position through `ptrace`** | Chosen. It was first rejected, because nothing announces the failure, so the mount must attach to every write with several requests |
 
 **Cost.** A thread and a stop of the caller for each such write. In alternating calls on an overloaded machine, with a debug build, the median rose from 16.0 to

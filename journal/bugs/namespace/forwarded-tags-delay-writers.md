@@ -8,4 +8,4 @@
 
 **Test.** `tags_delay_no_write_without_a_link_to_the_root_leader` is expected to fail.
 
-**Cost.** This is a cost of [confirming the path](bug-path-selects-version-after-replacement.md), which ends a wrong answer, so that fix stays.
+**Cost.** This is a cost of [confirming the path](path-selects-version-after-replacement.md), which ends a wrong answer, so that fix stays.

@@ -1,6 +1,6 @@
 # `ls --long` can show a version that the path never had (open)
 
-**Found by** the search for the mistake of `bug-stale-read-selects-version-after-rename.md`.
+**Found by** the search for the mistake of `../client/stale-read-selects-version-after-rename.md`.
 
 **Symptom.** A file is replaced after its directory was listed, and then written through a handle. `ls --long`, `ls --json` and the gateway's
 directory listing show that version and size under the old path. This was reproduced in a simulated cluster only.

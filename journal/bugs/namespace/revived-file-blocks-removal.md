@@ -1,6 +1,6 @@
 # A file that a recovery revived blocks a removal before the upgrade (open)
 
-**Found by** an independent test of `bug-removal-drops-absent-disks.md`, whose fix caused it.
+**Found by** an independent test of `../storage/removal-drops-absent-disks.md`, whose fix caused it.
 
 **Symptom.** At format version 2, the survivor of a log group misses the deletion of a file whose space is then freed. After `node recover`, `node remove` of any
 storage node waits, although `status` and `fsck` are clean. No data is lost, and `piecelog upgrade` ends the wait within 2 s.

@@ -1,6 +1,6 @@
 # A voter keeps the history of a revived group (detected, but open)
 
-**Found by** the independent test that found [K61](bug-k61-former-member-revives-group.md), as a lead.
+**Found by** the independent test that found [K61](former-member-revives-group.md), as a lead.
 
 **Symptom.** A replica commits entries in a second instance of its group, and then rejoins the first. It counts as caught up, and `status` is
 healthy. It answers stale reads from the other history, and would answer all reads as the leader. b3dce38 could revive such an instance

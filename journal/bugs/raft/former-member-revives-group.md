@@ -43,4 +43,4 @@ the resumption now expects the wait. An unassigned replica stays on its disk whi
 **Limit.** If a quorum of an old membership is restored from copies of that time, and the others still have their
 old disks or are declared lost by an operator, no node that they can reach knows better.
 
-A rollback that an earlier release has already caused can leave a [diverged voter](bug-diverged-voter.md).
+A rollback that an earlier release has already caused can leave a [diverged voter](diverged-voter.md).

@@ -1,6 +1,6 @@
 # A new root leader dropped nodes that had failed during their handover
 
-**Found by** an independent test of `bug-removal-ignores-handover.md`.
+**Found by** an independent test of `../storage/removal-ignores-handover.md`.
 
 **Symptom.** Three removed nodes hand over the only copies from returned disks. They crash together with the log nodes, which restart
 12 s earlier. The nodes were dropped and did not start, so 8 of 24 files stayed unreadable.

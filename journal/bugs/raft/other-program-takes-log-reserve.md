@@ -1,6 +1,6 @@
 # Another program takes the log's reserve (open)
 
-**Found by** the simulator (log-reserve.md).
+**Found by** the simulator (../../decisions/log-reserve.md).
 
 **Symptom.** While another program takes all free space on two log nodes, their groups stop committing until space is freed.
 In the test, with segments of 128 KiB, that happened after 80 more commands. Nothing is lost.

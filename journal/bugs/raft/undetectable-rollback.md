@@ -1,6 +1,6 @@
 # A rollback that no survivor can detect, and the wait that limits it (open)
 
-**Found by** the design review of the restart rules (restart-rules.md).
+**Found by** the design review of the restart rules (../../decisions/restart-rules.md).
 
 **Symptoms.**
 
@@ -20,7 +20,7 @@ there would widen K4 from a snapshot of about two seconds to any snapshot of the
 `a_bare_majority_resumes_after_repeated_power_losses` fails, and with one node down, any restart of a second would stop the
 group until an operator declares the first lost. That declaration accepts the same loss. The change was not kept.
 
-**What was narrowed.** The watermark (bug-k64-shortened-log-passes-as-intact.md) detects lost or corrupt batches unless it falls
+**What was narrowed.** The watermark (shortened-log-passes-as-intact.md) detects lost or corrupt batches unless it falls
 back together with them, or they are from the last 100 ms or so.
 
 **Tests,** both expected to fail: `a_disk_that_ignored_its_last_flushes_waits_for_the_third_member` and

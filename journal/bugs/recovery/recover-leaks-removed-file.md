@@ -11,4 +11,4 @@
 **Tests.** `a_recovery_deletes_exactly_the_removed_files_that_its_survivor_still_has` and `deleted_files_exclude_every_file_that_can_still_be_used`.
 
 **Cost.** A recovery takes one commit for each range of removed IDs, and one scan of the namespace for every 1,024 ranges; not timed.
-An interrupted command had [a bug of its own](bug-repeated-recovery-skips-deletions.md).
+An interrupted command had [a bug of its own](repeated-recovery-skips-deletions.md).

@@ -4,7 +4,7 @@
 
 **Symptom.** Groups that had moved while the survivor was down ended without data.
 
-**Cause.** That of [K66](bug-k66-recovery-deletes-moved-data.md), for the hosts of Raft groups.
+**Cause.** That of [K66](recovery-deletes-moved-data.md), for the hosts of Raft groups.
 
 **Fix.** That of K66. The finder's script passes with it.
 

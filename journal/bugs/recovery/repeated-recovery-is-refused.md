@@ -1,6 +1,6 @@
 # `node recover` refused the repetition that it had asked for
 
-**Found by** an independent test of the fix in `bug-repeated-recovery-skips-deletions.md`.
+**Found by** an independent test of the fix in `repeated-recovery-skips-deletions.md`.
 
 **Symptom.** An unrelated node was down, so the command rebuilt a group and ended as incomplete. Its repetition said that a lost node answers.
 A removed file stayed in its log group, and `fsck` failed on it for ever.

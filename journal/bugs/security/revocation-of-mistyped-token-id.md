@@ -2,7 +2,7 @@
 
 **Found by** an independent test, as a lead. The command reported success, and the intended token stayed valid.
 
-**Cause.** The root group cannot know [a token whose creation was lost](bug-recovery-leaves-irrevocable-token.md), so it registers and revokes any ID.
+**Cause.** The root group cannot know [a token whose creation was lost](../recovery/recovery-leaves-irrevocable-token.md), so it registers and revokes any ID.
 
 **Fix.** The command first requires that `token ls` lists such a name.
 

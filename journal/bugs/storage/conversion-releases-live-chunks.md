@@ -13,4 +13,4 @@ fetch answered "not found" if the copy replaced the shard just after the read. I
 **Test.** `a_release_frees_no_live_chunk_of_a_copy_that_replaces_a_shard` uses real threads, and failed in 11 of 11 runs with two
 acquisitions.
 
-**Cost.** The translation of chunks to stripes now holds the catalog's lock. Writes show no cost in [the comparison](cost-of-fixes.md), which has no conversion.
+**Cost.** The translation of chunks to stripes now holds the catalog's lock. Writes show no cost in [the comparison](../../measurements/cost-of-fixes.md), which has no conversion.

@@ -1,6 +1,6 @@
 # A crashed writer delays a drain by the lease timeout (open)
 
-**Found by** an independent test of `bug-removal-ignores-handover.md`, whose fix caused it.
+**Found by** an independent test of `removal-ignores-handover.md`, whose fix caused it.
 
 **Symptom.** After SIGKILL of a writer of coded pieces, `node drain` took 61 to 64 s instead of 2 s. Its message advised removing
 unreadable files, and did not mention absent disks, whose return makes them readable.

@@ -12,4 +12,4 @@
 
 **Cost.** The command contacts every member twice. A drained node that gets a new disk needs `node activate`.
 
-**Regression.** A node that had drained itself after a disk failure stayed drained with its new disk. [K108](bug-k108-disk-failure-fills-coded-cluster.md) has the fix.
+**Regression.** A node that had drained itself after a disk failure stayed drained with its new disk. [K108](disk-failure-fills-coded-cluster.md) has the fix.

@@ -4,7 +4,7 @@
 
 **Symptom.** A node drained itself after its only disk had failed. `node drain` then exited with 0, but the node became active with a new disk.
 
-**Cause.** A regression of the [fix for cancelled removals](bug-drain-cancels-removal.md): the leader logged no drain of any draining
+**Cause.** A regression of the [fix for cancelled removals](drain-cancels-removal.md): the leader logged no drain of any draining
 node, so the root group kept the mark of a drain that ends with the disk fault.
 
 **Fix.** The leader omits the command only if an operator has caused the drain.

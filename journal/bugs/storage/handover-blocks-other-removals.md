@@ -1,6 +1,6 @@
 # Before the upgrade, one handover blocks all removals (open)
 
-**Found by** an independent test of `bug-removal-ignores-handover.md`, whose fix caused it.
+**Found by** an independent test of `removal-ignores-handover.md`, whose fix caused it.
 
 **Symptom.** At format version 2, a removed node fails during its handover. `node remove` of another, empty node then waits
 without end, `piecelog upgrade` is refused, and no message named the way out. No data is lost.

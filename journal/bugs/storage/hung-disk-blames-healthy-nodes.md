@@ -9,7 +9,7 @@ did not, because the faulty one could not store their disk generations.
 **Fix.** A replica with a write that has been pending for 3 s does not report itself as caught up. While a group has such a member,
 `status` omits the members that merely lack a witness. Their `/health/ready` still fails, since no further node may be stopped, but says
 that they wait for another voter. At first it did not name that voter, and `NodeNotReady` fired for them too. Now every node's answer
-[names it](bug-ready-ignores-failed-disks.md), and the metric `ready` ignores a missing witness.
+[names it](../monitoring/ready-ignores-failed-disks.md), and the metric `ready` ignores a missing witness.
 
 The flag in probes is unchanged. A new replica accepts only the reports of peers that are caught up, so changing it could have delayed
 the replacement of the faulty node.

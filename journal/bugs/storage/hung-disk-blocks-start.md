@@ -11,7 +11,7 @@
 A timeout would treat a late disk as a failed one, and the simulator showed what follows from that. Three nodes started without their
 second disks, three others joined, the first three were drained, and then they restarted with all disks: 2 of 16 pieces were missing on
 every member of their group. A node without a disk reports its pieces as absent, so repair skips them, the change completes, and the former members
-dropped the group (since fixed: `bug-returned-disk-loses-pieces.md`). A pause of a shared volume service during a reboot would suffice for the first step. The late disk may also hold the
+dropped the group (since fixed: `returned-disk-loses-pieces.md`). A pause of a shared volume service during a reboot would suffice for the first step. The late disk may also hold the
 node's latest identity. A safe fix needs listings that say that they are incomplete, and a store that adds a disk while it runs.
 
 **Tests.** `a_node_starts_while_its_second_disk_hangs` is expected to fail.

@@ -1,6 +1,6 @@
 # A former member deleted the only copies during a rolling upgrade
 
-**Found by** an independent test of `bug-returned-disk-loses-pieces.md`.
+**Found by** an independent test of `returned-disk-loses-pieces.md`.
 
 **Symptom.** Three nodes without their second disks are drained to three nodes of b3dce38, and restart with the disks. 12 and 20 of 24 files were lost.
 

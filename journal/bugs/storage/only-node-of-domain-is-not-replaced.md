@@ -1,6 +1,6 @@
 # The only node of a failure domain is not replaced (open)
 
-**Found by** a review of the [fix for stalled disks](bug-disk-stall-drains-for-good.md).
+**Found by** a review of the [fix for stalled disks](disk-stall-drains-for-good.md).
 
 **Symptom.** Five nodes had three domains. After the disk of the third domain's only node had hung for six replacement timeouts, it
 was still a member of all ten storage groups, which thus kept two copies. It was reported for a log node, but the Raft placement only prefers

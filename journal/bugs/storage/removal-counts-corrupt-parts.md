@@ -1,6 +1,6 @@
 # A removal counted corrupt copies and shards
 
-**Found by** an independent test of `bug-removal-drops-absent-disks.md`.
+**Found by** an independent test of `removal-drops-absent-disks.md`.
 
 **Symptom.** Two nodes run without their second disks, and the third copy of a piece is corrupt. `fsck` reported it as unreadable, but `node remove`
 dropped both nodes, which then refused to start with the only valid copies. The earlier releases do the same.

@@ -1,6 +1,6 @@
 # A removal dropped nodes whose absent disks held the only copies
 
-**Found by** the review of `bug-removal-ignores-handover.md`, which left it open.
+**Found by** the review of `removal-ignores-handover.md`, which left it open.
 
 **Symptom.** Three storage nodes run with an empty mount point in place of their second disks, and are drained and removed. All commands succeeded,
 and 3 of 16 files stayed unreadable after the disks had returned, because a removed node does not start. The same holds for nodes that are down.
@@ -24,4 +24,4 @@ only for those nodes would miss an empty mount point, which counts as no failed 
 **Cost.** Each removal takes one listing of all live pieces, and at least one probe for each copied piece and four for each coded one; not timed on a large cluster. It also takes one more
 round of the root leader's loop, which is 100 ms, or 3 s if the node is silent. The leader cannot tell whose disk has an unreadable piece, so any such piece, and any log
 group without a majority, delays the drop of every removed storage node, although not its drain. If the root leader changes during the check of a node that is down, the removal needs `node remove --lost`.
-The check misses undetected corruption (`bug-removal-counts-corrupt-parts.md`), and `node drain` still succeeds without an absent disk, so run `fsck` before you erase a disk of a node that is only drained.
+The check misses undetected corruption (`removal-counts-corrupt-parts.md`), and `node drain` still succeeds without an absent disk, so run `fsck` before you erase a disk of a node that is only drained.

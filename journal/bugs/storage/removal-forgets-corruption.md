@@ -1,6 +1,6 @@
 # A restart of a holder lets a removal count its corrupt part
 
-**Found by** an independent test of `bug-removal-counts-corrupt-parts.md`. **Open.**
+**Found by** an independent test of `removal-counts-corrupt-parts.md`. **Open.**
 
 **Symptom.** A removal waited, because the only present copy of a piece was corrupt. After 5, 7 and 9 restarts of that holder, the nodes whose absent disks
 had the valid copies were dropped, in 3 of 3 runs.

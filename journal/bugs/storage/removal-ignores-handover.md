@@ -1,6 +1,6 @@
 # A removal did not wait for the handover of pieces
 
-**Found by** an independent test of `bug-returned-disk-loses-pieces.md`.
+**Found by** an independent test of `returned-disk-loses-pieces.md`.
 
 **Symptom.** Three nodes are drained without their second disks, restart with them, and are removed. `status` was healthy, both commands
 returned at once, and 10, 20 and 17 of 24 files became unreadable, because a removed node does not start.
@@ -8,7 +8,7 @@ returned at once, and 10, 20 and 17 of 24 files became unreadable, because a rem
 **Cause.** The root leader and `node drain` counted only groups, and the backlog omitted offered pieces.
 
 **Fix.** Both ask a node without groups for its piece count, and wait until it is 0. The usage reports would not do, because one from before the
-restart shows no pieces. A node that is down is dropped as before, unless it has shown pieces during this removal (see also `bug-new-leader-drops-handover.md`).
+restart shows no pieces. A node that is down is dropped as before, unless it has shown pieces during this removal (see also `../raft/new-leader-drops-handover.md`).
 `DropNodes` names the nodes, and needs feature level 3. `status` reports the pieces of a drained node, and the backlog includes offers.
 
 A member also slept 10 ms for each offered piece that it could not repair, so 100,000 of them delayed all other offers by 17 minutes. The limit is now 5 s.
@@ -22,4 +22,4 @@ although its groups replace it at once.
 
 ## Remainder
 
-Nodes that were removed while they were down or still lacked the disk showed no pieces: `bug-removal-drops-absent-disks.md`.
+Nodes that were removed while they were down or still lacked the disk showed no pieces: `removal-drops-absent-disks.md`.

@@ -1,6 +1,6 @@
 # A former member deleted the only copies, which were on a disk that had returned
 
-**Found by** the simulator, during the study of `bug-hung-disk-blocks-start.md`.
+**Found by** the simulator, during the study of `hung-disk-blocks-start.md`.
 
 **Symptom.** All storage nodes start without their second disks, which return I/O errors. Others join, the first ones are
 drained, and they restart with intact disks. Pieces are then missing on every member: 16 of 32 with six nodes.
@@ -33,4 +33,4 @@ rated that symptom as weaker. The planted bug now also disables the filter in `o
 ## Remainders
 
 An independent test of the fix found three more losses on real processes:
-`bug-old-member-confirms-offers.md`, `bug-slot-change-overwrites-shard.md` and `bug-removal-ignores-handover.md`.
+`old-member-confirms-offers.md`, `slot-change-overwrites-shard.md` and `removal-ignores-handover.md`.

@@ -7,7 +7,7 @@
 **Causes.** The returning member listed the piece while the map still showed it as down, so it was not asked for it, and the
 others skipped the piece. Members then follow only recent pieces, so nothing listed it again before the hourly full comparison.
 
-**Fix.** Repair retries a copy that a silent holder may have, [like a shard](bug-k54-k55-four-shards-are-not-rebuilt.md). The first
+**Fix.** Repair retries a copy that a silent holder may have, [like a shard](four-shards-are-not-rebuilt.md). The first
 attempt did not make the script pass, but covers a holder that never restarted: every member lists its peers again when a host of a Raft group is declared lost, as happens in each recovery. Starting
 a listing whenever `fsck` misses a piece was rejected, because under load that happens constantly.
 

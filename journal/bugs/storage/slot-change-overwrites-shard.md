@@ -1,6 +1,6 @@
 # Repair overwrote the only instance of a shard
 
-**Found by** an independent test of `bug-returned-disk-loses-pieces.md`.
+**Found by** an independent test of `returned-disk-loses-pieces.md`.
 
 **Symptom.** Eight storage nodes start without their second disks, four rounds drain and activate two nodes each, and the disks return.
 `fsck` showed repeated shards, and 5, 2 and 2 of 24 files were lost.

@@ -1,7 +1,7 @@
 # Utilizations stayed more than 10 points apart
 
 **Found by** a review of the manual, which promised 10 points and allowed 33, and by the restored simulation of growth under full load
-(bug-k49-k52-weakened-capacity-tests.md). There were two causes.
+(../tests/weakened-capacity-tests.md). There were two causes.
 
 ## Overwrites widened the tolerance for ever
 

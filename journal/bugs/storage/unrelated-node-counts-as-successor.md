@@ -9,7 +9,7 @@ the moved node declared it lost, and resumed without the writes that only it had
 
 **Fix.** The responder returns its name with its ID, and both the address and the name must match. A message from the
 supposedly wiped node withdraws the conclusion. A replica with signs of data loss ignores successors altogether
-(bug-k61-former-member-revives-group.md).
+(../raft/former-member-revives-group.md).
 
 **Test.** `only_a_successor_with_its_name_answers_for_a_wiped_node`.
 

@@ -16,4 +16,4 @@ byte, against a limit of 1.6. The test was then relaxed to bound the mean of 24 
 
 **Wrong guess.** Reusing a volume when 15% instead of 25% of it has died still reached 1.62, and wrote 3% more bytes.
 
-**Cost.** 3% more disk operations in this simulation. It was not measured on real disks, where [16 KiB](volumes.md) had cost 27%.
+**Cost.** 3% more disk operations in this simulation. It was not measured on real disks, where [16 KiB](../../decisions/volumes.md) had cost 27%.

@@ -36,7 +36,7 @@ as the manual defines utilization, from usage reports that it checks against the
 required 10 points by the lengths. A shard of one byte takes a block of 4 KiB, so nodes with equal space have unequal lengths, and only the space fills a disk.
 
 The sleep that 658277e added to `draining_the_sixth_node_converts_shards_to_copies` is removed too. Two bugs of the planner that these episodes
-showed are in bug-k48-spread-under-overwrites.md.
+showed are in ../storage/spread-under-overwrites.md.
 
 ## Metadata filled small stores (fixed)
 

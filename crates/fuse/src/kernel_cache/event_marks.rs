@@ -1,7 +1,7 @@
 //! Removes the fanotify marks of closed nodes, which keep their inodes in memory.
 //!
 //! Evictable marks would need no removal. But Linux deadlocks if a program lists them in `/proc` while
-//! their inode is evicted (journal/bug-k22-fdinfo-deadlock.md).
+//! their inode is evicted (journal/bugs/mount/fdinfo-deadlock.md).
 
 use std::path::PathBuf;
 use std::sync::{Arc, mpsc};

@@ -29,7 +29,7 @@ const RESTART_DELAY: Duration = Duration::from_secs(1);
 
 /// Returns a descriptor that becomes readable once the file system on `directory` is unmounted and all
 /// of its files are closed. The marks in a group's `fdinfo` would show that too, but reading them can
-/// deadlock in the kernel (journal/mount.md).
+/// deadlock in the kernel (journal/decisions/mount.md).
 pub(crate) fn watch_unmount(directory: &Path) -> io::Result<OwnedFd> {
     let watch = inotify::init(inotify::CreateFlags::empty())?;
     // A root is never deleted, so the first event is `IN_UNMOUNT`.

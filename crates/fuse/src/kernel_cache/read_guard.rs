@@ -1,7 +1,7 @@
 //! Updates the kernel's size and pages of a file before a call reads the latest version from them.
 //!
 //! `sendfile`, `splice`, `copy_file_range` and asynchronous reads can return without a FUSE request.
-//! Every read does cause a fanotify permission event, and waits for the response. journal/mount.md has
+//! Every read does cause a fanotify permission event, and waits for the response. journal/decisions/mount.md has
 //! the rejected designs.
 
 use std::hash::BuildHasher;

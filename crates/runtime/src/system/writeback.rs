@@ -2,7 +2,7 @@
 //!
 //! An fdatasync puts all dirty pages of its file into the disk's queue at once. A small write needs
 //! several disk requests in sequence, and each would wait for all of those pages. Here a writer
-//! has only one step in that queue, which keeps it short (`journal/overload.md`).
+//! has only one step in that queue, which keeps it short (`journal/decisions/overload.md`).
 
 use std::collections::VecDeque;
 use std::ops::Range;

@@ -1,0 +1,84 @@
+# Journal
+
+Why piecelog is built as it is, including what failed. An entry describes the code at the time of
+writing; the [architecture](../docs/architecture.md) and the other manuals describe the current product.
+
+## Decisions
+
+Each entry has a problem, the options with their numbers, and the choice.
+
+- [Balancing storage nodes by bytes](decisions/balance.md)
+- [The blocking client and the language bindings](decisions/blocking-client.md)
+- [No call holds up a log group](decisions/bounded-log-work.md)
+- [Hedging and replica choice in the client](decisions/client-hedging.md)
+- [Cluster formation and node identity](decisions/cluster-formation.md)
+- [Distributing the cluster map](decisions/cluster-map.md)
+- [Coded groups: format gate, placement and repair](decisions/coded-groups.md)
+- [The commit path](decisions/commit-path.md)
+- [One rule for compaction](decisions/compaction-rule.md)
+- [Compaction](decisions/compaction.md)
+- [Releasing the dead parts of pieces](decisions/dead-chunks.md)
+- [Detours to an unreachable leader](decisions/detours.md)
+- [Erasure coding: the code and the client](decisions/erasure-coding.md)
+- [Encoding, transport and the injected platform](decisions/foundations.md)
+- [fsspec: moves, patterns and readable writers](decisions/fsspec-paths-and-writers.md)
+- [Keeping HTTP range readers on one version](decisions/gateway.md)
+- [Who may use a lease](decisions/lease-ownership.md)
+- [Starting and finding the processes of a local cluster](decisions/local-cluster.md)
+- [The log's reserve on a full disk](decisions/log-reserve.md)
+- [Commit throughput on one file](decisions/many-commits.md)
+- [Memory under endless overwrites](decisions/memory.md)
+- [The mount](decisions/mount.md)
+- [The namespace](decisions/namespace.md)
+- [Overload and fairness](decisions/overload.md)
+- [Piece store and cleaner](decisions/piece-store.md)
+- [The Raft commit path](decisions/raft-commit-path.md)
+- [Moving Raft replicas and leaders](decisions/raft-placement.md)
+- [Scans and cold reads](decisions/read-path.md)
+- [Keeping the tags of a replaced file](decisions/replaced-files.md)
+- [Restart rules for Raft replicas](decisions/restart-rules.md)
+- [Deterministic simulation](decisions/simulation.md)
+- [The latency of one write](decisions/single-write-latency.md)
+- [Small writes](decisions/small-writes.md)
+- [Stalls when a node fails or returns](decisions/stalls.md)
+- [Storage epochs, comparison and reclamation](decisions/storage-epochs.md)
+- [Verifying reads without trusting the servers](decisions/verification.md)
+- [The versioned index](decisions/versioned-index.md)
+- [Reuse in place](decisions/volumes.md)
+- [The write path under load](decisions/write-path.md)
+
+## Measurements
+
+- [The baseline](measurements/baseline.md)
+- [What the fixes of format version 3 cost](measurements/cost-of-fixes.md)
+- [Fuzzing](measurements/fuzzing.md)
+- [Scaling to 12,000 clients](measurements/scale.md)
+- [The steady state of format version 1](measurements/segment-store-figures.md)
+
+## Bugs
+
+Each entry has a symptom, its cause, the fix and the tests. Its file name states the symptom.
+
+| Directory | Subject |
+|---|---|
+| [bindings](bugs/bindings) | Python, fsspec, C and Fortran |
+| [cli](bugs/cli) | The `piecelog` command |
+| [client](bugs/client) | Stale reads, pins, waits and configuration reloads |
+| [cluster](bugs/cluster) | Formation, node identity, addresses and upgrades |
+| [gateway](bugs/gateway) | HTTP access and signed URLs |
+| [history](bugs/history) | Versions, tags, leases and compaction |
+| [monitoring](bugs/monitoring) | `status`, `fsck`, readiness and alerts |
+| [mount](bugs/mount) | The FUSE mount |
+| [mount-locks](bugs/mount-locks) | Locks on the mount |
+| [namespace](bugs/namespace) | Paths, renames and removals |
+| [raft](bugs/raft) | Consensus and its files |
+| [recovery](bugs/recovery) | `node recover` |
+| [rpc](bugs/rpc) | Connections and relays |
+| [security](bugs/security) | Tokens, certificates and secrets |
+| [storage](bugs/storage) | Disks, repair, drains and removals |
+| [tests](bugs/tests) | Intermittent and weak tests |
+
+Suspected bugs that were not confirmed:
+
+- [Two leads that break no promise](bugs/leads-partition-and-full-upgrade.md)
+- [Leads without a reproduction on the current code](bugs/open-leads.md)
