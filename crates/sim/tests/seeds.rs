@@ -3,27 +3,7 @@
 
 use piecelog_sim::{Episode, Summary, run_seed};
 
-const SEED_COUNT: u64 = 20;
-/// The episodes that add nodes or fill the disks take five times as long.
 const LONG_SEED_COUNT: u64 = 4;
-
-fn run_seeds(episode: Option<Episode>) {
-    let seed_count = match episode {
-        Some(
-            Episode::SlotChanges
-            | Episode::IncompletePieces
-            | Episode::TwoLostDisks
-            | Episode::LostFifthShard
-            | Episode::OverwritesFillDisks
-            | Episode::OverwritesUnderLoad
-            | Episode::FullClusterGrowth
-            | Episode::FailedDataDirectory
-            | Episode::FormerMemberReturns,
-        ) => LONG_SEED_COUNT,
-        _ => SEED_COUNT,
-    };
-    check_seeds(0..seed_count, episode);
-}
 
 fn check_seeds(seeds: impl Iterator<Item = u64>, episode: Option<Episode>) {
     for seed in seeds {
@@ -40,48 +20,61 @@ fn assert_writes_and_reads(summary: &Summary) {
     );
 }
 
-#[test]
-fn a_seed_reproduces_its_run() {
-    for seed in 0..5 {
-        let [first, second] =
-            [(); 2].map(|()| run_seed(seed, None, false, None).unwrap().fingerprint);
-        assert_eq!(first, second, "seed {seed}");
-    }
+/// Defines the test `$name::seed_N` for each seed N below `$seed_count`.
+macro_rules! define_seed_tests {
+    ($name:ident, $seed_count:literal, $check_seed:expr) => {
+        mod $name {
+            use super::*;
+
+            seq_macro::seq!(SEED in 0..$seed_count {
+                #[test]
+                fn seed_~SEED() {
+                    let check_seed: fn(u64) = $check_seed;
+                    check_seed(SEED);
+                }
+            });
+        }
+    };
 }
 
+fn check_reproducibility(seed: u64) {
+    let [first, second] = [(); 2].map(|()| run_seed(seed, None, false, None).unwrap().fingerprint);
+    assert_eq!(first, second);
+}
+
+define_seed_tests!(a_seed_reproduces_its_run, 5, check_reproducibility);
+
 macro_rules! define_tests {
-    ($($name:ident: $episode:expr;)*) => {$(
-        #[test]
-        fn $name() {
-            run_seeds($episode);
-        }
+    ($($name:ident: $episode:expr, $seed_count:literal;)*) => {$(
+        define_seed_tests!($name, $seed_count, |seed| check_seeds([seed].into_iter(), $episode));
     )*};
 }
 
+// The episodes that add nodes or fill the disks take five times as long, so they have fewer seeds.
 define_tests! {
-    promises_hold_through_random_episodes: None;
-    promises_hold_through_transient_faults: Some(Episode::TransientFaults);
-    one_failed_node_causes_no_error: Some(Episode::SingleFailure);
-    a_minority_refuses_writes: Some(Episode::MinorityPartition);
-    followers_relay_to_a_leader_that_no_client_reaches: Some(Episode::UnreachableLeader);
-    a_bare_majority_resumes_after_a_power_loss: Some(Episode::BareMajority);
-    a_wiped_or_old_disk_catches_up: Some(Episode::DiskRollback);
-    a_commit_survives_the_loss_of_its_second_copy: Some(Episode::LostSecondCopy);
-    io_errors_lose_nothing: Some(Episode::IoErrors);
-    flipped_bits_are_repaired: Some(Episode::BitFlips);
-    full_disks_stay_readable_and_recover: Some(Episode::FullDisks);
-    nodes_are_replaced_online: Some(Episode::NodeReplacement);
-    drained_nodes_keep_their_pieces_until_they_are_copied: Some(Episode::EvacuationToFullDisks);
-    a_paused_writer_cannot_commit_reclaimed_pieces: Some(Episode::ExpiredLeases);
-    a_node_in_another_slot_replaces_its_shards: Some(Episode::SlotChanges);
-    orphans_block_no_change_and_wrong_shards_do_not_spread: Some(Episode::IncompletePieces);
-    redundant_data_survives_two_lost_disks: Some(Episode::TwoLostDisks);
-    a_commit_survives_the_loss_of_its_fifth_shard: Some(Episode::LostFifthShard);
-    writes_resume_after_overwrites_have_filled_the_disks: Some(Episode::OverwritesFillDisks);
-    writes_resume_after_overwrites_under_load: Some(Episode::OverwritesUnderLoad);
-    added_nodes_relieve_a_full_cluster: Some(Episode::FullClusterGrowth);
-    the_pieces_of_a_failed_disk_regain_their_redundancy: Some(Episode::FailedDataDirectory);
-    a_former_member_revives_no_group: Some(Episode::FormerMemberReturns);
+    promises_hold_through_random_episodes: None, 20;
+    promises_hold_through_transient_faults: Some(Episode::TransientFaults), 20;
+    one_failed_node_causes_no_error: Some(Episode::SingleFailure), 20;
+    a_minority_refuses_writes: Some(Episode::MinorityPartition), 20;
+    followers_relay_to_a_leader_that_no_client_reaches: Some(Episode::UnreachableLeader), 20;
+    a_bare_majority_resumes_after_a_power_loss: Some(Episode::BareMajority), 20;
+    a_wiped_or_old_disk_catches_up: Some(Episode::DiskRollback), 20;
+    a_commit_survives_the_loss_of_its_second_copy: Some(Episode::LostSecondCopy), 20;
+    io_errors_lose_nothing: Some(Episode::IoErrors), 20;
+    flipped_bits_are_repaired: Some(Episode::BitFlips), 20;
+    full_disks_stay_readable_and_recover: Some(Episode::FullDisks), 20;
+    nodes_are_replaced_online: Some(Episode::NodeReplacement), 20;
+    drained_nodes_keep_their_pieces_until_they_are_copied: Some(Episode::EvacuationToFullDisks), 20;
+    a_paused_writer_cannot_commit_reclaimed_pieces: Some(Episode::ExpiredLeases), 20;
+    a_node_in_another_slot_replaces_its_shards: Some(Episode::SlotChanges), 4;
+    orphans_block_no_change_and_wrong_shards_do_not_spread: Some(Episode::IncompletePieces), 4;
+    redundant_data_survives_two_lost_disks: Some(Episode::TwoLostDisks), 4;
+    a_commit_survives_the_loss_of_its_fifth_shard: Some(Episode::LostFifthShard), 4;
+    writes_resume_after_overwrites_have_filled_the_disks: Some(Episode::OverwritesFillDisks), 4;
+    writes_resume_after_overwrites_under_load: Some(Episode::OverwritesUnderLoad), 4;
+    added_nodes_relieve_a_full_cluster: Some(Episode::FullClusterGrowth), 4;
+    the_pieces_of_a_failed_disk_regain_their_redundancy: Some(Episode::FailedDataDirectory), 4;
+    a_former_member_revives_no_group: Some(Episode::FormerMemberReturns), 4;
 }
 
 /// The known issues below must not hide another failure, or one of every seed.
