@@ -2,6 +2,7 @@
 
 import json
 import os
+import random
 import signal
 import socket
 import subprocess
@@ -37,9 +38,12 @@ class Cluster:
     def stop(self):
         subprocess.run(["piecelog", "cluster", "down", "--dir", self.directory], check=True)
 
-    def kill_node(self, index):
+    def get_process_ids(self):
         nodes = json.loads((self.directory / "cluster.json").read_text())["nodes"]
-        os.kill(nodes[index]["pid"], signal.SIGKILL)
+        return [node["pid"] for node in nodes]
+
+    def kill_node(self, index):
+        os.kill(self.get_process_ids()[index], signal.SIGKILL)
 
     def get_environment(self):
         return {**os.environ, **OPEN_MPI_VARIABLES, "PIECELOG_CONFIG": str(self.config)}
@@ -59,16 +63,22 @@ class Cluster:
     def restart_with_new_ca_and_addresses(self):
         paths = [self.directory / "cluster.json", self.config, *self.directory.glob("nodes/*.toml")]
         nodes = json.loads(paths[0].read_text())["nodes"]
-        listeners = {node["address"]: socket.create_server(("127.0.0.1", 0)) for node in nodes}
+        host = choose_loopback_address()
+        listeners = {node["address"]: socket.create_server((host, 0)) for node in nodes}
         self.stop()
         for step in ["trust", "issue", "finish"]:
             self.run_command("rotate-ca", "--dir", self.directory, step)
         for old_address, listener in listeners.items():
             with listener:
-                new_address = f"127.0.0.1:{listener.getsockname()[1]}"
+                new_address = f"{host}:{listener.getsockname()[1]}"
             for path in paths:
                 path.write_text(path.read_text().replace(f'"{old_address}"', f'"{new_address}"'))
         self.start()
+
+
+def choose_loopback_address():
+    """Returns a random loopback address, on which no parallel test can take a released port."""
+    return ".".join(["127", *(str(random.SystemRandom().randint(1, 254)) for _ in range(3))])
 
 
 def wait_until(condition, timeout=60):
@@ -144,12 +154,10 @@ def republished_path(client, directory):
 
 
 @pytest.fixture(scope="session")
-def native_environment(cluster, tmp_path_factory):
+def native_environment(cluster):
     """The environment in which to compile and run C and Fortran programs."""
-    prefix = tmp_path_factory.mktemp("prefix")
-    command = ["make", "install-fortran", "PROFILE=dev", f"PREFIX={prefix}"]
-    command += ["FFLAGS=-O2 -std=f2018 -Wall -Werror"]
-    subprocess.run(command, cwd=Path(__file__).parents[2], check=True)
+    prefix = Path(__file__).parents[3] / "target/debug/prefix"
+    assert prefix.exists(), f"{prefix} does not exist: run `scripts/test build`"
     return {**cluster.get_environment(), "PKG_CONFIG_PATH": f"{prefix}/lib/pkgconfig"}
 
 

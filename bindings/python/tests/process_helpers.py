@@ -1,9 +1,37 @@
-"""Runs parts of a test in other processes."""
+"""Pauses processes, and runs parts of a test in other processes."""
 
 import multiprocessing
+import os
+import signal
 import subprocess
 import sys
 import textwrap
+from contextlib import contextmanager
+from pathlib import Path
+
+from cluster_fixtures import wait_until
+
+
+def is_stopped(process_id):
+    return Path(f"/proc/{process_id}/stat").read_text().rpartition(") ")[2].startswith("T")
+
+
+@contextmanager
+def pause_processes(*process_ids):
+    """Stops the processes with SIGSTOP, waits until they have stopped, and resumes them on exit."""
+    try:
+        for process_id in process_ids:
+            os.kill(process_id, signal.SIGSTOP)
+        # All threads of a process continue to run until one has dequeued the signal.
+        wait_until(lambda: all(map(is_stopped, process_ids)))
+        yield
+    finally:
+        for process_id in process_ids:
+            os.kill(process_id, signal.SIGCONT)
+
+
+def pause_cluster(cluster):
+    return pause_processes(*cluster.get_process_ids())
 
 
 def run_forked(function):
