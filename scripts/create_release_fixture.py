@@ -2,11 +2,13 @@
 """Writes a small cluster with a given binary, and archives it for the test `release_fixtures`.
 
 The archive holds the configurations and data directories of nine killed nodes, and `expected.toml`
-with the SHA-256 of every version that must be readable. The same workload runs before and after
-the Raft snapshots, so both they and the write-ahead logs hold each kind of state.
+with the SHA-256 of every version that must be readable, the tokens and the signed URLs. The same
+workload runs before and after the Raft snapshots, so both they and the write-ahead logs hold each
+kind of state. One log node is killed early, so the replicas differ. The mount needs root.
 """
 
 import argparse
+import fcntl
 import hashlib
 import json
 import os
@@ -53,6 +55,11 @@ class Cluster:
             "--no-tls --retention 0s --history-size 0 --lease-timeout 1h"
         )
         cleanup.callback(self.run_command, f"cluster down --dir {directory}")
+        self.mount_point = directory / "mount"
+        self.mount_point.mkdir()
+        self.spawn_command(f"mount {self.mount_point}")
+        cleanup.callback(subprocess.run, ["umount", "--lazy", self.mount_point], check=False)
+        wait_until("the store is mounted", self.mount_point.is_mount)
         self.gateway_url = self.spawn_command("gateway --listen 127.0.0.1:0").readline().decode()
 
     def start_nodes(self, options: str = "") -> None:
@@ -82,12 +89,20 @@ class Cluster:
         assert process.stdout is not None
         return process.stdout
 
+    def record_expectation(self, table: str, **fields: str | int | bool) -> None:
+        lines = [f"{key} = {json.dumps(value, ensure_ascii=False)}" for key, value in fields.items()]
+        with (self.directory / "expected.toml").open("a") as output:
+            output.write("\n".join([f"[[{table}]]", *lines, "\n"]))
+
     def fetch_report(self, url: str) -> Any:
+        return json.loads(self.fetch_content(url))
+
+    def fetch_content(self, url: str) -> bytes:
         token = tomllib.loads((self.directory / "client.toml").read_text())["token"]
         headers = {"Authorization": f"Bearer {token}"}
         request = urllib.request.Request(self.gateway_url.strip() + url, headers=headers)
         with urllib.request.urlopen(request) as response:
-            return json.load(response)
+            return bytes(response.read())
 
 
 class File:
@@ -121,11 +136,19 @@ class File:
 
     def expect_content(self, suffix: str = "") -> None:
         """Records that the path with `suffix` must name the current version."""
-        with (self.cluster.directory / "expected.toml").open("a") as output:
-            output.write(
-                f'[[versions]]\npath = "{self.path}{suffix}"\nversion = {self.version}\n'
-                f'sha256 = "{hashlib.sha256(self.content).hexdigest()}"\n\n'
-            )
+        sha256 = hashlib.sha256(self.content).hexdigest()
+        self.cluster.record_expectation(
+            "versions", path=self.path + suffix, version=self.version, sha256=sha256
+        )
+
+    def sign_url(self) -> None:
+        report = self.cluster.fetch_report(f"/api/sign{self.path}?ttl=7d")
+        self.cluster.record_expectation(
+            "signed_urls",
+            url=report["url"].removeprefix(self.cluster.gateway_url.strip()),
+            signed_unix_ms=time.time_ns() // 1_000_000,
+            sha256=hashlib.sha256(self.content).hexdigest(),
+        )
 
 
 def write_held_versions(cluster: Cluster, directory: str) -> None:
@@ -137,7 +160,7 @@ def write_held_versions(cluster: Cluster, directory: str) -> None:
     file.write_range(MIB - 100, 300_000)
     file.add_tag("step-2", "--ttl 72h --rank 0 --rank-count 1")
     file.write_range(4000, 40_000)
-    cluster.fetch_report(f"/api/sign{file.path}?ttl=7d")
+    file.sign_url()
     file.expect_content(f"@{file.version}")
     file.write_range(30_000, 20_000)
     file.write_range(40 * MIB, 1)
@@ -209,15 +232,47 @@ def write_replaced_file(cluster: Cluster, directory: str) -> None:
     file.expect_content(".~1~@kept")
 
 
+def write_through_mount(cluster: Cluster, directory: str) -> None:
+    """Leaves an owner, a mode, a renamed directory, locks and an open file without a path."""
+    root = cluster.mount_point / f"{directory[1:]}-mount"
+    (root / "old").mkdir(parents=True)
+    content = generate_data(6000)
+    (root / "old/owned").write_bytes(content)
+    os.chown(root / "old/owned", 1234, 5678)
+    (root / "old/owned").chmod(0o640)
+    (root / "old").rename(root / "new")
+    file = File(cluster, f"{directory}-mount/new/owned", content)
+    file.expect_content()
+    cluster.record_expectation("owners", path=file.path, user_id=1234, group_id=5678, mode=0o640)
+    cluster.fetch_content(f"/files{file.path}")
+
+    # These descriptors stay open until the script exits, after the mount has been killed.
+    locked, unlinked = (os.open(root / name, os.O_RDWR | os.O_CREAT) for name in "ab")
+    fcntl.flock(locked, fcntl.LOCK_EX)
+    fcntl.lockf(locked, fcntl.LOCK_SH, 100, 10)
+    os.write(unlinked, b"unlinked")
+    (root / "b").unlink()
+    cluster.spawn_command(f"tag add {file.path} incomplete --rank 0 --rank-count 2 --timeout 1h")
+
+
+def write_tokens(cluster: Cluster, name: str) -> None:
+    for token_name, is_revoked in [(name, True), (f"{name}-valid", False)]:
+        token = cluster.run_command(f"token create {token_name} --role reader").strip()
+        if is_revoked:
+            cluster.run_command(f"token revoke {token_name}")
+        cluster.record_expectation("tokens", name=token_name, token=token, is_revoked=is_revoked)
+
+
 def write_cluster(cluster: Cluster) -> None:
     def run_workload(name: str) -> None:
         for write_files in [write_held_versions, write_retained_history, write_compacted_file]:
             write_files(cluster, f"/{name}")
         write_replaced_file(cluster, f"/{name}")
-        cluster.run_command(f"token create {name} --role reader")
-        cluster.run_command(f"token revoke {name}")
+        write_through_mount(cluster, f"/{name}")
+        write_tokens(cluster, name)
 
     write_partly_released_piece(cluster)
+    cluster.run_command("settings --max-index-size 3GiB")
     run_workload("snapshot")
     # A new log node receives a snapshot of every Raft group, and a new storage node stores
     # rebuilt shards without their released chunks.
@@ -227,7 +282,12 @@ def write_cluster(cluster: Cluster) -> None:
         cluster.start_nodes()
     run_workload("log")
     cluster.wait_until_healthy()
-    for index in range(NODE_COUNT):
+    cluster.kill_node(0)
+    cluster.run_command("settings --replacement-timeout 7m")
+    cluster.record_expectation("settings", max_index_bytes=3 << 30, replacement_seconds=7 * 60)
+    write_retained_history(cluster, "/majority")
+    write_tokens(cluster, "majority")
+    for index in range(1, NODE_COUNT):
         cluster.kill_node(index)
 
 
