@@ -10,7 +10,7 @@ use serde::de::DeserializeOwned;
 const MAX_FRAME_BYTES: usize = 256 << 20;
 
 pub fn write_frame(output: &mut impl Write, message: &impl Serialize) -> io::Result<()> {
-    let body = codec::encode(message);
+    let body = codec::compact::encode(message);
     output.write_all(&[&(body.len() as u32).to_le_bytes(), &body[..]].concat())?;
     output.flush()
 }
@@ -26,5 +26,5 @@ pub fn read_frame<T: DeserializeOwned>(input: &mut impl BufRead) -> anyhow::Resu
     ensure!(length <= MAX_FRAME_BYTES, "frame length {length} exceeds the limit {MAX_FRAME_BYTES}");
     let mut body = vec![0; length];
     input.read_exact(&mut body).context("the frame is truncated")?;
-    Ok(Some(codec::decode(&body).context("the frame is malformed")?))
+    Ok(Some(codec::compact::decode(&body).context("the frame is malformed")?))
 }

@@ -19,7 +19,20 @@ use crate::cluster::{Cluster, run_simulation};
 const FRAME_HEADER_BYTES: usize = 30;
 /// Long enough for most requests to complete before the next one depends on them.
 const FRAME_INTERVAL: Duration = Duration::from_millis(30);
-const MAX_VARIANT_COUNT: u8 = 64;
+/// The variants of [`Command`] that contain one request.
+const REQUEST_VARIANTS: [&str; 9] = [
+    "Commit",
+    "CommitInline",
+    "AcquirePin",
+    "AddTag",
+    "JoinCollectiveTag",
+    "RemoveTag",
+    "SetRetention",
+    "SetLock",
+    "AddTimedPin",
+];
+/// The CBOR header of a map with one entry.
+const VARIANT_HEADER: u8 = 0xa1;
 
 pub fn list_streams(recording: &Recording) -> Vec<Vec<u8>> {
     vec![recording.frames.concat()]
@@ -56,8 +69,9 @@ fn list_bodies(recording: &Recording) -> impl Iterator<Item = &[u8]> {
 
 /// Returns the sequence of all commands whose content is a recorded request.
 pub fn list_commands(recording: &Recording) -> Vec<Vec<u8>> {
-    let candidates = list_bodies(recording)
-        .flat_map(|body| (0..MAX_VARIANT_COUNT).map(move |variant| [&[variant], body].concat()));
+    let candidates = list_bodies(recording).flat_map(|body| {
+        REQUEST_VARIANTS.map(|name| [&[VARIANT_HEADER], &codec::encode(name)[..], body].concat())
+    });
     let is_valid =
         |bytes: &Vec<u8>| codec::decode(bytes).is_ok_and(|command| is_from_client(&command));
     vec![candidates.filter(is_valid).flatten().collect()]
@@ -84,8 +98,8 @@ pub fn apply_commands(recording: &Recording, mut input: &[u8]) -> Result<()> {
     state.apply(Command::CreateFile { file, retention: RetentionPolicy::default() })?;
     state.apply(Command::OpenLease { client: String::new() })?;
     let mut now_ms = 0;
-    while let Ok((command, rest)) = postcard::take_from_bytes(input) {
-        (input, now_ms) = (rest, now_ms + 1000);
+    while let Ok(command) = codec::take(&mut input) {
+        now_ms += 1000;
         if is_from_client(&command) && state.apply(command).is_ok() {
             state.apply(Command::AdvanceClock {
                 now_ms,

@@ -72,7 +72,7 @@ pub(crate) async fn admit_request(
 }
 
 fn compute_digest(value: &impl Serialize) -> u128 {
-    let hash = digest(&SHA256, &codec::encode(value));
+    let hash = digest(&SHA256, &codec::compact::encode(value));
     u128::from_le_bytes(*hash.as_ref().first_chunk().expect("SHA-256 has 32 bytes"))
 }
 

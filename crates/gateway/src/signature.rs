@@ -78,7 +78,7 @@ impl UrlSigner {
 fn encode_message(path: &str, query: &QueryPairs) -> Vec<u8> {
     let mut query = Vec::from_iter(query);
     query.sort();
-    codec::encode(&(path, query))
+    codec::compact::encode(&(path, query))
 }
 
 #[cfg(test)]

@@ -27,7 +27,7 @@ impl TokenClaims {
     pub(crate) fn parse_token(token: &str) -> Option<Self> {
         let bytes = hex::decode(token.trim().strip_prefix("pl_")?).ok()?;
         let (claims, _) = bytes.split_last_chunk::<SHA256_OUTPUT_LEN>()?;
-        let (id, _, expires_unix_ms): (u64, Role, _) = codec::decode(claims).ok()?;
+        let (id, _, expires_unix_ms): (u64, Role, _) = codec::compact::decode(claims).ok()?;
         Some(Self { id: Some(id), expires_unix_ms })
     }
 

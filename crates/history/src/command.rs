@@ -25,7 +25,7 @@ use crate::CommitStep;
 ///
 /// Level 1 has pending copies, packed entries and the limit of settled ranges, and its commits do
 /// not prune for released holds.
-pub const MAX_FEATURE_LEVEL: u32 = 3;
+pub const MAX_FEATURE_LEVEL: u32 = 4;
 
 /// The output of a command is [`Output::Done`] unless its variant states another.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -51,7 +51,6 @@ pub(crate) struct File {
     /// Since when every maintenance has left work undone.
     backlog_start_ms: Option<u64>,
     fence_count: u64,
-    #[serde(deserialize_with = "piecelog_proto::codec::deserialize_map")]
     collective_tags: OrdMap<Arc<str>, CollectiveTag>,
     /// By deadline. Deadline 0 starts a timeout at the next maintenance, when the clock is current.
     timers: OrdSet<(u64, Timer)>,

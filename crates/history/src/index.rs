@@ -103,7 +103,9 @@ impl BlockIndex {
         block: Arc<Block>,
     ) -> Result<(), DecodeError> {
         if !block.has_valid_counts() || self.blocks.get(block_index).is_some() {
-            return Err(DecodeError::DeserializeBadEncoding);
+            return Err(DecodeError::new(format_args!(
+                "block {block_index} is repeated or has invalid counts"
+            )));
         }
         self.update_sets(block_index, &BlockSummary::default(), &block.as_ref().into());
         self.blocks.insert(block_index, block);

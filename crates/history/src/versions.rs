@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use imbl::OrdMap;
 use piecelog_proto::cluster::RetentionPolicy;
+use piecelog_proto::codec::compact;
 use piecelog_proto::publication::ChangeKind;
 use piecelog_proto::{Result, Version, format_error};
 use serde::{Deserialize, Serialize};
@@ -63,10 +64,10 @@ pub(crate) struct VersionLog {
     /// From the floor to the latest version, at the indexes that `numbering` gives.
     pub infos: ChunkedQueue<VersionInfo>,
     /// Ascending, with versions above the floor.
+    #[serde(with = "compact")]
     timestamps: ChunkedQueue<Timestamp>,
     /// A version that gets a timestamp once the clock's `applied_commit_count` reaches the number.
     pending_timestamp: Option<(Version, u64)>,
-    #[serde(deserialize_with = "piecelog_proto::codec::deserialize_map")]
     holds: OrdMap<Version, Hold>,
 }
 

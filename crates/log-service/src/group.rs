@@ -1,13 +1,16 @@
 //! This node's replica of one log group, with the unreplicated state that serves it.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
 use piecelog_compactor::{Scheduler, SchedulerOptions};
 use piecelog_proto::cluster::ClusterSettings;
 use piecelog_proto::log::LogGroupStatus;
+use piecelog_proto::{MIN_FORMAT_VERSION, RpcError};
 use piecelog_raft::Replica;
 use piecelog_service::NodeContext;
+use piecelog_service::feature_level::require_feature_level;
 use tokio::sync::Notify;
 
 use super::LogMachine;
@@ -37,6 +40,8 @@ pub(super) struct LogGroup {
     pub dead_chunks: Mutex<Option<DeadChunkQueue>>,
     /// Lets one scan for a space report or for pins run at a time.
     pub space_scan: tokio::sync::Mutex<()>,
+    /// Caches the success of [`Self::require_migration`], so that requests take no state lock for it.
+    is_migrated: AtomicBool,
 }
 
 impl LogGroup {
@@ -59,7 +64,17 @@ impl LogGroup {
             scheduler: Scheduler::new(scheduler),
             dead_chunks: Mutex::default(),
             space_scan: tokio::sync::Mutex::default(),
+            is_migrated: AtomicBool::new(false),
         }
+    }
+
+    /// Refuses a request until the replica has reached feature level [`MIN_FORMAT_VERSION`].
+    pub fn require_migration(&self) -> Result<(), RpcError> {
+        if !self.is_migrated.load(Ordering::Relaxed) {
+            require_feature_level(&self.replica, MIN_FORMAT_VERSION)?;
+            self.is_migrated.store(true, Ordering::Relaxed);
+        }
+        Ok(())
     }
 
     pub async fn run_background_work(self: Arc<Self>) {

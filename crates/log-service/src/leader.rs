@@ -67,7 +67,7 @@ impl LogGroup {
             tokio::select! {
                 biased;
                 _ = changes.wait_for(|current| *current != leadership) => {}
-                _ = join(self.drive_clock(leadership.term), raise_feature_level(&self.context, &self.replica, leadership.term)) => {}
+                _ = join(self.drive_clock(leadership.term), raise_feature_level(&self.replica, leadership.term)) => {}
                 () = self.run_service_clock() => {}
                 () = replicate_lease_timeout(&self.context, &self.replica, leadership.term) => {}
                 () = self.expire_leases(leadership.term) => {}

@@ -110,7 +110,10 @@ impl GroupRoutes<'_> {
         self.router.add_handler(self.service, move |service, request, _, responder| match service
             .get_group(get_group_id(&request))
         {
-            Some(group) => handler(group, request, responder),
+            Some(group) => match group.require_migration() {
+                Ok(()) => handler(group, request, responder),
+                Err(error) => responder.respond(Err(error)),
+            },
             None => responder.respond(Err(RpcError::StaleMap)),
         });
     }

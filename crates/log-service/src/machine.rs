@@ -3,12 +3,10 @@
 use std::ops::Deref;
 use std::time::Duration;
 
-use piecelog_history::{
-    Command, HistoryOptions, IndexChanges, LogState, MAX_FEATURE_LEVEL, Output,
-};
+use piecelog_history::{Command, HistoryOptions, IndexChanges, LogState, Output};
+use piecelog_legacy::{ValueKind, is_legacy_record};
 use piecelog_proto::codec::DecodeError;
-use piecelog_proto::control::GetFeatureLevel;
-use piecelog_proto::{GroupId, RpcError};
+use piecelog_proto::{GroupId, MIN_FORMAT_VERSION, RpcError};
 use piecelog_raft::{SnapshotChunks, StateMachine};
 use piecelog_service::feature_level::FeatureLevels;
 use piecelog_service::lease_timeout::LeaseTimeouts;
@@ -38,10 +36,6 @@ impl Deref for LogMachine {
 }
 
 impl FeatureLevels for LogMachine {
-    type Query = GetFeatureLevel;
-    const QUERY: GetFeatureLevel = GetFeatureLevel;
-    const MAX_LEVEL: u32 = MAX_FEATURE_LEVEL;
-
     fn get_level(&self) -> u32 {
         self.get_feature_level()
     }
@@ -64,6 +58,17 @@ impl LeaseTimeouts for LogMachine {
 impl StateMachine for LogMachine {
     type Command = Command;
     type Output = Result<Output, RpcError>;
+
+    fn take_command(commands: &mut &[u8]) -> Result<Self::Command, DecodeError> {
+        ValueKind::LogCommand.take_record(commands)
+    }
+
+    fn begin_entry(&mut self, commands: &[u8]) {
+        if self.get_level() < MIN_FORMAT_VERSION && !is_legacy_record(commands) {
+            self.apply(Self::build_raise_command(MIN_FORMAT_VERSION))
+                .expect("raising the level cannot fail");
+        }
+    }
 
     fn apply(&mut self, command: Command) -> Self::Output {
         self.0.begin_command(command)

@@ -10,7 +10,6 @@ const MAX_HOLD_COUNT: usize = 1 << 22;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Holds {
-    #[serde(deserialize_with = "piecelog_proto::codec::deserialize_map")]
     by_holder: OrdMap<u64, HeldFiles>,
     /// The held files that have no path.
     unlinked_files: OrdSet<FileKey>,

@@ -154,10 +154,8 @@ pub struct Namespace {
     pub replaced_files: ReplacedFiles,
     #[serde(skip)]
     pub barrier_indexes: BarrierIndexes,
-    #[serde(deserialize_with = "piecelog_proto::codec::deserialize_map")]
     intents: OrdMap<FileKey, Intent>,
     /// The paths of the creations in `intents`.
-    #[serde(deserialize_with = "piecelog_proto::codec::deserialize_map")]
     pending_paths: OrdMap<StorePath, FileKey>,
     allocated_file_counts: BTreeMap<GroupId, u64>,
     last_chosen_group: GroupId,

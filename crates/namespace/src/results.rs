@@ -10,7 +10,6 @@ const MAX_MESSAGE_BYTES: usize = 512;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RecentResults {
-    #[serde(deserialize_with = "piecelog_proto::codec::deserialize_map")]
     by_request_id: OrdMap<u128, Result<Entry>>,
     /// Oldest first.
     request_ids: Vector<u128>,

@@ -1,6 +1,5 @@
 //! The versioned cluster map: nodes, groups and cluster-wide settings.
 
-mod encoding;
 mod splits;
 mod storage_group;
 mod update;
@@ -14,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::storage_group::{RedundancyScheme, SpacePressure, StorageGroup, StorageMembership};
 pub use self::update::{MapJournal, MapUpdate};
-use crate::{FIRST_FORMAT_VERSION, FORMAT_VERSION, GroupId, NodeId, StorageGroupId};
+use crate::{FORMAT_VERSION, GroupId, NodeId, StorageGroupId};
 
 /// The number of members of a replicated storage group or a Raft group.
 pub const REPLICA_COUNT: usize = 3;
@@ -68,7 +67,7 @@ impl fmt::Display for Redundancy {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(remote = "Self", default)]
+#[serde(default)]
 pub struct ClusterSettings {
     pub retention: RetentionPolicy,
     pub lease_timeout: Duration,
@@ -77,18 +76,6 @@ pub struct ClusterSettings {
     pub redundancy: Redundancy,
     /// The limit for the index memory of each log group.
     pub max_index_bytes: u64,
-}
-
-impl ClusterSettings {
-    /// Returns the lowest format version that can express these values.
-    pub fn get_format_version(&self) -> u32 {
-        let Self { redundancy, max_index_bytes, .. } = Self::default();
-        if *self == (Self { redundancy, max_index_bytes, ..*self }) {
-            FIRST_FORMAT_VERSION
-        } else {
-            2
-        }
-    }
 }
 
 impl Default for ClusterSettings {
@@ -132,7 +119,6 @@ pub enum NodeState {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(remote = "Self")]
 pub struct ClusterMap {
     /// Increases with every change. Version 0 is the empty map of a node that has not joined yet.
     pub version: u64,

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::codec::compact;
 use crate::{ByteRange, FileKey, GroupId, NodeId, Version, define_methods};
 
 define_methods! {
@@ -25,6 +26,7 @@ pub struct TakeCompactionTasks {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CompactionTask {
     pub file: FileKey,
+    #[serde(with = "compact")]
     pub ranges: Vec<ByteRange>,
     /// An older version that stays retained, and so needs an image too. If it is a pinned or tagged
     /// version below the oldest contiguous one, only it needs an image.

@@ -21,7 +21,6 @@ define_methods! {
     155, Node: FinishVoterChange => ();
     156, Node: AnnounceMember => ();
     157, Node: GetFeatureLevel => u32;
-    158, Node: GetRootFeatureLevel => u32;
     164, Node: ExchangeAddresses => Vec<Endpoint>;
     165, Node: ReportUsage => ();
     168, Node: ReportDiskFault => ();
@@ -158,10 +157,6 @@ pub struct FinishVoterChange {
 /// Asks for the highest feature level of log groups that the recipient supports.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetFeatureLevel;
-
-/// Like [`GetFeatureLevel`], for the root group.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct GetRootFeatureLevel;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DiskFault {

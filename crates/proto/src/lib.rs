@@ -1,8 +1,6 @@
 //! Identifiers, messages, errors and limits that clients and servers share.
 //!
-//! Messages and stored records are encoded with postcard, which is positional. A released type
-//! may therefore gain enum variants at its end, but any other change needs a new
-//! [`FORMAT_VERSION`].
+//! Messages and stored records have tagged fields; [`codec`] states which changes are compatible.
 
 pub mod checksum;
 pub mod cluster;
@@ -40,6 +38,8 @@ pub use range::{ByteRange, StridedRange};
 
 /// The highest version of the wire protocol and the stored formats that this build supports.
 /// [`cluster::ClusterMap::format_version`] is the one that a cluster has enabled.
-pub const FORMAT_VERSION: u32 = 3;
+pub const FORMAT_VERSION: u32 = 4;
+/// The first format with tagged fields. Earlier data is converted, and earlier programs are refused.
+pub const MIN_FORMAT_VERSION: u32 = 4;
 /// The version in the headers of the layouts that have never changed, which every release reads.
 pub const FIRST_FORMAT_VERSION: u32 = 1;

@@ -17,6 +17,7 @@ use smallvec::SmallVec;
 
 pub use self::lease_handle::{LeaseHandle, LeaseSecret};
 use crate::cluster::RetentionPolicy;
+use crate::codec::compact;
 use crate::compaction::CompactionBacklog;
 use crate::plan::ReadPlan;
 use crate::record::Record;
@@ -87,14 +88,31 @@ pub struct CloseLease {
     pub lease: LeaseHandle,
 }
 
-/// Creates the next version of a file.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// Creates the next version of a file. It has the [`compact`] encoding wherever it appears.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+#[serde(from = "CompactCommit")]
 pub struct Commit {
     pub header: RequestHeader,
     pub file: FileKey,
     /// The file's [`FileStatus::fence_count`] when the handle was opened.
     pub fence_count: u64,
     pub change: Change,
+}
+
+#[derive(Deserialize)]
+struct CompactCommit(#[serde(with = "compact")] (RequestHeader, FileKey, u64, Change));
+
+impl From<CompactCommit> for Commit {
+    fn from(CompactCommit((header, file, fence_count, change)): CompactCommit) -> Self {
+        Self { header, file, fence_count, change }
+    }
+}
+
+impl Serialize for Commit {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let Self { header, file, fence_count, change } = self;
+        compact::serialize(&(header, file, fence_count, change), serializer)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -152,7 +170,9 @@ pub struct CommitImage {
     pub header: RequestHeader,
     pub file: FileKey,
     pub version: Version,
+    #[serde(with = "compact")]
     pub cleared: Vec<ByteRange>,
+    #[serde(with = "compact")]
     pub record: Record,
 }
 
@@ -247,6 +267,7 @@ pub struct ResolveRead {
     pub selector: VersionSelector,
     pub consistency: Consistency,
     /// Ascending, disjoint and not empty. With no ranges, the plan has only the version and size.
+    #[serde(with = "compact")]
     pub ranges: SmallVec<[ByteRange; 1]>,
 }
 

@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::codec::compact;
 use crate::{PieceId, StorageGroupId, StridedRange, Version};
 
 /// A piece and the storage group that holds it.
@@ -41,6 +42,8 @@ pub struct ReadPlan {
     /// The end of the last requested range, or less if the replica limited the size of the plan.
     /// It is above the start of the first range, and the client requests the rest at `version`.
     pub resolved_end: u64,
+    #[serde(with = "compact")]
     pub pieces: Vec<PieceLocation>,
+    #[serde(with = "compact")]
     pub runs: Vec<PlanRun>,
 }

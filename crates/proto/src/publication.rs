@@ -7,6 +7,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::cluster::RetentionPolicy;
+use crate::codec::compact;
 use crate::limits::MAX_NAME_BYTES;
 use crate::log::{FileStatus, RequestHeader, VersionSelector};
 use crate::path::StorePath;
@@ -224,6 +225,7 @@ pub struct DiffVersions {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DiffPage {
     /// Ascending and disjoint. The last range may be adjacent to the first of the next page.
+    #[serde(with = "compact")]
     pub ranges: Vec<ByteRange>,
     /// `None` on the last page.
     pub next_start: Option<u64>,

@@ -4,6 +4,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::codec::compact;
 use crate::plan::PieceLocation;
 use crate::shard::ChunkRanges;
 use crate::{
@@ -26,6 +27,7 @@ pub const MAX_PIECES_PER_QUERY: usize = 16_384;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetPieceStates {
     pub group: GroupId,
+    #[serde(with = "compact")]
     pub pieces: Vec<(LeaseId, Sequence)>,
     /// The caller's death queue cursors. A replica that has not reached one of them answers
     /// `Unsettled` instead of `Live`, because the caller may already have passed the piece's death.
@@ -65,6 +67,7 @@ pub struct ListDeadPieces {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DeadPieces {
+    #[serde(with = "compact")]
     pub pieces: Vec<(LeaseId, Sequence)>,
     pub next_cursor: u64,
     /// The bounded queue has dropped entries after the cursor, so the caller must ask for the
@@ -90,6 +93,7 @@ pub struct DeadChunkCursor {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DeadChunkPage {
+    #[serde(with = "compact")]
     pub pieces: Vec<DeadChunks>,
     pub next_cursor: DeadChunkCursor,
     pub has_more: bool,
@@ -122,6 +126,7 @@ pub struct LivePieceCursor {
 /// A piece that spans several blocks may appear on several pages.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LivePieces {
+    #[serde(with = "compact")]
     pub pieces: Vec<PieceLocation>,
     /// `None` on the last page.
     pub next_cursor: Option<LivePieceCursor>,
@@ -139,6 +144,7 @@ pub struct ListLiveChunks {
 /// A piece may appear on several pages, with other chunks on each.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LiveChunks {
+    #[serde(with = "compact")]
     pub pieces: Vec<(PieceId, ChunkRanges)>,
     /// `None` on the last page.
     pub next_block_index: Option<u64>,

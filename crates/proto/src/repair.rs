@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::checksum::ChunkChecksums;
 use crate::cluster::{REPLICA_COUNT, RedundancyScheme, SpacePressure};
+use crate::codec::compact;
 use crate::shard::{ChunkRanges, Shard};
 use crate::{Epoch, NodeId, PieceId, StorageGroupId, define_methods};
 
@@ -26,6 +27,7 @@ define_methods! {
 pub struct OfferPieces {
     pub source: NodeId,
     pub origin: StorageGroupId,
+    #[serde(with = "compact")]
     pub pieces: Vec<PieceId>,
 }
 
@@ -110,6 +112,7 @@ pub struct ListPieces {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PiecePage {
+    #[serde(with = "compact")]
     pub pieces: Vec<PieceId>,
     /// `None` on the last page.
     pub next_start_after: Option<PieceId>,
@@ -132,6 +135,7 @@ pub struct ListRecentPieces {
 pub struct RecentPieces {
     /// The cursor advances by the length. `None` means that the recipient has discarded entries
     /// after the cursor, so the caller must use [`ListPieces`].
+    #[serde(with = "compact")]
     pub pieces: Option<Vec<PieceId>>,
     /// Whether the recipient holds the pieces of all epochs before the requested one.
     pub is_synchronized: bool,
@@ -141,6 +145,7 @@ pub struct RecentPieces {
 /// is the concatenation of the valid copies.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FetchPieces {
+    #[serde(with = "compact")]
     pub pieces: Vec<PieceId>,
 }
 
@@ -160,6 +165,7 @@ pub enum PieceCopy {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FetchStoredParts {
     pub epoch: Epoch,
+    #[serde(with = "compact")]
     pub pieces: Vec<PieceId>,
 }
 
@@ -190,12 +196,14 @@ impl From<PieceCopy> for StoredPart {
 /// empty. The recipient repairs the corrupt ones afterwards.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct VerifyPieces {
+    #[serde(with = "compact")]
     pub pieces: Vec<PieceId>,
 }
 
 /// Like [`VerifyPieces`], for format version 3. It also returns the released chunks of each part.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct VerifyParts {
+    #[serde(with = "compact")]
     pub pieces: Vec<PieceId>,
     /// The recipient also verifies the metadata of their files, unless it has within this time.
     pub max_metadata_age_ms: u32,

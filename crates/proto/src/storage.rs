@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use crate::checksum::ChunkChecksums;
+use crate::codec::compact;
 use crate::shard::Shard;
 use crate::{Epoch, NodeId, PieceId, StorageGroupId, define_methods};
 
@@ -57,12 +58,14 @@ pub struct Fragment {
 /// Returns one status per fragment. The response payload is the concatenation of those found.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FetchFragments {
+    #[serde(with = "compact")]
     pub fragments: Vec<Fragment>,
 }
 
 /// Like [`FetchFragments`], but a fragment of at least `min_length` bytes may be `Unverified`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FetchUnverified {
+    #[serde(with = "compact")]
     pub fragments: Vec<Fragment>,
     pub min_length: u32,
 }
@@ -71,6 +74,7 @@ pub struct FetchUnverified {
 /// kind [`PartKind::Stripes`] after all others.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FetchParts {
+    #[serde(with = "compact")]
     pub parts: Vec<(Fragment, PartKind)>,
     pub min_length: u32,
 }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
+use piecelog_proto::codec::DecodeError;
 use piecelog_runtime::Environment;
 use piecelog_runtime::watch::read_watch;
 use tokio::sync::{mpsc, oneshot};
@@ -95,7 +96,10 @@ async fn apply_commands<S: StateMachine>(
     replica: &SharedReplica<S>,
     mut commands: &[u8],
     outputs: &mut Vec<S::Output>,
-) -> postcard::Result<()> {
+) -> Result<(), DecodeError> {
+    if !commands.is_empty() {
+        replica.state.write().begin_entry(commands);
+    }
     let mut decoded = VecDeque::with_capacity(COMMANDS_PER_PREFETCH);
     while apply_until_step(replica, &mut commands, &mut decoded, outputs)? {
         tokio::task::yield_now().await;
@@ -109,7 +113,7 @@ fn apply_until_step<S: StateMachine>(
     commands: &mut &[u8],
     decoded: &mut VecDeque<S::Command>,
     outputs: &mut Vec<S::Output>,
-) -> postcard::Result<bool> {
+) -> Result<bool, DecodeError> {
     let mut state = replica.state.write();
     let start_time = Instant::now();
     let has_run_step = loop {
@@ -121,9 +125,7 @@ fn apply_until_step<S: StateMachine>(
             break false;
         } else {
             while decoded.len() < COMMANDS_PER_PREFETCH && !commands.is_empty() {
-                let command;
-                (command, *commands) = postcard::take_from_bytes(commands)?;
-                decoded.push_back(command);
+                decoded.push_back(S::take_command(commands)?);
             }
             state.prefetch_state(decoded.make_contiguous());
         }

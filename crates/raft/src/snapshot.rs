@@ -35,11 +35,12 @@ pub(crate) struct SnapshotMetadata {
 
 impl SnapshotMetadata {
     pub fn from_raft(snapshot: &Snapshot) -> Self {
-        codec::decode(&snapshot.data).expect("the snapshot was built by to_raft")
+        codec::compact::decode(&snapshot.data).expect("the snapshot was built by to_raft")
     }
 
     pub fn to_raft(&self) -> Snapshot {
-        let mut snapshot = Snapshot { data: codec::encode(self).into(), ..Snapshot::default() };
+        let mut snapshot =
+            Snapshot { data: codec::compact::encode(self).into(), ..Snapshot::default() };
         let metadata = snapshot.mut_metadata();
         (metadata.term, metadata.index) = (self.position.term, self.position.index);
         metadata.set_conf_state(self.membership.to_raft());
@@ -47,15 +48,15 @@ impl SnapshotMetadata {
     }
 
     fn encode_header(&self) -> Vec<u8> {
-        codec::encode(&(MAGIC, FIRST_FORMAT_VERSION, self))
+        codec::compact::encode(&(MAGIC, FIRST_FORMAT_VERSION, self))
     }
 
-    fn decode_header(chunk: &[u8]) -> io::Result<Self> {
-        match postcard::take_from_bytes(chunk).map_err(describe_invalid_data)? {
-            ((MAGIC, FIRST_FORMAT_VERSION), rest) => {
-                codec::decode(rest).map_err(describe_invalid_data)
+    fn decode_header(mut chunk: &[u8]) -> io::Result<Self> {
+        match codec::compact::take(&mut chunk).map_err(describe_invalid_data)? {
+            (MAGIC, FIRST_FORMAT_VERSION) => {
+                codec::compact::decode(chunk).map_err(describe_invalid_data)
             }
-            ((_, version), _) => Err(io::Error::new(
+            (_, version) => Err(io::Error::new(
                 io::ErrorKind::Unsupported,
                 format!(
                     "snapshot format version {version} differs from supported {FIRST_FORMAT_VERSION}"

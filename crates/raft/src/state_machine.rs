@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use piecelog_proto::codec::DecodeError;
+use piecelog_proto::codec::{self, DecodeError};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -15,6 +15,14 @@ pub(crate) type StateFactory<S> = Arc<dyn Fn() -> S + Send + Sync>;
 pub trait StateMachine: Send + Sync + 'static {
     type Command: Serialize + DeserializeOwned + Send + 'static;
     type Output: Send + 'static;
+
+    /// Removes the first command from the data of an entry.
+    fn take_command(commands: &mut &[u8]) -> Result<Self::Command, DecodeError> {
+        codec::take(commands)
+    }
+
+    /// Runs before the commands of an entry are applied. One leader has encoded all of them.
+    fn begin_entry(&mut self, _commands: &[u8]) {}
 
     /// Applies a committed command. The effect must depend only on the state and the command.
     fn apply(&mut self, command: Self::Command) -> Self::Output;

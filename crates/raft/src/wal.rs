@@ -168,7 +168,7 @@ impl WriteAheadLog {
     fn submit_record(&self, record: &Record, on_durable: Box<dyn FnOnce() + Send>) {
         let mut queue = self.queue.lock();
         let start_offset = queue.records.len();
-        codec::encode_into(record, &mut queue.records);
+        codec::compact::encode_into(record, &mut queue.records);
         self.queued_bytes.fetch_add(queue.records.len() - start_offset, Ordering::Relaxed);
         let previous_index = record.get_previous_index();
         queue.submissions.push(Submission { group: record.group, previous_index, on_durable });

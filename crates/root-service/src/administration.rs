@@ -120,7 +120,7 @@ impl RootService {
         let mut change_count = self.admin_change_count.lock().await;
         let replica = self.get_leading_replica()?;
         let term = replica.get_leadership().term;
-        let map = self.query_latest(|state| state.membership.map.clone()).await?;
+        self.query_latest(|_| ()).await?;
         let revision = AdminRevision { term, change_count: *change_count };
         if expected.is_some_and(|expected| expected != revision) {
             return Ok(Err(revision));
@@ -137,12 +137,6 @@ impl RootService {
                 RootCommand::Membership(MembershipCommand::ChangeNode(request))
             }
             AdminChange::Settings(SetClusterSettings { settings }) => {
-                let (required, enabled) = (settings.get_format_version(), map.format_version);
-                require!(
-                    required <= enabled,
-                    "redundancy and max_index_size need format version {required}, but the cluster \
-                     has {enabled}: run `piecelog upgrade` first"
-                );
                 RootCommand::Membership(MembershipCommand::SetSettings(settings))
             }
             AdminChange::Revocation(RevokeToken { name }) => {

@@ -26,14 +26,14 @@ use std::time::Duration;
 use parking_lot::{Mutex, RwLock};
 use piecelog_controller::storage_placement::ClusterUsage;
 use piecelog_proto::cluster::ClusterMap;
-use piecelog_proto::control::{Forwarded, GetRootFeatureLevel};
+use piecelog_proto::control::Forwarded;
 use piecelog_proto::log::RenewLease;
 use piecelog_proto::namespace::LookupPath;
-use piecelog_proto::{NodeId, Request, RpcError};
+use piecelog_proto::{MIN_FORMAT_VERSION, NodeId, Request, RpcError};
 use piecelog_raft::{RaftHost, Replica};
 use piecelog_rpc::{Router, Secret};
 use piecelog_service::disk_faults::DiskFaultTable;
-use piecelog_service::feature_level::{FeatureLevels, raise_feature_level};
+use piecelog_service::feature_level::{raise_feature_level, require_feature_level};
 use piecelog_service::{NodeContext, run_while_leading};
 
 use self::controller::{Controller, announce_leader};
@@ -115,9 +115,6 @@ impl RootService {
         router.add_async_handler(self, Self::record_served_version);
         router.add_async_handler(self, Self::forward_call::<LookupPath>);
         router.add_async_handler(self, Self::forward_call::<RenewLease>);
-        router.add_handler(self, |_, GetRootFeatureLevel, _, responder| {
-            responder.respond(Ok(RootMachine::MAX_LEVEL));
-        });
     }
 
     pub fn set_replica(&self, replica: Option<Replica<RootMachine>>) {
@@ -135,12 +132,12 @@ impl RootService {
         };
         let (service, replica) = (&*self, &replica);
         let lead = run_while_leading(replica, |term| async move {
+            raise_feature_level(replica, term).await;
             tokio::join!(
                 Controller::new(service, replica, term).run(),
                 announce_leader(&service.context),
                 removals::drop_departed_nodes(&service.context, replica, term),
                 async {
-                    raise_feature_level(&service.context, replica, term).await;
                     // It fails only if the leadership ends.
                     let _ = service.record_token_key().await;
                 },
@@ -188,13 +185,17 @@ impl RootService {
         let replica = self.get_replica()?;
         let leadership = replica.get_leadership();
         let leader = leadership.leader.filter(|&leader| leader != self.context.node_id);
-        if leadership.is_leading { Ok(replica) } else { Err(RpcError::NotLeader { leader }) }
+        if !leadership.is_leading {
+            return Err(RpcError::NotLeader { leader });
+        }
+        require_feature_level(&replica, MIN_FORMAT_VERSION).map(|()| replica)
     }
 
     /// Runs `query` on a state that reflects every command committed before the call.
     async fn query_latest<T>(&self, query: impl FnOnce(&RootMachine) -> T) -> Result<T, RpcError> {
         let replica = self.get_replica()?;
         replica.wait_for_read_barrier().await?;
+        require_feature_level(&replica, MIN_FORMAT_VERSION)?;
         Ok(query(&replica.read_state()))
     }
 

@@ -6,17 +6,18 @@ use std::time::Duration;
 
 use piecelog_controller::membership::{Membership, MembershipCommand};
 use piecelog_controller::storage_commands::apply_storage_commands;
+use piecelog_legacy::{ValueKind, is_legacy_record};
 use piecelog_namespace::{
     BarrierIndexes, ChangeProgress, EntryKey, Namespace, NamespaceCommand, UndecidedFile,
 };
 use piecelog_proto::cluster::ClusterMap;
 use piecelog_proto::codec::{self, DecodeError};
-use piecelog_proto::control::{FoundingRecord, GetRootFeatureLevel};
+use piecelog_proto::control::FoundingRecord;
 use piecelog_proto::gateway::{RecordServedVersion, VersionKey};
 use piecelog_proto::membership::TokenInfo;
 use piecelog_proto::namespace::{Inode, InodeDetails};
 use piecelog_proto::repair::StorageCommand;
-use piecelog_proto::{Epoch, FileKey, GroupId, RpcError};
+use piecelog_proto::{Epoch, FileKey, GroupId, MIN_FORMAT_VERSION, RpcError};
 use piecelog_raft::{SnapshotChunks, StateMachine};
 use piecelog_service::feature_level::FeatureLevels;
 use piecelog_service::lease_timeout::LeaseTimeouts;
@@ -139,6 +140,19 @@ impl RootMachine {
         });
     }
 
+    fn raise_level(&mut self, level: u32) {
+        self.feature_level = self.feature_level.max(level);
+        self.publish_format_version();
+    }
+
+    /// From level 4, the map's format version is the feature level of the root group.
+    fn publish_format_version(&mut self) {
+        let level = self.feature_level;
+        if level >= MIN_FORMAT_VERSION && level > self.membership.map.format_version {
+            self.membership.update_map(|map| map.format_version = level);
+        }
+    }
+
     fn publish_revocations(&mut self) {
         self.membership.update_map(|map| {
             map.revoked_tokens = self.tokens.list_revoked_ids().collect();
@@ -147,10 +161,6 @@ impl RootMachine {
 }
 
 impl FeatureLevels for RootMachine {
-    type Query = GetRootFeatureLevel;
-    const QUERY: GetRootFeatureLevel = GetRootFeatureLevel;
-    const MAX_LEVEL: u32 = 3;
-
     fn get_level(&self) -> u32 {
         self.feature_level
     }
@@ -173,6 +183,16 @@ impl LeaseTimeouts for RootMachine {
 impl StateMachine for RootMachine {
     type Command = RootCommand;
     type Output = Result<RootOutput, RpcError>;
+
+    fn take_command(commands: &mut &[u8]) -> Result<Self::Command, DecodeError> {
+        ValueKind::RootCommand.take_record(commands)
+    }
+
+    fn begin_entry(&mut self, commands: &[u8]) {
+        if self.get_level() < MIN_FORMAT_VERSION && !is_legacy_record(commands) {
+            self.raise_level(MIN_FORMAT_VERSION);
+        }
+    }
 
     fn apply(&mut self, command: RootCommand) -> Self::Output {
         Ok(match command {
@@ -210,6 +230,7 @@ impl StateMachine for RootMachine {
             }
             RootCommand::RecoverWithMap(map) => {
                 self.membership.adopt_map(map);
+                self.publish_format_version();
                 self.tokens.restore_revocations(&self.membership.map.revoked_tokens);
                 self.skip_lost_commands();
                 RootOutput::Done
@@ -222,7 +243,7 @@ impl StateMachine for RootMachine {
                 RootOutput::Done
             }
             RootCommand::RaiseFeatureLevel(level) => {
-                self.feature_level = self.feature_level.max(level);
+                self.raise_level(level);
                 RootOutput::Done
             }
             RootCommand::RevokeTokens { name } => {
@@ -257,8 +278,8 @@ impl StateMachine for RootMachine {
         Box::new(chunks.map(|chunk| codec::encode(&chunk)))
     }
 
-    fn restore_chunk(&mut self, chunk: &[u8]) -> Result<(), DecodeError> {
-        match codec::decode(chunk)? {
+    fn restore_chunk(&mut self, mut chunk: &[u8]) -> Result<(), DecodeError> {
+        match ValueKind::RootSnapshotChunk.take_record(&mut chunk)? {
             SnapshotChunk::State(state) => *self = *state,
             SnapshotChunk::Inodes(inodes) => self.namespace.tree.store_inodes(inodes),
             SnapshotChunk::InodeDetails(details) => self.namespace.tree.details.extend(details),

@@ -255,7 +255,9 @@ impl RootService {
         &self,
         query: impl FnOnce(&Namespace) -> T,
     ) -> Result<T, RpcError> {
-        Ok(query(&self.get_replica()?.read_state().namespace))
+        let replica = self.get_replica()?;
+        require_feature_level(&replica, piecelog_proto::MIN_FORMAT_VERSION)?;
+        Ok(query(&replica.read_state().namespace))
     }
 
     async fn wait_until(&self, condition: impl Fn(&Namespace) -> bool) -> Result<(), RpcError> {

@@ -25,7 +25,7 @@ impl TokenClaims {
     pub const FIRST_ADMIN: Self = Self { id: 0, role: Role::Admin, expires_unix_ms: None };
 
     pub fn sign(&self, node_token: &Secret) -> Secret {
-        let mut bytes = codec::encode(self);
+        let mut bytes = codec::compact::encode(self);
         bytes.extend_from_slice(hmac::sign(&create_key(node_token), &bytes).as_ref());
         format!("{TOKEN_PREFIX}{}", hex::encode(bytes)).into()
     }
@@ -35,7 +35,7 @@ impl TokenClaims {
         let bytes = hex::decode(token.as_str().trim().strip_prefix(TOKEN_PREFIX)?).ok()?;
         let (claims, tag) = bytes.split_last_chunk::<SHA256_OUTPUT_LEN>()?;
         hmac::verify(&create_key(node_token), claims, tag).ok()?;
-        codec::decode(claims).ok()
+        codec::compact::decode(claims).ok()
     }
 
     pub fn has_expired(&self, now_unix_ms: u64) -> bool {

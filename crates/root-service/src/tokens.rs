@@ -17,9 +17,7 @@ const MAX_REVOKED_TOKEN_COUNT: usize = 100_000;
 const EXPIRED_TOKEN_RETENTION_MS: u64 = 7 * 24 * 3600 * 1000;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct TokenRegistry(
-    #[serde(deserialize_with = "piecelog_proto::codec::deserialize_map")] OrdMap<u64, TokenInfo>,
-);
+pub(crate) struct TokenRegistry(OrdMap<u64, TokenInfo>);
 
 impl TokenRegistry {
     /// Starts with the token that was generated with the cluster.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use piecelog_proto::cluster::Endpoint;
-use piecelog_proto::{FIRST_FORMAT_VERSION, Result, RpcError, format_error};
+use piecelog_proto::{FORMAT_VERSION, Result, RpcError, format_error};
 use piecelog_runtime::watch::read_watch;
 use piecelog_runtime::{Environment, Stream};
 use tokio::sync::watch;
@@ -97,7 +97,7 @@ impl Connector {
     ) -> Result<Box<dyn Stream>, HandshakeError> {
         let stream = self.environment.network().connect(address).await?;
         let hello = Hello {
-            format_version: FIRST_FORMAT_VERSION,
+            format_version: FORMAT_VERSION,
             cluster_id: access.cluster_id,
             token: access.token.clone(),
             sender: self.sender.clone(),

@@ -9,7 +9,7 @@
 //! | 8 | call ID; 0 if no response is expected |
 //! | 8 | node ID of the recipient; 0 if any node may answer |
 //!
-//! The body (a postcard message) and the payload (bulk data with its own checksums) follow.
+//! The body (a tagged message) and the payload (bulk data with its own checksums) follow.
 
 use std::io;
 
@@ -79,9 +79,18 @@ impl OutboundFrame {
         body: &impl Serialize,
         payload: Payload,
     ) -> Result<Self> {
-        let mut buffer = Vec::with_capacity(128);
+        Self::build(header, |buffer| codec::encode_into(body, buffer), payload)
+    }
+
+    /// `write_body` appends the body to its argument.
+    pub(crate) fn build(
+        header: FrameHeader,
+        write_body: impl FnOnce(&mut Vec<u8>),
+        payload: Payload,
+    ) -> Result<Self> {
+        let mut buffer = Vec::with_capacity(256);
         buffer.resize(HEADER_BYTES, 0);
-        codec::encode_into(body, &mut buffer);
+        write_body(&mut buffer);
         let (body_length, payload_length) = (buffer.len() - HEADER_BYTES, payload.len());
         if body_length > MAX_BODY_BYTES || payload_length > MAX_PAYLOAD_BYTES {
             return Err(format_error!(

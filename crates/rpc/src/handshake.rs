@@ -1,13 +1,13 @@
 //! The first exchange on a connection: format version, cluster ID and token.
 //!
-//! [`Hello`] has the layout of format version 1. The call ID of its frame, which that version sets
-//! to 0 and ignores, is the highest format version that the sender supports.
+//! Programs before format version 4 encode it positionally. Each side recognizes such a message by
+//! its first byte, and names the cause.
 
 use std::io;
 use std::sync::Arc;
 
 use piecelog_proto::cluster::Endpoint;
-use piecelog_proto::{ClusterId, FIRST_FORMAT_VERSION, FORMAT_VERSION, Role, RpcError, codec};
+use piecelog_proto::{ClusterId, MIN_FORMAT_VERSION, Role, RpcError, codec};
 use piecelog_runtime::Stream;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -21,6 +21,7 @@ const MAX_HANDSHAKE_BYTES: usize = 4096;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Hello {
+    /// The highest format version that the sender supports.
     pub(crate) format_version: u32,
     pub(crate) cluster_id: ClusterId,
     pub(crate) token: Secret,
@@ -52,9 +53,13 @@ pub(crate) async fn send_hello(
     stream: &mut impl Stream,
     hello: &Hello,
 ) -> Result<(), HandshakeError> {
-    let header = FrameHeader { call_id: FORMAT_VERSION.into(), ..FrameHeader::default() };
-    write_message(stream, header, hello).await?;
-    read_message(stream).await?.1
+    write_message(stream, hello).await?;
+    read_message(stream).await?.ok_or_else(|| {
+        HandshakeError::Incompatible(format!(
+            "the node runs a release before format version {MIN_FORMAT_VERSION}, which this program \
+             needs: upgrade and restart all nodes"
+        ))
+    })?
 }
 
 /// Authenticates the client. The caller reports the result with [`send_handshake_result`].
@@ -63,13 +68,9 @@ pub(crate) async fn receive_hello(
     cluster_id: ClusterId,
     authenticator: &dyn Authenticator,
 ) -> Result<Arc<Peer>, HandshakeError> {
-    let (header, hello): (_, Hello) = read_message(stream).await?;
-    if hello.format_version != FIRST_FORMAT_VERSION {
-        return Err(HandshakeError::Incompatible(format!(
-            "the node expects a handshake of format version {FIRST_FORMAT_VERSION}, not {}",
-            hello.format_version
-        )));
-    }
+    let Some(hello) = read_message::<Hello>(stream).await? else {
+        return Err(refuse_legacy_program(stream).await?);
+    };
     if hello.cluster_id != cluster_id {
         return Err(HandshakeError::Incompatible(format!(
             "the node has cluster_id {cluster_id}, not {}",
@@ -77,7 +78,7 @@ pub(crate) async fn receive_hello(
         )));
     }
     let grant = authenticator.authenticate(&hello.token)?;
-    let format_version = header.call_id.try_into().unwrap_or(u32::MAX).max(FIRST_FORMAT_VERSION);
+    let format_version = hello.format_version;
     authenticator.check_format_version(format_version)?;
     let endpoint = hello.sender.filter(|_| grant.get_role() == Some(Role::Node));
     Ok(Arc::new(Peer { grant, endpoint, format_version }))
@@ -87,24 +88,40 @@ pub(crate) async fn send_handshake_result(
     stream: &mut impl Stream,
     result: Result<(), &HandshakeError>,
 ) -> io::Result<()> {
-    write_message(stream, FrameHeader::default(), &result).await
+    write_message(stream, &result).await
 }
 
-async fn write_message(
+/// Answers in the encoding of formats 1 to 3. The program closes the connection after that frame.
+async fn refuse_legacy_program(stream: &mut impl Stream) -> io::Result<HandshakeError> {
+    /// The variant indexes of `Err(Rejected(Failed(Error { kind: PermissionDenied, .. })))`.
+    const REFUSAL: [u8; 4] = [1, 1, 0, 3];
+    let message = format!(
+        "the node has format version {MIN_FORMAT_VERSION} or later, which this program lacks: \
+         install the cluster's release of piecelog and restart the program"
+    );
+    let write_body = |body: &mut Vec<u8>| codec::compact::encode_into(&(REFUSAL, &message), body);
+    write_frame(stream, write_body).await?;
+    Ok(HandshakeError::Incompatible(message))
+}
+
+async fn write_message(stream: &mut impl Stream, message: &impl Serialize) -> io::Result<()> {
+    write_frame(stream, |body| codec::encode_into(message, body)).await
+}
+
+async fn write_frame(
     stream: &mut impl Stream,
-    header: FrameHeader,
-    message: &impl Serialize,
+    write_body: impl FnOnce(&mut Vec<u8>),
 ) -> io::Result<()> {
-    let frame = OutboundFrame::encode(header, message, Payload::default());
+    let frame = OutboundFrame::build(FrameHeader::default(), write_body, Payload::default());
     stream.write_all(&frame.map_err(io::Error::other)?.header_and_body).await?;
     stream.flush().await
 }
 
-async fn read_message<T: DeserializeOwned>(
-    stream: &mut impl Stream,
-) -> io::Result<(FrameHeader, T)> {
+/// Returns `None` for a message of formats 1 to 3, which starts with the byte 0 or 1.
+async fn read_message<T: DeserializeOwned>(stream: &mut impl Stream) -> io::Result<Option<T>> {
     let frame = read_frame(stream, MAX_HANDSHAKE_BYTES).await?;
-    let message = codec::decode(&frame.body)
-        .map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))?;
-    Ok((frame.header, message))
+    if matches!(frame.body.first(), Some(0 | 1)) {
+        return Ok(None);
+    }
+    codec::decode(&frame.body).map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
 }

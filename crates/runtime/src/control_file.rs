@@ -1,13 +1,14 @@
 //! Small files that hold one value and are replaced atomically.
 //!
-//! Layout: an 8-byte magic number, the format version (u32), the postcard encoding of the value,
+//! Layout: an 8-byte magic number, the format version (u32), the tagged encoding of the value,
 //! and the CRC32C (u32) of everything before it. Integers are little-endian.
 
 use std::io;
 use std::path::Path;
 
 use piecelog_proto::checksum::compute_checksum;
-use piecelog_proto::{FIRST_FORMAT_VERSION, FORMAT_VERSION, codec};
+use piecelog_proto::codec::{self, DecodeError};
+use piecelog_proto::{FORMAT_VERSION, MIN_FORMAT_VERSION};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -17,9 +18,9 @@ use crate::{FileSystem, OpenMode};
 pub trait ControlValue: Serialize + DeserializeOwned {
     const MAGIC: [u8; 8];
 
-    /// Returns the lowest format version that a reader of the value must support.
-    fn get_format_version(&self) -> u32 {
-        FIRST_FORMAT_VERSION
+    /// Removes a value of format 1 to 3 from the start of `body`, and returns its tagged encoding.
+    fn convert_legacy_value(_body: &mut &[u8]) -> Result<Vec<u8>, DecodeError> {
+        Err(DecodeError::new("the file did not exist before format version 4"))
     }
 }
 
@@ -87,14 +88,14 @@ async fn read_with_mode<T: ControlValue>(
 
 fn encode_content<T: ControlValue>(value: &T) -> Vec<u8> {
     let mut content = T::MAGIC.to_vec();
-    content.extend(value.get_format_version().to_le_bytes());
+    content.extend(MIN_FORMAT_VERSION.to_le_bytes());
     codec::encode_into(value, &mut content);
     content.extend(compute_checksum(&content).to_le_bytes());
     content
 }
 
 fn decode_content<T: ControlValue>(content: &[u8]) -> io::Result<T> {
-    let (version, body) = content
+    let (version, mut body) = content
         .split_last_chunk()
         .filter(|(covered, checksum)| compute_checksum(covered) == u32::from_le_bytes(**checksum))
         .and_then(|(covered, _)| covered.strip_prefix(&T::MAGIC)?.split_first_chunk())
@@ -106,7 +107,11 @@ fn decode_content<T: ControlValue>(content: &[u8]) -> io::Result<T> {
         let message = format!("format version {version} exceeds the supported {FORMAT_VERSION}");
         return Err(io::Error::new(io::ErrorKind::Unsupported, message));
     }
-    codec::decode(body).map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
+    let result = match version {
+        MIN_FORMAT_VERSION.. => codec::decode(body),
+        _ => T::convert_legacy_value(&mut body).and_then(|converted| codec::decode(&converted)),
+    };
+    result.map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
 }
 
 #[cfg(test)]

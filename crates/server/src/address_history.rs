@@ -8,8 +8,10 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use piecelog_legacy::ValueKind;
 use piecelog_proto::NodeId;
 use piecelog_proto::cluster::ClusterMap;
+use piecelog_proto::codec::DecodeError;
 use piecelog_runtime::control_file::ControlValue;
 use serde::{Deserialize, Serialize};
 
@@ -32,6 +34,10 @@ struct AddressRecord {
 
 impl ControlValue for AddressRecord {
     const MAGIC: [u8; 8] = *b"PLGADDRS";
+
+    fn convert_legacy_value(body: &mut &[u8]) -> Result<Vec<u8>, DecodeError> {
+        ValueKind::AddressRecord.convert_value(body)
+    }
 }
 
 pub(crate) struct AddressHistory {

@@ -10,10 +10,12 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fmt, io};
 
+use piecelog_legacy::ValueKind;
 use piecelog_proto::cluster::{ClusterMap, NodeRoles};
+use piecelog_proto::codec::DecodeError;
 use piecelog_proto::control::FoundingRecord;
 use piecelog_proto::disks::DiskStatus;
-use piecelog_proto::{ClusterId, FIRST_FORMAT_VERSION, FORMAT_VERSION, NodeId};
+use piecelog_proto::{ClusterId, NodeId};
 use piecelog_runtime::control_file::{
     ControlValue, overwrite_control_file, read_control_file, read_uncached_control_file,
     write_control_file,
@@ -44,10 +46,8 @@ struct Label {
 impl ControlValue for Label {
     const MAGIC: [u8; 8] = *b"PLGLABEL";
 
-    /// An earlier release must not start on a storage node again. That of format version 1 would
-    /// ignore volumes, and take their pieces for absent.
-    fn get_format_version(&self) -> u32 {
-        if self.roles.storage { FORMAT_VERSION } else { FIRST_FORMAT_VERSION }
+    fn convert_legacy_value(body: &mut &[u8]) -> Result<Vec<u8>, DecodeError> {
+        ValueKind::Label.convert_value(body)
     }
 }
 
@@ -70,8 +70,8 @@ pub(crate) struct Identity {
 impl ControlValue for Identity {
     const MAGIC: [u8; 8] = *b"PLGIDENT";
 
-    fn get_format_version(&self) -> u32 {
-        self.founding.as_ref().map_or(FIRST_FORMAT_VERSION, |record| record.map.format_version)
+    fn convert_legacy_value(body: &mut &[u8]) -> Result<Vec<u8>, DecodeError> {
+        ValueKind::Identity.convert_value(body)
     }
 }
 
@@ -81,8 +81,8 @@ struct CachedMap(Arc<ClusterMap>);
 impl ControlValue for CachedMap {
     const MAGIC: [u8; 8] = *b"PLGCLMAP";
 
-    fn get_format_version(&self) -> u32 {
-        self.0.format_version
+    fn convert_legacy_value(body: &mut &[u8]) -> Result<Vec<u8>, DecodeError> {
+        ValueKind::CachedMap.convert_value(body)
     }
 }
 

@@ -19,7 +19,9 @@ use piecelog_controller::storage_commands::apply_storage_commands;
 use piecelog_controller::storage_placement::{ClusterUsage, plan_storage_commands};
 use piecelog_controller::validation::validate_role_counts;
 use piecelog_controller::voter_placement::place_initial_groups;
+use piecelog_legacy::ValueKind;
 use piecelog_proto::cluster::{ClusterMap, Endpoint, NodeInfo};
+use piecelog_proto::codec::DecodeError;
 use piecelog_proto::control::{FormationState, FoundingRecord, GetFormationState};
 use piecelog_proto::{NodeId, Result, RpcError, require};
 use piecelog_rpc::Router;
@@ -48,6 +50,10 @@ struct ConflictRecord(Arc<str>);
 
 impl ControlValue for ConflictRecord {
     const MAGIC: [u8; 8] = *b"PLGEARLY";
+
+    fn convert_legacy_value(body: &mut &[u8]) -> Result<Vec<u8>, DecodeError> {
+        ValueKind::ConflictRecord.convert_value(body)
+    }
 }
 
 /// Fails if an earlier formation has stopped this node, so that a restart cannot revive its cluster.

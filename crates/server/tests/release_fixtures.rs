@@ -13,17 +13,13 @@ use std::{fs, io};
 
 use async_trait::async_trait;
 use parking_lot::Mutex;
-use piecelog_admin::upgrade_format;
 use piecelog_client::{Client, ClientOptions, ErrorKind, Version, VersionSelector, load_config};
 use piecelog_proto::FORMAT_VERSION;
-use piecelog_proto::cluster::Redundancy;
-use piecelog_rpc::ClusterRouter;
 use piecelog_runtime::{Environment, Listener, Network, Stream};
 use piecelog_server::{Node, NodeConfig, NodeOptions};
 use ring::digest::{SHA256, digest};
 use serde::Deserialize;
 use tempfile::TempDir;
-use tokio::io::{AsyncReadExt, AsyncWriteExt, copy, duplex, split};
 use tokio::time::{Instant, sleep};
 
 const ARCHIVE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/releases");
@@ -62,37 +58,6 @@ impl Network for PortMapping {
     }
 }
 
-/// Drops what a client sends once any of `routers` has the current format version.
-struct UpgradePartition {
-    environment: Environment,
-    routers: Vec<ClusterRouter>,
-}
-
-#[async_trait]
-impl Network for UpgradePartition {
-    async fn connect(&self, address: &str) -> io::Result<Box<dyn Stream>> {
-        let (mut responses, mut node) = split(self.environment.network().connect(address).await?);
-        let (stream, peer) = duplex(1 << 16);
-        let ((mut requests, mut client), routers) = (split(peer), self.routers.clone());
-        tokio::spawn(async move { copy(&mut responses, &mut client).await });
-        tokio::spawn(async move {
-            let mut buffer = Vec::new();
-            while requests.read_buf(&mut buffer).await? > 0 {
-                if !routers.iter().any(|router| router.get_map().format_version == FORMAT_VERSION) {
-                    node.write_all(&buffer).await?;
-                }
-                buffer.clear();
-            }
-            io::Result::Ok(())
-        });
-        Ok(Box::new(stream))
-    }
-
-    async fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>> {
-        self.environment.network().listen(address).await
-    }
-}
-
 fn extract_archive(archive: &Path) -> TempDir {
     let directory = tempfile::tempdir().unwrap();
     let status = Command::new("tar").arg("-xJf").arg(archive).current_dir(&directory).status();
@@ -101,7 +66,7 @@ fn extract_archive(archive: &Path) -> TempDir {
 }
 
 /// Runs `scenario` on the cluster in `directory`, and then stops the nodes abruptly.
-fn run_cluster(directory: &Path, scenario: impl AsyncFnOnce(&Client, &[Node])) {
+fn run_cluster(directory: &Path, scenario: impl AsyncFnOnce(&Client)) {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
     runtime.block_on(async {
         let system = Environment::from_current_runtime();
@@ -118,7 +83,7 @@ fn run_cluster(directory: &Path, scenario: impl AsyncFnOnce(&Client, &[Node])) {
         wait_until_ready(&nodes).await;
         let access = load_config(Some(&directory.join("client.toml"))).unwrap();
         let client = Client::connect(environment, access, ClientOptions::default()).await.unwrap();
-        scenario(&client, &nodes).await;
+        scenario(&client).await;
     });
 }
 
@@ -182,35 +147,14 @@ fn released_data_opens_whole_and_accepts_writes() {
         let directory = temporary_directory.path();
         let text = fs::read_to_string(directory.join("expected.toml")).unwrap();
         let mut manifest: Manifest = toml::from_str(&text).unwrap();
-        run_cluster(directory, async |client, _| {
+        run_cluster(directory, async |client| {
             verify_versions(client, &manifest).await;
             verify_metadata(client, "/snapshot").await;
             verify_metadata(client, "/log").await;
             append_to_files(client, &mut manifest).await;
-            upgrade_format(client, Some(Redundancy::Auto)).await.unwrap();
-            assert_eq!(upgrade_format(client, None).await, Ok((false, Redundancy::Auto)));
-            append_to_files(client, &mut manifest).await;
+            assert_eq!(client.router().get_map().format_version, FORMAT_VERSION);
         });
         // The directories now mix what both versions have written.
-        run_cluster(directory, async |client, _| verify_versions(client, &manifest).await);
+        run_cluster(directory, async |client| verify_versions(client, &manifest).await);
     }
-}
-
-#[test]
-fn an_applied_upgrade_never_fails_as_not_applied() {
-    let directory = extract_archive(&Path::new(ARCHIVE_DIRECTORY).join("format-2.tar.xz"));
-    run_cluster(directory.path(), async |client, nodes| {
-        let pool = client.router().pool();
-        let environment = pool.environment().clone();
-        let routers = nodes.iter().map(|node| node.context().cluster_router.clone()).collect();
-        let partition = UpgradePartition { environment: environment.clone(), routers };
-        let (environment, access) =
-            (environment.with_network(Arc::new(partition)), pool.get_access());
-        let client =
-            Client::connect(environment, (*access).clone(), ClientOptions::default()).await;
-        match upgrade_format(&client.unwrap(), None).await {
-            Ok((has_changed, _)) => assert!(has_changed),
-            Err(error) => assert_eq!(error.kind, ErrorKind::OutcomeUnknown),
-        }
-    });
 }

@@ -1,31 +1,23 @@
-//! Enables the newest behavior of a Raft group once a rolling upgrade has reached all of its hosts.
+//! The feature level of a Raft group, which selects the rules by which it applies commands.
 //!
-//! Level N also needs format version N, so it implies that all nodes and clients support that.
+//! Entries of formats 1 to 3 are replayed at the level that they were logged at. The first entry
+//! with tagged fields raises the level to [`MIN_FORMAT_VERSION`], below which no client is served.
 
 use std::time::Duration;
 
-use futures::future::try_join_all;
-use piecelog_proto::{FIRST_FORMAT_VERSION, GroupId, Request, RpcError};
+use piecelog_proto::{GroupId, MIN_FORMAT_VERSION, RpcError};
 use piecelog_raft::{Replica, StateMachine};
-
-use crate::NodeContext;
 
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 
 /// A state machine whose replicated feature level determines the commands that may be logged.
 pub trait FeatureLevels: StateMachine {
-    /// Asks a node for its `MAX_LEVEL`.
-    type Query: Request<Response = u32>;
-    const QUERY: Self::Query;
-    /// The highest level that this build supports.
-    const MAX_LEVEL: u32;
-
     fn get_level(&self) -> u32;
 
     fn build_raise_command(level: u32) -> Self::Command;
 }
 
-/// Refuses a request whose command the hosts of the group may be unable to decode.
+/// Refuses a request unless this replica has reached `level`.
 pub fn require_feature_level<S: FeatureLevels>(
     replica: &Replica<S>,
     level: u32,
@@ -42,41 +34,15 @@ pub fn require_feature_level<S: FeatureLevels>(
         GroupId::ROOT => "the root group".into(),
         group => format!("log group {group}"),
     };
-    Err(RpcError::Refused(format!(
-        "{name} lacks feature level {level}: upgrade and start all of its nodes"
-    )))
+    Err(RpcError::Refused(format!("{name} is not at feature level {level} yet")))
 }
 
-/// Returns once the group has [`FeatureLevels::MAX_LEVEL`].
-pub async fn raise_feature_level<S: FeatureLevels>(
-    context: &NodeContext,
-    replica: &Replica<S>,
-    term: u64,
-) {
-    let get_current_level = || replica.read_state().get_level();
-    while get_current_level() < S::MAX_LEVEL {
-        if context.cluster_router.get_map().has_format_version(get_current_level() + 1)
-            && let Ok(level) = fetch_supported_level::<S>(context, replica.get_group()).await
-            && level > get_current_level()
-        {
-            let _ = replica.execute_in_term(term, S::build_raise_command(level)).await;
+/// Returns once the group has level [`MIN_FORMAT_VERSION`].
+pub async fn raise_feature_level<S: FeatureLevels>(replica: &Replica<S>, term: u64) {
+    while replica.read_state().get_level() < MIN_FORMAT_VERSION {
+        let command = S::build_raise_command(MIN_FORMAT_VERSION);
+        if replica.execute_in_term(term, command).await.is_err() {
+            tokio::time::sleep(RETRY_DELAY).await;
         }
-        tokio::time::sleep(RETRY_DELAY).await;
     }
-}
-
-/// Fails if a host is down, or if its build is too old to know the request.
-async fn fetch_supported_level<S: FeatureLevels>(
-    context: &NodeContext,
-    group: GroupId,
-) -> Result<u32, RpcError> {
-    let map = context.cluster_router.get_map();
-    if map.has_format_version(FIRST_FORMAT_VERSION + 1) {
-        // The upgrade that enabled the format version has checked every node.
-        return Ok(S::MAX_LEVEL.min(map.format_version));
-    }
-    let hosts = map.raft_groups.get(&group).ok_or(RpcError::StaleMap)?;
-    let endpoints = hosts.iter().filter_map(|&host| map.get_endpoint(host));
-    let calls = Vec::from_iter(endpoints.map(|host| context.call_node(&host, &S::QUERY)));
-    Ok(try_join_all(calls).await?.into_iter().fold(FIRST_FORMAT_VERSION, u32::min))
 }

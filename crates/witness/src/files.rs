@@ -7,7 +7,9 @@ use std::collections::BTreeMap;
 use std::io;
 use std::path::{Path, PathBuf};
 
+use piecelog_legacy::ValueKind;
 use piecelog_proto::NodeId;
+use piecelog_proto::codec::DecodeError;
 use piecelog_runtime::control_file::{ControlValue, read_control_file, write_control_file};
 use piecelog_runtime::{Environment, OpenMode};
 use serde::{Deserialize, Serialize};
@@ -37,6 +39,10 @@ struct FileContent {
 
 impl ControlValue for FileContent {
     const MAGIC: [u8; 8] = *b"PLGENERA";
+
+    fn convert_legacy_value(body: &mut &[u8]) -> Result<Vec<u8>, DecodeError> {
+        ValueKind::GenerationFile.convert_value(body)
+    }
 }
 
 pub(crate) struct GenerationFiles {

@@ -21,7 +21,6 @@ use crate::pieces::SequenceKey;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct CollectiveTag {
     rank_count: u32,
-    #[serde(deserialize_with = "piecelog_proto::codec::deserialize_map")]
     requests: OrdMap<u32, SequenceKey>,
     /// The shortest timeout that has not started yet.
     pending_timeout: Duration,

@@ -3,6 +3,7 @@
 //! The leader checks the condition and sorts the record by block, on a clone of the file and without
 //! the state lock. It then logs the record in parts, and a last step creates the version.
 
+use piecelog_proto::codec::compact;
 use piecelog_proto::log::{Change, Commit, CommitResult, RequestHeader};
 use piecelog_proto::publication::ChangeKind;
 use piecelog_proto::record::{Record, Run};
@@ -37,6 +38,7 @@ pub(crate) enum StepAction {
     /// The runs of `part` have file offsets, and follow those of the earlier parts in block order.
     Stage {
         is_first: bool,
+        #[serde(with = "compact")]
         part: Record,
     },
     Finish(NewVersion),

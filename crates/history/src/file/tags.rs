@@ -36,7 +36,6 @@ struct StoredTag {
 pub(crate) struct TagTable {
     /// Rises whenever a tag is added or a collective tag ends.
     pub revision: u64,
-    #[serde(deserialize_with = "piecelog_proto::codec::deserialize_map")]
     by_name: OrdMap<Arc<str>, StoredTag>,
     by_version: OrdSet<(Version, Arc<str>)>,
     /// The last tags that this replica has seen added, each with the revision that it caused.

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use piecelog_proto::codec::compact;
 use piecelog_proto::{FileId, Version};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use triomphe::Arc;
@@ -105,13 +106,13 @@ fn serialize_record<S: Serializer>(
     record: &RecordEntries,
     serializer: S,
 ) -> Result<S::Ok, S::Error> {
-    serializer.collect_seq(record.iter_from(0))
+    compact::serialize(&Vec::from_iter(record.iter_from(0)), serializer)
 }
 
 fn deserialize_record<'de, D: Deserializer<'de>>(
     deserializer: D,
 ) -> Result<RecordEntries, D::Error> {
     let mut record = ChunkedQueue::default();
-    record.extend(Vec::deserialize(deserializer)?);
+    record.extend(compact::deserialize::<Vec<_>, _>(deserializer)?);
     Ok(Arc::new(record))
 }

@@ -22,7 +22,6 @@ pub(crate) struct PieceSet {
     last_index: u64,
     last_word: u64,
     /// The lower words that are not zero, by index.
-    #[serde(deserialize_with = "piecelog_proto::codec::deserialize_map")]
     words: OrdMap<u64, u64>,
 }
 

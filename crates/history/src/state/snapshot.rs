@@ -6,7 +6,8 @@
 use std::iter::once;
 use std::time::Duration;
 
-use piecelog_proto::codec::{DecodeError, encode_into};
+use piecelog_legacy::ValueKind;
+use piecelog_proto::codec::{DecodeError, compact, encode_into};
 use piecelog_proto::log::LeaseSecret;
 use piecelog_proto::{FileId, LeaseId, StorageGroupId, Version};
 use rangemap::RangeInclusiveSet;
@@ -32,12 +33,12 @@ enum Item {
     Header(Header),
     Timer((u64, Timer)),
     Lease((u64, Lease)),
-    Piece((SequenceKey, LivePiece)),
-    DeathQueue((StorageGroupId, Arc<DeathQueue>)),
+    Piece(#[serde(with = "compact")] (SequenceKey, LivePiece)),
+    DeathQueue(#[serde(with = "compact")] (StorageGroupId, Arc<DeathQueue>)),
     /// A file without the versions and blocks that follow it.
     File(FileId, Arc<File>),
-    Versions(FileId, Arc<Vec<VersionInfo>>),
-    Block(FileId, u64, Arc<Block>),
+    Versions(FileId, #[serde(with = "compact")] Arc<Vec<VersionInfo>>),
+    Block(FileId, u64, #[serde(with = "compact")] Arc<Block>),
     FeatureLevel(u32),
     PendingCopy(FileId, PendingCopy),
     LeaseSecret(LeaseId, LeaseSecret),
@@ -51,9 +52,20 @@ enum Item {
     LeaseTimeout(Duration),
     LeaseRenewal(LeaseId, u64),
     SkippedVersions(FileId, Numbering),
-    BlockWithWrites(FileId, u64, Arc<Block>, Arc<WritesByHold>),
+    BlockWithWrites(
+        FileId,
+        u64,
+        #[serde(with = "compact")] Arc<Block>,
+        #[serde(with = "compact")] Arc<WritesByHold>,
+    ),
     SizeReduction(FileId, Version, u64),
-    BlockWithStridedWrites(FileId, u64, Arc<Block>, Arc<WritesByHold>, Vec<StridedWrite>),
+    BlockWithStridedWrites(
+        FileId,
+        u64,
+        #[serde(with = "compact")] Arc<Block>,
+        #[serde(with = "compact")] Arc<WritesByHold>,
+        #[serde(with = "compact")] Vec<StridedWrite>,
+    ),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -110,9 +122,7 @@ impl LogState {
     /// Restores the next chunk of a snapshot into a state that started empty.
     pub fn restore_chunk(&mut self, mut chunk: &[u8]) -> Result<(), DecodeError> {
         while !chunk.is_empty() {
-            let item;
-            (item, chunk) = postcard::take_from_bytes(chunk)?;
-            self.restore_item(item)?;
+            self.restore_item(ValueKind::LogSnapshotItem.take_record(&mut chunk)?)?;
         }
         Ok(())
     }
@@ -130,7 +140,7 @@ impl LogState {
             }
             Item::Timer(timer) => self.timers.extend([timer]),
             Item::Lease((id, _)) if context.leases.by_id.get(id).is_some() => {
-                return Err(DecodeError::DeserializeBadEncoding);
+                return Err(DecodeError::new(format_args!("lease {id} is repeated")));
             }
             Item::Lease((id, lease)) => {
                 context.leases.active_count += u64::from(lease.is_active());
@@ -140,7 +150,7 @@ impl LogState {
             Item::Piece(piece) => context.pieces.extend([piece]),
             Item::OpenPackNumber(number) => context.packs.open_number = number,
             Item::Pack((number, _)) if context.packs.by_number.get(number).is_some() => {
-                return Err(DecodeError::DeserializeBadEncoding);
+                return Err(DecodeError::new(format_args!("pack {number} is repeated")));
             }
             Item::Pack((number, pack)) => context.packs.insert_pack(number, pack),
             Item::DeathQueue(queue) => context.deaths.queues.extend([queue]),
@@ -149,7 +159,7 @@ impl LogState {
                 self.get_restored_file(id)?.versions.infos.restore_chunk(chunk)
             }
             Item::SkippedVersions(_, numbering) if !numbering.is_valid() => {
-                return Err(DecodeError::DeserializeBadEncoding);
+                return Err(DecodeError::new("the skipped versions are invalid"));
             }
             Item::SkippedVersions(id, numbering) => {
                 self.get_restored_file(id)?.versions.numbering = numbering;
@@ -163,30 +173,34 @@ impl LogState {
             }
             Item::LeaseSecret(id, secret) => {
                 let lease = context.leases.get_mut(id);
-                lease.ok_or(DecodeError::DeserializeBadEncoding)?.secret = Some(secret);
+                lease.ok_or_else(|| DecodeError::new("a secret has no lease"))?.secret =
+                    Some(secret);
             }
             Item::LeaseRenewal(id, renewal_ms) => {
                 let lease = context.leases.get_mut(id);
-                lease.ok_or(DecodeError::DeserializeBadEncoding)?.renewal_ms = Some(renewal_ms);
+                lease.ok_or_else(|| DecodeError::new("a renewal has no lease"))?.renewal_ms =
+                    Some(renewal_ms);
             }
             Item::LeaseTimeout(timeout) => context.leases.timeout = Some(timeout),
             Item::IndexLimit(max_bytes) => context.index_limit_bytes = Some(max_bytes),
             Item::Reservation(id, byte_count) => {
                 let total = context.reserved_index_bytes.checked_add(byte_count);
                 context.reserved_index_bytes = (total.filter(|&total| total <= i64::MAX as u64))
-                    .ok_or(DecodeError::DeserializeBadEncoding)?;
+                    .ok_or_else(|| DecodeError::new("reserved_index_bytes overflows"))?;
                 let copy = self.get_restored_file(id)?.index.pending_copies.back_mut();
-                copy.ok_or(DecodeError::DeserializeBadEncoding)?.reserved_bytes += byte_count;
+                copy.ok_or_else(|| DecodeError::new("a reservation has no copy"))?
+                    .reserved_bytes += byte_count;
             }
             Item::Staging(id, request) => {
                 let index = &mut self.get_restored_file(id)?.index;
                 let copy = index.pending_copies.pop_back();
-                index
-                    .staged_copies
-                    .push((request, copy.ok_or(DecodeError::DeserializeBadEncoding)?));
+                index.staged_copies.push((
+                    request,
+                    copy.ok_or_else(|| DecodeError::new("a staging has no copy"))?,
+                ));
             }
             Item::BlockWithWrites(.., writes) if !writes.has_valid_count() => {
-                return Err(DecodeError::DeserializeBadEncoding);
+                return Err(DecodeError::new("the range_count of pruned writes is invalid"));
             }
             Item::BlockWithStridedWrites(id, index, block, mut writes, strided_writes) => {
                 Arc::make_mut(&mut writes).strided_writes = strided_writes;
@@ -206,7 +220,10 @@ impl LogState {
     }
 
     fn get_restored_file(&mut self, id: FileId) -> Result<&mut File, DecodeError> {
-        self.files.get_mut(&id).map(Arc::make_mut).ok_or(DecodeError::DeserializeBadEncoding)
+        self.files
+            .get_mut(&id)
+            .map(Arc::make_mut)
+            .ok_or_else(|| DecodeError::new(format_args!("an item precedes its file {id}")))
     }
 }
 

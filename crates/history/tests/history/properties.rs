@@ -10,11 +10,15 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use piecelog_history::{Command, DeadChunkFinder, HistoryOptions};
 use piecelog_proto::limits::MAX_FILE_BYTES;
+use piecelog_proto::log::inline::CommitInline;
+use piecelog_proto::log::{Commit, CommitImage};
 use piecelog_proto::record::UploadedPiece;
 use piecelog_proto::{FileKey, Version, codec};
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 
 use crate::harness::{FILE, Harness, PieceKey};
 use crate::model::{Byte, ModelFile};
@@ -181,13 +185,33 @@ fn omitted_analyses_and_images_change_no_retained_version() {
     run_scenarios(Profile::LowLimits);
 }
 
-/// Replaces one byte of the encoding of `command` with the encoding of a boundary value.
+/// Mutates the fields of a command. Its compact parts have a length prefix, so they are unwrapped.
 fn mutate_command(command: &Command, rng: &mut SmallRng) -> Option<Command> {
+    let mut command = command.clone();
+    match &mut command {
+        Command::Commit(commit) | Command::CommitInline(CommitInline { commit, .. }) => {
+            let Commit { header, file, fence_count, change } = commit.clone();
+            (commit.header, commit.file, commit.fence_count, commit.change) =
+                mutate_value(&(header, file, fence_count, change), rng)?;
+        }
+        Command::CommitImage(image) => {
+            let CommitImage { header, file, version, cleared, record } = image.clone();
+            (image.header, image.file, image.version, image.cleared, image.record) =
+                mutate_value(&(header, file, version, cleared, record), rng)?;
+        }
+        other => *other = mutate_value(other, rng)?,
+    }
+    Some(command)
+}
+
+/// Replaces one byte of the encoding of `original` with the encoding of a boundary value.
+fn mutate_value<T: Serialize + DeserializeOwned>(original: &T, rng: &mut SmallRng) -> Option<T> {
     let value = *[0, 1, 2, 1 << 22, u32::MAX.into(), MAX_FILE_BYTES, u64::MAX].choose(rng)?;
-    let mut bytes = codec::encode(command);
+    let mut bytes = codec::compact::encode(original);
     let index = rng.random_range(0..bytes.len());
-    bytes.splice(index..=index, codec::encode(&value.wrapping_sub(rng.random_range(0..2))));
-    codec::decode(&bytes).ok()
+    bytes
+        .splice(index..=index, codec::compact::encode(&value.wrapping_sub(rng.random_range(0..2))));
+    codec::compact::decode(&bytes).ok()
 }
 
 /// A panic would stop every replica, and again at each restart.

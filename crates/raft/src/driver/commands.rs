@@ -170,7 +170,7 @@ impl<S: StateMachine> Driver<S> {
 
     /// Returns false, and stops the replica, if `entry` is invalid.
     fn dispatch_membership_entry(&mut self, position: LogPosition, entry: &LogEntry) -> bool {
-        match codec::decode(&entry.membership_command) {
+        match codec::compact::decode(&entry.membership_command) {
             Ok(command) => {
                 self.dispatch_commands(position, Bytes::new());
                 self.apply_membership_command(command);

@@ -121,7 +121,7 @@ impl<S: StateMachine> Driver<S> {
 
     fn propose_membership_change(&mut self, change: MembershipChange) {
         let raft_change = self.membership.convert_change(&change);
-        let command = codec::encode(&MembershipCommand::Change(change));
+        let command = codec::compact::encode(&MembershipCommand::Change(change));
         self.node.propose_conf_change(command, raft_change).expect("a leader accepts proposals");
     }
 
@@ -141,7 +141,8 @@ impl<S: StateMachine> Driver<S> {
         let raft = &mut self.node.raft;
         let term = raft.term + FORCED_TERM_STEP;
         raft.become_follower(term, raft::INVALID_ID);
-        let membership_command = codec::encode(&MembershipCommand::ForceSoleVoter(node)).into();
+        let membership_command =
+            codec::compact::encode(&MembershipCommand::ForceSoleVoter(node)).into();
         raft.raft_log.append(&[
             LogEntry { term, data: Bytes::new(), membership_command }.into_raft(last_index + 1),
             LogEntry { term, data: first_command, membership_command: Bytes::new() }

@@ -32,7 +32,7 @@ pub(super) struct Watermark {
 
 impl Watermark {
     fn encode_block(&self) -> Vec<u8> {
-        let mut block = codec::encode(&(MAGIC, self));
+        let mut block = codec::compact::encode(&(MAGIC, self));
         block.extend(compute_checksum(&block).to_le_bytes());
         block.resize(ALIGNMENT_BYTES as usize, 0);
         block

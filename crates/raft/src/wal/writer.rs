@@ -40,7 +40,7 @@ impl Writer {
             }
             let byte_count = records.len();
             self.last_batch_number += 1;
-            let body = [codec::encode(&self.last_batch_number).into(), records.into()];
+            let body = [codec::compact::encode(&self.last_batch_number).into(), records.into()];
             self.write_batch(&body).await;
             self.wal.queued_bytes.fetch_sub(byte_count, Ordering::Relaxed);
             self.complete_submissions(submissions);

@@ -118,7 +118,8 @@ impl SegmentAppender {
             Durability::Direct
         };
         let infos: Vec<_> = pieces.iter().map(Piece::compute_info).collect();
-        let (body, records) = (vec![codec::encode(&infos).into()], record::encode_records(pieces));
+        let (body, records) =
+            (vec![codec::compact::encode(&infos).into()], record::encode_records(pieces));
         let writer = &mut segment.writer;
         let start_offset = writer.end_offset();
         let offset = writer.append_with_attachment(body, records, durability).await?;
@@ -215,7 +216,7 @@ async fn create_segment(
 }
 
 async fn seal_segment(disk: Arc<Disk>, catalog: SharedCatalog, segment: OpenSegment) {
-    let footer = codec::encode(&segment.footer);
+    let footer = codec::compact::encode(&segment.footer);
     let footer_bytes = compute_batch_length(footer.len() as u64);
     let end_offset = segment.writer.end_offset() + footer_bytes;
     catalog.lock().get_container_mut(segment.id).rewrite_count += 1;

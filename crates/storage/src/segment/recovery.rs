@@ -18,7 +18,8 @@ use crate::recovery::ContainerContent;
 /// Returns `None` if the segment has no intact footer.
 pub(crate) async fn read_footer(reader: &SegmentReader) -> io::Result<Option<Vec<FooterEntry>>> {
     let footer = reader.read_footer().await?;
-    let entries = footer.and_then(|footer| codec::decode::<Vec<FooterEntry>>(&footer).ok());
+    let entries =
+        footer.and_then(|footer| codec::compact::decode::<Vec<FooterEntry>>(&footer).ok());
     let is_valid = |entry: &FooterEntry| {
         entry.info.is_valid() && entry.get_end_offset() <= reader.file_length()
     };
@@ -27,7 +28,7 @@ pub(crate) async fn read_footer(reader: &SegmentReader) -> io::Result<Option<Vec
 
 /// Returns `None` unless the body of `batch` describes exactly its attachment.
 fn decode_batch_body(batch: &Batch) -> Option<Vec<PieceInfo>> {
-    let infos: Vec<PieceInfo> = codec::decode(&batch.body).ok()?;
+    let infos: Vec<PieceInfo> = codec::compact::decode(&batch.body).ok()?;
     let lengths = infos.iter().map(|info| compute_record_length(info.length) as usize);
     (infos.iter().all(PieceInfo::is_valid) && lengths.sum::<usize>() == batch.attachment.len())
         .then_some(infos)

@@ -262,7 +262,8 @@ impl Volume {
         if piece_count == 0 {
             return Ok(0);
         }
-        let mut header = codec::encode(&Vec::from_iter(records.iter().map(|record| record.entry)));
+        let mut header =
+            codec::compact::encode(&Vec::from_iter(records.iter().map(|record| record.entry)));
         let entry_bytes = header.len();
         for Record { entry, rows } in &records {
             encode_rows(&entry.get_info(), rows, &mut header);
@@ -350,7 +351,8 @@ impl Volume {
             encode_rows(&entry.get_info(), rows, &mut table);
             entries.push(entry);
         }
-        let directory_bytes = codec::encode(&entries).len() + self.size.count_directory_overhead();
+        let directory_bytes =
+            codec::compact::encode(&entries).len() + self.size.count_directory_overhead();
         let counts = [table.len(), directory_bytes, directory_bytes].map(count_metadata_blocks);
         if !self.free_space.has_space(0, counts.iter().sum()) {
             return Err(io::Error::other(format!(
@@ -379,7 +381,7 @@ impl Volume {
     /// After a failure, the call may be repeated.
     pub(super) async fn write_directory(&mut self, is_open: bool) -> io::Result<()> {
         self.persist_loaded_directory().await?;
-        let directory = codec::encode(&Directory {
+        let directory = codec::compact::encode(&Directory {
             block_count: self.block_count,
             table_nonce: self.table_nonce,
             table_blocks: self.layout.row_blocks.clone(),
@@ -389,7 +391,7 @@ impl Volume {
         self.superblock.generation += 1;
         self.superblock.nonce = self.disk.environment.generate_random();
         (self.superblock.is_open, self.batch_count) = (is_open, 0);
-        let superblock = codec::encode(&self.superblock);
+        let superblock = codec::compact::encode(&self.superblock);
         for _ in 0..2 {
             let (mut writes, index) = (WriteList::default(), self.next_copy_index);
             let superblock_tag = Tag::for_superblock(self.sequence);

@@ -191,7 +191,8 @@ fn a_piece_length_beyond_its_batch_counts_as_corruption() {
                 SegmentDirectory::open(&environment, "/pieces".as_ref()).await.unwrap();
             let mut writer = directory.create_segment().await.unwrap();
             let infos = vec![(build_id(0), StorageGroupId(0), length, 0_u32)];
-            let (body, records) = (vec![codec::encode(&infos).into()], vec![vec![0; 100].into()]);
+            let (body, records) =
+                (vec![codec::compact::encode(&infos).into()], vec![vec![0; 100].into()]);
             writer.append_with_attachment(body, records, Durability::Synced).await.unwrap();
 
             fixture.restart_process().await;

@@ -1,0 +1,189 @@
+//! The commands and snapshot chunks of the root group, without the parts of the namespace.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::common::*;
+use crate::map::*;
+use crate::namespace::*;
+
+#[derive(Serialize, Deserialize)]
+pub enum RootCommand {
+    Namespace(NamespaceCommand),
+    Membership(MembershipCommand),
+    Storage(Vec<StorageCommand>),
+    AddToken(TokenInfo),
+    RevokeTokens { name: String },
+    RecoverFromMinority,
+    RecordServedVersion(RecordServedVersion),
+    RaiseFeatureLevel(u32),
+    RecoverWithMap(ClusterMap),
+    SetTokenKey { digest: u64, unix_ms: u64 },
+    SetLeaseTimeout(Duration),
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum SnapshotChunk {
+    State(Box<RootMachine>),
+    Inodes(Vec<(EntryKey, Inode)>),
+    UrlFilterWords(Vec<(u32, u64)>),
+    UrlVersions(Vec<(u128, VersionKey)>),
+    FeatureLevel(u32),
+    UndecidedFiles(Vec<(FileKey, UndecidedFile)>),
+    Backups(Vec<(FileKey, EntryKey)>),
+    InodeDetails(Vec<(u64, InodeDetails)>),
+    TokenKeyDigest(u64),
+    LeaseTimeout(Duration),
+    RetiredTokens(Vec<(u64, TokenRegistry)>),
+    Barriers(Vec<(u64, u64)>),
+    BarrierIndexes(BarrierIndexes),
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct RootMachine {
+    namespace: Namespace,
+    membership: Membership,
+    tokens: TokenRegistry,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum MembershipCommand {
+    RegisterNode { node: NodeId, info: NodeInfo, name_owner: Option<NodeId> },
+    SetLiveness(Vec<(NodeId, bool)>),
+    ChangeNode(ChangeNode),
+    DropDepartedNodes,
+    SetSettings(ClusterSettings),
+    BeginVoterChange { group: GroupId, voters: Vec<NodeId> },
+    FinishVoterChange(FinishVoterChange),
+    SetPreferredLeader { group: GroupId, node: NodeId },
+    UpgradeFormat(UpgradeFormat),
+    DropNodes(Vec<NodeId>),
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Membership {
+    map: ClusterMap,
+    voter_changes: BTreeMap<GroupId, VoterChange>,
+    pending_removals: Vec<NodeId>,
+    departed_nodes: BTreeMap<NodeId, Standing>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct VoterChange {
+    map_version: u64,
+    voters: Vec<NodeId>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct FinishVoterChange {
+    group: GroupId,
+    map_version: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Standing {
+    Member,
+    Lost,
+    Removed,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct ChangeNode {
+    node: NodeId,
+    change: NodeChange,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum NodeChange {
+    Drain,
+    Activate,
+    Remove,
+    DeclareLost,
+    DrainFailedDisks,
+    ActivateRecoveredDisks,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct UpgradeFormat {
+    format_version: u32,
+    redundancy: Redundancy,
+    verified_nodes: Vec<NodeId>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct TokenInfo {
+    id: u64,
+    name: String,
+    role: Role,
+    created_unix_ms: u64,
+    expires_unix_ms: Option<u64>,
+    is_revoked: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Role {
+    Reader,
+    Writer,
+    Admin,
+    Node,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct TokenRegistry(BTreeMap<u64, TokenInfo>);
+
+#[derive(Serialize, Deserialize)]
+pub enum StorageCommand {
+    CreateGroup {
+        storage_group: StorageGroupId,
+        members: [NodeId; 3],
+    },
+    ReplaceMember {
+        storage_group: StorageGroupId,
+        epoch: Epoch,
+        old_member: NodeId,
+        new_member: NodeId,
+    },
+    Rejoin {
+        node: NodeId,
+    },
+    CompleteChange {
+        storage_group: StorageGroupId,
+        epoch: Epoch,
+    },
+    CreateCodedGroup {
+        storage_group: StorageGroupId,
+        scheme: RedundancyScheme,
+        members: Vec<NodeId>,
+        subsets: Vec<StorageGroupId>,
+    },
+    ConvertToReplicated {
+        storage_group: StorageGroupId,
+        epoch: Epoch,
+        members: [NodeId; 3],
+    },
+    SplitGroup {
+        storage_group: StorageGroupId,
+        epoch: Epoch,
+        halves: [StorageGroupId; 2],
+    },
+    SetPressure {
+        storage_group: StorageGroupId,
+        pressure: SpacePressure,
+    },
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct RecordServedVersion {
+    url_digest: u128,
+    version: VersionKey,
+    only_if_first: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct VersionKey {
+    file: FileKey,
+    version: Version,
+}
