@@ -174,7 +174,7 @@ impl LocalCluster {
     }
 
     pub fn pause_node(&self, index: usize) -> Result<()> {
-        self.signal_node(index, Signal::STOP)
+        self.get_node_process(index)?.pause()
     }
 
     pub fn resume_node(&self, index: usize) -> Result<()> {
@@ -183,9 +183,12 @@ impl LocalCluster {
 
     /// Fails if the node is not running.
     pub fn signal_node(&self, index: usize, signal: Signal) -> Result<()> {
+        self.get_node_process(index)?.send_signal(signal)
+    }
+
+    fn get_node_process(&self, index: usize) -> Result<Process> {
         let node = &self.nodes()[index];
-        let process = node.find_process()?;
-        process.with_context(|| format!("{} is not running", node.name))?.send_signal(signal)
+        node.find_process()?.with_context(|| format!("{} is not running", node.name))
     }
 
     /// Kills a node and deletes its data directory.

@@ -70,6 +70,24 @@ impl Process {
         }
     }
 
+    /// Sends SIGSTOP and waits for its effect, because all threads run until one has dequeued it.
+    pub(crate) fn pause(&self) -> Result<()> {
+        self.send_signal(Signal::STOP)?;
+        let start_time = std::time::Instant::now();
+        let is_stopped = || {
+            let stat = procfs::process::Process::new(self.pid).and_then(|process| process.stat());
+            stat.is_ok_and(|stat| stat.state == 'T')
+        };
+        while !is_stopped() && !self.wait_for_exit(Duration::from_millis(1))? {
+            ensure!(
+                start_time.elapsed() < KILL_TIMEOUT,
+                "process {} is still running {KILL_TIMEOUT:?} after SIGSTOP",
+                self.pid
+            );
+        }
+        Ok(())
+    }
+
     /// Returns whether the process exited within `timeout`.
     fn wait_for_exit(&self, timeout: Duration) -> Result<bool> {
         let mut descriptors = [PollFd::new(&self.pidfd, PollFlags::IN)];
@@ -131,6 +149,15 @@ mod tests {
         assert!(Process::find(pid, &earlier).unwrap().is_none());
         assert!(Process::find(pid, &other_boot).unwrap().is_none());
         kill_processes(&[Process::find(pid, &start_time).unwrap().unwrap()]).unwrap();
+    }
+
+    #[test]
+    fn process_is_stopped_when_pause_returns() {
+        let (_child, pid, start_time) = spawn_child();
+        let process = Process::find(pid, &start_time).unwrap().unwrap();
+        process.pause().unwrap();
+        assert_eq!(procfs::process::Process::new(pid).unwrap().stat().unwrap().state, 'T');
+        kill_processes(&[process]).unwrap();
     }
 
     #[test]
