@@ -90,7 +90,9 @@ class Cluster:
         return process.stdout
 
     def record_expectation(self, table: str, **fields: str | int | bool) -> None:
-        lines = [f"{key} = {json.dumps(value, ensure_ascii=False)}" for key, value in fields.items()]
+        lines = [
+            f"{key} = {json.dumps(value, ensure_ascii=False)}" for key, value in fields.items()
+        ]
         with (self.directory / "expected.toml").open("a") as output:
             output.write("\n".join([f"[[{table}]]", *lines, "\n"]))
 

@@ -13,9 +13,12 @@ import piecelog
 # The index in Linux's Documentation/block/stat.rst.
 COMPLETED_FLUSHES_INDEX = 15
 
-pytestmark = pytest.mark.skipif(
-    not os.access("/dev/loop-control", os.W_OK), reason="needs to create loop devices"
-)
+pytestmark = [
+    pytest.mark.skipif(
+        not os.access("/dev/loop-control", os.W_OK), reason="needs to create loop devices"
+    ),
+    pytest.mark.xdist_group("loop_devices"),
+]
 
 
 @pytest.fixture

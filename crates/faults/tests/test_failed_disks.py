@@ -19,9 +19,12 @@ EXT4_IOC_SHUTDOWN, EXT4_GOING_FLAGS_NOLOGFLUSH = 0x8004587D, 2
 DATA = random.Random(1).randbytes(20 << 20)
 WRITE_BYTES = 64 << 10
 
-pytestmark = pytest.mark.skipif(
-    not os.access("/dev/loop-control", os.W_OK), reason="needs to create loop devices"
-)
+pytestmark = [
+    pytest.mark.skipif(
+        not os.access("/dev/loop-control", os.W_OK), reason="needs to create loop devices"
+    ),
+    pytest.mark.xdist_group("loop_devices"),
+]
 
 
 @pytest.fixture
