@@ -17,6 +17,7 @@ Each entry has a problem, the options with their numbers, and the choice.
 - [The commit path](decisions/commit-path.md)
 - [One rule for compaction](decisions/compaction-rule.md)
 - [Compaction](decisions/compaction.md)
+- [Conclusive checks of histories](decisions/conclusive-checks.md)
 - [Releasing the dead parts of pieces](decisions/dead-chunks.md)
 - [Detours to an unreachable leader](decisions/detours.md)
 - [Erasure coding: the code and the client](decisions/erasure-coding.md)
@@ -31,6 +32,7 @@ Each entry has a problem, the options with their numbers, and the choice.
 - [The mount](decisions/mount.md)
 - [The namespace](decisions/namespace.md)
 - [Overload and fairness](decisions/overload.md)
+- [Running the tests in parallel](decisions/parallel-tests.md)
 - [Piece store and cleaner](decisions/piece-store.md)
 - [The Raft commit path](decisions/raft-commit-path.md)
 - [Moving Raft replicas and leaders](decisions/raft-placement.md)

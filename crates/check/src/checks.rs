@@ -5,6 +5,7 @@ mod conditions;
 mod content;
 mod file_history;
 mod known_ranges;
+mod lookahead;
 mod naming;
 mod order;
 mod replay;
@@ -18,6 +19,7 @@ use std::time::Duration;
 use piecelog_proto::cluster::RetentionPolicy;
 
 use crate::{Call, CheckReport, Entry, Operation};
+use availability::{FaultFreeInterval, Machines};
 use file_history::FileHistory;
 
 #[derive(Clone, Copy, Debug)]
@@ -67,7 +69,6 @@ pub fn check_history(history: &[Entry], options: &CheckOptions) -> CheckReport {
     let mut operations = Vec::new();
     let mut isolations = availability::Isolations::default();
     let mut fault_free_intervals = Vec::new();
-    let mut no_injection_intervals = Vec::new();
     for entry in history {
         match *entry {
             Entry::Operation(ref operation) => operations.push(&**operation),
@@ -78,10 +79,12 @@ pub fn check_history(history: &[Entry], options: &CheckOptions) -> CheckReport {
                 isolations.by_clock.entry(clock).or_default().push(start_us..end_us);
             }
             Entry::FaultFree { clock, start_us, end_us } => {
-                fault_free_intervals.push((clock, start_us..end_us));
+                let (times_us, machines) = (start_us..end_us, Machines::Simulated);
+                fault_free_intervals.push(FaultFreeInterval { clock, times_us, machines });
             }
-            Entry::NoInjectedFault { clock, start_us, end_us } => {
-                no_injection_intervals.push((clock, start_us..end_us));
+            Entry::NoInjectedFault { clock, start_us, end_us, timeout_us } => {
+                let (times_us, machines) = (start_us..end_us, Machines::Real { timeout_us });
+                fault_free_intervals.push(FaultFreeInterval { clock, times_us, machines });
             }
             Entry::Settings { retention_us, history_bytes, lease_timeout_us } => {
                 let window = Duration::from_micros(retention_us);
@@ -108,8 +111,6 @@ pub fn check_history(history: &[Entry], options: &CheckOptions) -> CheckReport {
     naming::check_names(&operations, &options, &mut report);
     availability::check_isolated_clients(&operations, &isolations, &mut report);
     availability::check_errors(&operations, &fault_free_intervals, &mut report);
-    report.unexplained_failure_count =
-        availability::count_unexplained_failures(&operations, &no_injection_intervals);
     report
 }
 

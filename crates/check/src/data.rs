@@ -101,6 +101,27 @@ impl Data {
         self.0.is_empty()
     }
 
+    pub(crate) fn get_byte(&self, mut index: u64) -> Option<u8> {
+        for run in &self.0 {
+            if index < run.length {
+                return Some(run.get_byte(index));
+            }
+            index -= run.length;
+        }
+        None
+    }
+
+    /// Returns the index of the last byte that is not zero.
+    pub(crate) fn find_last_nonzero(&self) -> Option<u64> {
+        let mut start = self.len();
+        self.0.iter().rev().find_map(|run| {
+            start = start.saturating_sub(run.length);
+            // A progression that ends with two zeros has only zeros.
+            let index = (0..run.length).rev().take(2).find(|&index| run.get_byte(index) != 0);
+            Some(start + index?)
+        })
+    }
+
     /// Returns up to `length` bytes from `offset` on, like a read of a file.
     #[must_use]
     pub fn slice(&self, offset: u64, length: u64) -> Self {
@@ -191,6 +212,9 @@ mod tests {
             let actual = old_data.overwrite(offset as u64, &Data::from_bytes(&new));
             prop_assert_eq!(&actual.to_bytes(), &expected);
             prop_assert_eq!(actual.find_difference(&Data::from_bytes(&expected)), None);
+            prop_assert_eq!(actual.get_byte(offset as u64), expected.get(offset).copied());
+            let last_nonzero = expected.iter().rposition(|&byte| byte != 0);
+            prop_assert_eq!(actual.find_last_nonzero(), last_nonzero.map(|index| index as u64));
             let difference = (0..expected.len()).find(|&index| old.get(index) != expected.get(index));
             prop_assert_eq!(actual.find_difference(&old_data), difference.map(|index| index as u64));
         }

@@ -53,7 +53,7 @@ pub async fn repeat_failed_reads<E>(
     try_join(run_workload, follow_history).await.map(drop)
 }
 
-pub(crate) fn is_read_failure(kind: ErrorKind) -> bool {
+fn is_read_failure(kind: ErrorKind) -> bool {
     matches!(kind, ErrorKind::Unavailable | ErrorKind::Corruption | ErrorKind::OutcomeUnknown)
 }
 

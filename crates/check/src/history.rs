@@ -29,11 +29,14 @@ pub enum Entry {
         start_us: u64,
         end_us: u64,
     },
-    /// Like `FaultFree`, on real machines, whose overload is a fault that no history records.
+    /// Like `FaultFree`, on real machines, whose load can delay a read beyond the clients' timeout
+    /// `timeout_us`. A failure that this does not explain is a violation.
     NoInjectedFault {
         clock: u32,
         start_us: u64,
         end_us: u64,
+        #[serde(default)]
+        timeout_us: Option<u64>,
     },
     /// The cluster's settings, which replace those of the `CheckOptions`.
     Settings {

@@ -45,6 +45,9 @@ pub struct WorkloadOptions {
     /// The longest pause between a transaction's uploads and its commit. Above the lease timeout,
     /// it lets the pieces be reclaimed first if the client is cut off.
     pub max_transaction_pause: Duration,
+    /// States that the client's timeout outlasts every fault. The client then only reads, and a
+    /// failed read is a violation. So is one whose future is dropped.
+    pub is_final_reader: bool,
 }
 
 impl Default for WorkloadOptions {
@@ -59,11 +62,13 @@ impl Default for WorkloadOptions {
             max_write_bytes: 8 << 10,
             mean_pause: Duration::from_millis(100),
             max_transaction_pause: Duration::from_secs(1),
+            is_final_reader: false,
         }
     }
 }
 
-/// Runs random operations for `options.duration`. The future may be dropped at any time.
+/// Runs random operations for `options.duration`. Except with `options.is_final_reader`, the
+/// future may be dropped at any time.
 pub async fn run_client(
     environment: &Environment,
     client: &Client,
@@ -72,7 +77,8 @@ pub async fn run_client(
 ) {
     let deadline = Instant::now() + options.duration;
     let client_id = options.client_id.unwrap_or_else(|| generate_id(&mut environment.create_rng()));
-    let session = Session { client, client_id, recorder, options, is_final: false };
+    let session =
+        Session { client, client_id, recorder, options, is_final: options.is_final_reader };
     let run_actor = |_| Actor::new(session, environment.create_rng()).run(deadline);
     join_all((0..options.concurrency).map(run_actor)).await;
 }
@@ -127,6 +133,7 @@ struct Session<'a> {
     client_id: u64,
     recorder: &'a Recorder,
     options: &'a WorkloadOptions,
+    /// Whether each read must succeed.
     is_final: bool,
 }
 
@@ -140,7 +147,7 @@ impl Session<'_> {
             end_us: 0,
             path: target.path.clone(),
             opened_us: target.opened_us,
-            is_final: self.is_final,
+            is_final: self.is_final && matches!(call, Call::Read { .. }),
             call,
             outcome: Outcome::never_returned(),
         }
@@ -229,6 +236,14 @@ const ACTION_WEIGHTS: &[(Action, u32)] = &[
     (Action::Clone, 1),
 ];
 
+const READER_ACTION_WEIGHTS: &[(Action, u32)] = &[
+    (Action::ReadLatest, 16),
+    (Action::ReadVersion, 8),
+    (Action::Pin, 3),
+    (Action::ReadPinned, 8),
+    (Action::ReadTag, 3),
+];
+
 /// Runs one operation at a time.
 struct Actor<'a> {
     session: Session<'a>,
@@ -269,7 +284,9 @@ impl<'a> Actor<'a> {
 
     async fn run_action(&mut self, file_index: usize) -> Result<()> {
         let handle = &self.open_file(file_index).await?;
-        let choice = ACTION_WEIGHTS.choose_weighted(&mut self.rng, |&(_, weight)| weight);
+        let is_reader = self.session.options.is_final_reader;
+        let weights = if is_reader { READER_ACTION_WEIGHTS } else { ACTION_WEIGHTS };
+        let choice = weights.choose_weighted(&mut self.rng, |&(_, weight)| weight);
         match choice.expect("the weights are positive").0 {
             Action::Write => self.write_range(handle).await,
             Action::WriteVectored => self.write_vectored(handle).await,

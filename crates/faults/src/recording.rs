@@ -1,17 +1,19 @@
 //! Records histories on a real cluster, and verifies them.
 
+use std::cell::Cell;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use clap::Args;
-use futures::future::{OptionFuture, join_all};
+use futures::FutureExt;
+use futures::future::{OptionFuture, join, join_all};
 use piecelog_check::{
     CheckOptions, CheckReport, Entry, Recorder, WorkloadOptions, check_history, format_history,
     parse_history, read_back, repeat_failed_reads, run_client,
 };
-use piecelog_client::Environment;
+use piecelog_client::{Client, Environment};
 use piecelog_proto::cluster::ClusterSettings;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
@@ -21,7 +23,9 @@ use crate::interfaces::{InterfaceArguments, InterfaceRecorder};
 
 const SETUP_TIMEOUT: Duration = Duration::from_secs(60);
 /// Outlasts every fault and the recovery from it, also on an overloaded machine.
-const REPEATED_READ_TIMEOUT: Duration = Duration::from_secs(180);
+const FINAL_READ_TIMEOUT: Duration = Duration::from_secs(180);
+/// How long the final readers run before they check whether the recording has ended.
+const FINAL_READER_INTERVAL: Duration = Duration::from_secs(2);
 /// A client crashes after a random time up to this, and a new one takes over.
 const MAX_CLIENT_LIFETIME: Duration = Duration::from_secs(120);
 
@@ -70,9 +74,11 @@ pub async fn record_history(arguments: &RecordArguments) -> anyhow::Result<()> {
             Some(InterfaceRecorder::start(arguments, &time_source, lease_timeout).await?);
     }
     let client = connect_client(arguments.config.as_deref(), SETUP_TIMEOUT).await?;
+    let reader = connect_client(arguments.config.as_deref(), FINAL_READ_TIMEOUT).await?;
     println!("recording to {:?}", arguments.output);
     let workloads = Box::pin(run_workloads(arguments, &recorder, interface_recorder, termination));
-    repeat_failed_reads(&client, &recorder, REPEATED_READ_TIMEOUT, workloads).await?;
+    let workloads = run_beside_final_readers(arguments, &reader, &recorder, workloads);
+    repeat_failed_reads(&client, &recorder, FINAL_READ_TIMEOUT, workloads).await?;
     std::fs::write(&arguments.output, format_history(&recorder.take_history()))
         .with_context(|| format!("cannot write {:?}", arguments.output))
 }
@@ -95,6 +101,32 @@ async fn run_workloads(
         recorder.add_entries(parse_history(&interface_recorder.finish()?)?);
     }
     Ok(())
+}
+
+/// Runs `workloads`, and reads their files with `client`, whose timeout outlasts every fault. Neither
+/// a fault nor the machine's load explains a failure of such a read.
+async fn run_beside_final_readers(
+    arguments: &RecordArguments,
+    client: &Client,
+    recorder: &Recorder,
+    workloads: impl Future<Output = anyhow::Result<()>>,
+) -> anyhow::Result<()> {
+    let (environment, is_finished) = (Environment::from_current_runtime(), Cell::new(false));
+    let run_reader = async |workload: WorkloadOptions| {
+        let options = WorkloadOptions {
+            duration: FINAL_READER_INTERVAL,
+            concurrency: 1,
+            is_final_reader: true,
+            ..workload
+        };
+        while !is_finished.get() {
+            run_client(&environment, client, recorder, &options).await;
+        }
+    };
+    let mut reader_workloads = list_workloads(arguments);
+    reader_workloads.dedup_by(|first, second| first.directory == second.directory);
+    let readers = join_all(reader_workloads.into_iter().map(run_reader));
+    join(workloads.inspect(|_| is_finished.set(true)), readers).await.0
 }
 
 fn create_recorder(clock: u32, time_source: Arc<TimeSource>) -> Recorder {

@@ -29,6 +29,8 @@ use crate::proxy::Peer;
 use crate::recording::{load_histories, verify_history};
 
 const RECORDER_COUNT: usize = 3;
+/// The timeout of the recorded clients, which is short so that faults cause unknown outcomes.
+const OPERATION_TIMEOUT: Duration = Duration::from_millis(500);
 /// The recording processes share the machine's clock.
 const CLOCK_SKEW: Duration = Duration::from_micros(100);
 
@@ -86,6 +88,8 @@ impl RecorderProcess {
         let mut command = Command::new(std::env::current_exe()?);
         command.args(["record", "--clock", &index.to_string(), "--config"]);
         command.args([&cluster.cli.config_path, &history_path]).stdout(Stdio::piped());
+        command
+            .arg(format!("--operation-timeout={}", humantime::format_duration(OPERATION_TIMEOUT)));
         interfaces.forward_to(command.arg("--binary").arg(&cluster.cli.binary));
         let mut process = ChildProcess::spawn(&mut command)?;
         cluster.proxy.register_process(process.0.id().try_into()?, Peer::Recorder(index));
@@ -117,10 +121,10 @@ impl RecorderProcess {
             start_us: interval.start,
             end_us: interval.end,
         }));
-        let mut start_us = 0;
+        let (mut start_us, timeout_us) = (0, Some(OPERATION_TIMEOUT.as_micros() as u64));
         for fault_us in self.faults_us.iter().chain([&(u64::MAX..u64::MAX)]) {
             let (clock, end_us) = (self.clock, fault_us.start);
-            history.push(Entry::NoInjectedFault { clock, start_us, end_us });
+            history.push(Entry::NoInjectedFault { clock, start_us, end_us, timeout_us });
             start_us = fault_us.end;
         }
         Ok(history)

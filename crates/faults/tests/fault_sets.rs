@@ -9,8 +9,7 @@ fn run_faults(faults: &str) {
         .args(["run", "--rate", "200", "--max-fault-duration", "2s", "--faults", faults])
         .status()
         .expect("piecelog-faults starts");
-    // Code 3 means an inconclusive check without a violation, which an overloaded machine causes.
-    assert!(matches!(status.code(), Some(0 | 3)), "{faults}: {status}");
+    assert!(status.success(), "{faults}: {status}");
 }
 
 #[test]

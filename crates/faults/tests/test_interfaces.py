@@ -1,11 +1,15 @@
 """Records all interfaces on the same files while nodes, mounts and gateways fail."""
 
 import json
+import math
 import subprocess
 
 import pytest
 
 INTERFACES = ["rust", "python", "mount", "http"]
+
+# One worker runs all tests, so that the history is recorded once.
+pytestmark = pytest.mark.xdist_group("interfaces")
 
 
 @pytest.fixture(scope="module")
@@ -14,8 +18,7 @@ def history_text(tmp_path_factory):
     command = ["piecelog-faults", "run", "--interfaces", "python,mount,http", "--rate", "50"]
     command += ["--faults", "kill,pause,cut-off,kill-all", "--max-fault-duration", "5s"]
     command += ["--service-fault-interval", "10s", "--output-directory", directory]
-    # Code 3 means an inconclusive check without a violation, which an overloaded machine causes.
-    assert subprocess.run(command, check=False).returncode in (0, 3)
+    subprocess.run(command, check=True)
     return "".join(path.read_text() for path in directory.glob("history-*.jsonl"))
 
 
@@ -31,9 +34,13 @@ def check_history(history):
     return json.loads(result.stdout)
 
 
+def list_operations(history):
+    return [entry["operation"] for entry in history if "operation" in entry]
+
+
 def list_successes(history, interface, call_name):
     """Yields each successful call on a shared file, as the operation, its fields and its reply."""
-    for operation in filter(None, (entry.get("operation") for entry in history)):
+    for operation in list_operations(history):
         reply = operation["outcome"].get("ok") or operation["outcome"].get("unnumbered")
         is_shared = operation["path"].startswith("/check/file-")
         if (
@@ -58,8 +65,27 @@ def is_followed_by_read(history, write):
         and any(name in operation["call"] for name in ["truncate", "replace", "restore"])
         and write["start_us"] - 1000 < operation["end_us"]
         and operation["start_us"] < min(end_times_us) + 1000
-        for operation in filter(None, (entry.get("operation") for entry in history))
+        for operation in list_operations(history)
     )
+
+
+def measure_distance_to_unknown_write(unknown_writes, write):
+    """Returns the time from `write` to the nearest write of its file with an unknown outcome."""
+    distances_us = [
+        max(other["start_us"] - write["end_us"], write["start_us"] - other["end_us"], 0)
+        for other in unknown_writes
+        if other["path"] == write["path"]
+    ]
+    return min(distances_us, default=math.inf)
+
+
+def list_unknown_writes(history):
+    return [
+        operation
+        for operation in list_operations(history)
+        if operation["outcome"].get("error", {}).get("kind") == "OutcomeUnknown"
+        and any(name in operation["call"] for name in ["write", "append", "truncate", "replace"])
+    ]
 
 
 def assert_violation(history, promises, text=""):
@@ -70,7 +96,10 @@ def assert_violation(history, promises, text=""):
 def test_promises_hold_through_every_interface(history):
     report = check_history(history)
     assert report["violation_count"] == 0
-    assert report["verified_read_count"] > 10 * report["unverified_read_count"]
+    assert report["unverified_read_count"] == 0 < report["verified_read_count"]
+    assert any(
+        operation.get("is_final") for operation, _, _ in list_successes(history, "rust", "read")
+    )
     for interface in INTERFACES:
         counts = report["interface_counts"][interface]
         assert counts["read_count"] > 0
@@ -100,16 +129,23 @@ def test_one_stale_read_is_detected(history, interface):
         for operation, call, _ in later_reads
         if operation["path"] == read["path"] and call["selector"] == "latest"
     )
-    history.append({"operation": {**read, "start_us": time_us, "end_us": time_us}})
+    # The checker attributes a stale final read to P1.
+    fields = {"start_us": time_us, "end_us": time_us, "is_final": False}
+    history.append({"operation": {**read, **fields}})
     assert_violation(history, {"P2", "P3"}, f"{time_us}..")
 
 
 @pytest.mark.parametrize("interface", INTERFACES[:-1])
-def test_one_lost_write_is_detected(history, interface):
+@pytest.mark.parametrize("is_beside_fault", [False, True])
+def test_one_lost_write_is_detected(history, interface, is_beside_fault):
     """A second write is acknowledged in the same way as a real one, but never creates a version."""
     writes = [operation for operation, _, _ in list_successes(history, interface, "write")]
-    # A short write spans no fault, whose unknown outcomes can exceed the checker's limit of states.
-    writes.sort(key=lambda operation: operation["end_us"] - operation["start_us"])
+    unknown_writes = list_unknown_writes(history)
+    assert unknown_writes
+    writes.sort(
+        key=lambda write: measure_distance_to_unknown_write(unknown_writes, write),
+        reverse=not is_beside_fault,
+    )
     # Without a read, an unnumbered write may legally take the version of an unknown outcome.
     write = next(write for write in writes if is_followed_by_read(history, write))
     call = {"write": {"ranges": [[1 << 20, [[1, 1, 10]]]]}}

@@ -53,7 +53,6 @@ struct Progress {
     started_count: u64,
     start_times: BTreeMap<u64, Instant>,
     passed_count: u64,
-    inconclusive_count: u64,
     failed_count: u64,
     operation_count: u64,
     verified_read_count: u64,
@@ -76,8 +75,7 @@ impl Progress {
         self.start_times.remove(&seed);
         match result {
             Ok(summary) => {
-                self.passed_count += u64::from(summary.report.is_success());
-                self.inconclusive_count += u64::from(summary.report.is_inconclusive());
+                self.passed_count += 1;
                 self.operation_count += summary.report.operation_count;
                 self.verified_read_count += summary.report.verified_read_count;
                 self.simulated_time += summary.simulated_time;
@@ -118,12 +116,11 @@ fn main() -> anyhow::Result<ExitCode> {
     });
     let progress = progress.into_inner();
     println!(
-        "{} simulated seconds, {} operations, {} verified reads, {} inconclusive seeds\n\
+        "{} simulated seconds, {} operations, {} verified reads\n\
          {} passed, {} failed",
         progress.simulated_time.as_secs(),
         progress.operation_count,
         progress.verified_read_count,
-        progress.inconclusive_count,
         progress.passed_count,
         progress.failed_count
     );

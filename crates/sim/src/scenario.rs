@@ -60,6 +60,7 @@ pub fn run_seed(
             report.violations[0].promise
         );
         result?;
+        ensure!(report.is_success(), "the check of the history is inconclusive\n{report}");
         let simulated_time = simulation.start_time.elapsed();
         let state = (
             simulated_time,

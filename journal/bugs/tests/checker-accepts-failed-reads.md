@@ -33,10 +33,4 @@ The commands then exit with 3. CI accepts that code, so it is as strict as befor
 `a_history_with_bytes_that_no_client_wrote_does_not_pass`, `a_failed_read_passes_only_with_an_injected_fault` and
 `check_does_not_succeed_if_it_is_inconclusive`. The cost is that a script must handle code 3.
 
-**Still open.**
-
-- In an interval with too many candidates, the bytes that only unknown writes can explain are not verified. A test per byte would decide little on real
-  histories, in which an unknown append may be at any offset and a long payload has all 251 values. `bytes_that_no_unknown_write_explains_are_a_violation` is expected to fail.
-- On real processes, a bug and an overload give the same history, so a read that fails without a fault and succeeds when repeated is no violation.
-  `a_failed_read_on_real_machines_is_decided` is expected to fail. Faults follow each other at once, so most of a run lies within a fault or its recovery.
-  There such a read is accepted, as is one whose version expires, or whose range is overwritten, before the repetition pins it.
+**Fourth fix.** No test accepts an inconclusive result any more. [Conclusive checks](../../decisions/conclusive-checks.md) describes how.

@@ -5,7 +5,6 @@ use std::ops::Range;
 
 use piecelog_proto::ErrorKind;
 
-use crate::failed_reads::is_read_failure;
 use crate::{Call, CheckReport, Interface, Operation, Outcome, Promise, Selector};
 
 /// The intervals during which one client, or all clients of a clock, were cut off from the majority.
@@ -13,6 +12,21 @@ use crate::{Call, CheckReport, Interface, Operation, Outcome, Promise, Selector}
 pub struct Isolations {
     pub by_client: BTreeMap<u64, Vec<Range<u64>>>,
     pub by_clock: BTreeMap<u32, Vec<Range<u64>>>,
+}
+
+/// An interval on `clock` in which the cluster had recovered and no fault was injected.
+pub struct FaultFreeInterval {
+    pub clock: u32,
+    pub times_us: Range<u64>,
+    pub machines: Machines,
+}
+
+pub enum Machines {
+    Simulated,
+    /// Their load can delay a read beyond the clients' timeout.
+    Real {
+        timeout_us: Option<u64>,
+    },
 }
 
 pub fn check_isolated_clients(
@@ -46,37 +60,42 @@ fn needs_majority(call: &Call) -> bool {
     }
 }
 
-fn is_fault_free_read(operation: &Operation, intervals: &[(u32, Range<u64>)]) -> bool {
-    matches!(operation.call, Call::Read { .. })
-        && intervals
-            .iter()
-            .any(|(clock, interval)| *clock == operation.clock && is_within(operation, interval))
-}
-
-/// Counts the reads that failed within `intervals`. Mounts and gateways have faults of their own,
-/// and a call that never returned belongs to a client that the workload has crashed.
-pub fn count_unexplained_failures(
-    operations: &[&Operation],
-    intervals: &[(u32, Range<u64>)],
-) -> u64 {
-    let is_unexplained = |operation: &Operation| {
-        matches!(operation.interface, Interface::Rust | Interface::Python)
-            && operation.error_kind().is_some_and(is_read_failure)
-            && operation.outcome != Outcome::never_returned()
-            && is_fault_free_read(operation, intervals)
+/// Checks an operation that has failed, if it is a read within one of `intervals`.
+fn check_failed_read(read: &Operation, intervals: &[FaultFreeInterval], report: &mut CheckReport) {
+    let contains_read = |interval: &&FaultFreeInterval| {
+        interval.clock == read.clock && is_within(read, &interval.times_us)
     };
-    operations.iter().filter(|operation| is_unexplained(operation)).count() as u64
+    let (Call::Read { .. }, Some(interval)) = (&read.call, intervals.iter().find(contains_read))
+    else {
+        return;
+    };
+    if let Machines::Real { timeout_us } = interval.machines {
+        // Mounts and gateways have faults of their own, and a call that never returned belongs to a
+        // client that the workload has crashed.
+        if matches!(read.interface, Interface::Mount | Interface::Http)
+            || read.outcome == Outcome::never_returned()
+        {
+            return;
+        }
+        let duration_us = read.end_us.saturating_sub(read.start_us);
+        if read.error_kind() == Some(ErrorKind::Unavailable)
+            && timeout_us.is_some_and(|timeout_us| duration_us >= timeout_us)
+        {
+            report.timed_out_read_count += 1;
+            return;
+        }
+    }
+    report.add_violation(Promise::P1, format!("{read} without a fault"));
 }
 
 fn is_within(operation: &Operation, interval: &Range<u64>) -> bool {
     interval.start < operation.start_us && operation.end_us < interval.end
 }
 
-/// Covers the error kinds for which no other check looks for a cause. Each of
-/// `fault_free_intervals` has the clock to which it applies.
+/// Covers the error kinds for which no other check looks for a cause.
 pub fn check_errors(
     operations: &[&Operation],
-    fault_free_intervals: &[(u32, Range<u64>)],
+    fault_free_intervals: &[FaultFreeInterval],
     report: &mut CheckReport,
 ) {
     use ErrorKind::*;
@@ -86,10 +105,10 @@ pub fn check_errors(
                 if operation.is_final {
                     report.add_violation(
                         Promise::P1,
-                        format!("{operation} after all faults had ended"),
+                        format!("{operation} although all faults had ended or its timeout outlasted them"),
                     );
-                } else if is_fault_free_read(operation, fault_free_intervals) {
-                    report.add_violation(Promise::P1, format!("{operation} without a fault"));
+                } else {
+                    check_failed_read(operation, fault_free_intervals, report);
                 }
             }
             None | Some(NotFound | VersionNotFound | VersionExpired | Conflict | Fenced) => {}

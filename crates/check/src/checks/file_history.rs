@@ -15,6 +15,11 @@ impl Observation<'_> {
         (self.reply.version, !self.operation.call.is_commit())
     }
 
+    pub fn is_whole_read(&self) -> bool {
+        let byte_count = self.reply.data.len();
+        matches!(self.operation.call, Call::Read { offset: 0, length, .. } if byte_count < length)
+    }
+
     /// Whether the version was the latest at some time during the operation.
     pub fn is_linearizable(&self) -> bool {
         let call = &self.operation.call;

@@ -9,11 +9,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::CheckOptions;
 use super::file_history::{FileHistory, Observation};
 use super::known_ranges::KnownRanges;
+use super::lookahead::{Lookahead, Requirement, Writes};
 use super::replies::compare_reply;
 use super::unnumbered::{Progress, UnnumberedCall, UnnumberedCalls};
 use crate::{Call, Data, Operation, Outcome, Promise, Reply, Violation};
 
-/// With more states, the content counts as unknown until a numbered read returns the whole file.
+/// With more states, the replay uses a `Lookahead`. If it still has more, the content counts as
+/// unknown until a numbered read returns the whole file.
 const MAX_STATE_COUNT: usize = 2000;
 
 /// The possible contents of the versions that restores, clones and diffs refer to, by path and
@@ -73,6 +75,7 @@ pub struct Replay<'a, 'b> {
     states: States,
     /// Empty unless the content is unknown.
     known_ranges: KnownRanges,
+    lookahead: Option<Lookahead<'a>>,
     findings: Findings,
 }
 
@@ -103,6 +106,7 @@ impl<'a, 'b> Replay<'a, 'b> {
             version: 0,
             states: States::from([Default::default()]),
             known_ranges: KnownRanges::default(),
+            lookahead: None,
             findings: Findings::default(),
         }
     }
@@ -245,10 +249,11 @@ impl<'a, 'b> Replay<'a, 'b> {
         }
     }
 
-    /// Applies to each state the candidates that its progress and used indexes allow. Returns
-    /// `None` if the resulting content is unknown.
+    /// Applies to each state the candidates that its progress and used indexes allow, and keeps the
+    /// results that satisfy `requirement`. Returns `None` if the resulting content is unknown.
     fn compute_states(
         &self,
+        requirement: Option<&Requirement>,
         list_candidates: impl Fn(&Progress, &BTreeSet<usize>) -> Vec<Candidate<'a>>,
     ) -> Option<States> {
         let mut states = States::new();
@@ -258,7 +263,11 @@ impl<'a, 'b> Replay<'a, 'b> {
                 if results.is_empty() || states.len() > MAX_STATE_COUNT {
                     return None;
                 }
-                for result in results.into_iter().filter(|result| has_size(operation, result)) {
+                let is_possible = |result: &Data| {
+                    has_size(operation, result)
+                        && requirement.is_none_or(|requirement| requirement.allows_content(result))
+                };
+                for result in results.into_iter().filter(is_possible) {
                     insert_state(&mut states, (result, progress.clone()), &used_indexes);
                 }
             }
@@ -267,7 +276,7 @@ impl<'a, 'b> Replay<'a, 'b> {
     }
 
     fn apply_commit(&mut self, operation: &'a Operation, version: u64) {
-        let states = self.compute_states(|progress, used_indexes| {
+        let states = self.compute_states(None, |progress, used_indexes| {
             vec![(operation, progress.clone(), used_indexes.clone())]
         });
         self.states = states.unwrap_or_default();
@@ -277,10 +286,10 @@ impl<'a, 'b> Replay<'a, 'b> {
         self.set_version(version);
     }
 
-    /// Returns the indexes of the unknown writes that may have created the next version.
-    fn list_unknown_indexes(&self) -> Vec<usize> {
-        let earliest_us = self.file.get_earliest_successor_time(self.version);
-        let latest_us = self.options.add_skew(self.file.get_latest_successor_time(self.version));
+    /// Returns the indexes of the unknown writes that may have created the successor of `version`.
+    fn list_unknown_indexes(&self, version: u64) -> Vec<usize> {
+        let earliest_us = self.file.get_earliest_successor_time(version);
+        let latest_us = self.options.add_skew(self.file.get_latest_successor_time(version));
         let is_candidate = |&index: &usize| {
             let write = self.unknown_writes[index];
             write.start_us <= latest_us
@@ -335,18 +344,57 @@ impl<'a, 'b> Replay<'a, 'b> {
         descriptions.into_iter().collect()
     }
 
+    fn create_lookahead(&self) -> Option<Lookahead<'a>> {
+        // `saved` holds the contents of later versions only from an earlier replay.
+        let get_results = |write: &'a Operation| match write.call {
+            Call::Restore { version, .. } if version > self.version => &[],
+            _ => self.get_referenced_contents(write),
+        };
+        let list_writes = |version: u64| -> Writes {
+            let unknown_indexes = self.list_unknown_indexes(version - 1).into_iter();
+            let unnumbered_writes = self.unnumbered.calls.iter().filter(|call| {
+                call.is_write() && call.prior_version < version && version <= call.max_version
+            });
+            (unknown_indexes.map(|index| self.unknown_writes[index]))
+                .chain(unnumbered_writes.map(UnnumberedCall::operation))
+                .map(|write| (write, get_results(write)))
+                .collect()
+        };
+        Lookahead::new(self.file, self.version, list_writes, get_results)
+    }
+
+    /// Returns the states of the next version, which no numbered write has created.
+    fn infer_states(&mut self, unknown_indexes: &[usize]) -> Option<States> {
+        let next_version = self.version + 1;
+        let compute_states = |replay: &Self| {
+            let lookahead = replay.lookahead.as_ref();
+            let requirement = lookahead.and_then(|item| item.get_requirement(next_version));
+            replay.compute_states(requirement, |progress, used_indexes| {
+                replay.list_candidates(progress, used_indexes, unknown_indexes)
+            })
+        };
+        self.lookahead.take_if(|lookahead| lookahead.get_requirement(next_version).is_none());
+        let states = compute_states(self);
+        if states.is_some() || self.states.is_empty() || self.lookahead.is_some() {
+            return states;
+        }
+        self.lookahead = self.create_lookahead();
+        self.lookahead.as_ref().and_then(|_| compute_states(self))
+    }
+
     /// Advances to `version`, whose existence `witness` proves.
     fn infer_versions(&mut self, version: u64, witness: &Operation) {
         while self.version < version {
             self.known_ranges = KnownRanges::default();
-            let unknown_indexes = self.list_unknown_indexes();
-            let states = self.compute_states(|progress, used_indexes| {
-                self.list_candidates(progress, used_indexes, &unknown_indexes)
-            });
+            let unknown_indexes = self.list_unknown_indexes(self.version);
+            let states = self.infer_states(&unknown_indexes);
             if self.remaining_write_count == 0 || states.as_ref().is_some_and(States::is_empty) {
+                let condition = self.lookahead.take().map_or_else(String::new, |lookahead| {
+                    format!(", given the replies up to {}", lookahead.last_observation.operation)
+                });
                 let message = format!(
                     "{witness} shows that version {} exists, which no acknowledged write and no \
-                     write with an unknown outcome can have created{}",
+                     write with an unknown outcome can have created{condition}{}",
                     self.version + 1,
                     self.describe_ready_calls()
                 );
@@ -387,7 +435,7 @@ impl<'a, 'b> Replay<'a, 'b> {
             {
                 self.add_violation(Promise::P2, format!("{operation}: {difference}"));
             }
-            if offset == 0 && reply.data.len() < length {
+            if observation.is_whole_read() {
                 self.has_recent_unknown_write = false;
                 if !is_known {
                     self.resume_replay(reply.data.clone());

@@ -129,11 +129,13 @@ fn verification_resumes_after_too_many_unknown_outcomes() {
     let text = "abcdefghijkl";
     let add_append =
         |history: History, letter: char| history.with_unknown(create_append(&letter.to_string()));
-    let history =
-        text.chars().fold(History::default(), add_append).with_read(Selector::Latest, 12, text);
+    // The write hides the order of the appends from the read.
+    let history = (text.chars().fold(History::default(), add_append))
+        .with_success(create_write(0, text), 13)
+        .with_read(Selector::Latest, 13, text);
     let report = check_history(&history.0, &CheckOptions::default());
     assert_eq!((report.violation_count, report.unverified_read_count), (0, 1));
-    history.with_read(Selector::Latest, 12, "bacdefghijkl").assert_violations(&[Promise::P2]);
+    history.with_read(Selector::Latest, 13, "bacdefghijkl").assert_violations(&[Promise::P2]);
 }
 
 #[test]
@@ -159,13 +161,19 @@ fn a_failed_read_without_a_fault_violates_p1() {
     }
 }
 
-/// Checks a read that fails from 3000 to 3500 µs and then succeeds, after `edit` of the failure.
+/// Checks a read that fails from 3000 to 3500 µs and then succeeds, after `edit` of the failure. Its
+/// timeout is 700 µs.
 fn check_repeated_read(fault_start_us: u64, edit: impl FnOnce(&mut Operation)) -> CheckReport {
     let history = create_history()
         .with_error(create_read(Selector::Latest), ErrorKind::Unavailable)
         .edit_last(edit)
         .with_read(Selector::Latest, 2, "aabbb")
-        .with_entry(Entry::NoInjectedFault { clock: 0, start_us: 0, end_us: fault_start_us });
+        .with_entry(Entry::NoInjectedFault {
+            clock: 0,
+            start_us: 0,
+            end_us: fault_start_us,
+            timeout_us: Some(700),
+        });
     check_history(&history.0, &CheckOptions::default())
 }
 
@@ -180,10 +188,21 @@ fn a_failed_read_passes_only_with_an_injected_fault() {
 }
 
 #[test]
-#[should_panic(expected = "the checker cannot tell a bug from an overload")]
 fn a_failed_read_on_real_machines_is_decided() {
-    let report = check_repeated_read(9000, |_| {});
-    assert!(!report.is_inconclusive(), "the checker cannot tell a bug from an overload");
+    assert_eq!(check_repeated_read(9000, |_| {}).violation_count, 1);
+
+    let report = check_repeated_read(9000, |read| read.end_us = 3700);
+    assert!(report.is_success() && report.timed_out_read_count == 1, "{report}");
+
+    let outcome = Outcome::Error { kind: ErrorKind::Corruption, message: String::new() };
+    let report = check_repeated_read(9000, |read| (read.end_us, read.outcome) = (3700, outcome));
+    assert_eq!(report.violation_count, 1);
+}
+
+#[test]
+fn a_read_whose_timeout_outlasts_a_fault_must_succeed() {
+    let report = check_repeated_read(3200, |read| (read.end_us, read.is_final) = (3700, true));
+    assert_eq!(report.violation_count, 1);
 }
 
 #[test]

@@ -36,6 +36,13 @@ fn different_reads_of_one_version_violate_p2() {
     add_read(12, "acbdefghijkl").assert_violations(&[Promise::P2]);
 }
 
+#[test]
+fn a_read_that_shows_the_order_of_the_writes_is_verified() {
+    let history = create_ambiguous_history().with_read(Selector::Latest, 12, "lkabjicdhgef");
+    let report = check_history(&history.0, &CheckOptions::default());
+    assert!(report.is_success(), "{report}");
+}
+
 fn check_unwritten_byte() -> CheckReport {
     let history = create_ambiguous_history().with_read(Selector::Latest, 12, "abcdefghijkX");
     check_history(&history.0, &CheckOptions::default())
@@ -48,7 +55,6 @@ fn a_history_with_bytes_that_no_client_wrote_does_not_pass() {
 }
 
 #[test]
-#[should_panic(expected = "the checker missed bytes that no client wrote")]
 fn bytes_that_no_unknown_write_explains_are_a_violation() {
     let violation_count = check_unwritten_byte().violation_count;
     assert!(violation_count > 0, "the checker missed bytes that no client wrote");

@@ -137,7 +137,8 @@ fn verification_of_unnumbered_calls_resumes_after_too_many_states() {
     let history = "abcdefghijkl"
         .chars()
         .fold(History::default(), add_append)
-        .with_unnumbered(create_append("m"))
+        // This write hides the order of the appends from the read.
+        .with_unnumbered(create_write(0, "abcdefghijklm"))
         .with_read(Selector::Latest, 13, "abcdefghijklm")
         .with_unnumbered(Call::Truncate { size: 1 });
     let report = check_history(&history.0, &CheckOptions::default());

@@ -28,14 +28,26 @@ fn check_names_the_malformed_line() {
 fn check_does_not_succeed_if_it_is_inconclusive() {
     let directory = TempDir::new().unwrap();
     let path = directory.path().join("history.jsonl");
-    let read = json!({"operation": {
-        "client": 1, "clock": 0, "start_us": 2, "end_us": 3, "path": "/file", "opened_us": 0,
-        "call": {"read": {"selector": "latest", "offset": 0, "length": 1}},
-        "outcome": {"error": {"kind": "Unavailable", "message": ""}},
-    }});
-    for (end_us, exit_code, result) in [(1, 0, "result: passed"), (9, 3, "result: inconclusive")] {
-        let interval = json!({"no_injected_fault": {"clock": 0, "start_us": 0, "end_us": end_us}});
-        std::fs::write(&path, format!("{read}\n{interval}\n")).unwrap();
+    let format_operation = |call, outcome| {
+        let operation = json!({
+            "client": 1, "start_us": 2, "end_us": 3, "path": "/file", "call": call, "outcome": outcome,
+        });
+        format!("{}\n", json!({"operation": operation}))
+    };
+    // A read of one byte leaves too many orders of twelve appends with unknown outcomes.
+    for (append_count, exit_code, result) in
+        [(2, 0, "result: passed"), (12, 3, "result: inconclusive")]
+    {
+        let format_append = |byte: u8| {
+            let outcome = json!({"error": {"kind": "OutcomeUnknown", "message": ""}});
+            format_operation(json!({"append": {"data": [[byte, 0, 1]]}}), outcome)
+        };
+        let appends: String = (1..=append_count).map(format_append).collect();
+        let read = format_operation(
+            json!({"read": {"selector": "latest", "offset": 0, "length": 1}}),
+            json!({"ok": {"version": append_count, "data": [[1, 0, 1]]}}),
+        );
+        std::fs::write(&path, appends + &read).unwrap();
         let mut command =
             Cli::without_cluster().build_command(&format!("check {}", path.display()));
         command.assert().code(exit_code).stdout(contains(result));
