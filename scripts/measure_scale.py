@@ -96,8 +96,7 @@ def run_probes(cluster: Cluster, file_count: int) -> None:
 
 def find_busiest_log_node(nodes: list[Node]) -> Node:
     def count_commits(node: Node) -> int:
-        request_counts = sample_node(node).request_counts
-        return request_counts["Commit"] + request_counts["CommitInline"]
+        return sample_node(node).request_counts["Commit"]
 
     return max(nodes[:LOG_NODE_COUNT], key=count_commits)
 

@@ -12,7 +12,6 @@ mod path_status;
 mod pins;
 mod problems;
 mod raft_files;
-mod upgrade;
 mod versions;
 
 pub use cluster_status::{
@@ -31,5 +30,4 @@ pub use path_status::{
 };
 pub use pins::{PinStatus, list_pins, release_pins};
 pub use raft_files::{RaftFileReport, verify_raft_files};
-pub use upgrade::upgrade_format;
 pub use versions::{TagSummary, VersionEvent, list_tag_summaries};

@@ -7,9 +7,7 @@ use piecelog_client::Client;
 use piecelog_proto::cluster::{Endpoint, NodeInfo, NodeRoles, NodeState};
 use piecelog_proto::consensus::{GetReplicaStatus, ReplicaStatus};
 use piecelog_proto::disks::{DiskStatus, GetLogDiskFault, ListDisks, LogDiskFault};
-use piecelog_proto::log::inline::CommitInline;
-use piecelog_proto::log::locks::CommitUnderLeases;
-use piecelog_proto::log::{Commit, GetLogStatus, LogGroupStatus};
+use piecelog_proto::log::{CommitRequest, GetLogStatus, LogGroupStatus};
 use piecelog_proto::repair::GetShardBytes;
 use piecelog_proto::statistics::{GetRequestStatistics, RequestSample};
 use piecelog_proto::storage::{GetStorageStatus, StorageStatus};
@@ -115,9 +113,7 @@ impl NodeStatus {
                 router.call_node(&endpoint, &GetLogDiskFault, deadline).await.unwrap_or_default();
             let methods = router.call_node(&endpoint, &GetRequestStatistics, deadline).await?;
             for method in methods {
-                if [Commit::METHOD, CommitInline::METHOD, CommitUnderLeases::METHOD]
-                    .contains(&method.method)
-                {
+                if method.method == CommitRequest::METHOD {
                     self.commits.add_sample(&method.sample);
                 }
             }

@@ -20,11 +20,10 @@ use piecelog_proto::{FileId, GroupId, NodeId, Request, Role, RpcError, format_er
 use piecelog_rpc::Secret;
 use tokio::time::Instant;
 
-use crate::upgrade::MAX_CONCURRENT_NODES;
-
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 /// Within this time, a survivor that a just started seed does not know has contacted that seed.
 const DISCOVERY_DELAY: Duration = Duration::from_secs(8);
+const MAX_CONCURRENT_NODES: usize = 256;
 const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Finds a node by its name, address or ID. A lost identity matches only if it has no successor.
@@ -218,7 +217,8 @@ async fn send_recovery(
     let deadline = compute_deadline(client);
     loop {
         match client.router().pool().call(endpoint, request, deadline).await {
-            Err(RpcError::Refused(_)) if Instant::now() + RETRY_DELAY < deadline => {}
+            Err(RpcError::Refused(_) | RpcError::StaleMap)
+                if Instant::now() + RETRY_DELAY < deadline => {}
             result => return result,
         }
         tokio::time::sleep(RETRY_DELAY).await;

@@ -3,7 +3,7 @@
 use futures::future::try_join_all;
 use piecelog_client::{Client, classify_failed_change};
 use piecelog_proto::log::pins::{
-    ListPins, MAX_LISTED_PINS, PinSummary, ReleasePins, ReleaseSelectedPins, SelectPins,
+    ListPins, MAX_LISTED_PINS, PinSummary, ReleaseSelectedPins, SelectPins,
 };
 use piecelog_proto::namespace::MAX_FIND_FILES;
 use piecelog_proto::{FileId, FileKey, GroupId, LeaseId, Result, Version, format_error};
@@ -79,11 +79,8 @@ pub async fn release_pins(
     let (map, deadline) = (client.router().get_map(), Instant::now() + client.options().timeout);
     let groups = map.list_log_groups().filter(|&other| group.is_none_or(|group| group == other));
     let calls = groups.map(async |group| {
-        let request = ReleasePins { file: FileKey { group, id }, version };
-        if map.has_format_version(3) {
-            return select_and_release_pins(client, SelectPins(request), deadline).await;
-        }
-        client.router().call_group(group, &request, deadline).await.map_err(classify_failed_change)
+        let selection = SelectPins { file: FileKey { group, id }, version };
+        select_and_release_pins(client, selection, deadline).await
     });
     Ok(try_join_all(calls).await?.into_iter().sum())
 }
@@ -93,7 +90,7 @@ async fn select_and_release_pins(
     selection: SelectPins,
     deadline: Instant,
 ) -> Result<u64> {
-    let (router, file, mut released_count) = (client.router(), selection.0.file, 0);
+    let (router, file, mut released_count) = (client.router(), selection.file, 0);
     loop {
         let pins = match router.call_group(file.group, &selection, deadline).await {
             Err(failure) if released_count > 0 => {

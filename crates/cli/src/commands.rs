@@ -71,8 +71,12 @@ pub enum ClientCommand {
     Fsck(fsck::FsckCommand),
     /// Show or change the settings of the cluster
     Settings(settings::SettingsArguments),
-    /// Enable this release's formats once all nodes run it; older clients are then refused
-    Upgrade(settings::UpgradeCommand),
+    /// Removed; it only names its replacement
+    #[command(hide = true)]
+    Upgrade {
+        #[arg(long)]
+        redundancy: Option<String>,
+    },
     /// Create, list or revoke access tokens
     #[command(subcommand)]
     Token(token::TokenCommand),
@@ -153,7 +157,10 @@ impl ClientCommand {
             Self::Status(command) => command.run(client, options).await,
             Self::Fsck(command) => command.run(client, options).await,
             Self::Settings(command) => command.run(client, options).await,
-            Self::Upgrade(command) => command.run(client, options).await,
+            Self::Upgrade { .. } => anyhow::bail!(
+                "`upgrade` was removed, because the nodes enable a new format by themselves; \
+                 use `piecelog settings --redundancy` to change the redundancy"
+            ),
             Self::Token(command) => command.run(client, options).await,
             Self::Create(command) => command.run(client, options).await,
             Self::Mkdir(command) => command.run(client, options).await,

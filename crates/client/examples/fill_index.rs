@@ -9,7 +9,7 @@ use futures::future::try_join_all;
 use piecelog_client::{Client, ClientOptions, Environment, VersionSelector, load_config};
 use piecelog_proto::compaction::BLOCK_BYTES;
 use piecelog_proto::log::{
-    Change, Commit, CommitImage, Consistency, OpenLease, RequestHeader, ResolveRead,
+    Change, Commit, CommitImage, CommitRequest, Consistency, OpenLease, RequestHeader, ResolveRead,
 };
 use piecelog_proto::plan::RunSource;
 use piecelog_proto::record::{Record, Run, UploadedPiece};
@@ -45,7 +45,7 @@ async fn main() -> Result<()> {
 
 impl Writer {
     async fn run(mut self, index: u64, write_count: Option<u64>) -> Result<()> {
-        let request = OpenLease { group: self.file.group, client: String::new() };
+        let request = OpenLease { group: self.file.group, client: String::new(), secret: None };
         self.lease = self.call_log(request).await?;
         if let Some(write_count) = write_count {
             for _ in (index..write_count).step_by(WRITER_COUNT as usize) {
@@ -71,14 +71,17 @@ impl Writer {
         let range = ByteRange::from_offset(random % (FILE_BYTES - WRITE_BYTES), WRITE_BYTES)?;
         let (header, record) = self.create_request([range]);
         let change = Change::Write { record, if_unchanged_since: None };
-        self.call_log(Commit { header, file: self.file, fence_count: 0, change }).await?;
+        let commit = Commit { header, file: self.file, fence_count: 0, change };
+        self.call_log(CommitRequest::from(commit)).await?;
         Ok(())
     }
 
     async fn commit_image(&mut self, range: ByteRange) -> Result<()> {
         let (file, selector) = (self.file, VersionSelector::Latest);
         let (ranges, consistency) = ([range].into(), Consistency::Linearizable);
-        let plan = self.call_log(ResolveRead { file, selector, ranges, consistency }).await?;
+        let plan = self
+            .call_log(ResolveRead { file, selector, ranges, consistency, is_background: false })
+            .await?;
         let runs = plan.runs.iter().filter(|run| run.source != RunSource::Zeros);
         let extents: RangeSet<_> =
             runs.map(|run| run.rows.offset..run.rows.get_bounds().end).collect();

@@ -32,7 +32,7 @@ impl File {
     }
 
     /// Returns this handle, whose writes and truncations fail with `Fenced` if the bound lease of one of
-    /// `locked_files` ends before their commit arrives. Below format version 3, they check no such lease.
+    /// `locked_files` ends before their commit arrives.
     #[must_use]
     pub fn require_leases<'a>(&self, locked_files: impl IntoIterator<Item = &'a Self>) -> Self {
         let mut file = self.clone();

@@ -59,12 +59,6 @@ impl Client {
         let deadline = self.session.compute_deadline();
         loop {
             let (file, selector) = self.open_versioned(path, false).await?;
-            if !self.router().get_map().has_format_version(3) {
-                return match action {
-                    VersionAction::AddTag(tag) => file.add_tag(tag, selector).await,
-                    VersionAction::Restore { fence } => file.restore(selector, fence).await,
-                };
-            }
             let parts = split_selector(path).filter(|_| selector != VersionSelector::Latest);
             let file_path = StorePath::parse(parts.map_or(path, |(file_path, _)| file_path))?;
             if let Some(version) = file.change_at_path(file_path, selector, &action).await? {

@@ -177,12 +177,8 @@ impl File {
             selector,
             consistency: self.session.get_consistency(self.key, allow_stale),
             ranges: clip_ranges(ranges, 0, MAX_FILE_BYTES),
+            is_background: !self.session.router.pool().is_client(),
         };
-        if matches!(request.selector, VersionSelector::Number(_))
-            && !self.session.router.pool().is_client()
-        {
-            request.consistency = ResolveRead::COMPACTION_CONSISTENCY;
-        }
         let (mut extents, mut inline_data) = (Vec::new(), Vec::new());
         let (mut needs_tag_check, mut later_tags) = (allow_stale, None);
         loop {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use piecelog_proto::log::{Consistency, FileStatus, GetFileStatus};
 use piecelog_proto::publication::MAX_POLL_TIMEOUT;
-use piecelog_proto::{FORMAT_VERSION, FileId, FileKey, GroupId, NodeId, Request, Result, Version};
+use piecelog_proto::{FileId, FileKey, GroupId, NodeId, Request, Result, Version};
 use piecelog_rpc::{ClusterRouter, compute_backoff};
 use piecelog_runtime::{Environment, Task};
 use rustc_hash::FxHashSet;
@@ -19,8 +19,6 @@ use crate::observations::Observations;
 use crate::peers::{Health, PeerTable};
 use crate::placement::Placement;
 use crate::upload_window::UploadWindow;
-
-const FORMAT_POLL_INTERVAL: Duration = Duration::from_secs(10);
 
 pub(crate) struct Session {
     pub(crate) environment: Environment,
@@ -36,7 +34,6 @@ pub(crate) struct Session {
     /// The files for which a task fetches a version bound. It is locked after `observations`.
     pub(crate) bound_queries: Mutex<FxHashSet<FileId>>,
     _config_watcher: Option<Task>,
-    _upgrade_watcher: Task,
 }
 
 impl Session {
@@ -45,7 +42,6 @@ impl Session {
         let watch_path = |path| environment.spawn(watch_config(router.pool().clone(), path));
         Self {
             _config_watcher: options.config_path.clone().map(watch_path),
-            _upgrade_watcher: environment.spawn(poll_until_upgraded(router.clone())),
             leases: LeaseTable::new(router.clone(), options.clone()),
             hedge_policy: Mutex::new(HedgePolicy::new(options.min_hedge_delay)),
             placement: Mutex::new(Placement::new(environment.create_rng())),
@@ -114,17 +110,5 @@ impl Session {
         let mut maps = self.router.subscribe_map();
         let newer_map = maps.wait_for(|map| map.version > map_version);
         let _ = tokio::time::timeout(self.environment.add_jitter(delay), newer_map).await;
-    }
-}
-
-/// A client chooses its requests by the format version of its map, which it otherwise fetches only
-/// after a failure or while it has a lease.
-async fn poll_until_upgraded(router: ClusterRouter) {
-    loop {
-        tokio::time::sleep(FORMAT_POLL_INTERVAL).await;
-        if router.get_map().has_format_version(FORMAT_VERSION) {
-            return;
-        }
-        router.request_map_refresh(None);
     }
 }

@@ -13,8 +13,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use piecelog_proto::limits::MAX_FILE_BYTES;
-use piecelog_proto::log::locks::CommitUnderLeases;
-use piecelog_proto::log::{Change, Commit, CommitResult, RequestHeader};
+use piecelog_proto::log::{Change, Commit, CommitRequest, CommitResult, RequestHeader};
 use piecelog_proto::{Result, Version, format_error};
 use tokio::time::Instant;
 
@@ -128,33 +127,27 @@ impl File {
         change: Change,
         deadline: Instant,
     ) -> Result<CommitResult, LeaseError> {
-        let build_commit = |header| self.build_commit(header, change);
-        if !self.needs_other_leases(lease) {
-            return Ok(lease.send_request(deadline, build_commit).await?.0);
-        }
-        let result = self.send_under_leases(lease, build_commit, None, deadline).await?;
+        let result = self.try_send_commit(lease, change, None, deadline).await?;
         result.ok_or_else(|| format_error!(Fenced, "the lease of a lock has ended").into())
     }
 
-    /// Returns whether the leader must confirm other leases before it logs a commit under `lease`.
-    fn needs_other_leases(&self, lease: &Lease) -> bool {
-        self.required_leases.iter().any(|&required| required != (lease.group, lease.get_handle()))
-            && self.session.router.get_map().has_format_version(3)
-    }
-
     /// Returns `None` if the group has declined the commit.
-    async fn send_under_leases(
+    async fn try_send_commit(
         &self,
         lease: &Arc<Lease>,
-        build_commit: impl FnOnce(RequestHeader) -> Commit,
+        change: Change,
         inline_data: Option<Bytes>,
         deadline: Instant,
     ) -> Result<Option<CommitResult>, LeaseError> {
-        let leases = self.required_leases.clone();
-        let build_request =
-            |header| CommitUnderLeases { commit: build_commit(header), inline_data, leases };
-        // The box keeps this rare request out of the future of every write.
-        Ok(Box::pin(lease.send_request(deadline, build_request)).await?.0)
+        // The commit itself proves that its own lease is active.
+        let own_lease = (lease.group, lease.get_handle());
+        let leases = self.required_leases.iter().copied().filter(|&other| other != own_lease);
+        let build_request = |header| CommitRequest {
+            commit: self.build_commit(header, change),
+            inline_data,
+            leases: leases.collect(),
+        };
+        Ok(lease.send_request(deadline, build_request).await?.0)
     }
 
     fn build_commit(&self, header: RequestHeader, change: Change) -> Commit {

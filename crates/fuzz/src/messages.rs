@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use anyhow::Result;
 use futures::future::try_join_all;
-use piecelog_history::{Command, HistoryOptions, LogState};
+use piecelog_history::{Command, CommitInline, HistoryOptions, LogState};
 use piecelog_proto::cluster::RetentionPolicy;
 use piecelog_proto::limits::MAX_FILE_BYTES;
-use piecelog_proto::log::{Commit, VersionSelector};
+use piecelog_proto::log::{CommitRequest, VersionSelector};
 use piecelog_proto::{ByteRange, FileKey, codec};
 use piecelog_rpc::inspect_frame;
 use piecelog_runtime::Network;
@@ -20,9 +20,7 @@ const FRAME_HEADER_BYTES: usize = 30;
 /// Long enough for most requests to complete before the next one depends on them.
 const FRAME_INTERVAL: Duration = Duration::from_millis(30);
 /// The variants of [`Command`] that contain one request.
-const REQUEST_VARIANTS: [&str; 9] = [
-    "Commit",
-    "CommitInline",
+const REQUEST_VARIANTS: [&str; 7] = [
     "AcquirePin",
     "AddTag",
     "JoinCollectiveTag",
@@ -70,11 +68,21 @@ fn list_bodies(recording: &Recording) -> impl Iterator<Item = &[u8]> {
 /// Returns the sequence of all commands whose content is a recorded request.
 pub fn list_commands(recording: &Recording) -> Vec<Vec<u8>> {
     let candidates = list_bodies(recording).flat_map(|body| {
-        REQUEST_VARIANTS.map(|name| [&[VARIANT_HEADER], &codec::encode(name)[..], body].concat())
+        let variants = REQUEST_VARIANTS
+            .map(|name| [&[VARIANT_HEADER], &codec::encode(name)[..], body].concat());
+        variants.into_iter().chain(decode_commit(body).as_ref().map(codec::encode))
     });
     let is_valid =
         |bytes: &Vec<u8>| codec::decode(bytes).is_ok_and(|command| is_from_client(&command));
     vec![candidates.filter(is_valid).flatten().collect()]
+}
+
+fn decode_commit(body: &[u8]) -> Option<Command> {
+    let CommitRequest { commit, inline_data, .. } = codec::decode(body).ok()?;
+    Some(match inline_data {
+        Some(data) => Command::CommitInline(CommitInline { commit, data }),
+        None => Command::Commit(commit),
+    })
 }
 
 /// Nodes compute the arguments of the other commands.
@@ -92,11 +100,12 @@ fn is_from_client(command: &Command) -> bool {
 /// Applies a sequence of commands to a log group with one file, while time passes. It then reads
 /// the file from a restored snapshot, and deletes it.
 pub fn apply_commands(recording: &Recording, mut input: &[u8]) -> Result<()> {
-    let commit = list_bodies(recording).find_map(|body| codec::decode::<Commit>(body).ok());
-    let FileKey { group, id: file } = commit.expect("the workload commits").file;
+    let commit = list_bodies(recording).find_map(decode_commit);
+    let FileKey { group, id: file } =
+        commit.expect("the workload commits").get_commit().expect("it is a commit").file;
     let mut state = LogState::new(group, HistoryOptions::default());
     state.apply(Command::CreateFile { file, retention: RetentionPolicy::default() })?;
-    state.apply(Command::OpenLease { client: String::new() })?;
+    state.apply(Command::OpenLease { client: String::new(), secret: None })?;
     let mut now_ms = 0;
     while let Ok(command) = codec::take(&mut input) {
         now_ms += 1000;

@@ -108,15 +108,11 @@ impl PinTable {
     ) -> Result<Option<Snapshot>> {
         let Some((snapshot, is_recent)) = self.find_pin(key, duration) else { return Ok(None) };
         let (router, now) = (client.router(), Instant::now());
-        let is_pinned = if router.get_map().has_format_version(3) {
-            // An older confirmation must also cover the interval in which it will be trusted.
-            let margin = if is_recent { Duration::ZERO } else { self.get_renewal_interval() };
-            let request = HasTimedPin { version: key, duration: duration + margin };
-            router.call_group(key.file.group, &request, now + client.options().timeout).await?
-        } else {
-            // Older nodes cannot be asked, so each signed URL gets a pin of its own.
-            is_recent && duration == self.pin_duration
-        };
+        // An older confirmation must also cover the interval in which it will be trusted.
+        let margin = if is_recent { Duration::ZERO } else { self.get_renewal_interval() };
+        let request = HasTimedPin { version: key, duration: duration + margin };
+        let is_pinned =
+            router.call_group(key.file.group, &request, now + client.options().timeout).await?;
         let mut pins = self.pins.lock();
         if !is_pinned {
             pins.remove(&key);
@@ -139,8 +135,7 @@ impl PinTable {
                 *pins.keys().nth(index).expect("the index is below the length")
             };
             let request = HasTimedPin { version, duration: Duration::ZERO };
-            if router.get_map().has_format_version(3)
-                && !router.call_group(version.file.group, &request, deadline).await?
+            if !router.call_group(version.file.group, &request, deadline).await?
                 && self.pins.lock().remove(&version).is_some()
             {
                 return Ok(());

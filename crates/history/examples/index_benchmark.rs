@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use bytesize::ByteSize;
 use clap::Parser;
-use piecelog_history::{Command, DeadChunkFinder, HistoryOptions, LogState, MAX_FEATURE_LEVEL};
+use piecelog_history::{Command, DeadChunkFinder, HistoryOptions, LogState};
 use piecelog_proto::checksum::CHUNK_BYTES;
 use piecelog_proto::cluster::RetentionPolicy;
 use piecelog_proto::compaction::BLOCK_BYTES;
@@ -70,12 +70,16 @@ struct Benchmark {
 impl Benchmark {
     fn new(arguments: Arguments) -> Self {
         let mut state = LogState::new(FILE.group, HistoryOptions::default());
-        state.apply(Command::RaiseFeatureLevel { level: MAX_FEATURE_LEVEL }).unwrap();
+        state.apply(Command::RaiseFeatureLevel { level: piecelog_proto::FORMAT_VERSION }).unwrap();
         let window = Duration::from_secs(arguments.retention_seconds);
         let retention = RetentionPolicy { window, ..RetentionPolicy::default() };
         state.apply(Command::CreateFile { file: FILE.id, retention }).unwrap();
-        let open_lease =
-            |_| state.apply(Command::OpenLease { client: String::new() }).map(|_| 0).unwrap();
+        let open_lease = |_| {
+            state
+                .apply(Command::OpenLease { client: String::new(), secret: None })
+                .map(|_| 0)
+                .unwrap()
+        };
         let next_sequences = (0..arguments.lease_count).map(open_lease).collect();
         let rng = SmallRng::seed_from_u64(1);
         Self { arguments, state, rng, next_sequences, clock_durations: Vec::new() }
@@ -233,7 +237,7 @@ impl Benchmark {
     }
 
     fn pin_latest_version(&mut self) {
-        self.time_command(Command::OpenLease { client: String::new() });
+        self.time_command(Command::OpenLease { client: String::new(), secret: None });
         let (lease, settled) = (self.get_pin_lease(), Default::default());
         let header = RequestHeader { lease: lease.into(), sequence: Sequence(0), settled };
         let selector = VersionSelector::Latest;

@@ -1,11 +1,16 @@
 //! The entries of a log group's replicated log, and their results.
+//!
+//! A command that was logged at one feature level must have the same effect in every later build,
+//! because replicas and restarts replay it. A changed rule therefore needs a new level.
 
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use bytes::Bytes;
 use piecelog_proto::cluster::RetentionPolicy;
+use piecelog_proto::codec::compact;
 use piecelog_proto::gateway::AddTimedPin;
-use piecelog_proto::log::inline::{CommitInline, StorePack};
+use piecelog_proto::log::inline::StorePack;
 use piecelog_proto::log::locks::SetLock;
 use piecelog_proto::log::pins::PinId;
 use piecelog_proto::log::{
@@ -13,19 +18,12 @@ use piecelog_proto::log::{
     RequestHeader, SettledSequences,
 };
 use piecelog_proto::publication::{
-    AddTag, Fenced, JoinCollectiveTag, RemoveTag, SetRetention, UntaggedFile, VersionChange,
+    AddTag, JoinCollectiveTag, RemoveTag, SetRetention, UntaggedFile, VersionChange,
 };
 use piecelog_proto::{FileId, LeaseId, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::CommitStep;
-
-/// The highest feature level that this build supports. Commands that were logged at one level must
-/// have the same effect in every later build, because replicas and restarts replay them.
-///
-/// Level 1 has pending copies, packed entries and the limit of settled ranges, and its commits do
-/// not prune for released holds.
-pub const MAX_FEATURE_LEVEL: u32 = 4;
 
 /// The output of a command is [`Output::Done`] unless its variant states another.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -50,6 +48,7 @@ pub enum Command {
     /// Gives [`Output::Lease`].
     OpenLease {
         client: String,
+        secret: Option<LeaseSecret>,
     },
     /// Fails with `LeaseEnded` unless the lease is active.
     SettleLease {
@@ -62,7 +61,7 @@ pub enum Command {
     },
     /// Gives [`Output::Committed`], or [`Output::Pending`] without any effect if its condition is
     /// too expensive. The leader then repeats it in steps.
-    Commit(Commit),
+    Commit(#[serde(with = "compact")] Commit),
     /// Gives [`Output::Pinned`].
     AcquirePin(AcquirePin),
     CommitImage(CommitImage),
@@ -93,11 +92,6 @@ pub enum Command {
     RaiseFeatureLevel {
         level: u32,
     },
-    /// Gives [`Output::Lease`].
-    OpenProtectedLease {
-        client: String,
-        secret: LeaseSecret,
-    },
     /// Ignores the pins that have ended.
     ReleasePins {
         file: FileId,
@@ -107,7 +101,6 @@ pub enum Command {
     SetIndexLimit {
         max_index_bytes: u64,
     },
-    /// Needs feature level 2.
     CloseTags(UntaggedFile),
     /// Gives [`Output::Committed`] if the request is complete, and else [`Output::Pending`].
     CommitStep(CommitStep),
@@ -120,19 +113,23 @@ pub enum Command {
     /// Replaces a [`CommitInline`] whose data the leader does not log, and has the same outputs.
     DeclineInline(RequestHeader),
     StorePack(StorePack),
-    /// Records the lease timeout that every leader must enforce. Needs feature level 3.
+    /// Records the lease timeout that every leader must enforce.
     SetLeaseTimeout(Duration),
-    /// Gives [`Output::Tagged`]. Needs feature level 3.
-    FencedRemoveTag(Fenced<RemoveTag>),
-    /// Needs feature level 3.
-    FencedSetRetention(Fenced<SetRetention>),
     /// Gives [`Output::Tagged`] or [`Output::Committed`]. It has no effect, and gives
     /// [`Output::Pending`] if the selected version exceeds `max_version`, or [`Output::Done`] if that
-    /// is `None`. Needs feature level 3.
+    /// is `None`.
     BoundedChange {
         change: VersionChange,
         max_version: Option<Version>,
     },
+}
+
+/// A commit whose record has no pieces, and whose runs refer to `data` as piece 0.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CommitInline {
+    #[serde(with = "compact")]
+    pub commit: Commit,
+    pub data: Bytes,
 }
 
 impl Command {

@@ -10,8 +10,8 @@ use piecelog_proto::log::inline::MAX_INLINE_BYTES;
 use piecelog_proto::log::locks::SetLock;
 use piecelog_proto::log::{AcquirePin, Change, Commit, VersionSelector};
 use piecelog_proto::publication::{
-    AddTag, Fenced, JoinCollectiveTag, NewTag, RemoveTag, SetRetention, VersionAction,
-    validate_tag_name, validate_tag_pattern,
+    AddTag, JoinCollectiveTag, NewTag, RemoveTag, SetRetention, VersionAction, validate_tag_name,
+    validate_tag_pattern,
 };
 use piecelog_proto::{Result, Sequence, format_error};
 
@@ -43,12 +43,10 @@ impl Command {
             Self::JoinCollectiveTag(JoinCollectiveTag {
                 header, tag: NewTag { name, .. }, ..
             })
-            | Self::FencedRemoveTag(Fenced { request: RemoveTag { header, name, .. }, .. })
             | Self::RemoveTag(RemoveTag { header, name, .. }) => {
                 validate_tag_name(name).and(check_settled(&header.settled))
             }
             Self::SetLock(SetLock { header, .. })
-            | Self::FencedSetRetention(Fenced { request: SetRetention { header, .. }, .. })
             | Self::SetRetention(SetRetention { header, .. })
             | Self::DeclineInline(header) => check_settled(&header.settled),
             Self::SettleLease { settled, .. } => check_settled(settled),

@@ -27,7 +27,7 @@ mod state;
 mod versions;
 
 pub use change_log::IndexChanges;
-pub use command::{Command, MAX_FEATURE_LEVEL, Output};
+pub use command::{Command, CommitInline, Output};
 pub use dead_chunks::{DeadChunkFinder, IndexSnapshot};
 pub use file::CommitStep;
 pub use options::HistoryOptions;

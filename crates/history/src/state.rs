@@ -116,10 +116,7 @@ impl LogState {
             Command::RecoverFromMinority => self.recover_from_minority(),
             Command::CloseTags(request) => self.close_tags(request)?,
             Command::SetLeaseTimeout(timeout) => self.context.leases.timeout = Some(timeout),
-            Command::OpenLease { client } => return Ok(self.open_lease(&client, None)),
-            Command::OpenProtectedLease { client, secret } => {
-                return Ok(self.open_lease(&client, Some(secret)));
-            }
+            Command::OpenLease { client, secret } => return Ok(self.open_lease(&client, secret)),
             Command::Commit(request) => return self.apply_commit(&request),
             Command::CommitInline(request) => return self.apply_inline_commit(request),
             Command::DeclineInline(header) => return self.decline_inline_commit(&header),
@@ -133,15 +130,9 @@ impl LogState {
                 return self.apply_bounded_change(change, max_version);
             }
             Command::JoinCollectiveTag(request) => return self.join_collective_tag(&request),
-            Command::RemoveTag(request) => return self.remove_tag(&request, u64::MAX),
-            Command::FencedRemoveTag(fenced) => {
-                return self.remove_tag(&fenced.request, fenced.fence_count);
-            }
+            Command::RemoveTag(request) => return self.remove_tag(&request),
             Command::SetLock(request) => return self.set_lock(&request),
-            Command::SetRetention(request) => return self.set_retention(&request, u64::MAX),
-            Command::FencedSetRetention(fenced) => {
-                return self.set_retention(&fenced.request, fenced.fence_count);
-            }
+            Command::SetRetention(request) => return self.set_retention(&request),
             Command::AddTimedPin(request) => return self.add_timed_pin(&request),
         }
         Ok(Output::Done)

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use piecelog_proto::codec::compact;
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::common::*;
 use crate::layout::{Layout, deserialize_layout};
@@ -30,37 +30,76 @@ impl<'de> Deserialize<'de> for LeaseHandle {
 
 #[derive(Serialize, Deserialize)]
 pub enum Command {
-    CreateFile { file: FileId, retention: RetentionPolicy },
-    DeleteFiles { files: RangeInclusive<FileId> },
-    CloneFile { source: FileId, version: Version, target: FileId, retention: RetentionPolicy },
-    OpenLease { client: String },
-    SettleLease { lease: LeaseHandle, settled: Vec<Range<Sequence>> },
-    EndLeases { leases: Vec<LeaseHandle> },
+    CreateFile {
+        file: FileId,
+        retention: RetentionPolicy,
+    },
+    DeleteFiles {
+        files: RangeInclusive<FileId>,
+    },
+    CloneFile {
+        source: FileId,
+        version: Version,
+        target: FileId,
+        retention: RetentionPolicy,
+    },
+    OpenLease {
+        client: String,
+    },
+    SettleLease {
+        lease: LeaseHandle,
+        settled: Vec<Range<Sequence>>,
+    },
+    EndLeases {
+        leases: Vec<LeaseHandle>,
+    },
     Commit(#[serde(serialize_with = "compact::serialize")] Commit),
     AcquirePin(AcquirePin),
     CommitImage(CommitImage),
-    AdvanceClock { now_ms: u64, unix_ms: u64, applied_commit_count: u64 },
+    AdvanceClock {
+        now_ms: u64,
+        unix_ms: u64,
+        applied_commit_count: u64,
+    },
     AddTag(AddTag),
     JoinCollectiveTag(JoinCollectiveTag),
-    RemoveTag(RemoveTag),
-    SetRetention(SetRetention),
+    RemoveTag(#[serde(serialize_with = "serialize_unfenced")] RemoveTag),
+    SetRetention(#[serde(serialize_with = "serialize_unfenced")] SetRetention),
     RecoverFromMinority,
     SetLock(SetLock),
     AddTimedPin(AddTimedPin),
-    RaiseFeatureLevel { level: u32 },
-    OpenProtectedLease { client: String, secret: LeaseSecret },
-    ReleasePins { file: FileId, pins: Vec<PinId> },
-    SetIndexLimit { max_index_bytes: u64 },
+    RaiseFeatureLevel {
+        level: u32,
+    },
+    #[serde(rename(serialize = "OpenLease"))]
+    OpenProtectedLease {
+        client: String,
+        secret: LeaseSecret,
+    },
+    ReleasePins {
+        file: FileId,
+        pins: Vec<PinId>,
+    },
+    SetIndexLimit {
+        max_index_bytes: u64,
+    },
     CloseTags(UntaggedFile),
     CommitStep(CommitStep),
-    AdvanceCopies { file: FileId },
+    AdvanceCopies {
+        file: FileId,
+    },
     CommitInline(CommitInline),
     DeclineInline(RequestHeader),
     StorePack(StorePack),
     SetLeaseTimeout(Duration),
+    #[serde(rename(serialize = "RemoveTag"))]
     FencedRemoveTag(Fenced<RemoveTag>),
+    #[serde(rename(serialize = "SetRetention"))]
     FencedSetRetention(Fenced<SetRetention>),
-    BoundedChange { change: VersionChange, max_version: Option<Version> },
+    BoundedChange {
+        change: VersionChange,
+        max_version: Option<Version>,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -254,10 +293,31 @@ pub struct SetRetention {
     history_bytes: Option<u64>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Deserialize)]
 pub struct Fenced<R> {
     request: R,
     fence_count: u64,
+}
+
+/// In format 4, `fence_count` is a field of the request itself.
+#[derive(Serialize)]
+struct FlatRequest<'a, R> {
+    #[serde(flatten)]
+    request: &'a R,
+    fence_count: u64,
+}
+
+impl<R: Serialize> Serialize for Fenced<R> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        FlatRequest { request: &self.request, fence_count: self.fence_count }.serialize(serializer)
+    }
+}
+
+fn serialize_unfenced<R: Serialize, S: Serializer>(
+    request: &R,
+    serializer: S,
+) -> Result<S::Ok, S::Error> {
+    FlatRequest { request, fence_count: u64::MAX }.serialize(serializer)
 }
 
 #[derive(Serialize, Deserialize)]

@@ -75,9 +75,6 @@ impl LogGroup {
         command: &Command,
     ) -> Result<Option<SemaphorePermit<'_>>, RpcError> {
         let Some(file) = command.find_costly_file() else { return Ok(None) };
-        if matches!(command, Command::CommitImage(_)) {
-            self.check_restore_chain(file)?;
-        }
         let is_commit = command.get_commit().is_some()
             || matches!(command, Command::CommitStep(_) | Command::BoundedChange { .. });
         let admit = async {

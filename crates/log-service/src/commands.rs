@@ -8,22 +8,16 @@ use std::sync::Arc;
 use piecelog_history::{Command, Output};
 use piecelog_proto::gateway::AddTimedPin;
 use piecelog_proto::limits::MAX_NAME_BYTES;
-use piecelog_proto::log::inline::{CommitInline, StorePack};
+use piecelog_proto::log::inline::StorePack;
 use piecelog_proto::log::{
-    AcquirePin, CloneHistory, CloseLease, Commit, CommitImage, CommitResult, CreateHistory,
-    CreateHistoryWithRetention, DeleteHistories, LeaseHandle, LeaseSecret, OpenLease,
-    OpenProtectedLease, PinnedVersion, RenewLease,
+    AcquirePin, CloseLease, CommitImage, CommitResult, CreateHistory, DeleteHistories, LeaseHandle,
+    OpenLease, PinnedVersion, RenewLease,
 };
-use piecelog_proto::publication::{
-    AddTag, CloseTags, FencedRemoveTag, FencedSetRetention, RemoveTag, SetRetention,
-};
-use piecelog_proto::{FileKey, LeaseId, Request, RpcError, Version, format_error};
+use piecelog_proto::publication::{AddTag, CloseTags, RemoveTag, SetRetention};
+use piecelog_proto::{LeaseId, Request, RpcError, Version, format_error};
 use piecelog_rpc::Responder;
-use piecelog_service::feature_level::require_feature_level;
 
 use super::commits::handle_commit;
-use super::inline_writes::handle_inline_commit;
-use super::locked_commits::handle_locked_commit;
 use super::path_changes::change_at_path;
 use super::{GroupRoutes, LogGroup};
 
@@ -54,7 +48,6 @@ pub(super) fn describe_reused_sequence(output: Output) -> RpcError {
 implement_from_output! {
     (): Output::Done => ();
     LeaseId: Output::Lease(lease) => lease;
-    CommitResult: Output::Committed(result) => result;
     Option<CommitResult>: Output::Committed(result) => Some(result), Output::Done => None;
     PinnedVersion: Output::Pinned(pinned) => pinned;
     Version: Output::Tagged(version) => version;
@@ -66,53 +59,26 @@ implement_from_output! {
 macro_rules! add_lease_requests {
     ($routes:expr, $($name:ident),*) => {$(
         let handler = |group: Arc<LogGroup>, request: $name, responder: Responder<$name>| {
-            match group.renew_lease(request.header.lease) {
-                Ok(_) => group.propose_command(Command::$name(request), responder),
-                Err(error) => responder.respond(Err(error)),
-            }
+            group.renew_lease(request.header.lease);
+group.propose_command(Command::$name(request), responder);
         };
         $routes.add_handler(handler, |request| request.file.group);
     )*};
 }
 
-/// Like [`add_lease_requests`], for `Fenced` requests.
-macro_rules! add_fenced_requests {
-    ($routes:expr, $($name:ident),*) => {$(
-        let handler = |group: Arc<LogGroup>, fenced: $name, responder: Responder<$name>| {
-            let renewal = group.renew_lease(fenced.request.header.lease);
-            match require_feature_level(&group.replica, 3).and(renewal) {
-                Ok(_) => group.propose_command(Command::$name(fenced), responder),
-                Err(error) => responder.respond(Err(error)),
-            }
-        };
-        $routes.add_handler(handler, |fenced| fenced.request.file.group);
-    )*};
-}
-
 impl GroupRoutes<'_> {
     pub(super) fn add_commands(&mut self) {
-        self.add_handler(handle_commit::<Commit>, |request| request.file.group);
-        self.add_handler(handle_inline_commit::<CommitInline>, |request| request.commit.file.group);
-        self.add_handler(handle_locked_commit, |request| request.commit.file.group);
+        self.add_handler(handle_commit, |request| request.commit.file.group);
         self.add_handler(store_pack, |request| request.group);
         add_lease_requests!(self, AcquirePin, CommitImage, AddTag, RemoveTag, SetRetention);
-        add_fenced_requests!(self, FencedRemoveTag, FencedSetRetention);
-        self.add_handler(
-            |group, request: OpenLease, responder| open_lease(group, request, None, responder),
-            |request| request.group,
-        );
-        self.add_handler(open_protected_lease, |protected| protected.request.group);
+        self.add_handler(open_lease, |request| request.group);
         self.add_handler(renew_lease, |request| request.group);
         self.add_handler(close_lease, |request| request.group);
         self.add_handler(add_timed_pin, |request| request.file.group);
         self.add_handler(create_history, |request| request.file.group);
-        self.add_handler(create_with_retention::<CreateHistoryWithRetention>, |request| {
-            request.file.group
-        });
         self.add_async_handler(change_at_path, |request| request.change.file.group);
         self.add_async_handler(close_tags, |request| request.0.file.group);
         self.add_async_handler(delete_histories, |request| request.group);
-        self.add_handler(clone_history, |request| request.source.group);
     }
 }
 
@@ -148,37 +114,17 @@ impl LogGroup {
 }
 
 fn store_pack(group: Arc<LogGroup>, request: StorePack, responder: Responder<StorePack>) {
-    match require_feature_level(&group.replica, 2).and(group.renew_lease(request.header.lease)) {
-        Ok(_) => group.propose_command(Command::StorePack(request), responder),
-        Err(error) => responder.respond(Err(error)),
-    }
+    group.renew_lease(request.header.lease);
+    group.propose_command(Command::StorePack(request), responder);
 }
 
-fn open_protected_lease(
-    group: Arc<LogGroup>,
-    OpenProtectedLease { request, secret }: OpenProtectedLease,
-    responder: Responder<OpenProtectedLease>,
-) {
-    match require_feature_level(&group.replica, 2) {
-        Ok(()) => open_lease(group, request, Some(secret), responder),
-        Err(error) => responder.respond(Err(error)),
-    }
-}
-
-fn open_lease<R: Request<Response = LeaseId>>(
-    group: Arc<LogGroup>,
-    OpenLease { mut client, .. }: OpenLease,
-    secret: Option<LeaseSecret>,
-    responder: Responder<R>,
-) {
+fn open_lease(group: Arc<LogGroup>, request: OpenLease, responder: Responder<OpenLease>) {
+    let OpenLease { mut client, secret, .. } = request;
     if let Err(error) = group.check_lease_count() {
         return responder.respond(Err(error.into()));
     }
     client.truncate(client.floor_char_boundary(MAX_NAME_BYTES));
-    let command = match secret {
-        Some(secret) => Command::OpenProtectedLease { client, secret },
-        None => Command::OpenLease { client },
-    };
+    let command = Command::OpenLease { client, secret };
     group.clone().submit_command(command, move |result| {
         let lease = result.and_then(LeaseId::from_output);
         responder.respond(lease.inspect(|&id| group.track_lease(LeaseHandle { id, secret })));
@@ -188,13 +134,10 @@ fn open_lease<R: Request<Response = LeaseId>>(
 /// Only the log decides that a lease has ended, so an unknown lease is also proposed.
 fn renew_lease(group: Arc<LogGroup>, request: RenewLease, responder: Responder<RenewLease>) {
     let RenewLease { lease, settled, .. } = request;
-    match group.renew_lease(lease) {
-        Ok(true) if settled.is_empty() && !group.must_log_renewal(lease.id) => {
-            responder.respond(Ok(()))
-        }
-        Ok(_) => group.propose_command(Command::SettleLease { lease, settled }, responder),
-        Err(error) => responder.respond(Err(error)),
+    if group.renew_lease(lease) && settled.is_empty() && !group.must_log_renewal(lease.id) {
+        return responder.respond(Ok(()));
     }
+    group.propose_command(Command::SettleLease { lease, settled }, responder);
 }
 
 fn close_lease(group: Arc<LogGroup>, request: CloseLease, responder: Responder<CloseLease>) {
@@ -205,26 +148,13 @@ fn close_lease(group: Arc<LogGroup>, request: CloseLease, responder: Responder<C
 }
 
 fn add_timed_pin(group: Arc<LogGroup>, request: AddTimedPin, responder: Responder<AddTimedPin>) {
-    if let Err(error) = require_feature_level(&group.replica, 1) {
-        return responder.respond(Err(error));
-    }
     group.propose_command(Command::AddTimedPin(request), responder);
 }
 
 fn create_history(
     group: Arc<LogGroup>,
-    request: CreateHistory,
+    CreateHistory { file, clone_source, retention }: CreateHistory,
     responder: Responder<CreateHistory>,
-) {
-    let retention = group.get_settings().retention;
-    let request = CreateHistoryWithRetention { file: request.file, clone_source: None, retention };
-    create_with_retention(group, request, responder);
-}
-
-fn create_with_retention<R: Request<Response = ()>>(
-    group: Arc<LogGroup>,
-    CreateHistoryWithRetention { file, clone_source, retention }: CreateHistoryWithRetention,
-    responder: Responder<R>,
 ) {
     let command = match clone_source {
         None => Command::CreateFile { file: file.id, retention },
@@ -250,14 +180,5 @@ async fn delete_histories(group: Arc<LogGroup>, request: DeleteHistories) -> Res
 async fn close_tags(group: Arc<LogGroup>, CloseTags(request): CloseTags) -> Result<(), RpcError> {
     group.replica.wait_for_read_barrier().await?;
     group.replica.read_state().check_untagged(request)?;
-    require_feature_level(&group.replica, 2)?;
     group.replica.execute(Command::CloseTags(request)).await?.map(drop)
-}
-
-fn clone_history(group: Arc<LogGroup>, request: CloneHistory, responder: Responder<CloneHistory>) {
-    let CloneHistory { source, version, target } = request;
-    let retention = group.get_settings().retention;
-    let (file, clone_source) = (FileKey { id: target, ..source }, Some((source, version)));
-    let request = CreateHistoryWithRetention { file, clone_source, retention };
-    create_with_retention(group, request, responder);
 }

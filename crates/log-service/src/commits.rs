@@ -4,25 +4,23 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
 
-use piecelog_history::{Command, Output};
-use piecelog_proto::log::{Change, Commit, VersionSelector};
-use piecelog_proto::{FileId, Request, RpcError};
+use piecelog_history::{Command, CommitInline, Output};
+use piecelog_proto::log::{Commit, CommitRequest};
+use piecelog_proto::namespace::MAX_CHANGE_LEASES;
+use piecelog_proto::{FileId, RpcError, require};
 use piecelog_rpc::Responder;
-use tokio::time::{Instant, timeout_at};
 
 use super::LogGroup;
 use super::commands::FromOutput;
+use super::inline_writes::submit_inline_commit;
 
-/// The longest wait of a restore for maintenance. It is then refused as overload.
-const MAX_RESTORE_DELAY: Duration = Duration::from_secs(5);
 /// No file has this ID.
 const NO_FILE: u64 = u64::MAX;
 
 pub(super) struct SteppedCommits {
     /// Lets one commit at a time run its steps, which also bounds the memory of their plans.
-    turn: tokio::sync::Mutex<()>,
+    commit_lock: tokio::sync::Mutex<()>,
     /// The file whose other commits are refused as overload, because they would make the running
     /// steps obsolete. The state machine detects that, so this only ensures progress.
     reserved_file: AtomicU64,
@@ -30,18 +28,43 @@ pub(super) struct SteppedCommits {
 
 impl Default for SteppedCommits {
     fn default() -> Self {
-        Self { turn: tokio::sync::Mutex::default(), reserved_file: NO_FILE.into() }
+        Self { commit_lock: tokio::sync::Mutex::default(), reserved_file: NO_FILE.into() }
     }
 }
 
-pub(super) fn handle_commit<R: Request<Response: FromOutput>>(
+pub(super) fn handle_commit(
     group: Arc<LogGroup>,
-    commit: Commit,
-    responder: Responder<R>,
+    request: CommitRequest,
+    responder: Responder<CommitRequest>,
 ) {
-    let renewal = group.renew_lease(commit.header.lease);
-    if let Err(error) = renewal.and_then(|_| group.check_reservation(commit.file.id)) {
+    if request.leases.is_empty() {
+        return submit_commit(group, request, responder);
+    }
+    let environment = group.context.environment.clone();
+    let task = environment.spawn(async move {
+        match group.confirm_commit_leases(&request).await {
+            Ok(true) => submit_commit(group, request, responder),
+            // An earlier attempt may have been logged, so only the log can decline the request (I2).
+            Ok(false) => {
+                group.propose_command(Command::DeclineInline(request.commit.header), responder)
+            }
+            Err(error) => responder.respond(Err(error)),
+        }
+    });
+    task.detach();
+}
+
+fn submit_commit(
+    group: Arc<LogGroup>,
+    CommitRequest { commit, inline_data, .. }: CommitRequest,
+    responder: Responder<CommitRequest>,
+) {
+    group.renew_lease(commit.header.lease);
+    if let Err(error) = group.check_reservation(commit.file.id) {
         return responder.respond(Err(error));
+    }
+    if let Some(data) = inline_data {
+        return submit_inline_commit(group, CommitInline { commit, data }, responder);
     }
     let command = Command::Commit(commit);
     if command.find_costly_file().is_none() {
@@ -55,25 +78,33 @@ pub(super) fn handle_commit<R: Request<Response: FromOutput>>(
 }
 
 impl LogGroup {
-    pub(super) fn check_reservation(&self, file: FileId) -> Result<(), RpcError> {
-        let is_reserved = self.stepped_commits.reserved_file.load(Relaxed) == file.0;
-        if is_reserved { Err(RpcError::Overloaded) } else { self.check_restore_chain(file) }
+    /// Returns whether `request` is new and the leases of its locks on other files are valid. A
+    /// repetition gets its stored result, for which it needs no other group.
+    async fn confirm_commit_leases(&self, request: &CommitRequest) -> Result<bool, RpcError> {
+        let (header, lease_count) = (&request.commit.header, request.leases.len());
+        require!(
+            lease_count <= MAX_CHANGE_LEASES,
+            "{lease_count} leases exceed the limit of {MAX_CHANGE_LEASES}"
+        );
+        let leadership = self.replica.get_leadership();
+        if !leadership.is_leading {
+            return Err(RpcError::NotLeader { leader: leadership.leader });
+        }
+        self.renew_lease(header.lease);
+        if self.replica.read_state().find_response(header.lease.id, header.sequence).is_some() {
+            return Ok(false);
+        }
+        self.context.renew_client_leases(&request.leases).await
     }
 
-    /// Refuses a change of `file` while it has a chain of restores that an earlier release accepted.
-    pub(super) fn check_restore_chain(&self, file: FileId) -> Result<(), RpcError> {
-        // The map spares the commits of an upgraded cluster the state lock.
-        let has_chain = !self.context.cluster_router.get_map().has_format_version(3)
-            && self.replica.read_state().has_restore_chain(file);
-        if has_chain { Err(RpcError::Overloaded) } else { Ok(()) }
+    pub(super) fn check_reservation(&self, file: FileId) -> Result<(), RpcError> {
+        let is_reserved = self.stepped_commits.reserved_file.load(Relaxed) == file.0;
+        if is_reserved { Err(RpcError::Overloaded) } else { Ok(()) }
     }
 
     async fn execute_commit(&self, command: Command) -> Result<Output, RpcError> {
         let Command::Commit(commit) = &command else { unreachable!("{command:?} is no commit") };
         command.check_limits()?;
-        if let Change::Restore { selector, .. } = &commit.change {
-            self.wait_for_analysis(commit.file.id, selector).await?;
-        }
         if !self.replica.read_state().needs_commit_steps(commit) {
             let _permit = self.admit_command(&command).await?;
             self.check_reservation(commit.file.id)?;
@@ -84,38 +115,21 @@ impl LogGroup {
             }
         }
         let file = commit.change.depends_on_latest().then_some(commit.file.id);
-        self.run_in_commit_turn(file, self.execute_steps(commit.clone())).await
+        self.run_with_commit_lock(file, self.execute_steps(commit.clone())).await
     }
 
     /// Refuses the other commits of `file` during `operation`. The future must not be cancelled.
-    pub(super) async fn run_in_commit_turn<T>(
+    pub(super) async fn run_with_commit_lock<T>(
         &self,
         file: Option<FileId>,
         operation: impl Future<Output = T>,
     ) -> T {
-        let SteppedCommits { turn, reserved_file } = &self.stepped_commits;
-        let _turn = turn.lock().await;
+        let SteppedCommits { commit_lock, reserved_file } = &self.stepped_commits;
+        let _guard = commit_lock.lock().await;
         reserved_file.store(file.map_or(NO_FILE, |file| file.0), Relaxed);
         let result = operation.await;
         reserved_file.store(NO_FILE, Relaxed);
         result
-    }
-
-    async fn wait_for_analysis(
-        &self,
-        file: FileId,
-        source: &VersionSelector,
-    ) -> Result<(), RpcError> {
-        let deadline = Instant::now() + MAX_RESTORE_DELAY;
-        let mut applied_index = self.replica.watch_applied_index();
-        while self.replica.read_state().must_delay_restore(file, source)
-            && self.replica.get_leadership().is_leading
-        {
-            let Ok(Ok(())) = timeout_at(deadline, applied_index.changed()).await else {
-                return Err(RpcError::Overloaded);
-            };
-        }
-        Ok(())
     }
 
     async fn execute_steps(&self, commit: Commit) -> Result<Output, RpcError> {

@@ -67,10 +67,7 @@ impl LogGroup {
         loop {
             let (start_time, changes) = (Instant::now(), std::mem::take(&mut *collected.lock()));
             let mut batches = Vec::new();
-            // A client of the first format may fetch dead chunks together with their neighbors.
-            if self.context.cluster_router.get_map().has_format_version(2)
-                && !(changes.is_empty() && finder.is_idle())
-            {
+            if !(changes.is_empty() && finder.is_idle()) {
                 let snapshot = self.replica.read_state().create_index_snapshot();
                 let run_round = move || {
                     let batches = split_batches(finder.find_dead_chunks(&snapshot, changes));

@@ -6,11 +6,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use piecelog_history::Command;
-use piecelog_proto::log::inline::CommitInline;
-use piecelog_proto::{LeaseId, Request};
+use piecelog_history::{Command, CommitInline};
+use piecelog_proto::LeaseId;
+use piecelog_proto::log::CommitRequest;
 use piecelog_rpc::Responder;
-use piecelog_service::feature_level::require_feature_level;
 use tokio::time::Instant;
 
 use super::LogGroup;
@@ -18,9 +17,9 @@ use super::commands::FromOutput;
 
 /// The log is congested while more inline data than this has been proposed and not applied.
 const MAX_PENDING_BYTES: usize = 4 << 20;
-/// A shorter congestion declines no write.
+/// Inline writes are declined only after `pending_bytes` has exceeded `MAX_PENDING_BYTES` for this long.
 const TOLERATED_CONGESTION: Duration = Duration::from_secs(2);
-/// Each further such period of congestion declines the writes of another 1/256 of the leases.
+/// Each such period beyond `TOLERATED_CONGESTION` declines the writes of another 1/256 of the leases.
 const CONGESTION_PER_STEP: Duration = Duration::from_millis(100);
 
 pub(super) struct InlineAdmission {
@@ -60,23 +59,12 @@ impl InlineAdmission {
     }
 }
 
-pub(super) fn handle_inline_commit<R: Request<Response: FromOutput>>(
+pub(super) fn submit_inline_commit(
     group: Arc<LogGroup>,
     request: CommitInline,
-    responder: Responder<R>,
+    responder: Responder<CommitRequest>,
 ) {
-    let (lease, file) = (request.commit.header.lease, request.commit.file.id);
-    let check_request = || {
-        group.renew_lease(lease)?;
-        // For a lease with a secret, the renewal has checked the level without the state lock.
-        if lease.secret.is_none() {
-            require_feature_level(&group.replica, 2)?;
-        }
-        group.check_reservation(file)
-    };
-    if let Err(error) = check_request() {
-        return responder.respond(Err(error));
-    }
+    let lease = request.commit.header.lease;
     let byte_count = request.data.len();
     if !group.inline_admission.lock().try_admit(lease.id, byte_count) {
         // An earlier attempt may have been logged, so only the log can decline the request (I2).

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{join, join_all};
-use piecelog_history::{Command, LogState};
+use piecelog_history::Command;
 use piecelog_proto::RpcError;
 use piecelog_service::feature_level::raise_feature_level;
 use piecelog_service::lease_timeout::replicate_lease_timeout;
@@ -130,10 +130,7 @@ impl LogGroup {
     /// Copies the setting into the log, so that all replicas enforce it from the same command.
     async fn replicate_index_limit(&self, term: u64) {
         let max_index_bytes = self.get_settings().max_index_bytes;
-        let is_outdated = |state: &LogState| {
-            state.get_feature_level() >= 2 && state.get_max_index_bytes() != max_index_bytes
-        };
-        if is_outdated(&self.replica.read_state()) {
+        if self.replica.read_state().get_max_index_bytes() != max_index_bytes {
             let command = Command::SetIndexLimit { max_index_bytes };
             let _ = self.replica.execute_in_term(term, command).await;
         }

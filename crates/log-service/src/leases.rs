@@ -7,8 +7,7 @@ use std::time::Duration;
 
 use piecelog_history::{Command, LogState};
 use piecelog_proto::log::{LeaseHandle, LeaseSecret};
-use piecelog_proto::{LeaseId, Result, RpcError, format_error};
-use piecelog_service::feature_level::require_feature_level;
+use piecelog_proto::{LeaseId, Result, format_error};
 use piecelog_service::lease_timeout::get_enforced_lease_timeout;
 use rustc_hash::FxHashMap;
 use tokio::time::sleep;
@@ -67,24 +66,19 @@ impl LogGroup {
     }
 
     /// Restarts the timeout of a lease. Returns false unless this node leads and tracks a lease with
-    /// the ID and secret of `handle`. Fails if a command with `handle` may not be logged yet.
-    pub(super) fn renew_lease(&self, handle: LeaseHandle) -> Result<bool, RpcError> {
+    /// the ID and secret of `handle`.
+    pub(super) fn renew_lease(&self, handle: LeaseHandle) -> bool {
         let reset_age = |leader: &mut LeaderState| {
             let lease = leader.leases.get_mut(&handle.id)?;
             (lease.secret == handle.secret).then(|| lease.renewal_time = leader.clock.read_time())
         };
-        let is_renewed = self.update_leader_state(reset_age).flatten().is_some();
-        if !is_renewed && handle.secret.is_some() {
-            require_feature_level(&self.replica, 2)?;
-        }
-        Ok(is_renewed)
+        self.update_leader_state(reset_age).flatten().is_some()
     }
 
     pub(super) fn must_log_renewal(&self, lease: LeaseId) -> bool {
         let now = self.update_leader_state(|leader| leader.clock.read_time());
         let state = self.replica.read_state();
-        state.get_feature_level() >= 3
-            && now.zip(find_unlogged_end(&state, lease)).is_none_or(|(now, end)| now >= end)
+        now.zip(find_unlogged_end(&state, lease)).is_none_or(|(now, end)| now >= end)
     }
 
     pub(super) async fn expire_leases(&self, term: u64) {

@@ -13,7 +13,6 @@ mod index_changes;
 mod inline_writes;
 mod leader;
 mod leases;
-mod locked_commits;
 mod long_polls;
 mod machine;
 mod pack_uploads;
@@ -28,7 +27,6 @@ use std::sync::Arc;
 
 use parking_lot::RwLock;
 use piecelog_compactor::SchedulerOptions;
-use piecelog_history::MAX_FEATURE_LEVEL;
 use piecelog_proto::control::GetFeatureLevel;
 use piecelog_proto::log::{GetLogStatus, LogGroupStatus};
 use piecelog_proto::{GroupId, Request, RpcError};
@@ -60,7 +58,7 @@ impl LogService {
             responder.respond(Ok(service.list_statuses()));
         });
         router.add_handler(self, |_, GetFeatureLevel, _, responder| {
-            responder.respond(Ok(MAX_FEATURE_LEVEL));
+            responder.respond(Ok(piecelog_proto::FORMAT_VERSION));
         });
         let mut routes = GroupRoutes { service: self, router };
         routes.add_commands();

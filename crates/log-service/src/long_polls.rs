@@ -105,7 +105,7 @@ impl LogGroup {
     where
         Option<T>: FromOutput,
     {
-        self.renew_lease(lease)?;
+        self.renew_lease(lease);
         if let Some(result) = Option::<T>::from_output(self.execute_command(command).await?)? {
             return Ok(Some(result));
         }

@@ -12,7 +12,6 @@ use piecelog_proto::namespace::{EntryKind, LookupPath};
 use piecelog_proto::path::StorePath;
 use piecelog_proto::publication::ChangeAtPath;
 use piecelog_proto::{ErrorKind, FileKey, GroupId, RpcError, Version};
-use piecelog_service::feature_level::require_feature_level;
 use tokio::time::Instant;
 
 use super::LogGroup;
@@ -25,12 +24,11 @@ pub(super) async fn change_at_path(
     group: Arc<LogGroup>,
     request: ChangeAtPath,
 ) -> Result<Option<Version>, RpcError> {
-    require_feature_level(&group.replica, 3)?;
     let leadership = group.replica.get_leadership();
     if !leadership.is_leading {
         return Err(RpcError::NotLeader { leader: leadership.leader });
     }
-    group.renew_lease(request.change.header.lease)?;
+    group.renew_lease(request.change.header.lease);
     let file = request.change.file.id;
     group.check_reservation(file)?;
     let mut output = group.execute_at_path(&request).await?;
@@ -41,7 +39,7 @@ pub(super) async fn change_at_path(
             group.execute_command(Command::AdvanceCopies { file }).await?;
             group.execute_at_path(&request).await
         };
-        output = group.run_in_commit_turn(Some(file), attempt).await?;
+        output = group.run_with_commit_lock(Some(file), attempt).await?;
     }
     match output {
         Output::Tagged(version) => Ok(Some(version)),

@@ -5,12 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use piecelog_history::{Command, PinScanner};
+use piecelog_proto::RpcError;
 use piecelog_proto::gateway::HasTimedPin;
 use piecelog_proto::log::pins::{
-    ListPins, MAX_LISTED_PINS, PinId, PinSummary, ReleasePins, ReleaseSelectedPins, SelectPins,
+    ListPins, MAX_LISTED_PINS, PinId, PinSummary, ReleaseSelectedPins, SelectPins,
 };
-use piecelog_proto::{FileId, RpcError};
-use piecelog_service::feature_level::require_feature_level;
 
 use super::{GroupRoutes, LogGroup};
 
@@ -23,8 +22,7 @@ impl GroupRoutes<'_> {
     pub(super) fn add_pin_requests(&mut self) {
         self.add_async_handler(list_pins, |request| request.group);
         self.add_async_handler(has_timed_pin, |request| request.version.file.group);
-        self.add_async_handler(release_pins, |request| request.file.group);
-        self.add_async_handler(select_pins, |request| request.0.file.group);
+        self.add_async_handler(select_pins, |request| request.file.group);
         self.add_async_handler(release_selected_pins, |request| request.file.group);
     }
 }
@@ -46,20 +44,6 @@ impl LogGroup {
         let scanner = self.replica.read_state().create_pin_scanner();
         Ok(self.context.environment.run_blocking(|| scan(scanner)).await)
     }
-
-    async fn release_current_pins(&self, request: ReleasePins) -> Result<u64, RpcError> {
-        let file = request.file.id;
-        let pins = self.scan_pins(move |scanner| scanner.select_pins(&request)).await?;
-        self.commit_pin_release(file, &pins).await?;
-        Ok(pins.len() as u64)
-    }
-
-    async fn commit_pin_release(&self, file: FileId, pins: &[PinId]) -> Result<(), RpcError> {
-        for pins in pins.chunks(MAX_PINS_PER_COMMAND) {
-            self.replica.execute(Command::ReleasePins { file, pins: pins.to_vec() }).await??;
-        }
-        Ok(())
-    }
 }
 
 async fn list_pins(group: Arc<LogGroup>, request: ListPins) -> Result<Vec<PinSummary>, RpcError> {
@@ -70,21 +54,11 @@ async fn has_timed_pin(group: Arc<LogGroup>, request: HasTimedPin) -> Result<boo
     group.scan_pins_concurrently(move |scanner| scanner.has_timed_pin(&request)).await
 }
 
-async fn release_pins(group: Arc<LogGroup>, request: ReleasePins) -> Result<u64, RpcError> {
-    require_feature_level(&group.replica, 2)?;
-    let pin_count = group.release_current_pins(request.clone()).await?;
-    if pin_count > 0 {
-        // The first pass misses a timed pin whose ID changed between the scan and the command.
-        group.release_current_pins(request).await?;
-    }
-    Ok(pin_count)
-}
-
 /// Waits until each pin that existed at the start has its final ID.
 async fn select_pins(group: Arc<LogGroup>, request: SelectPins) -> Result<Vec<PinId>, RpcError> {
     let mut awaited_pins = None::<BTreeSet<PinId>>;
     for _ in 0..MAX_PENDING_PIN_POLL_COUNT {
-        let request = request.0.clone();
+        let request = request.clone();
         let pins = group.scan_pins(move |scanner| scanner.select_pins(&request)).await?;
         let pending_pins = BTreeSet::from_iter(pins.iter().copied().filter(PinId::is_pending));
         let awaited_pins = awaited_pins.get_or_insert_with(|| pending_pins.clone());
@@ -102,6 +76,9 @@ async fn release_selected_pins(
     group: Arc<LogGroup>,
     ReleaseSelectedPins { file, pins }: ReleaseSelectedPins,
 ) -> Result<(), RpcError> {
-    require_feature_level(&group.replica, 2)?;
-    group.commit_pin_release(file.id, &pins).await
+    for pins in pins.chunks(MAX_PINS_PER_COMMAND) {
+        let command = Command::ReleasePins { file: file.id, pins: pins.to_vec() };
+        group.replica.execute(command).await??;
+    }
+    Ok(())
 }

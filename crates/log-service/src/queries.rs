@@ -198,8 +198,8 @@ fn get_file_status(
 fn resolve_read(group: Arc<LogGroup>, request: ResolveRead, responder: Responder<ResolveRead>) {
     let is_sufficient = matches!(request.selector, VersionSelector::Number(_))
         || group.permits_stale_answer(request.file.id, request.consistency);
-    let is_from_node = responder.peer().grant.get_role() == Some(Role::Node)
-        && request.consistency == ResolveRead::COMPACTION_CONSISTENCY;
+    let is_from_node =
+        responder.peer().grant.get_role() == Some(Role::Node) && request.is_background;
     let query = Query::<ResolveRead> {
         is_from_node,
         evaluate: |state, request| {

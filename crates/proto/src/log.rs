@@ -12,6 +12,7 @@ pub mod space;
 
 use std::ops::{Range, RangeInclusive};
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -22,15 +23,14 @@ use crate::compaction::CompactionBacklog;
 use crate::plan::ReadPlan;
 use crate::record::Record;
 use crate::{
-    ByteRange, FileId, FileKey, GroupId, LeaseId, Result, Sequence, Version, define_methods,
-    format_error,
+    ByteRange, FileId, FileKey, GroupId, LeaseId, Request, Result, Role, Sequence, Version,
+    define_methods, format_error,
 };
 
 define_methods! {
     300, Reader: OpenLease => LeaseId;
     301, Reader: RenewLease => ();
     302, Reader: CloseLease => ();
-    303, Writer: Commit => CommitResult;
     304, Reader: AcquirePin => PinnedVersion;
     305, Reader: GetFileStatus => FileStatus;
     306, Reader: ResolveRead => ReadPlan;
@@ -38,11 +38,8 @@ define_methods! {
     308, Reader: GetLogStatus => Vec<LogGroupStatus>;
     309, Node: CreateHistory => ();
     310, Node: DeleteHistories => ();
-    311, Node: CloneHistory => ();
     317, Reader: GetAppliedIndex => u64;
     318, Reader: SelectStaleVersions => Vec<Option<Version>>;
-    312, Node: CreateHistoryWithRetention => ();
-    319, Reader: OpenProtectedLease => LeaseId;
 }
 
 /// Newly settled sequences. The client repeats them until a request that carries them succeeds.
@@ -62,14 +59,8 @@ pub struct OpenLease {
     pub group: GroupId,
     /// Tells operators who holds the lease. It is cut to [`crate::limits::MAX_NAME_BYTES`].
     pub client: String,
-}
-
-/// Like [`OpenLease`], but the lease refuses every request that lacks `secret`. It needs format
-/// version 2.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct OpenProtectedLease {
-    pub request: OpenLease,
-    pub secret: LeaseSecret,
+    /// If it is set, the lease refuses every request that lacks it.
+    pub secret: Option<LeaseSecret>,
 }
 
 /// Restarts the timeout of a lease. It is logged if `settled` is not empty, or if the lease has had
@@ -88,31 +79,44 @@ pub struct CloseLease {
     pub lease: LeaseHandle,
 }
 
-/// Creates the next version of a file. It has the [`compact`] encoding wherever it appears.
-#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
-#[serde(from = "CompactCommit")]
+/// Creates the next version of a file.
+///
+/// The response `None` means that the group has declined the commit, because of `inline_data` or
+/// `leases`. That is a stored result, which proves that no attempt has taken effect or will (I2).
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CommitRequest {
+    #[serde(with = "compact")]
+    pub commit: Commit,
+    /// The data of an [`inline`] write, whose record has no pieces and refers to it as piece 0. If
+    /// the group declines it, the client must upload the data.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub inline_data: Option<Bytes>,
+    /// The group declines the commit if one of these has ended before the request arrives.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub leases: Vec<(GroupId, LeaseHandle)>,
+}
+
+impl Request for CommitRequest {
+    const METHOD: u16 = 303;
+    const NAME: &'static str = "Commit";
+    const ROLE: Role = Role::Writer;
+    type Response = Option<CommitResult>;
+}
+
+impl From<Commit> for CommitRequest {
+    fn from(commit: Commit) -> Self {
+        Self { commit, inline_data: None, leases: Vec::new() }
+    }
+}
+
+/// The commit record. Messages and commands embed it in the [`compact`] encoding, so it gains no field.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Commit {
     pub header: RequestHeader,
     pub file: FileKey,
     /// The file's [`FileStatus::fence_count`] when the handle was opened.
     pub fence_count: u64,
     pub change: Change,
-}
-
-#[derive(Deserialize)]
-struct CompactCommit(#[serde(with = "compact")] (RequestHeader, FileKey, u64, Change));
-
-impl From<CompactCommit> for Commit {
-    fn from(CompactCommit((header, file, fence_count, change)): CompactCommit) -> Self {
-        Self { header, file, fence_count, change }
-    }
-}
-
-impl Serialize for Commit {
-    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let Self { header, file, fence_count, change } = self;
-        compact::serialize(&(header, file, fence_count, change), serializer)
-    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -269,20 +273,21 @@ pub struct ResolveRead {
     /// Ascending, disjoint and not empty. With no ranges, the plan has only the version and size.
     #[serde(with = "compact")]
     pub ranges: SmallVec<[ByteRange; 1]>,
+    /// Set by a node that reads for compaction, and not for a client whose request it relays. Such a
+    /// read does not count as demand for compaction.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_background: bool,
 }
 
-impl ResolveRead {
-    /// Tells a node's own read of a version number from one that it relays. The `consistency` has no
-    /// other effect on such a read, so nodes of every format version accept this value.
-    pub const COMPACTION_CONSISTENCY: Consistency =
-        Consistency::Stale { min_version: Version(u64::MAX) };
-}
-
-/// Creates the history of a file, with the cluster's retention policy. It has no effect if the file
-/// exists or has been deleted.
+/// Creates the history of a file. It has no effect if the file exists or has been deleted.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CreateHistory {
     pub file: FileKey,
+    /// A version in the same group, whose content becomes version 1. Every repetition has the same
+    /// final outcome, until `file` is deleted.
+    pub clone_source: Option<(FileKey, Version)>,
+    /// The root group's policy, because the recipient's map may be outdated.
+    pub retention: RetentionPolicy,
 }
 
 /// Deletes the histories of `files`, except for their pinned versions, and forbids creating any
@@ -291,24 +296,6 @@ pub struct CreateHistory {
 pub struct DeleteHistories {
     pub group: GroupId,
     pub files: RangeInclusive<FileId>,
-}
-
-/// Creates `target`, in the group of `source`, with the content of `version` as its version 1.
-/// Every repetition has the same final outcome, until `target` is deleted.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct CloneHistory {
-    pub source: FileKey,
-    pub version: Version,
-    pub target: FileId,
-}
-
-/// Like [`CreateHistory`] or [`CloneHistory`], with the root group's `retention` instead of that of
-/// the recipient's map, which may be outdated. It needs format version 3.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct CreateHistoryWithRetention {
-    pub file: FileKey,
-    pub clone_source: Option<(FileKey, Version)>,
-    pub retention: RetentionPolicy,
 }
 
 /// Describes every log replica on the recipient.
@@ -326,11 +313,9 @@ pub struct LogGroupStatus {
     /// The leader omits the dead chunks of these pieces, which only it knows.
     pub live_piece_bytes: u64,
     pub index_bytes: u64,
-    /// What counts toward the limit of the index. Only the node's own metrics report it.
-    #[serde(skip)]
+    /// What counts toward the limit of the index.
     pub charged_index_bytes: u64,
-    /// The data of inline writes that is not on storage nodes yet. Only those metrics report it too.
-    #[serde(skip)]
+    /// The data of inline writes that is not on storage nodes yet.
     pub inline_bytes: u64,
     /// The number of versions ever created, and the bytes that they wrote.
     pub commit_count: u64,

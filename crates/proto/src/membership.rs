@@ -16,7 +16,6 @@ define_methods! {
     110, Admin: ChangeNode => ();
     111, Admin: SetClusterSettings => ();
     112, Admin: RecoverGroups => Vec<GroupId>;
-    113, Admin: UpgradeFormat => ();
     114, Admin: GetFormatVersion => u32;
     115, Admin: ApplyAdminChange => Result<(), AdminRevision>;
     120, Admin: CreateToken => String;
@@ -94,7 +93,7 @@ pub enum AdminChange {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetFormatVersion;
 
-/// Enables `format_version`, unless the cluster has it.
+/// Enables `format_version`, unless the cluster has it. Only entries before format 4 contain it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct UpgradeFormat {
     pub format_version: u32,

@@ -25,8 +25,6 @@ define_methods! {
     908, Reader: GetRetention => RetentionPolicy;
     909, Node: FindUntaggedFiles => Vec<UntaggedFile>;
     910, Node: CloseTags => ();
-    911, Writer: FencedRemoveTag => Version;
-    912, Writer: FencedSetRetention => ();
     913, Writer: ChangeAtPath => Option<Version>;
 }
 
@@ -113,6 +111,8 @@ pub struct JoinCollectiveTag {
 pub struct RemoveTag {
     pub header: RequestHeader,
     pub file: FileKey,
+    /// The file's [`FileStatus::fence_count`] when the handle was opened.
+    pub fence_count: u64,
     pub name: String,
 }
 
@@ -236,6 +236,8 @@ pub struct DiffPage {
 pub struct SetRetention {
     pub header: RequestHeader,
     pub file: FileKey,
+    /// The file's [`FileStatus::fence_count`] when the handle was opened.
+    pub fence_count: u64,
     pub window: Option<Duration>,
     pub history_bytes: Option<u64>,
 }
@@ -245,20 +247,8 @@ pub struct GetRetention {
     pub file: FileKey,
 }
 
-/// Like `request`, but fails with `Fenced` after a fencing restore. It needs format version 3.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Fenced<R> {
-    pub request: R,
-    /// The file's [`FileStatus::fence_count`] when the handle was opened.
-    pub fence_count: u64,
-}
-
-pub type FencedRemoveTag = Fenced<RemoveTag>;
-pub type FencedSetRetention = Fenced<SetRetention>;
-
 /// Applies `change` to a version that its file has had at `path`, and returns the tagged or the
-/// new version. The response is `None`, without any effect, if `path` no longer names the file. It
-/// needs format version 3.
+/// new version. The response is `None`, without any effect, if `path` no longer names the file.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ChangeAtPath {
     pub path: StorePath,

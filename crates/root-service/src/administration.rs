@@ -12,10 +12,10 @@ use piecelog_proto::control::{
 use piecelog_proto::file_listing::ListFiles;
 use piecelog_proto::membership::{
     AdminChange, AdminRevision, ApplyAdminChange, ChangeNode, CreateToken, ListTokens, NodeChange,
-    RevokeToken, SetClusterSettings, TokenInfo, UpgradeFormat,
+    RevokeToken, SetClusterSettings, TokenInfo,
 };
 use piecelog_proto::repair::ChangeStorageGroups;
-use piecelog_proto::{Epoch, FORMAT_VERSION, Request, RpcError, require};
+use piecelog_proto::{Epoch, Request, RpcError};
 use piecelog_rpc::Router;
 use piecelog_service::feature_level::FeatureLevels;
 
@@ -53,7 +53,6 @@ impl RootService {
         self.register_admin_change(router, AdminChange::Node);
         self.register_admin_change(router, AdminChange::Settings);
         self.register_admin_change(router, AdminChange::Revocation);
-        router.add_async_handler(self, Self::upgrade_format);
         router.add_async_handler(self, Self::create_token);
         router.add_async_handler(self, Self::list_tokens);
         router.add_async_handler(self, |service, request: FinishVoterChange| async move {
@@ -150,17 +149,6 @@ impl RootService {
         let output = replica.execute_in_term(term, command).await?;
         self.publish_map(&replica);
         output.map(|_| Ok(()))
-    }
-
-    async fn upgrade_format(self: Arc<Self>, request: UpgradeFormat) -> Result<(), RpcError> {
-        let version = request.format_version;
-        require!(version <= FORMAT_VERSION, "format_version {version} exceeds {FORMAT_VERSION}");
-        let mut change_count = self.admin_change_count.lock().await;
-        *change_count += 1;
-        // A node that is not verified may be unable to decode the command.
-        self.query_latest(|state| state.membership.check_upgrade(&request)).await??;
-        let command = MembershipCommand::UpgradeFormat(request);
-        self.execute_command(RootCommand::Membership(command)).await.map(drop)
     }
 
     async fn get_group_assignment(

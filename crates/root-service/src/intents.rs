@@ -6,9 +6,7 @@ use std::time::Duration;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use piecelog_namespace::{Creation, Intent, NamespaceCommand};
-use piecelog_proto::log::{
-    CloneHistory, CreateHistory, CreateHistoryWithRetention, DeleteHistories,
-};
+use piecelog_proto::log::{CreateHistory, DeleteHistories};
 use piecelog_proto::publication::{CloseTags, FindUntaggedFiles, UntaggedFile};
 use piecelog_proto::{ErrorKind, FileKey, RpcError};
 use piecelog_raft::Replica;
@@ -117,16 +115,7 @@ async fn create_history(
     file: FileKey,
     creation: Creation,
 ) -> Result<(), RpcError> {
-    let map = replica.read_state().membership.map.clone();
-    if map.has_format_version(3) {
-        let (clone_source, retention) = (creation.clone_source, map.settings.retention);
-        let request = CreateHistoryWithRetention { file, clone_source, retention };
-        return context.call_group(file.group, &request).await;
-    }
-    match creation.clone_source {
-        None => context.call_group(file.group, &CreateHistory { file }).await,
-        Some((source, version)) => {
-            context.call_group(file.group, &CloneHistory { source, version, target: file.id }).await
-        }
-    }
+    let retention = replica.read_state().membership.map.settings.retention;
+    let request = CreateHistory { file, clone_source: creation.clone_source, retention };
+    context.call_group(file.group, &request).await
 }

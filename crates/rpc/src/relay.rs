@@ -19,10 +19,8 @@ use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
-use piecelog_proto::log::inline::CommitInline;
-use piecelog_proto::log::locks::CommitUnderLeases;
 use piecelog_proto::log::{
-    AcquirePin, CloseLease, Commit, GetFileStatus, OpenLease, OpenProtectedLease, RenewLease,
+    AcquirePin, CloseLease, CommitRequest, GetFileStatus, OpenLease, RenewLease,
 };
 use piecelog_proto::namespace::{
     LookupChild, LookupDetails, LookupInode, LookupPath, LookupStalePath,
@@ -74,12 +72,9 @@ define_relayed_requests!(
     LookupDetails,
     GetFileStatus,
     OpenLease,
-    OpenProtectedLease,
     RenewLease,
     CloseLease,
-    Commit,
-    CommitInline,
-    CommitUnderLeases,
+    CommitRequest,
     AcquirePin
 );
 

@@ -5,19 +5,17 @@
 
 use std::time::Duration;
 
-use piecelog_raft::Replica;
+use piecelog_raft::{Replica, StateMachine};
 use piecelog_rpc::compute_lowering_delay;
 
 use crate::NodeContext;
-use crate::feature_level::FeatureLevels;
 
 /// A pause of this process counts as one tick.
 const TICK: Duration = Duration::from_millis(200);
 
-pub trait LeaseTimeouts: FeatureLevels {
+pub trait LeaseTimeouts: StateMachine {
     fn get_replicated_timeout(&self) -> Option<Duration>;
 
-    /// The command needs feature level 3.
     fn build_timeout_command(timeout: Duration) -> Self::Command;
 }
 
@@ -41,9 +39,8 @@ pub async fn replicate_lease_timeout<S: LeaseTimeouts>(
         setting_age = if current == setting { setting_age + TICK } else { Duration::ZERO };
         setting = current;
         let replicated = replica.read_state().get_replicated_timeout().unwrap_or_default();
-        if (setting > replicated
-            || (setting < replicated && setting_age >= compute_lowering_delay(replicated)))
-            && replica.read_state().get_level() >= 3
+        if setting > replicated
+            || (setting < replicated && setting_age >= compute_lowering_delay(replicated))
         {
             let _ = replica.execute_in_term(term, S::build_timeout_command(setting)).await;
         }

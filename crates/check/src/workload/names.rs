@@ -45,9 +45,6 @@ impl Actor<'_> {
 
     /// Tags a file during a rename over it, and then looks for the tag in the file's backup.
     pub(super) async fn rename_over_file(&mut self) -> Result<()> {
-        if !self.session.client.router().get_map().has_format_version(2) {
-            return Ok(());
-        }
         let (client, [source, path]) =
             (self.session.client, [(); 2].map(|()| self.generate_path()));
         client.create(&source, false).await?;

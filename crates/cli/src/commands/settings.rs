@@ -1,4 +1,4 @@
-//! `settings` and `upgrade`, and the flags that they share with `cluster up` and `init`.
+//! `settings`, and the flags that it shares with `cluster up` and `init`.
 
 use std::time::Duration;
 
@@ -6,9 +6,8 @@ use anyhow::Result;
 use clap::Args;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use humantime::format_duration;
-use piecelog_admin::{fetch_settings, update_settings, upgrade_format};
+use piecelog_admin::{fetch_settings, update_settings};
 use piecelog_client::Client;
-use piecelog_proto::FORMAT_VERSION;
 use piecelog_proto::cluster::{ClusterSettings, Redundancy, RetentionPolicy};
 use serde_json::json;
 
@@ -97,26 +96,6 @@ impl SettingsArguments {
             format_duration(settings.replacement_timeout),
             settings.redundancy,
             format_size(settings.max_index_bytes),
-        );
-        options.print_change(&report, text);
-        Ok(())
-    }
-}
-
-#[derive(Args)]
-pub struct UpgradeCommand {
-    /// Value of the setting `redundancy` after the upgrade [default: unchanged]
-    #[arg(long, ignore_case = true, value_parser = create_redundancy_parser())]
-    redundancy: Option<Redundancy>,
-}
-
-impl UpgradeCommand {
-    pub async fn run(self, client: &Client, options: &GlobalOptions) -> Result<()> {
-        let (has_changed, redundancy) = upgrade_format(client, self.redundancy).await?;
-        let report = json!({ "format_version": FORMAT_VERSION, "redundancy": redundancy });
-        let adverb = if has_changed { "now" } else { "already" };
-        let text = format!(
-            "the cluster {adverb} has format version {FORMAT_VERSION} (redundancy: {redundancy})"
         );
         options.print_change(&report, text);
         Ok(())

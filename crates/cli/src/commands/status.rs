@@ -51,13 +51,6 @@ impl StatusCommand {
         if status.nodes.iter().any(|node| !node.is_up) {
             sections.push("The totals and backlogs omit the nodes that are down.".to_owned());
         }
-        if status.format_version < piecelog_proto::FORMAT_VERSION {
-            sections.push(format!(
-                "The cluster has format version {}. Once all nodes and clients run this release, \
-                 run `piecelog upgrade`.",
-                status.format_version
-            ));
-        }
         if let Some(usage) = &data_usage {
             sections.extend([format_file_usage(usage), format_held_versions(&usage.files)]);
         }

@@ -115,10 +115,9 @@ fn token_permits_its_role_until_it_is_revoked() {
 }
 
 #[test]
-fn upgrade_of_a_current_cluster_sets_the_redundancy() {
+fn the_removed_upgrade_command_names_its_replacement() {
     let cluster = TestCluster::start();
-    cluster.cli.run("upgrade --redundancy replicated");
-    assert!(cluster.cli.run("settings").contains("replicated"));
+    cluster.cli.assert_failure("upgrade --redundancy replicated", 1, "settings --redundancy");
 }
 
 #[test]

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use parking_lot::Mutex;
-use piecelog_proto::log::{CloseLease, LeaseHandle, LeaseSecret, OpenLease, OpenProtectedLease};
+use piecelog_proto::log::{CloseLease, LeaseHandle, LeaseSecret, OpenLease};
 use piecelog_proto::{GroupId, Result, format_error};
 use piecelog_rpc::ClusterRouter;
 use piecelog_runtime::Task;
@@ -108,16 +108,11 @@ impl LeaseTable {
     }
 
     async fn open_lease(&self, group: GroupId, deadline: Instant) -> Result<Arc<Lease>> {
-        let request = OpenLease { group, client: self.options.name.clone() };
-        let handle = if self.router.get_map().has_format_version(2) {
-            let random_bits = self.router.pool().environment().generate_random();
-            let secret = LeaseSecret(random_bits.to_le_bytes());
-            let request = OpenProtectedLease { request, secret };
-            let id = self.router.call_group(group, &request, deadline).await?;
-            LeaseHandle { id, secret: Some(secret) }
-        } else {
-            self.router.call_group(group, &request, deadline).await?.into()
-        };
+        let random_bits = self.router.pool().environment().generate_random();
+        let secret = Some(LeaseSecret(random_bits.to_le_bytes()));
+        let request = OpenLease { group, client: self.options.name.clone(), secret };
+        let id = self.router.call_group(group, &request, deadline).await?;
+        let handle = LeaseHandle { id, secret };
         let lease = Arc::new(Lease::new(self.router.clone(), group, handle));
         let renewals = renew_until_ended(lease.clone(), self.options.settlement_delay);
         let task = self.router.pool().environment().spawn(renewals);

@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use piecelog_proto::cluster::RetentionPolicy;
-use piecelog_proto::log::{Change, RequestHeader, VersionSelector, check_fence};
+use piecelog_proto::log::{Change, VersionSelector};
 use piecelog_proto::namespace::NamespaceChange;
 use piecelog_proto::publication::{
-    DiffVersions, Fenced, GetRetention, ListVersions, MAX_PAGE_ITEMS, SetRetention, VersionSummary,
+    DiffVersions, GetRetention, ListVersions, MAX_PAGE_ITEMS, SetRetention, VersionSummary,
 };
-use piecelog_proto::{ByteRange, Request, Result, Version};
+use piecelog_proto::{ByteRange, Result, Version};
 
 use crate::client::{get_file_key, parse_file_path};
 use crate::read::merge_overlaps;
@@ -107,24 +107,13 @@ impl File {
         window: Option<Duration>,
         history_bytes: Option<u64>,
     ) -> Result<()> {
-        let build_request = |header| SetRetention { header, file: self.key, window, history_bytes };
-        self.send_fenced_request(build_request).await
-    }
-
-    /// Sends a request that has no fence count of its own, unless this handle is fenced.
-    pub(super) async fn send_fenced_request<R: Request>(
-        &self,
-        build_request: impl Fn(RequestHeader) -> R,
-    ) -> Result<R::Response>
-    where
-        Fenced<R>: Request<Response = R::Response>,
-    {
-        let fence_count = self.fence_count();
-        if self.session.router.get_map().has_format_version(3) {
-            let build_fenced = |header| Fenced { request: build_request(header), fence_count };
-            return Ok(self.send_request(build_fenced).await?.0);
-        }
-        check_fence(fence_count, self.stat().await?.fence_count)?;
-        Ok(self.send_request(build_request).await?.0)
+        let build_request = |header| SetRetention {
+            header,
+            file: self.key,
+            fence_count: self.fence_count(),
+            window,
+            history_bytes,
+        };
+        self.send_request(build_request).await.map(drop)
     }
 }

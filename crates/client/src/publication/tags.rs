@@ -87,10 +87,15 @@ impl File {
     /// Removes a tag, and returns the version that it named.
     pub async fn remove_tag(&self, name: &str) -> Result<Version> {
         validate_tag_name(name)?;
-        let build_request = |header| RemoveTag { header, file: self.key, name: name.to_owned() };
+        let build_request = |header| RemoveTag {
+            header,
+            file: self.key,
+            fence_count: self.fence_count(),
+            name: name.to_owned(),
+        };
         let start_time = self.begin_tag_call();
         let selector = VersionSelector::Tag(name.to_owned());
-        let version = (self.send_fenced_request(build_request).await)
+        let (version, _) = (self.send_request(build_request).await)
             .inspect_err(|error| self.observe_selection(&selector, Err(error), start_time))?;
         self.session.observe_version(self.key, version);
         self.observe_tag(name, TagState::Absent, start_time);

@@ -37,6 +37,7 @@ impl Snapshot {
             selector: VersionSelector::Number(self.version()),
             consistency: Consistency::Linearizable,
             ranges: [prefix].into(),
+            is_background: false,
         };
         let plan = file.query_log(&request).await?;
         let window_bytes = file.session.options.read_window_bytes as u64;

@@ -60,8 +60,7 @@ impl RecordBuilder {
     /// Returns a record without pieces and its data, if one inline commit can carry them.
     pub(super) fn build_inline_record(&self) -> Option<(Record, Bytes)> {
         let ((runs, data), session) = (self.packer.get_only_piece()?, &self.file.session);
-        let is_inline = (1..=session.options.max_inline_bytes).contains(&data.len())
-            && session.router.get_map().has_format_version(2);
+        let is_inline = (1..=session.options.max_inline_bytes).contains(&data.len());
         is_inline.then(|| (Record { runs: runs.into(), ..Record::default() }, data.clone()))
     }
 

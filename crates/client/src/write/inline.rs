@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use piecelog_proto::log::inline::{CommitInline, StorePack};
+use piecelog_proto::log::inline::StorePack;
 use piecelog_proto::log::{Change, CommitResult};
 use piecelog_proto::storage::UploadCause;
 use piecelog_proto::{GroupId, Result};
@@ -29,13 +29,7 @@ impl File {
         if lease.inline_retry_time.lock().is_some_and(|time| Instant::now() < time) {
             return Ok(None);
         }
-        let build_commit = |header| self.build_commit(header, change);
-        let result = if self.needs_other_leases(lease) {
-            self.send_under_leases(lease, build_commit, Some(data), deadline).await?
-        } else {
-            let build_request = |header| CommitInline { commit: build_commit(header), data };
-            lease.send_request(deadline, build_request).await?.0
-        };
+        let result = self.try_send_commit(lease, change, Some(data), deadline).await?;
         if result.is_none() {
             let delay = self.session.environment.add_jitter(DECLINE_BACKOFF);
             *lease.inline_retry_time.lock() = Some(Instant::now() + delay);
@@ -49,7 +43,7 @@ impl Client {
     pub async fn store_pack(&self, group: GroupId, pack_number: u64, data: Bytes) -> Result<()> {
         let deadline = self.session.compute_deadline();
         let lease = self.session.leases.acquire_lease(group, deadline).await?;
-        // The window would give the writes of thousands of clients the share of one.
+        // A pack holds the writes of many clients, so it bypasses the per-client `UploadWindow`.
         let piece =
             upload_without_permit(&self.session, &lease, data, UploadCause::Write, deadline)
                 .await?;

@@ -6,8 +6,6 @@
 
 use std::ops::Range;
 
-use piecelog_proto::Version;
-
 use super::archive::HiddenEntry;
 use super::{Block, Entry};
 use crate::context::Context;
@@ -18,10 +16,6 @@ impl Block {
     pub fn needs_analysis(&self) -> bool {
         let new_count = self.entries.len() - self.analyzed_count;
         new_count > 0 && (self.is_analysis_forced || new_count * 2 >= self.analyzed_count)
-    }
-
-    pub fn has_unanalyzed_entry(&self, max_version: Version) -> bool {
-        self.first_new_version.is_some_and(|version| version <= max_version)
     }
 
     /// Analyzes a bounded number of new entries, at least one.

@@ -4,8 +4,6 @@
 //! restores grows exponentially. A replay must do the same, except where the result would be so
 //! large that the command must be assumed to have stopped its replicas.
 
-use piecelog_proto::Version;
-
 use super::{BlockIndex, CopySource};
 use crate::block::Entry;
 
@@ -20,28 +18,6 @@ pub(super) fn remove_hidden_entries(entries: &mut Vec<Entry>, block_bytes: u32) 
 }
 
 impl BlockIndex {
-    /// Returns whether a version up to `source` is a pending restore, or is due for overlap analysis.
-    pub fn has_unanalyzed_changes(&self, source: Version) -> bool {
-        let due_blocks = self.due_blocks.iter().take_while(|&&(version, _)| version == Version(0));
-        let mut blocks = due_blocks.filter_map(|&(_, block_index)| self.blocks.get(block_index));
-        self.iter_pending_restores().any(|(version, _)| version <= source)
-            || blocks.any(|block| block.has_unanalyzed_entry(source))
-    }
-
-    /// Counts the pending restores whose source includes another pending restore.
-    pub fn count_chained_restores(&self) -> usize {
-        let Some((first_version, _)) = self.iter_pending_restores().next() else { return 0 };
-        self.iter_pending_restores().filter(|&(_, source)| source >= first_version).count()
-    }
-
-    /// Iterates over the version and the source of each.
-    fn iter_pending_restores(&self) -> impl Iterator<Item = (Version, Version)> {
-        self.pending_copies.iter().filter_map(|copy| match copy.source {
-            CopySource::Restore(source) => Some((copy.version, source)),
-            _ => None,
-        })
-    }
-
     /// Estimates the entries that the pending restores would add to a block without any analysis.
     pub(super) fn estimate_restored_entries(&self, block_index: u64) -> u64 {
         let stored_block = self.blocks.get(block_index);

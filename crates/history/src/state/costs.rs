@@ -3,8 +3,8 @@
 
 use std::ops::RangeInclusive;
 
+use crate::CommitInline;
 use piecelog_proto::compaction::BLOCK_BYTES;
-use piecelog_proto::log::inline::CommitInline;
 use piecelog_proto::log::{Change, Commit, LeaseHandle, ResolveRead, VersionSelector};
 use piecelog_proto::record::Record;
 use piecelog_proto::{FileId, Version};
@@ -19,8 +19,6 @@ const MAX_CHEAP_ROW_COUNT: u64 = 64;
 const MAX_CHEAP_ENTRY_COUNT: usize = 8;
 /// Commits wait while their file has this many pending copies, each of which slows its reads.
 const MAX_ADMITTED_COPY_COUNT: usize = 256;
-/// Below feature level 3, each restore of a pending restore can double the entries of a block.
-const MAX_CHAINED_RESTORE_COUNT: usize = 2;
 /// The cost of a command apart from its size, and of deleting a file or releasing a pin.
 const BASE_UNITS: usize = 64;
 /// One unit suffices to compare a request with this many locks.
@@ -201,27 +199,7 @@ impl LogState {
     /// Returns whether [`Command::AdvanceCopies`] should precede a further costly commit.
     pub fn has_copy_backlog(&self, file: FileId) -> bool {
         let copy_count = self.get_file(file).map_or(0, |file| file.index.pending_copies.len());
-        copy_count >= MAX_ADMITTED_COPY_COUNT && self.context.has_feature_level(2)
-    }
-
-    /// Returns whether maintenance should precede a restore. Below feature level 3, a restore also
-    /// copies the hidden entries that overlap analysis has not reached.
-    pub fn must_delay_restore(&self, file: FileId, selector: &VersionSelector) -> bool {
-        let has_unanalyzed_source = |file: &File| {
-            let source = file.select_version(selector);
-            source.is_ok_and(|source| file.index.has_unanalyzed_changes(source.version))
-        };
-        !self.context.has_feature_level(3)
-            && *selector != VersionSelector::Latest
-            && self.get_file(file).is_ok_and(|file| has_unanalyzed_source(file))
-    }
-
-    /// Returns whether a change of `file` must wait for its pending restores, because applying them
-    /// to a block at once would add exponentially many entries.
-    pub fn has_restore_chain(&self, file: FileId) -> bool {
-        !self.context.has_feature_level(3)
-            && (self.get_file(file))
-                .is_ok_and(|file| file.index.count_chained_restores() > MAX_CHAINED_RESTORE_COUNT)
+        copy_count >= MAX_ADMITTED_COPY_COUNT
     }
 
     /// Returns whether the record of `commit` is too large for one command.
@@ -231,7 +209,7 @@ impl LogState {
             record.runs.len().max(record.pieces.len()) > options.max_step_entries
                 || estimate_entry_count(record, options.block_bytes) > options.max_step_entries
         };
-        commit.change.get_record().is_some_and(is_large) && self.context.has_feature_level(2)
+        commit.change.get_record().is_some_and(is_large)
     }
 
     /// Divides a commit with a record into commands of bounded cost. The call itself is costly. If

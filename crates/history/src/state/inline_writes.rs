@@ -1,7 +1,8 @@
 //! Commits that carry their data, and the transfer of that data to storage nodes.
 
+use crate::CommitInline;
 use bytes::Bytes;
-use piecelog_proto::log::inline::{CommitInline, StorePack};
+use piecelog_proto::log::inline::StorePack;
 use piecelog_proto::log::{Change, RequestHeader};
 use piecelog_proto::record::{Record, UploadedPiece};
 use piecelog_proto::{Result, RpcError, Sequence, StorageGroupId, format_error};

@@ -6,9 +6,7 @@ use std::time::Duration;
 
 use imbl::OrdMap;
 use piecelog_proto::gateway::HasTimedPin;
-use piecelog_proto::log::pins::{
-    ListPins, MAX_LISTED_PINS, PinId, PinKey, PinSummary, ReleasePins,
-};
+use piecelog_proto::log::pins::{ListPins, MAX_LISTED_PINS, PinId, PinKey, PinSummary, SelectPins};
 use piecelog_proto::{FileId, LeaseId, Sequence};
 use triomphe::Arc;
 
@@ -43,7 +41,7 @@ impl PinScanner {
         summaries.take(MAX_LISTED_PINS).collect()
     }
 
-    pub fn select_pins(&self, request: &ReleasePins) -> Vec<PinId> {
+    pub fn select_pins(&self, request: &SelectPins) -> Vec<PinId> {
         let pins = self.iter_pins(request.file.id..=request.file.id);
         pins.filter(|(key, _)| request.version.is_none_or(|version| version == key.version))
             .map(|(_, id)| id)

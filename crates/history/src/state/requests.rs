@@ -253,9 +253,9 @@ impl LogState {
         })
     }
 
-    pub(super) fn remove_tag(&mut self, request: &RemoveTag, fence_count: u64) -> Response {
+    pub(super) fn remove_tag(&mut self, request: &RemoveTag) -> Response {
         self.update_file_once(&request.header, request.file, |file, _| {
-            file.check_fence(fence_count)?;
+            file.check_fence(request.fence_count)?;
             let name = &request.name;
             validate_tag_name(name)?;
             let version = file.remove_tag(name).map(Output::Tagged);
@@ -287,9 +287,9 @@ impl LogState {
         self.get_file(request.file.id).is_ok_and(|file| file.locks.is_deadlocked(key))
     }
 
-    pub(super) fn set_retention(&mut self, request: &SetRetention, fence_count: u64) -> Response {
+    pub(super) fn set_retention(&mut self, request: &SetRetention) -> Response {
         self.update_file_once(&request.header, request.file, |file, _| {
-            file.check_fence(fence_count)?;
+            file.check_fence(request.fence_count)?;
             let policy = &mut file.versions.policy;
             policy.window = request.window.unwrap_or(policy.window);
             policy.history_bytes = request.history_bytes.unwrap_or(policy.history_bytes);

@@ -8,13 +8,13 @@ use piecelog_proto::limits::MAX_FILE_BYTES;
 use piecelog_proto::{FileId, LeaseId, Sequence, Version};
 
 use super::{LogState, Timer};
-use crate::MAX_FEATURE_LEVEL;
 use crate::block::{Block, Entry};
 use crate::file::File;
 use crate::index::CopySource;
 use crate::leases::Liveness;
 use crate::packs::{PackContent, PackTable, get_chunk_indexes};
 use crate::pieces::SequenceKey;
+use piecelog_proto::FORMAT_VERSION;
 
 const MAX_THREAD_COUNT: usize = 8;
 const MIN_BLOCKS_PER_THREAD: usize = 4096;
@@ -71,7 +71,7 @@ impl LogState {
     pub fn validate_snapshot(&self) -> Result<(), String> {
         let (context, totals) = (&self.context, self.context.totals);
         let level = context.feature_level;
-        ensure!(level <= MAX_FEATURE_LEVEL, "feature level {level} exceeds {MAX_FEATURE_LEVEL}");
+        ensure!(level <= FORMAT_VERSION, "feature level {level} exceeds {FORMAT_VERSION}");
         ensure!(totals.last_commit_ms <= context.clock.now_ms, "a commit is ahead of the clock");
         for (group, queue) in &context.deaths.queues {
             ensure!(queue.has_valid_chunks(), "the death queue of group {group} is malformed");

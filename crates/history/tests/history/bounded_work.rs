@@ -159,6 +159,7 @@ fn only_reads_of_many_entries_are_costly() {
         selector: VersionSelector::Latest,
         consistency: Consistency::Linearizable,
         ranges: [ByteRange::new(start, start + 4096)].into(),
+        is_background: false,
     });
     assert!(harness.state.is_costly_read(&fragmented, 1024));
     assert!(!harness.state.is_costly_read(&contiguous, 1024));

@@ -1,6 +1,6 @@
 //! Diffs and conditions report exactly the written bytes.
 
-use piecelog_history::{Command, HistoryOptions, MAX_FEATURE_LEVEL};
+use piecelog_history::{Command, HistoryOptions};
 use piecelog_proto::compaction::BLOCK_BYTES;
 use piecelog_proto::log::{Change, VersionSelector};
 use piecelog_proto::publication::DiffVersions;
@@ -106,7 +106,7 @@ fn truncation_of_a_hole_conflicts_with_the_bytes_that_it_removes() {
 
 #[test]
 fn expired_truncations_take_no_space_in_a_snapshot() {
-    let lengths = [2, MAX_FEATURE_LEVEL].map(measure_snapshot_after_truncations);
+    let lengths = [2, piecelog_proto::FORMAT_VERSION].map(measure_snapshot_after_truncations);
     assert!(lengths[1] < lengths[0] + 100, "{lengths:?}");
 }
 
@@ -283,7 +283,7 @@ fn create_pinned_hole(level: u32) -> Harness {
 
 #[test]
 fn diff_of_held_versions_omits_a_block_that_was_first_written_later() {
-    for level in [2, MAX_FEATURE_LEVEL] {
+    for level in [2, piecelog_proto::FORMAT_VERSION] {
         let mut harness = create_pinned_hole(level);
         harness.write_range(BLOCK_BYTES, 1);
         harness.acquire_pin(FILE, Version(2)).unwrap();
@@ -313,7 +313,7 @@ fn assert_reverted_write_outlasts_its_hold(level: u32) {
 
 #[test]
 fn diff_has_a_reverted_write_after_a_hold_between_its_versions_is_released() {
-    assert_reverted_write_outlasts_its_hold(MAX_FEATURE_LEVEL);
+    assert_reverted_write_outlasts_its_hold(piecelog_proto::FORMAT_VERSION);
 }
 
 /// A known bug: the snapshots of feature level 2 keep no trace of that write.
@@ -327,7 +327,7 @@ fn diff_has_a_reverted_write_after_a_hold_is_released_at_level_2() {
 #[test]
 #[should_panic(expected = "false conflict")]
 fn many_compacted_writes_do_not_conflict_with_their_gaps() {
-    let mut harness = create_pinned_hole(MAX_FEATURE_LEVEL);
+    let mut harness = create_pinned_hole(piecelog_proto::FORMAT_VERSION);
     write_separate_bytes(&mut harness, 20_000);
     compact_version(&mut harness, 2, 4 * 19_999 + 1);
     harness.expire_history();
@@ -338,7 +338,7 @@ fn many_compacted_writes_do_not_conflict_with_their_gaps() {
 #[test]
 #[should_panic(expected = "false conflict")]
 fn restore_of_many_writes_does_not_conflict_with_their_gaps() {
-    let mut harness = create_pinned_hole(MAX_FEATURE_LEVEL);
+    let mut harness = create_pinned_hole(piecelog_proto::FORMAT_VERSION);
     write_separate_bytes(&mut harness, 33);
     restore_first_version(&mut harness);
     assert!(!has_conflict(&mut harness, 1, 2), "false conflict");
@@ -348,7 +348,7 @@ fn restore_of_many_writes_does_not_conflict_with_their_gaps() {
 #[test]
 #[should_panic(expected = "diff includes later writes")]
 fn diff_of_compacted_held_versions_omits_many_later_writes() {
-    let mut harness = create_pinned_hole(MAX_FEATURE_LEVEL);
+    let mut harness = create_pinned_hole(piecelog_proto::FORMAT_VERSION);
     harness.write_range(0, 10);
     harness.acquire_pin(FILE, Version(2)).unwrap();
     compact_version(&mut harness, 2, 100);

@@ -4,10 +4,11 @@
 
 use std::time::Duration;
 
-use piecelog_history::{Command, HistoryOptions, LogState, MAX_FEATURE_LEVEL};
+use piecelog_history::CommitInline;
+use piecelog_history::{Command, HistoryOptions, LogState};
 use piecelog_proto::gateway::AddTimedPin;
 use piecelog_proto::limits::{MAX_FILE_BYTES, MAX_NAME_BYTES, MAX_PIECE_BYTES};
-use piecelog_proto::log::inline::{CommitInline, MAX_INLINE_BYTES};
+use piecelog_proto::log::inline::MAX_INLINE_BYTES;
 use piecelog_proto::log::locks::{FindLockConflict, Lock, LockKind, LockMode, SetLock};
 use piecelog_proto::log::{AcquirePin, Change, Consistency, ResolveRead, VersionSelector};
 use piecelog_proto::publication::{
@@ -139,7 +140,12 @@ impl Generator {
             3..7 => Command::AcquirePin(AcquirePin { header, file, selector }),
             7 => Command::AddTimedPin(AddTimedPin { file, selector, duration }),
             8..10 => Command::AddTag(AddTag { header, file, fence_count, tag, selector }),
-            10 => Command::RemoveTag(RemoveTag { header, file, name: tag.name }),
+            10 => Command::RemoveTag(RemoveTag {
+                header,
+                file,
+                name: tag.name,
+                fence_count: u64::MAX,
+            }),
             11..14 => Command::JoinCollectiveTag(JoinCollectiveTag {
                 header,
                 file,
@@ -156,7 +162,13 @@ impl Generator {
             }
             18 => {
                 let history_bytes = self.generate_option(Self::generate_number);
-                Command::SetRetention(SetRetention { header, file, window: ttl, history_bytes })
+                Command::SetRetention(SetRetention {
+                    header,
+                    file,
+                    window: ttl,
+                    history_bytes,
+                    fence_count: u64::MAX,
+                })
             }
             19..22 if self.harness.state.get_feature_level() >= 2 => {
                 commit.change.get_record_mut().into_iter().for_each(|record| record.pieces.clear());
@@ -184,7 +196,13 @@ impl Generator {
         let (start, lock) = (self.generate_number(), self.generate_lock());
         let (ranges, start_after) = ([self.generate_range()].into(), Some(self.generate_name()));
         let state = &self.harness.state;
-        let read = ResolveRead { file, selector, consistency: Consistency::Linearizable, ranges };
+        let read = ResolveRead {
+            file,
+            selector,
+            consistency: Consistency::Linearizable,
+            ranges,
+            is_background: false,
+        };
         state.is_costly_read(&read, 1024);
         let _ = state.resolve_read(file.id, &read.selector, &read.ranges);
         let (selector, poll_timeout) = (read.selector, Duration::MAX);
@@ -224,7 +242,7 @@ fn extreme_requests_leave_a_state_that_can_be_restored_and_reclaimed() {
         println!("seed {seed}");
         let options = HistoryOptions { max_step_entries: 2, ..HistoryOptions::default() };
         let mut harness = Harness::at_first_feature_level(options);
-        let level = 1 + seed % MAX_FEATURE_LEVEL;
+        let level = 1 + seed % piecelog_proto::FORMAT_VERSION;
         harness.apply(Command::RaiseFeatureLevel { level }).unwrap();
         let rng = SmallRng::seed_from_u64(seed.into());
         let mut generator = Generator { rng, harness, last_file: FILE.id };

@@ -3,8 +3,7 @@
 use std::time::Duration;
 
 use piecelog_history::{
-    Command, HistoryOptions, ImageInputs, ImageKey, ImageVersion, LogState, MAX_FEATURE_LEVEL,
-    Output,
+    Command, HistoryOptions, ImageInputs, ImageKey, ImageVersion, LogState, Output,
 };
 use piecelog_proto::cluster::RetentionPolicy;
 use piecelog_proto::log::{
@@ -53,7 +52,7 @@ impl Harness {
     }
 
     pub fn raise_feature_level(&mut self) {
-        self.apply(Command::RaiseFeatureLevel { level: MAX_FEATURE_LEVEL }).unwrap();
+        self.apply(Command::RaiseFeatureLevel { level: piecelog_proto::FORMAT_VERSION }).unwrap();
     }
 
     pub fn at_first_feature_level(options: HistoryOptions) -> Self {
@@ -74,7 +73,8 @@ impl Harness {
 
     /// Opens the lease that later requests use.
     pub fn open_lease(&mut self) -> LeaseId {
-        let Ok(Output::Lease(lease)) = self.apply(Command::OpenLease { client: "test".into() })
+        let Ok(Output::Lease(lease)) =
+            self.apply(Command::OpenLease { client: "test".into(), secret: None })
         else {
             unreachable!()
         };
@@ -125,7 +125,8 @@ impl Harness {
     /// Like a leader, applies `commit` in steps if it is too costly for one command.
     pub fn execute_commit(&mut self, commit: Commit) -> Response {
         let mut output = Output::Pending;
-        if !self.state.needs_commit_steps(&commit) {
+        // The leaders that logged entries below level 2 had no steps.
+        if self.state.get_feature_level() < 2 || !self.state.needs_commit_steps(&commit) {
             output = self.apply(Command::Commit(commit.clone()))?;
         }
         if output == Output::Pending {
@@ -195,7 +196,12 @@ impl Harness {
 
     pub fn remove_tag(&mut self, file: FileKey, name: &str) -> Response {
         let header = self.create_header();
-        self.apply(Command::RemoveTag(RemoveTag { header, file, name: name.into() }))
+        self.apply(Command::RemoveTag(RemoveTag {
+            header,
+            file,
+            name: name.into(),
+            fence_count: u64::MAX,
+        }))
     }
 
     /// Applies one `AdvanceClock`, which may leave a backlog.

@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use piecelog_history::CommitInline;
 use piecelog_history::{Command, DeadChunkFinder, HistoryOptions, LogState, Output};
 use piecelog_proto::checksum::CHUNK_BYTES;
-use piecelog_proto::log::inline::{CommitInline, MAX_INLINE_BYTES, StorePack};
+use piecelog_proto::log::inline::{MAX_INLINE_BYTES, StorePack};
 use piecelog_proto::log::{Change, VersionSelector};
 use piecelog_proto::plan::RunSource;
 use piecelog_proto::reclamation::PieceState;

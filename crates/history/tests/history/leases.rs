@@ -176,7 +176,7 @@ fn too_many_settled_ranges_end_the_lease() {
 fn secret_of_a_lease_survives_a_snapshot() {
     let mut harness = Harness::default();
     let secret = LeaseSecret([1; 8]);
-    let output = harness.apply(Command::OpenProtectedLease { client: "test".into(), secret });
+    let output = harness.apply(Command::OpenLease { client: "test".into(), secret: Some(secret) });
     let Ok(Output::Lease(id)) = output else { unreachable!() };
     let mut state = LogState::new(GROUP, HistoryOptions::default());
     harness.state.create_snapshot().for_each(|chunk| state.restore_chunk(&chunk).unwrap());

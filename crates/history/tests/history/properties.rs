@@ -8,9 +8,9 @@ mod operations;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use piecelog_history::CommitInline;
 use piecelog_history::{Command, DeadChunkFinder, HistoryOptions};
 use piecelog_proto::limits::MAX_FILE_BYTES;
-use piecelog_proto::log::inline::CommitInline;
 use piecelog_proto::log::{Commit, CommitImage};
 use piecelog_proto::record::UploadedPiece;
 use piecelog_proto::{FileKey, Version, codec};

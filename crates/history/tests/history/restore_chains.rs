@@ -1,6 +1,7 @@
 //! The index grows linearly with the number of restores.
 
-use piecelog_history::{Command, HistoryOptions, MAX_FEATURE_LEVEL};
+use piecelog_history::{Command, HistoryOptions};
+use piecelog_proto::FORMAT_VERSION;
 use piecelog_proto::compaction::BLOCK_BYTES;
 use piecelog_proto::log::{Change, VersionSelector};
 use piecelog_proto::{ByteRange, StridedRange, Version};
@@ -39,7 +40,7 @@ fn create_pending_chain(level: u32, restore_count: usize) -> (Harness, Version) 
 }
 
 fn check_chain_after_change(change_last_block: impl Fn(&mut Harness, Version)) {
-    for level in [2, MAX_FEATURE_LEVEL] {
+    for level in [3, FORMAT_VERSION] {
         let (mut harness, latest) = create_pending_chain(level, RESTORE_COUNT);
         let initial_bytes = harness.state.get_status().charged_index_bytes;
         change_last_block(&mut harness, latest);
@@ -70,7 +71,7 @@ fn image_after_a_chain_of_restores_adds_few_entries() {
 
 #[test]
 fn rollbacks_of_strided_writes_add_a_constant_number_of_entries() {
-    for level in [2, MAX_FEATURE_LEVEL] {
+    for level in [3, FORMAT_VERSION] {
         let mut harness = Harness::at_first_feature_level(HistoryOptions::default());
         harness.apply(Command::RaiseFeatureLevel { level }).unwrap();
         let create_rows =
@@ -79,9 +80,6 @@ fn rollbacks_of_strided_writes_add_a_constant_number_of_entries() {
         (0..16).for_each(|rank| _ = write_rows(&mut harness, create_rows(rank)));
         for round in 1..=30 {
             (0..2).for_each(|rank| _ = write_rows(&mut harness, create_rows(rank)));
-            while harness.state.must_delay_restore(FILE.id, &VersionSelector::Number(version)) {
-                harness.advance_clock_once(0);
-            }
             version = restore_version(&mut harness, version);
             let charged_bytes = harness.state.get_status().charged_index_bytes;
             assert!(charged_bytes < 8192 * round, "{charged_bytes} bytes in round {round}");
@@ -90,25 +88,14 @@ fn rollbacks_of_strided_writes_add_a_constant_number_of_entries() {
 }
 
 #[test]
-fn write_that_waits_for_a_short_chain_of_restores_adds_few_entries_at_level_2() {
+fn write_after_a_migrated_chain_of_restores_adds_few_entries() {
     let (mut harness, _) = create_pending_chain(2, 48);
-    while harness.state.has_restore_chain(FILE.id) {
-        harness.advance_clock_once(0);
-    }
+    harness.apply(Command::RaiseFeatureLevel { level: FORMAT_VERSION }).unwrap();
     let initial_bytes = harness.state.get_status().charged_index_bytes;
     assert!(initial_bytes < 1 << 30, "initial_bytes {initial_bytes}");
     harness.write_range(LAST_OFFSET, 1);
     let charged_bytes = harness.state.get_status().charged_index_bytes;
     assert!(charged_bytes < initial_bytes + (1 << 20), "{initial_bytes} to {charged_bytes}");
-}
-
-#[test]
-fn only_a_restore_of_a_pending_restore_is_delayed() {
-    let (harness, latest) = create_pending_chain(2, 1);
-    let must_delay = |selector| harness.state.must_delay_restore(FILE.id, &selector);
-    assert!(must_delay(VersionSelector::Number(latest)));
-    assert!(!must_delay(VersionSelector::Number(Version(2))));
-    assert!(!must_delay(VersionSelector::Latest));
 }
 
 /// A known bug: below feature level 3, a replay must build the index of the previous release.

@@ -15,8 +15,13 @@ use crate::harness::*;
 const DAY_MS: u64 = 24 * 60 * 60 * 1000;
 
 fn set_retention(harness: &mut Harness, window: Option<Duration>, history_bytes: Option<u64>) {
-    let request =
-        SetRetention { header: harness.create_header(), file: FILE, window, history_bytes };
+    let request = SetRetention {
+        header: harness.create_header(),
+        file: FILE,
+        window,
+        history_bytes,
+        fence_count: u64::MAX,
+    };
     harness.apply(Command::SetRetention(request)).unwrap();
 }
 

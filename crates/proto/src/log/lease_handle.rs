@@ -20,7 +20,7 @@ impl fmt::Debug for LeaseSecret {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LeaseHandle {
     pub id: LeaseId,
-    /// `None` for a lease from [`super::OpenLease`].
+    /// `None` if the lease was opened without one.
     pub secret: Option<LeaseSecret>,
 }
 

@@ -5,15 +5,13 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{Commit, CommitResult, LeaseHandle, RequestHeader};
-use crate::{ByteRange, FileKey, GroupId, LeaseId, Request, Role, define_methods};
+use super::RequestHeader;
+use crate::{ByteRange, FileKey, LeaseId, Request, Role, define_methods};
 
 define_methods! {
     321, Reader: FindLockConflict => Option<Lock>;
-    362, Writer: CommitUnderLeases => Option<CommitResult>;
 }
 
 impl Request for SetLock {
@@ -95,14 +93,4 @@ pub struct FindLockConflict {
     pub file: FileKey,
     pub lease: LeaseId,
     pub lock: Lock,
-}
-
-/// Like `commit`, or like [`super::inline::CommitInline`] if it has `inline_data`, but the group declines
-/// it if one of `leases` has ended before it arrives. `None` is a stored result, which proves that no
-/// attempt has taken effect or will (I2). Needs format version 3.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct CommitUnderLeases {
-    pub commit: Commit,
-    pub inline_data: Option<Bytes>,
-    pub leases: Vec<(GroupId, LeaseHandle)>,
 }

@@ -8,7 +8,6 @@ use crate::{FileId, FileKey, GroupId, LeaseId, Sequence, Version, define_methods
 
 define_methods! {
     340, Admin: ListPins => Vec<PinSummary>;
-    341, Admin: ReleasePins => u64;
     342, Admin: SelectPins => Vec<PinId>;
     343, Admin: ReleaseSelectedPins => ();
 }
@@ -45,17 +44,13 @@ pub struct PinSummary {
     pub remaining_time: Option<Duration>,
 }
 
-/// Ends the pins that a file has when the request arrives, and returns their number.
+/// Returns the pins that a file has when the request arrives.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ReleasePins {
+pub struct SelectPins {
     pub file: FileKey,
     /// `None` selects all versions.
     pub version: Option<Version>,
 }
-
-/// Returns the pins that the request would end. Needs format version 3.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct SelectPins(pub ReleasePins);
 
 /// Ends the result of [`SelectPins`]. A repeated or delayed request ends no later pin.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use piecelog_proto::cluster::{ClusterMap, Endpoint};
-use piecelog_proto::log::{Change, Commit, OpenLease, RenewLease, RequestHeader};
+use piecelog_proto::log::{Change, Commit, CommitRequest, OpenLease, RenewLease, RequestHeader};
 use piecelog_proto::membership::ListTokens;
 use piecelog_proto::*;
 use piecelog_rpc::*;
@@ -61,8 +61,11 @@ async fn call_through_relay<R: Request>(
 #[tokio::test]
 async fn concurrent_requests_arrive_once_and_receive_their_own_responses() {
     let fixture = start_fixture().await;
-    let requests =
-        (0..500).map(|number| OpenLease { group: GroupId(number), client: Default::default() });
+    let requests = (0..500).map(|number| OpenLease {
+        group: GroupId(number),
+        client: Default::default(),
+        secret: None,
+    });
     let calls = requests.map(|request| call_through_relay(&fixture.client, request));
     let leases = futures::future::try_join_all(calls).await.unwrap();
     assert_eq!(leases, Vec::from_iter((0..500).map(LeaseId)));
@@ -79,7 +82,7 @@ async fn a_relay_checks_the_role_of_the_client() {
     };
     let file = FileKey { group: GROUP, id: FileId(1) };
     let commit = Commit { header, file, fence_count: 0, change: Change::Truncate { size: 0 } };
-    let error = call_through_relay(&fixture.client, commit).await.unwrap_err();
+    let error = call_through_relay(&fixture.client, CommitRequest::from(commit)).await.unwrap_err();
     assert_eq!(
         error.to_string(),
         "Commit requires the role writer, but the token has the role reader"
@@ -110,7 +113,7 @@ async fn only_an_attempt_that_the_leader_never_received_is_refused() {
 #[tokio::test]
 async fn a_group_call_continues_directly_when_no_relay_works() {
     let Fixture { leader: _leader, relay, client, sender_roles } = start_fixture().await;
-    let request = OpenLease { group: GROUP, client: Default::default() };
+    let request = OpenLease { group: GROUP, client: Default::default(), secret: None };
     client.call_group(GROUP, &request, get_deadline()).await.unwrap();
     drop(relay);
     client.call_group(GROUP, &request, get_deadline()).await.unwrap();

@@ -213,6 +213,7 @@ fn relayed_reads_count_toward_compaction() {
             selector: VersionSelector::Latest,
             consistency: Consistency::Linearizable,
             ranges: [ByteRange { start: 0, end: 1 << 20 }].into(),
+            is_background: false,
         };
         // Each node receives a third of the requests through the next one, and the leader answers.
         for index in 0..9000 {

@@ -9,7 +9,7 @@ use piecelog_proto::{ErrorKind, Result};
 use tokio::time::sleep;
 
 use crate::fixture::{read_text, run_cluster};
-use crate::path_races::{connect_slow_client, use_format_version_2};
+use crate::path_races::connect_slow_client;
 
 async fn remove_journal(client: &Client, database: File) -> Result<()> {
     let change = NamespaceChange::Remove { path: StorePath::parse("/journal").unwrap() };
@@ -18,16 +18,6 @@ async fn remove_journal(client: &Client, database: File) -> Result<()> {
 
 #[test]
 fn a_delayed_removal_applies_only_if_its_lease_is_valid() {
-    check_delayed_removals(|_| {});
-}
-
-#[test]
-#[should_panic(expected = "after a delay of 15 s")]
-fn a_delayed_removal_needs_a_valid_lease_at_format_version_2() {
-    check_delayed_removals(use_format_version_2);
-}
-
-fn check_delayed_removals(prepare_client: fn(&Client)) {
     // The lease timeout is 10 s.
     for (delay_seconds, expected) in [(2, Ok(())), (15, Err(ErrorKind::Fenced))] {
         run_cluster(3, async move |cluster, client| {
@@ -35,7 +25,6 @@ fn check_delayed_removals(prepare_client: fn(&Client)) {
             client.create("/journal", false).await.unwrap();
             let (writer, machine) = connect_slow_client(cluster, "/database").await;
             let database = writer.open("/database").await.unwrap().bind_lease().await.unwrap();
-            prepare_client(&writer);
             // The query of the revision returns after 2 s, and the removal follows it.
             let delay_removal = async {
                 let network = &cluster.simulation.network;
@@ -91,20 +80,9 @@ async fn open_journal(writer: &Client, holder: &Client) -> File {
 
 #[test]
 fn a_commit_applies_only_while_its_required_leases_are_valid() {
-    check_commits(|_| {});
-}
-
-#[test]
-#[should_panic(expected = "a commit has outlived its required lease")]
-fn a_commit_needs_its_required_leases_at_format_version_2() {
-    check_commits(use_format_version_2);
-}
-
-fn check_commits(prepare_client: fn(&Client)) {
     run_cluster(3, async move |cluster, writer| {
         let holder = cluster.connect_client().await;
         let journal = open_journal(writer, &holder).await;
-        prepare_client(writer);
         let run_commits = async |byte: u8| {
             let results = [
                 journal.write(0, vec![byte; 100_000].into()).await,

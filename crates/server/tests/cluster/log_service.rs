@@ -6,8 +6,8 @@ use piecelog_client::{Client, File};
 use piecelog_proto::log::locks::{Lock, LockKind, LockMode, SetLock};
 use piecelog_proto::log::space::GetSpaceReport;
 use piecelog_proto::log::{
-    AcquirePin, CloseLease, GetLogStatus, LeaseHandle, LeaseSecret, OpenLease, OpenProtectedLease,
-    RenewLease, RequestHeader, VersionSelector,
+    AcquirePin, CloseLease, GetLogStatus, LeaseHandle, LeaseSecret, OpenLease, RenewLease,
+    RequestHeader, VersionSelector,
 };
 use piecelog_proto::membership::SetClusterSettings;
 use piecelog_proto::publication::{NewTag, RemoveTag};
@@ -35,7 +35,7 @@ pub async fn call_log<R: Request>(
 }
 
 pub async fn open_lease(client: &Client, file: &File) -> LeaseId {
-    let request = OpenLease { group: file.key().group, client: "test".into() };
+    let request = OpenLease { group: file.key().group, client: "test".into(), secret: None };
     call_log(client, file, &request).await.unwrap()
 }
 
@@ -98,8 +98,11 @@ fn only_the_holder_uses_renews_or_closes_a_lease() {
         }
         assert_eq!(file.truncate(0).await, Ok(Version(1)));
 
-        let request = OpenLease { group: key.group, client: "test".into() };
-        let request = OpenProtectedLease { request, secret: LeaseSecret([1; 8]) };
+        let request = OpenLease {
+            group: key.group,
+            client: "test".into(),
+            secret: Some(LeaseSecret([1; 8])),
+        };
         let silent_lease = call_log(client, &file, &request).await.unwrap();
         sleep(MOST_OF_LEASE_TIMEOUT).await;
         assert!(matches!(renew_lease(other, &file, silent_lease).await, Err(RpcError::Failed(_))));
@@ -281,7 +284,12 @@ fn sequence_of_another_type_of_request_is_rejected() {
             sequence: Sequence(0),
             settled: Default::default(),
         };
-        let removal = RemoveTag { header: header.clone(), file: file.key(), name: "a".into() };
+        let removal = RemoveTag {
+            header: header.clone(),
+            file: file.key(),
+            name: "a".into(),
+            fence_count: u64::MAX,
+        };
         let pin = AcquirePin { header, file: file.key(), selector: VersionSelector::Latest };
         call_log(client, &file, &pin).await.unwrap();
         let error = call_log(client, &file, &removal).await.unwrap_err();

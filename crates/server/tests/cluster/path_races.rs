@@ -5,7 +5,6 @@ use std::time::Duration;
 use futures::future::join_all;
 use piecelog_admin::{list_directory, list_pins, release_pins};
 use piecelog_client::Client;
-use piecelog_proto::cluster::ClusterMap;
 use piecelog_proto::log::{Consistency, VersionSelector};
 use piecelog_proto::namespace::{HoldFiles, LookupStalePath, NamespaceChange};
 use piecelog_proto::path::StorePath;
@@ -28,22 +27,6 @@ pub async fn connect_slow_client(cluster: &mut TestCluster, path: &str) -> (Clie
     sleep(Duration::from_secs(3)).await;
     cluster.simulation.network.set_added_latency(machine.host(), Duration::from_secs(1));
     (client, machine)
-}
-
-/// Makes `client` send the requests of a cluster that has not been upgraded.
-pub fn use_format_version_2(client: &Client) {
-    let map = ClusterMap::clone(&client.router().get_map());
-    client.router().install_map(ClusterMap { version: u64::MAX, format_version: 2, ..map }.into());
-}
-
-#[test]
-#[should_panic(expected = "the path never had the tagged version")]
-fn path_tags_no_version_from_after_a_replacement_at_format_version_2() {
-    let version = run_during_replacement(1500, async |client| {
-        use_format_version_2(client);
-        client.add_tag("/file", create_tag("new")).await.unwrap()
-    });
-    assert_eq!(version, Version(0), "the path never had the tagged version");
 }
 
 #[test]

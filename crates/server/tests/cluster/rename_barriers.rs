@@ -26,15 +26,6 @@ fn copy_client_before_upgrade(client: &Client) -> Client {
 }
 
 #[test]
-fn an_idle_client_learns_of_an_upgrade() {
-    run_with_separate_log_group(async |_, client, _| {
-        let idle_client = copy_client_before_upgrade(&client);
-        sleep(Duration::from_secs(11)).await;
-        assert!(idle_client.router().get_map().has_format_version(3));
-    });
-}
-
-#[test]
 fn a_rename_restricts_stale_opens_only_below_its_own_directory() {
     run_with_separate_log_group(async |cluster, client, log_indexes| {
         let early_file = client.create("/draft/grid", false).await.unwrap();

@@ -203,13 +203,6 @@ fn check_late_repair(repair: impl AsyncFnOnce(&Client, NodeId)) {
 }
 
 #[test]
-fn an_upgrade_deletes_the_removed_files_of_an_earlier_recovery() {
-    check_late_repair(async |client, _| {
-        piecelog_admin::upgrade_format(client, None).await.unwrap();
-    });
-}
-
-#[test]
 fn a_recovery_that_names_a_forgotten_node_deletes_the_removed_files() {
     check_late_repair(async |client, _| {
         let result = piecelog_admin::recover_groups(client, &["forgotten".to_owned()]).await;

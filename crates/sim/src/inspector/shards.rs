@@ -122,7 +122,7 @@ impl Inspector {
     }
 
     async fn open_lease(&self) -> Result<LeaseId> {
-        let request = OpenLease { group: LOG_GROUP, client: String::new() };
+        let request = OpenLease { group: LOG_GROUP, client: String::new(), secret: None };
         let deadline = Instant::now() + CONVERGENCE_TIMEOUT;
         Ok(self.client.router().call_group(LOG_GROUP, &request, deadline).await?)
     }
