@@ -275,7 +275,7 @@ class PiecelogFileSystem(BulkOperations):
             if "b" not in mode:
                 stream = io.TextIOWrapper(stream, **text_options)
             layers.pop_all()
-        writer._leave_block()
+        writer._is_entered = False
         return (EncodingWriter if "b" in mode else TextWriter)(stream, writer)
 
     def _open(self, path: str, mode: str = "rb", **options: Any) -> AbstractBufferedFile:

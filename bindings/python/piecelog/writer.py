@@ -2,22 +2,20 @@
 
 from __future__ import annotations
 
-import dis
 import io
 import os
 import sys
 import traceback
 import warnings
 from collections.abc import Callable, Iterator
-from contextlib import AsyncExitStack, ExitStack, closing, contextmanager, suppress
-from types import FrameType
+from contextlib import contextmanager, suppress
 from typing import TYPE_CHECKING, Any, Self, cast
 
-from fsspec.core import OpenFile, OpenFiles
 from fsspec.implementations.cached import CachingFileSystem
 from fsspec.spec import AbstractBufferedFile
 
 import piecelog
+from piecelog.close_guard import CloseGuard, raise_after_discard
 from piecelog.pending_version import PendingVersion
 
 if TYPE_CHECKING:
@@ -29,8 +27,9 @@ if TYPE_CHECKING:
 class TransactionWriter(AbstractBufferedFile):
     """A seekable stream that `close` commits.
 
-    An exception in a `with` block discards it, and so does the garbage collector.
-    It belongs to the process that opened it: a forked child neither commits nor discards it.
+    An exception in a `with` block, a `close` during an exception and the garbage collector discard
+    the data. The writer belongs to the process that opened it: a forked child neither commits nor
+    discards it.
     """
 
     loc: int
@@ -55,12 +54,7 @@ class TransactionWriter(AbstractBufferedFile):
         self._is_discarded = False
         self._ignores_next_close = False
         self._is_entered = False
-        # `with fsspec.open(...)` does not call `__enter__`. `OpenFile.open` begins no block.
-        self._is_in_open_file = _is_called_by(OpenFile.__enter__) and not _is_called_by(
-            OpenFile.open
-        )
-        # The exception that was already being handled when the `with` block began.
-        self._outer_exception = sys.exception() if self._is_in_open_file else None
+        self._guard = CloseGuard()
         self._content = PendingVersion(fs.client, path, mode)
         super().__init__(fs, path, mode, **options)
         self.loc = self.size = self._content.start_offset
@@ -131,15 +125,18 @@ class TransactionWriter(AbstractBufferedFile):
         if self._ignores_next_close:
             self._ignores_next_close = False
             return
-        if self._should_postpone_close():
-            return
-        if not self.closed and is_closed_by_failed_block(sys._getframe().f_back):
+        is_pending = not (self.closed or self._is_discarded or self.version is not None)
+        exception = self._guard.find_new_exception() if is_pending else None
+        if exception is not None or self._is_discarded:
             self.discard()
         super().close()
+        if exception is not None:
+            raise_after_discard(exception, self.path)
 
     def commit(self) -> None:
+        """Make the data a version now, even during an exception. Later calls do nothing."""
         # `fs.transaction` commits all of its files, and an error would stop it halfway.
-        if self._is_deferred and self._is_discarded:
+        if self.version is not None or (self._is_deferred and self._is_discarded):
             return
         if self._is_inherited():
             raise piecelog.InvalidArgumentError(
@@ -153,23 +150,18 @@ class TransactionWriter(AbstractBufferedFile):
                 self._content.discard()
 
     def discard(self) -> None:
-        self.autocommit = False
-        self._is_discarded = True
+        self._discard_at_close()
         if not self._is_inherited():
             self._content.discard()
+
+    def _discard_at_close(self) -> None:
+        """Until `close`, accept the writes with which the wrappers of this writer end."""
+        self.autocommit = False
+        self._is_discarded = True
 
     def _dealloc_warn(self, wrapper: object) -> None:
         """An `io` wrapper that is collected while open calls this, flushes, and calls `close`."""
         self._ignores_next_close = True
-
-    def _should_postpone_close(self) -> bool:
-        """A wrapper's `__exit__` closes its file before the writer's block sees the exception."""
-        if sys.exception() in (None, self._outer_exception):
-            return False
-        return self._is_entered or (self._is_in_open_file and not _is_called_by(OpenFile.close))
-
-    def _leave_block(self) -> None:
-        self._is_entered, self._is_in_open_file, self._outer_exception = False, False, None
 
     def _is_inherited(self) -> bool:
         return os.getpid() != self._process_id
@@ -203,11 +195,11 @@ class TransactionWriter(AbstractBufferedFile):
             raise type(error)(message) from error
 
     def __enter__(self) -> Self:
-        self._is_entered, self._outer_exception = True, sys.exception()
+        self._is_entered = True
         return self
 
     def __exit__(self, exception_type: type[BaseException] | None, *details: object) -> None:
-        self._leave_block()
+        self._is_entered = False
         if exception_type is not None:
             self.discard()
         self.close()
@@ -225,72 +217,15 @@ class TransactionWriter(AbstractBufferedFile):
         return id(self)
 
 
-# The parameter with the type of a block's exception, for `ExitStack.callback` and codec streams.
-_EXCEPTION_PARAMETERS: dict[tuple[object, str], str] = {
-    ("contextlib", "_exit_wrapper"): "exc_type",
-    ("codecs", "__exit__"): "type",
-}
-
-
 def _is_called_by(function: Callable[..., object]) -> bool:
     frames = traceback.walk_stack(sys._getframe())
     return any(frame.f_code is function.__code__ for frame, _ in frames)
 
 
-def is_closed_by_failed_block(caller: FrameType | None) -> bool:
-    """Return whether the `caller` of `close` ends a `with` block after an exception."""
-    return (
-        _is_ending_failed_block(caller)
-        or _is_leaving_failed_open_file()
-        or _is_leaving_failed_pandas_block()
-    )
-
-
-def _is_ending_failed_block(frame: FrameType | None) -> bool:
-    """Return whether `frame` has a failed `with` block, or ends one on behalf of a stream.
-
-    The `__exit__` of a built-in wrapper, such as `io.TextIOWrapper`, has no frame of its own.
-    """
-    if frame is None:
-        return False
-    if frame.f_code is closing.__exit__.__code__:
-        return any(frame.f_locals["exc_info"][:1])
-    name = (frame.f_globals.get("__name__"), frame.f_code.co_name)
-    if name in _EXCEPTION_PARAMETERS:
-        return frame.f_locals[_EXCEPTION_PARAMETERS[name]] is not None
-    if frame.f_code in (ExitStack.__exit__.__code__, AsyncExitStack.__aexit__.__code__):
-        # From Python 3.12, `exc` instead of `exc_details` follows the results of the callbacks.
-        return frame.f_locals.get("exc", frame.f_locals["exc_details"][1]) is not None
-    return frame.f_code.co_code[frame.f_lasti] == dis.opmap["WITH_EXCEPT_START"]
-
-
-def _is_leaving_failed_open_file() -> bool:
-    """Return whether the caller is `with fsspec.open(...)`, after an exception in its block.
-
-    That context manager only closes its file, and passes no exception on.
-    """
-    exit_codes = (OpenFile.__exit__.__code__, OpenFiles.__exit__.__code__)
-    return sys.exception() is not None and any(
-        (frame.f_code in exit_codes and any(frame.f_locals.get("args", ())))
-        or (frame.f_code is OpenFile.close.__code__ and _is_ending_failed_block(frame.f_back))
-        for frame, _ in traceback.walk_stack(sys._getframe())
-    )
-
-
-def _is_leaving_failed_pandas_block() -> bool:
-    """Return whether pandas closes the files that it has opened itself, after an exception."""
-    return sys.exception() is not None and any(
-        frame.f_globals.get("__name__") == "pandas.io.common"
-        and frame.f_code.co_qualname == "IOHandles.__exit__"
-        and frame.f_locals.get("exc_type") is not None
-        for frame, _ in traceback.walk_stack(sys._getframe())
-    )
-
-
 class EncodingWriter:
     """A text or compressing `stream` that commits or discards its `writer` when it ends.
 
-    By itself, a text stream would commit after an exception, and a compressor would never commit.
+    By itself, a text stream has no `commit`, and a compressor never closes its file.
     """
 
     def __init__(self, stream: Any, writer: TransactionWriter) -> None:
@@ -302,13 +237,14 @@ class EncodingWriter:
         if self._ignores_next_close:
             self._ignores_next_close = False
             return
-        if self._writer._should_postpone_close():
-            return
-        if is_closed_by_failed_block(sys._getframe().f_back):
-            self.__exit__(BaseException)
-            return
         with self._writer:
             self._stream.close()
+
+    def commit(self) -> None:
+        """Close the stream and commit its data, even during an exception."""
+        self._writer._guard = CloseGuard()
+        self.close()
+        self._writer.commit()
 
     def _dealloc_warn(self, wrapper: object) -> None:
         """See `TransactionWriter._dealloc_warn`."""
@@ -327,11 +263,10 @@ class EncodingWriter:
         return self
 
     def __exit__(self, exception_type: type[BaseException] | None, *details: object) -> None:
-        self._writer._leave_block()
         if exception_type is None:
             self.close()
             return
-        self._writer.autocommit = False
+        self._writer._discard_at_close()
         with suppress(piecelog.Error):
             self._stream.close()
         self._writer.__exit__(exception_type)

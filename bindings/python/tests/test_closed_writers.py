@@ -22,6 +22,52 @@ def test_close_commits_in_a_block_inside_an_exception_handler(fs, file):
             assert file.read() == (1, b"data")
 
 
+def test_close_commits_in_the_handler_of_an_exception_from_before_the_open(fs, file):
+    try:
+        raise KeyError
+    except KeyError:
+        try:
+            raise IndexError
+        except IndexError:
+            writer = fs.open(file.path, "wb")
+        writer.write(b"data")
+        writer.close()
+    assert file.read() == (1, b"data")
+
+
+@pytest.mark.parametrize(
+    ("protocol", "mode", "compression"),
+    [
+        (None, "wb", None),
+        (None, "w", None),
+        (None, "wb", "gzip"),
+        (None, "w", "gzip"),
+        ("blockcache", "wb", None),
+        ("simplecache", "wb", None),
+    ],
+)
+def test_commit_keeps_the_data_during_an_exception(fs, file, protocol, mode, compression):
+    target_fs = fsspec.filesystem(protocol, fs=fs) if protocol else fs
+    stream = target_fs.open(file.path, mode, compression=compression)
+    try:
+        stream.write(b"data" if "b" in mode else "data")
+        raise EOFError
+    except EOFError:
+        stream.commit()
+        stream.close()
+    assert file.stat().version == 1
+    with fs.open(file.path, compression=compression) as reader:
+        assert reader.read() == b"data"
+
+
+@pytest.mark.parametrize("protocol", ["simplecache", "filecache"])
+def test_open_files_of_a_cache_commits_one_version(cluster, file, protocol):
+    url, options = f"{protocol}::piecelog://{file.path}", {"config": str(cluster.config)}
+    with fsspec.open_files([url], "wb", piecelog=options) as [writer]:
+        writer.write(b"data")
+    assert file.read() == (1, b"data")
+
+
 @pytest.mark.parametrize("compression", ["gzip", "bz2", "xz", "zip"])
 @pytest.mark.parametrize(("mode", "data"), [("wb", b"data"), ("w", "data")])
 def test_closing_a_compressor_commits(cluster, fs, file, mode, data, compression):

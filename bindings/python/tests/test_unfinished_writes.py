@@ -173,17 +173,65 @@ def test_close_method_commits_its_own_writes_after_an_exception(fs, file):
     assert file.read() == (1, b"state")
 
 
-@pytest.mark.parametrize("compression", [None, "gzip"])
-def test_close_without_a_block_commits_in_an_exception_handler(fs, file, compression):
-    open_file = fsspec.core.OpenFile(fs, file.path, "w", compression)
-    streams = [open_file.open(), fs.open(file.path, "w", compression=compression)]
-    try:
-        raise KeyError
-    except KeyError:
-        for stream in streams:
-            stream.write("data")
+@pytest.mark.parametrize("protocol", [None, "blockcache", "simplecache"])
+@pytest.mark.parametrize(("mode", "data"), [("wb", b"half"), ("w", "half")])
+def test_close_in_a_finally_clause_discards_and_keeps_the_exception(fs, file, mode, data, protocol):
+    stream = (fsspec.filesystem(protocol, fs=fs) if protocol else fs).open(file.path, mode)
+    with pytest.raises(KeyError, match="discarded the data"):
+        try:
+            stream.write(data)
+            raise KeyError
+        finally:
             stream.close()
-    assert file.stat().version == 2
+    assert stream.closed
+    assert fs.ls(fs._parent(file.path), detail=False) == [file.path]
+    assert file.stat().version == 0
+
+
+@pytest.mark.parametrize("compression", [None, "gzip"])
+@pytest.mark.parametrize(
+    ("exception", "expected_type"),
+    [
+        (EOFError, EOFError),
+        (KeyboardInterrupt, KeyboardInterrupt),
+        (partial(SystemExit, 1), SystemExit),
+        (partial(SystemExit, 0), piecelog.InvalidArgumentError),
+        (GeneratorExit, piecelog.InvalidArgumentError),
+        (StopIteration, piecelog.InvalidArgumentError),
+    ],
+)
+def test_close_in_an_exception_handler_never_returns(fs, file, exception, expected_type, compression):
+    open_file = fsspec.core.OpenFile(fs, file.path, "w", compression)
+    for stream in [open_file.open(), fs.open(file.path, "w", compression=compression)]:
+        stream.write("data")
+        try:
+            raise exception()
+        except BaseException:
+            with pytest.raises(expected_type, match=r"call commit\(\)"):
+                stream.close()
+    assert file.stat().version == 0
+
+
+def test_earlier_exception_that_is_raised_again_discards(fs, file):
+    def write_file(error):
+        stream = fs.open(file.path, "wb")
+        try:
+            raise error
+        finally:
+            stream.close()
+
+    with pytest.raises(KeyError):
+        try:
+            raise KeyError
+        except KeyError as error:
+            write_file(error)
+    with pytest.raises(KeyError):
+        try:
+            raise KeyError
+        except KeyError:
+            with fsspec.core.OpenFile(fs, file.path, "wb"):
+                raise
+    assert file.stat().version == 0
 
 
 def test_blockcache_writer_belongs_to_the_transaction_of_its_target(fs, file):
