@@ -200,7 +200,9 @@ def test_close_in_a_finally_clause_discards_and_keeps_the_exception(fs, file, mo
         (StopIteration, piecelog.InvalidArgumentError),
     ],
 )
-def test_close_in_an_exception_handler_never_returns(fs, file, exception, expected_type, compression):
+def test_close_in_an_exception_handler_never_returns(
+    fs, file, exception, expected_type, compression
+):
     open_file = fsspec.core.OpenFile(fs, file.path, "w", compression)
     for stream in [open_file.open(), fs.open(file.path, "w", compression=compression)]:
         stream.write("data")

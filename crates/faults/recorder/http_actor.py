@@ -143,7 +143,7 @@ class HttpActor(Actor):
         with self.record_call(file.path, describe_stat("latest")) as operation:
             if random.random() < 0.5:
                 target = f"/files{file.path}"
-                response = self.send_request(gateway, target, follows_redirect=False)
+                response = self.send_request(gateway, target, method="HEAD", follows_redirect=False)
                 target, version = str(response.headers["Location"]), response.version
             else:
                 response = self.send_request(gateway, f"/api/sign{file.path}?ttl=1h")
@@ -158,7 +158,7 @@ class HttpActor(Actor):
     def read_unversioned_ranges(self, _: SharedFile) -> Task:
         """A reader that keeps no redirect must get neither a second nor a superseded version.
 
-        The file is new, because a URL that has served several versions refuses all such ranges.
+        The gateway refuses its ranges. The file is new, so that each write is within the ranges.
         """
         file = SharedFile(self.generate_path(), 0, max_offset=100, max_write_bytes=1000)
         self.writer.file_system.client.create(file.path)

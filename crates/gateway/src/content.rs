@@ -1,4 +1,9 @@
 //! `GET` and `HEAD /files/PATH`: redirects, conditional requests and ranges.
+//!
+//! A URL is immutable if it has a file key and a version number. Any other URL is mutable, and
+//! returns a part of a file only to a request that has the version's ETag. A caching proxy removes
+//! `Range` and cuts the range out of the response, so a mutable URL neither redirects a `GET` nor
+//! states the length of a whole file.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -15,16 +20,18 @@ use headers::{
     IfNoneMatch, IfRange,
 };
 use http_range::HttpRange;
-use piecelog_client::{Snapshot, VersionSelector};
+use piecelog_client::{Snapshot, Version};
 
 use crate::error::{HttpError, HttpResult};
 use crate::file_request::{FileRequest, format_version_id};
-use crate::mutable_urls::admit_request;
 use crate::state::{GatewayState, SharedState};
 use crate::token_claims::TokenClaims;
 
 const VERSION_HEADER: HeaderName = HeaderName::from_static("x-piecelog-version");
 const IMMUTABLE: HeaderValue = HeaderValue::from_static("private, max-age=86400, immutable");
+/// fsspec reports only the status line of an error.
+const MUTABLE_RANGE_REASON: &str =
+    "Conflict: a range needs an immutable URL, so open a signed URL or fs.info(url)[\"url\"]";
 
 pub(crate) async fn serve_file(
     State(state): State<SharedState>,
@@ -32,27 +39,66 @@ pub(crate) async fn serve_file(
     request: Parts,
 ) -> HttpResult<Response> {
     let (key, snapshot) = state.pins.pin_version(&state.client, &file, Duration::ZERO).await?;
-    if file.get_version_key().is_none() {
-        admit_request(&state.client, &file, &request, key).await?;
-        // `HEAD` resolves every mutable URL, which is the remedy for a refused range.
-        if request.method == Method::HEAD || !matches!(file.selector, VersionSelector::Number(_)) {
-            let redirect = Redirect::temporary(&file.format_immutable_url(key));
-            return Ok(([(VERSION_HEADER, key.version.0)], redirect).into_response());
-        }
-    }
     let etag = format!("\"{}\"", format_version_id(file.cluster_id, key));
     let etag = etag.parse().expect("the ETag is valid");
-    let mut response = build_content_response(&state, &snapshot, &etag, &request).await?;
-    // Without a file key, the URL names other content once another file has the path.
-    let status = response.status();
-    if file.key.is_some() && (status.is_success() || status == StatusCode::NOT_MODIFIED) {
+    let mut response = if file.get_version_key().is_some() {
+        serve_immutable_url(&state, &snapshot, &etag, &request).await?
+    } else {
+        serve_mutable_url(&state, &snapshot, &etag, &request, &file.format_immutable_url(key))
+            .await?
+    };
+    response.headers_mut().insert(VERSION_HEADER, key.version.0.into());
+    response.headers_mut().typed_insert(etag);
+    Ok(response)
+}
+
+async fn serve_immutable_url(
+    state: &GatewayState,
+    snapshot: &Snapshot,
+    etag: &ETag,
+    request: &Parts,
+) -> HttpResult<Response> {
+    let mut response = build_content_response(state, snapshot, etag, request).await?;
+    if response.status().is_success() || response.status() == StatusCode::NOT_MODIFIED {
         response.headers_mut().insert(header::CACHE_CONTROL, IMMUTABLE);
     }
-    let headers = response.headers_mut();
-    headers.insert(VERSION_HEADER, key.version.0.into());
-    headers.typed_insert(etag);
-    headers.typed_insert(AcceptRanges::bytes());
+    response.headers_mut().typed_insert(AcceptRanges::bytes());
     Ok(response)
+}
+
+async fn serve_mutable_url(
+    state: &GatewayState,
+    snapshot: &Snapshot,
+    etag: &ETag,
+    request: &Parts,
+    immutable_url: &str,
+) -> HttpResult<Response> {
+    let mut response = if request.method == Method::HEAD {
+        Redirect::temporary(immutable_url).into_response()
+    } else if get_byte_range(&request.headers).is_some() && !has_validator(&request.headers) {
+        refuse_range(snapshot.version(), immutable_url).into_response()
+    } else {
+        build_content_response(state, snapshot, etag, request).await?
+    };
+    if response.status() == StatusCode::OK {
+        response.headers_mut().remove(header::CONTENT_LENGTH);
+    }
+    let location = immutable_url.parse().expect("the URL is percent-encoded");
+    response.headers_mut().insert(header::CONTENT_LOCATION, location);
+    Ok(response)
+}
+
+fn has_validator(headers: &HeaderMap) -> bool {
+    headers.typed_get::<IfMatch>().is_some_and(|header| !header.is_any())
+        || headers.typed_get::<IfRange>().is_some()
+}
+
+fn refuse_range(version: Version, immutable_url: &str) -> HttpError {
+    let message = format!(
+        "ranges of this URL could mix versions; read version {version} from the immutable URL \
+         {immutable_url}"
+    );
+    HttpError::new(StatusCode::CONFLICT, message).with_reason_phrase(MUTABLE_RANGE_REASON)
 }
 
 async fn build_content_response(
@@ -97,6 +143,10 @@ fn check_preconditions(headers: &HeaderMap, etag: &ETag) -> Option<StatusCode> {
     (!is_modified).then_some(StatusCode::NOT_MODIFIED)
 }
 
+fn get_byte_range(headers: &HeaderMap) -> Option<&HeaderValue> {
+    headers.get(header::RANGE).filter(|value| value.as_bytes().starts_with(b"bytes="))
+}
+
 /// Returns `None` if the whole file is requested. RFC 9110 defines ranges only for `GET`.
 fn parse_range(request: &Parts, etag: &ETag, size: u64) -> HttpResult<Option<Range<u64>>> {
     if request.method != Method::GET {
@@ -105,9 +155,7 @@ fn parse_range(request: &Parts, etag: &ETag, size: u64) -> HttpResult<Option<Ran
     let headers = &request.headers;
     let is_outdated =
         headers.typed_get::<IfRange>().is_some_and(|header| header.is_modified(Some(etag), None));
-    let is_applicable =
-        |value: &&HeaderValue| !is_outdated && value.as_bytes().starts_with(b"bytes=");
-    let Some(value) = headers.get(header::RANGE).filter(is_applicable) else { return Ok(None) };
+    let Some(value) = get_byte_range(headers).filter(|_| !is_outdated) else { return Ok(None) };
     match HttpRange::parse_bytes(value.as_bytes(), size).as_deref() {
         Ok(&[HttpRange { start, length }]) if length > 0 => Ok(Some(start..start + length)),
         _ => Err(HttpError::new(
@@ -117,8 +165,8 @@ fn parse_range(request: &Parts, etag: &ETag, size: u64) -> HttpResult<Option<Ran
     }
 }
 
-/// Reads the first chunk before the status is sent. A later error closes the connection, so the
-/// client receives fewer bytes than `Content-Length`. The end of `claims` is such an error.
+/// Reads the first chunk before the status is sent. A later error closes the connection before the
+/// end of the body. The expiry or revocation of `claims` is such an error.
 async fn open_body(
     state: &GatewayState,
     snapshot: &Snapshot,

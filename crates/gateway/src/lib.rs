@@ -1,8 +1,7 @@
 //! A read-only HTTP interface to a cluster: file contents, JSON reports, events and a dashboard.
 //!
-//! Range readers do not send `If-Match`, so the gateway keeps them on one version. A URL without a
-//! version number never returns content. It redirects to an immutable URL, whose version the
-//! cluster keeps pinned.
+//! A range request must name its version, by an immutable URL or an ETag, so that no reader can
+//! combine ranges of two versions. The cluster keeps the version of an immutable URL pinned.
 #![allow(clippy::disallowed_methods, reason = "this crate does not run in the simulator")]
 
 mod api;
@@ -16,7 +15,6 @@ mod events;
 mod failed_transfer;
 mod file_request;
 mod metrics;
-mod mutable_urls;
 mod origin;
 mod pins;
 #[cfg(test)]

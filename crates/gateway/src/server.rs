@@ -7,13 +7,16 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use axum::Router;
+use axum::http::Version;
 use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use piecelog_client::Client;
 use socket2::SockRef;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::AbortHandle;
+use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 use tower_http::add_extension::AddExtension;
 
@@ -143,19 +146,33 @@ fn close_unauthenticated(connections: impl Iterator<Item = (Arc<Connection>, Abo
     }
 }
 
+/// HTTP/1.0, with which nginx forwards requests, ends a body of unknown length by closing the
+/// connection. Such a connection is reset after an error, and every connection if the process ends,
+/// so that no client takes a truncated body for the whole file.
 async fn serve_connection(
-    stream: TcpStream,
+    mut stream: TcpStream,
     acceptor: Option<TlsAcceptor>,
     service: ConnectionService,
 ) -> Result<()> {
     stream.set_nodelay(true)?;
     SockRef::from(&stream).set_tcp_user_timeout(Some(SEND_TIMEOUT))?;
-    let service = TowerToHyperService::new(service);
+    SockRef::from(&stream).set_linger(Some(Duration::ZERO))?;
+    let (service, is_http_10) = (TowerToHyperService::new(service), AtomicBool::new(false));
+    let service = service_fn(|request| {
+        is_http_10.store(request.version() == Version::HTTP_10, Ordering::Relaxed);
+        service.call(request)
+    });
     let mut http = http1::Builder::new();
     http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT).title_case_headers(true);
-    let Some(acceptor) = acceptor else {
-        return Ok(http.serve_connection(TokioIo::new(stream), service).await?);
+    let result = match acceptor {
+        None => http.serve_connection(TokioIo::new(&mut stream), service).await,
+        Some(acceptor) => {
+            let stream = timeout(HANDSHAKE_TIMEOUT, acceptor.accept(&mut stream)).await??;
+            http.serve_connection(TokioIo::new(stream), service).await
+        }
     };
-    let stream = tokio::time::timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream)).await??;
-    Ok(http.serve_connection(TokioIo::new(stream), service).await?)
+    if result.is_ok() || !is_http_10.load(Ordering::Relaxed) {
+        SockRef::from(&stream).set_linger(None)?;
+    }
+    Ok(result?)
 }

@@ -75,6 +75,7 @@ impl UrlSigner {
     }
 }
 
+/// The encoding must never change, because signed URLs stay valid across upgrades.
 fn encode_message(path: &str, query: &QueryPairs) -> Vec<u8> {
     let mut query = Vec::from_iter(query);
     query.sort();
@@ -88,6 +89,13 @@ mod tests {
     fn is_valid(signer: &UrlSigner, url: &str, unix_seconds: u64) -> bool {
         let url = SignedUrl::parse(&url.parse().unwrap()).unwrap();
         signer.verify_url(&url, unix_seconds).is_ok()
+    }
+
+    #[test]
+    fn signature_of_an_earlier_release_is_valid() {
+        let url = "/files/a%20b?version=7&file=1-42&cluster=5&issuer=3&expires=100&signature=\
+                   9feb8d27765b5189bfcbebc5865493ce9277b06f32f3f43edb481e95621f35a8";
+        assert!(is_valid(&UrlSigner::new(&"token".into()), url, 99));
     }
 
     #[test]

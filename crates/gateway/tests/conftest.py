@@ -2,6 +2,7 @@
 
 import subprocess
 import tomllib
+from signal import SIGTERM
 
 import pytest
 import requests
@@ -22,15 +23,20 @@ class Gateway:
         headers = {**self.headers, **dict(headers)}
         return requests.request(method, self.url + path, headers=headers, timeout=60, **options)
 
+    def resolve_url(self, path):
+        """Returns the immutable URL of `path`, without the origin."""
+        return self.send_request(path, method="HEAD", allow_redirects=False).headers["Location"]
+
     def get_json(self, path):
         response = self.send_request(path)
         assert response.status_code == 200, response.text
         return response.json()
 
-    def stop(self):
-        self.process.terminate()
-        self.process.stdout.close()
-        assert self.process.wait() == 0
+    def stop(self, signal=SIGTERM):
+        if not self.process.stdout.closed:
+            self.process.send_signal(signal)
+            self.process.stdout.close()
+            assert self.process.wait() == (0 if signal == SIGTERM else -signal)
 
 
 @pytest.fixture

@@ -1,19 +1,19 @@
 """GET and HEAD of file contents."""
 
 import os
-from urllib.parse import quote
+from urllib.parse import parse_qs, quote, urlsplit
 
 import pytest
 import requests
 from cluster_fixtures import is_expired, wait_until
 
 
-def test_latest_version_redirects_to_an_immutable_url(gateway, client, file, path):
+def test_download_of_the_latest_version_names_an_immutable_url(gateway, client, file, path):
     data = os.urandom(20_000_000)
     file.write(0, data)
     first = gateway.send_request(f"/files{path}")
-    assert [response.status_code for response in [*first.history, first]] == [307, 200]
-    assert first.history[0].headers["Cache-Control"] == "no-store"
+    assert (first.history, first.status_code) == ([], 200)
+    assert first.headers["Cache-Control"] == "no-store"
     assert first.headers["X-Piecelog-Version"] == "1"
     assert first.content == data
 
@@ -22,7 +22,7 @@ def test_latest_version_redirects_to_an_immutable_url(gateway, client, file, pat
     second = gateway.send_request(f"/files{path}")
     assert second.content == b"another file"
     assert second.headers["ETag"] != first.headers["ETag"]
-    assert gateway.send_request(first.url.removeprefix(gateway.url)).content == data
+    assert gateway.send_request(first.headers["Content-Location"]).content == data
 
 
 def test_selectors_and_head(gateway, file, path):
@@ -39,6 +39,7 @@ def test_selectors_and_head(gateway, file, path):
 
 def test_ranges(gateway, file, path):
     file.write(0, b"0123456789")
+    url = gateway.resolve_url(f"/files{path}")
     for requested, expected_range, expected in [
         ("2-4", "2-4", "234"),
         ("7-", "7-9", "789"),
@@ -46,11 +47,11 @@ def test_ranges(gateway, file, path):
         ("-99", "0-9", "0123456789"),
         ("9-18446744073709551615", "9-9", "9"),
     ]:
-        response = gateway.send_request(f"/files{path}", {"Range": f"bytes={requested}"})
+        response = gateway.send_request(url, {"Range": f"bytes={requested}"})
         assert (response.status_code, response.text) == (206, expected)
         assert response.headers["Content-Range"] == f"bytes {expected_range}/10"
     for requested in ["10-", "5-2", "-0", "a-b", "0-1,4-5"]:
-        response = gateway.send_request(f"/files{path}", {"Range": f"bytes={requested}"})
+        response = gateway.send_request(url, {"Range": f"bytes={requested}"})
         assert (response.status_code, response.headers["Content-Range"]) == (416, "bytes */10")
     assert gateway.send_request(f"/files{path}", {"Range": "items=0-1"}).text == "0123456789"
 
@@ -65,15 +66,38 @@ def test_conditional_requests(gateway, file, path):
         {"If-None-Match": etag},
         {"If-Match": etag},
         {"If-Range": etag, "Range": "bytes=1-"},
+        {"If-Match": etag, "Range": "bytes=1-"},
+        {"If-Match": "*", "Range": "bytes=1-"},
+        {"If-None-Match": '"other"', "Range": "bytes=1-"},
+        {"If-Range": "Sun, 10 Jan 2027 00:00:00 GMT", "Range": "bytes=1-"},
+        {"If-Range": "invalid", "Range": "bytes=1-"},
     ]
-    assert [get_status(headers) for headers in conditions] == [304, 200, 206]
+    assert [get_status(headers) for headers in conditions] == [
+        304,
+        200,
+        206,
+        206,
+        409,
+        409,
+        200,
+        409,
+    ]
     file.write(0, b"new")
-    assert [get_status(headers) for headers in conditions] == [200, 412, 200]
+    assert [get_status(headers) for headers in conditions] == [
+        200,
+        412,
+        200,
+        412,
+        409,
+        409,
+        200,
+        409,
+    ]
 
 
 def test_not_modified_has_the_cache_headers_of_the_content(gateway, file, path):
     file.write(0, b"data")
-    immutable_url = gateway.send_request(f"/files{path}").url.removeprefix(gateway.url)
+    immutable_url = gateway.resolve_url(f"/files{path}")
     for url in [immutable_url, f"/files{path}?version=1"]:
         expected = gateway.send_request(url).headers
         response = gateway.send_request(url, {"If-None-Match": expected["ETag"]})
@@ -104,17 +128,34 @@ def test_range_after_a_head_is_neither_stale_nor_mixed(gateway, file, path):
         assert session.get(new_url, headers=first_bytes).text == "new"
 
 
-@pytest.mark.parametrize(
-    ("method", "headers"), [("HEAD", {}), ("GET", {}), ("GET", {"Range": "bytes=0-0"})]
-)
-def test_range_after_pause_and_reconnection_is_refused(
-    cluster, start_gateway, file, path, method, headers
-):
+@pytest.mark.parametrize("query", ["", "?version=1", "?version=step-*", "?file={key}"])
+def test_range_of_a_mutable_url_is_refused_with_the_immutable_url(gateway, file, path, query):
+    file.add_tag("step-1", file.write(0, b"data"))
+    [key] = parse_qs(urlsplit(gateway.resolve_url(f"/files{path}")).query)["file"]
+    headers = {"Range": "bytes=1-"}
+    response = gateway.send_request(f"/files{path}{query.format(key=key)}", headers)
+    assert response.status_code == 409
+    immutable_url = response.headers["Content-Location"]
+    assert response.json()["error"].endswith(immutable_url)
+    file.write(0, b"NEXT")
+    assert gateway.send_request(immutable_url, headers).text == "ata"
+
+
+def test_download_of_a_mutable_url_has_no_length(gateway, file, path):
+    for content in [b"", b"data"]:
+        file.append(content)
+        response = gateway.send_request(f"/files{path}")
+        assert (response.content, response.headers["Transfer-Encoding"]) == (content, "chunked")
+        assert not {"Content-Length", "Accept-Ranges"} & set(response.headers)
+
+
+@pytest.mark.parametrize("method", ["HEAD", "GET"])
+def test_range_after_pause_and_reconnection_is_refused(cluster, start_gateway, file, path, method):
     gateway = start_gateway(cluster, "--pin-duration", "100ms")
     url, last_bytes = f"/files{path}", {"Range": "bytes=1-"}
     file.set_retention(0, 0)
     file.write(0, b"old")
-    assert gateway.send_request(url, headers, method).ok
+    assert gateway.send_request(url, method=method).ok
     file.write(0, b"new")
     wait_until(lambda: is_expired(file, 1))
     response = gateway.send_request(url, last_bytes)

@@ -137,18 +137,22 @@ def test_fsspec_resolves_every_mutable_url(gateway, file_system, client, directo
     assert [reader.read(3) for reader in readers] == contents
 
 
-@pytest.mark.parametrize("has_second_reader", [False, True])
-def test_fsspec_reader_of_a_mutable_url_fails_after_a_write(
-    file_system, file, mutable_url, has_second_reader
-):
+def test_fsspec_reader_of_a_mutable_url_fails_at_its_first_range(file_system, file, mutable_url):
+    file.write(0, b"content")
+    with file_system.open(mutable_url) as reader, expect_conflict():
+        reader.read(3)
+    with file_system.open(mutable_url) as reader, expect_conflict():
+        xarray.open_dataset(reader, engine="h5netcdf")
+
+
+def test_fsspec_streams_one_version_of_a_mutable_url(file_system, file, mutable_url, tmp_path):
     file.write(0, b"old content")
-    with file_system.open(mutable_url) as reader:
-        assert reader.read(3) == b"old"
+    with file_system.open(mutable_url, block_size=0) as reader:
+        assert reader.read(4) == b"old "
         file.write(0, b"NEW CONTENT")
-        if has_second_reader:
-            file_system.open(mutable_url).close()
-        with expect_conflict():
-            reader.read(3)
+        assert reader.read() == b"content"
+    file_system.get_file(mutable_url, tmp_path / "copy")
+    assert (tmp_path / "copy").read_bytes() == b"NEW CONTENT"
 
 
 def test_new_fsspec_read_gets_no_superseded_version(file_system, file, mutable_url):

@@ -38,50 +38,24 @@ def test_netcdf3_reader_gets_no_error_body_as_values(cluster, gateway, file, pat
         requests.get(signed["url"], headers={"Range": "bytes=0-0", "User-Agent": SKIP_HEADER})
 
 
-FSSPEC_HEADERS = [
-    {},
-    {"User-Agent": "forecast/1"},
-    {"User-Agent": "curl/8.0"},
-    {"User-Agent": "Mozilla/5.0", "Accept-Language": "en-US,en;q=0.9"},
-    {"User-Agent": "forecast/1", "Accept": "application/x-netcdf"},
-    {"User-Agent": "forecast/1", "Accept-Encoding": "identity"},
-    {"User-Agent": "forecast/1", "Accept-Encoding": "gzip, deflate, br"},
-]
+FSSPEC_HEADERS = [{}, {"User-Agent": "curl/8.0"}, dict(requests.utils.default_headers())]
 
 
 @pytest.mark.parametrize("headers", FSSPEC_HEADERS)
-def test_fsspec_read_of_the_whole_file_mixes_no_versions(gateway, file, path, headers):
-    file_system, url = (
-        fsspec.filesystem("http", headers=gateway.headers | headers),
-        f"{gateway.url}/files{path}",
-    )
-    file.write(0, b"old content")
-    with file_system.open(url, block_size=4, cache_type="none") as reader:
-        assert reader.read(3) == b"old"
-        assert file_system.cat_file(url) == b"old content"
-        file.write(0, b"NEW CONTENT")
-        reader.seek(0)
-        with pytest.raises(aiohttp.ClientResponseError, match="409"):
-            reader.read()
-    assert file_system.cat_file(file_system.info(url)["url"]) == b"NEW CONTENT"
-    assert gateway.send_request(f"/files{path}").text == "NEW CONTENT"
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="requests sends the same headers")
-def test_fsspec_with_the_headers_of_another_client_mixes_no_versions(gateway, file, path):
-    headers = gateway.headers | dict(requests.utils.default_headers())
-    file_system = fsspec.filesystem("http", headers=headers)
+def test_fsspec_with_the_headers_of_another_client_mixes_no_versions(gateway, file, path, headers):
+    file_system = fsspec.filesystem("http", headers=gateway.headers | headers)
     file.write(0, b"old content")
     with file_system.open(f"{gateway.url}/files{path}", block_size=4, cache_type="none") as reader:
-        reader.read(3)
+        with pytest.raises(aiohttp.ClientResponseError, match="409"):
+            reader.read(3)
+        assert reader.read() == b"old content"
         file.write(0, b"NEW CONTENT")
         reader.seek(0)
-        with suppress(aiohttp.ClientResponseError):
-            assert reader.read() == b"old content"
+        assert (reader.read(3), reader.read()) == (b"old", b" content")
 
 
 @pytest.mark.parametrize("headers", FSSPEC_HEADERS)
-def test_fsspec_gets_each_whole_version_if_it_got_no_range(gateway, file, path, headers):
+def test_fsspec_gets_each_whole_version(gateway, file, path, headers):
     file_system = fsspec.filesystem("http", headers=gateway.headers | headers)
     for content in [b"1", b"2", b"3"]:
         file.write(0, content)
@@ -90,19 +64,22 @@ def test_fsspec_gets_each_whole_version_if_it_got_no_range(gateway, file, path, 
 
 @pytest.fixture
 def proxy_url(gateway):
-    """Like nginx with a cache, this proxy fetches the whole file and cuts the range out of it."""
+    """Like nginx with a cache, this proxy fetches the whole file, and cuts the range out of a
+    response that states its length."""
 
     class Handler(BaseHTTPRequestHandler):
         def do_GET(self):
             headers = {name: value for name, value in self.headers.items() if name != "Range"}
             response = gateway.send_request(self.path, headers, allow_redirects=False)
             status, body = response.status_code, response.content
-            if status == 200 and "Range" in self.headers:
+            has_length = "Content-Length" in response.headers
+            if status == 200 and has_length and "Range" in self.headers:
                 first, last = map(int, re.findall(r"\d+", self.headers["Range"]))
                 status, body = 206, body[first : last + 1]
             self.send_response(status)
             self.send_header("Location", response.headers.get("Location", ""))
-            self.send_header("Content-Length", str(len(body)))
+            if has_length or status != 200:
+                self.send_header("Content-Length", str(len(body)))
             self.end_headers()
             if self.command == "GET":
                 self.wfile.write(body)
@@ -123,23 +100,20 @@ def test_fsspec_mixes_no_versions_behind_a_caching_proxy(gateway, proxy_url, fil
     with file_system.open(f"{proxy_url}/files{path}") as reader:
         assert reader.read(4) == b"old "
         file.write(0, b"NEW CONTENT")
-        with pytest.raises(aiohttp.ClientResponseError, match="409"):
-            reader.read(7)
+        assert reader.read(7) == b"content"
     assert file_system.cat_file(signed_url, 4, 11) == b"content"
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the proxy makes a range look like a download"
-)
 def test_other_client_mixes_no_versions_behind_a_caching_proxy(gateway, proxy_url, file, path):
     def read_range(byte_range):
         headers = {**gateway.headers, "Range": f"bytes={byte_range}"}
-        return requests.get(f"{proxy_url}/files{path}", headers=headers)
+        response = requests.get(f"{proxy_url}/files{path}", headers=headers)
+        return response.status_code, response.text
 
     file.write(0, b"old content")
-    read_range("0-3").raise_for_status()
+    assert read_range("0-3") == (200, "old content")
     file.write(0, b"NEW CONTENT")
-    assert read_range("4-10").text != "CONTENT"
+    assert read_range("4-10") == (200, "NEW CONTENT")
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="netCDF-C ignores the HTTP status")
@@ -154,30 +128,3 @@ def test_netcdf3_reader_gets_no_error_page_of_a_proxy_as_values(
         monkeypatch.setattr(gateway, "send_request", lambda *_, **__: error_page)
         with suppress(RuntimeError):
             assert list(dataset["index"][200_000:200_100]) == list(range(200_000, 200_100))
-
-
-def test_fetch_behind_a_proxy_gets_the_current_version_after_a_range(gateway, file, path):
-    headers = {"User-Agent": "node", "Accept-Language": "*", "Connection": "close"}
-    range_headers = headers | {"Range": "bytes=0-0", "Accept-Encoding": "identity"}
-    file.write(0, b"old")
-    assert gateway.send_request(f"/files{path}", range_headers).text == "o"
-    file.write(0, b"new")
-    assert gateway.send_request(f"/files{path}", headers).text == "new"
-
-
-@pytest.mark.parametrize(
-    "headers",
-    [
-        {"User-Agent": "python-requests/2.34.2"},
-        {"User-Agent": "Wget/1.21.3", "Accept-Encoding": "identity"},
-        {"User-Agent": "Mozilla/5.0", "Accept-Language": "en-US", "Sec-Fetch-Mode": "cors"},
-        {"User-Agent": "forecast/1", "Accept-Encoding": SKIP_HEADER},
-        {"User-Agent": "forecast/1", "Connection": "keep-alive"},
-    ],
-)
-def test_other_client_gets_the_current_version_after_a_range(gateway, file, path, headers):
-    headers = {"Connection": "close"} | headers
-    file.write(0, b"old")
-    assert gateway.send_request(f"/files{path}", headers | {"Range": "bytes=0-0"}).text == "o"
-    file.write(0, b"new")
-    assert gateway.send_request(f"/files{path}", headers).text == "new"
