@@ -1,11 +1,10 @@
 //! Which files, versions, tags and pins hold the retained data. All sizes count one replica.
 
-use std::cmp::Reverse;
 use std::time::Duration;
 
 use futures::future::join_all;
 use piecelog_client::Client;
-use piecelog_proto::log::space::{GetSpaceReport, HeldVersion, MAX_REPORTED_COUNT, SpaceUsage};
+use piecelog_proto::log::space::{GetSpaceReport, HeldVersion, SpaceUsage, select_reported_files};
 use piecelog_proto::namespace::FindPaths;
 use piecelog_proto::{FileId, GroupId, Version};
 use serde::Serialize;
@@ -23,7 +22,7 @@ pub struct DataUsage {
     pub total: SpaceUsage,
     /// Whether every log group answered.
     pub is_complete: bool,
-    /// The files that hold the most data, largest first.
+    /// The files that hold the most data, and those with the largest held versions, largest first.
     pub files: Vec<FileUsage>,
 }
 
@@ -77,8 +76,7 @@ pub async fn collect_data_usage(client: &Client, status: &ClusterStatus) -> Data
         total += report.total;
         files.extend(report.files);
     }
-    files.sort_by_key(|file| Reverse(file.usage.count_bytes()));
-    files.truncate(MAX_REPORTED_COUNT);
+    select_reported_files(&mut files);
     let paths = find_paths(client, files.iter().map(|file| file.file).collect()).await;
     let files = files.into_iter().zip(paths).map(|(file, path)| FileUsage {
         file_id: file.file,

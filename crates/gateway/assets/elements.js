@@ -62,11 +62,18 @@ export function createTable(columns, rows, emptyText) {
   return createElement("div", { class: "table", "data-view": location.hash }, table);
 }
 
-/** A table with buttons keeps its rows while the user points at it or moves the keyboard focus
- * through it, so that no button changes just before a click. The style sheet labels it as paused. */
+/** A table with buttons keeps its rows while the mouse is on it or the keyboard focus is in it, so
+ * that no button changes just before a click. The style sheet labels it as paused. */
 const isPaused = (node) =>
   node.dataset?.view === location.hash &&
-  node.matches(".table:has(button):is(:hover, :has(:focus-visible))");
+  node.matches(".table:has(button):is(.mouse :hover, :has(:focus-visible))");
+
+// After a tap, `:hover` keeps matching until the next tap, so it counts only for a mouse.
+for (const type of ["pointerdown", "pointermove"]) {
+  document.addEventListener(type, ({ pointerType }) =>
+    document.body.classList.toggle("mouse", pointerType === "mouse"),
+  );
+}
 
 /** Makes the children of `parent` equal to `nodes`, but keeps those that are unchanged, so that a
  * refresh preserves the selection, the focus and scroll positions. */

@@ -23,10 +23,10 @@ def browser():
 
 
 @pytest.fixture
-def page(browser):
+def page(browser, request):
     """A page that must raise no error and load nothing from another host."""
     errors, urls = [], []
-    with browser.new_context() as context:
+    with browser.new_context(**getattr(request, "param", {})) as context:
         page = context.new_page()
         page.on("pageerror", lambda error: errors.append(error))
         page.on("request", lambda request: urls.append(request.url))
@@ -89,6 +89,23 @@ def test_overview_names_hot_files_and_tags_that_hold_space(page, private_cluster
     assert any(sample["commit_p99_ms"] for sample in gateway.get_json("/api/activity"))
     expect(page.get_by_label("Space")).to_contain_text("1 MiB tagged")
     expect(page.get_by_label("Held versions")).to_contain_text("tag checkpoint")
+
+
+def test_tag_of_a_small_file_is_reported_among_larger_files(page, private_cluster, start_gateway):
+    with piecelog.connect(private_cluster.config) as client:
+        file = client.create("/small")
+        file.set_retention(0, 0)
+        file.add_tag("checkpoint", file.write(0, b"1" * 100_000))
+        file.write(0, b"2" * 100_000)
+        # Clones stay in the log group of their source, so that group also has over 32 larger files.
+        large_file = file.clone("/large")
+        large_file.write(0, b"3" * 1_000_000)
+        for index in range(40):
+            large_file.clone(f"/large-{index}")
+    wait_until(lambda: "tag checkpoint" in private_cluster.run_command("status"))
+    gateway = start_gateway(private_cluster)
+    sign_in(page, gateway.url, gateway.token)
+    expect(page.get_by_label("Held versions")).to_contain_text("/small@1tag checkpoint")
 
 
 def test_file_view_shows_versions_tags_and_fragments(page, gateway, client, directory):
@@ -185,6 +202,23 @@ def test_download_delivers_the_row_under_the_pointer(page, gateway, client, dire
     assert download.value.suggested_filename == "grid.v1.nc"
     page.mouse.move(0, 0)
     expect(page.get_by_label("Versions")).to_contain_text("append")
+
+
+@pytest.mark.parametrize(
+    "page", [{"has_touch": True}, {"has_touch": True, "is_mobile": True}], indirect=True
+)
+def test_table_follows_a_moved_tag_after_a_tap(page, gateway, file):
+    def download_tag():
+        with page.expect_download() as download:
+            page.get_by_label("Tags").get_by_role("button", name="Download").tap()
+        return download.value.path().read_bytes()
+
+    file.add_tag("best", file.write(0, b"old"))
+    open_path(page, gateway, file.path)
+    assert download_tag() == b"old"
+    file.add_tag("best", file.write(0, b"new"), replace=True)
+    expect(page.get_by_label("Tags").get_by_role("button")).to_have_attribute("data-version", "2")
+    assert download_tag() == b"new"
 
 
 def test_every_version_and_tag_is_reachable(page, gateway, file):

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use piecelog_proto::checksum::CHUNK_BYTES;
 use piecelog_proto::log::space::{
-    FileSpace, HeldVersion, MAX_REPORTED_COUNT, SpaceReport, SpaceUsage,
+    FileSpace, HeldVersion, MAX_REPORTED_COUNT, SpaceReport, SpaceUsage, select_reported_files,
 };
 use piecelog_proto::{FileId, LeaseId, Version};
 
@@ -39,7 +39,7 @@ impl LogState {
                 report.total += file_space.usage;
                 report.files.push(file_space);
             }
-            keep_largest(&mut report.files, |file| file.usage.count_bytes());
+            select_reported_files(&mut report.files);
             report
         }
     }
@@ -140,11 +140,7 @@ fn measure_file(
             pins: pins.unwrap_or_default(),
         });
     }
-    keep_largest(&mut held_versions, |held| held.held_bytes);
+    held_versions.sort_by_key(|held| Reverse(held.held_bytes));
+    held_versions.truncate(MAX_REPORTED_COUNT);
     FileSpace { file: id, is_deleted: file.is_deleted, usage, held_versions }
-}
-
-fn keep_largest<T>(items: &mut Vec<T>, get_size: impl Fn(&T) -> u64) {
-    items.sort_by_key(|item| Reverse(get_size(item)));
-    items.truncate(MAX_REPORTED_COUNT);
 }

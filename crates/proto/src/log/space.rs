@@ -1,5 +1,7 @@
 //! Accounts for the data that a log group keeps live. All sizes count one replica.
 
+use std::cmp::Reverse;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{FileId, GroupId, LeaseId, Version, define_methods};
@@ -8,7 +10,7 @@ define_methods! {
     330, Reader: GetSpaceReport => SpaceReport;
 }
 
-/// The most items in each list of a [`SpaceReport`].
+/// The most items that a [`SpaceReport`] selects by one criterion.
 pub const MAX_REPORTED_COUNT: usize = 32;
 
 /// The leader scans the index of the whole group, on a thread that does not delay commits.
@@ -21,8 +23,20 @@ pub struct GetSpaceReport {
 pub struct SpaceReport {
     /// Data that several files share counts once for each.
     pub total: SpaceUsage,
-    /// The files that use the most space, largest first.
+    /// The result of [`select_reported_files`].
     pub files: Vec<FileSpace>,
+}
+
+/// Keeps the files that use the most space, and those with the held versions that keep the most
+/// bytes. Sorts them by their space, largest first.
+pub fn select_reported_files(files: &mut Vec<FileSpace>) {
+    let get_space = |file: &FileSpace| Reverse(file.usage.count_bytes());
+    files.sort_by_key(get_space);
+    let mut smaller_files = files.split_off(files.len().min(MAX_REPORTED_COUNT));
+    smaller_files.retain(|file| !file.held_versions.is_empty());
+    smaller_files.sort_by_key(|file| Reverse(file.held_versions[0].held_bytes));
+    files.extend(smaller_files.into_iter().take(MAX_REPORTED_COUNT));
+    files.sort_by_key(get_space);
 }
 
 /// Disjoint categories of the bytes that the index refers to.
