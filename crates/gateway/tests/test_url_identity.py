@@ -21,7 +21,7 @@ def test_clusters_share_no_url_or_etag(private_cluster, other_cluster, start_gat
             client.create("/grid").write(0, content)
     gateway, other_gateway = start_gateway(private_cluster), start_gateway(other_cluster)
     first = gateway.send_request("/files/grid")
-    assert other_gateway.send_request(first.url.removeprefix(gateway.url)).status_code == 404
+    assert other_gateway.send_request(first.headers["Content-Location"]).status_code == 404
     headers = {"If-None-Match": first.headers["ETag"]}
     assert other_gateway.send_request("/files/grid", headers).text == "other"
 
