@@ -5,8 +5,8 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::ensure;
-use bytesize::ByteSize;
 use clap::Args;
+use piecelog_proto::duration::parse_duration;
 use piecelog_proto::limits::MAX_FILE_BYTES;
 use serde::{Deserialize, Serialize};
 
@@ -24,10 +24,10 @@ pub struct CommonArguments {
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
     /// The timeout of each operation
-    #[arg(long, default_value = "60s", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "60s", value_parser = parse_duration)]
     pub operation_timeout: Duration,
     /// How long to spend on reading the final versions back
-    #[arg(long, default_value = "2s", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "2s", value_parser = parse_duration)]
     pub read_back_duration: Duration,
     /// The directory in the store for the benchmark's files [default: a new one]
     #[arg(long)]
@@ -66,15 +66,15 @@ impl CommonArguments {
 #[derive(Clone, Copy, Debug, Args, Serialize, Deserialize)]
 pub struct DurationArguments {
     /// The length of the measurement
-    #[arg(long, default_value = "10s", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "10s", value_parser = parse_duration)]
     pub duration: Duration,
     /// How long the load runs before the measurement
-    #[arg(long, default_value = "1s", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "1s", value_parser = parse_duration)]
     pub warmup: Duration,
 }
 
 pub fn parse_size(text: &str) -> Result<u64, String> {
-    match text.trim().parse::<ByteSize>()?.as_u64() {
+    match piecelog_proto::size::parse_size(text)? {
         size @ 1..=MAX_FILE_BYTES => Ok(size),
         size => Err(format!("size {size} must be from 1 to {MAX_FILE_BYTES} bytes")),
     }

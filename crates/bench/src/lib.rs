@@ -25,8 +25,10 @@ mod workloads;
 mod writers;
 
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use clap::{Args, FromArgMatches, Subcommand};
+use piecelog_proto::duration::parse_duration;
 
 pub use report::{LatencySummary, Report, Sample, Verdict};
 use workloads::WorkloadArguments;
@@ -46,8 +48,8 @@ enum BenchCommand {
         #[arg(required = true)]
         records: Vec<PathBuf>,
         /// The largest difference between the machines' clocks
-        #[arg(long, default_value = "100ms")]
-        clock_skew: humantime::Duration,
+        #[arg(long, default_value = "100ms", value_parser = parse_duration)]
+        clock_skew: Duration,
     },
     #[command(hide = true)]
     Worker,
@@ -71,7 +73,7 @@ pub fn run_bench(
     match arguments.command {
         BenchCommand::Workload(workload) => coordinator::run_workload(*workload, config).map(Some),
         BenchCommand::Merge { records, clock_skew } => {
-            analysis::merge_records(&records, clock_skew.into()).map(Some)
+            analysis::merge_records(&records, clock_skew).map(Some)
         }
         BenchCommand::Worker => worker::run_worker().map(|()| None),
     }

@@ -5,19 +5,18 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Result;
-use bytesize::ByteSize;
 use clap::{Args, Parser};
 use piecelog_client::{
     Client, ClientOptions, Environment, describe_current_process, find_config_path, load_config,
 };
+pub use piecelog_proto::duration::parse_duration;
+pub use piecelog_proto::size::parse_size;
 use serde::Serialize;
 
 use crate::commands::Command;
 use crate::logging::LogFormat;
 use crate::output::{print_message, print_text};
 use crate::{exit_code, process};
-
-const MAX_DURATION: Duration = Duration::from_secs(100 * 366 * 24 * 3600);
 
 /// A distributed file store in which every write is a version and every read sees one version.
 ///
@@ -101,21 +100,6 @@ pub fn resolve_target(source: &str, target: &str) -> String {
     target.to_owned() + if target.ends_with('/') { get_file_name(source) } else { "" }
 }
 
-pub fn parse_size(text: &str) -> Result<u64, String> {
-    match text.trim().parse() {
-        Ok(ByteSize(byte_count)) => Ok(byte_count),
-        Err(_) => Err("expected a size such as 4096, 40KB or 1MiB".to_owned()),
-    }
-}
-
-pub fn parse_duration(text: &str) -> Result<Duration, String> {
-    match piecelog_proto::duration::parse_duration(text) {
-        Ok(duration) if duration <= MAX_DURATION => Ok(duration),
-        Ok(_) => Err("the duration exceeds the limit of 100 years".to_owned()),
-        Err(_) => Err("expected a duration such as 500ms, 30s or 72h".to_owned()),
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use clap::CommandFactory;
@@ -125,31 +109,5 @@ mod tests {
     #[test]
     fn command_definitions_are_consistent() {
         Arguments::command().debug_assert();
-    }
-
-    #[test]
-    fn sizes_accept_decimal_and_binary_units() {
-        for (text, expected) in [
-            ("4096", 4096),
-            ("40KB", 40_000),
-            ("1MiB", 1 << 20),
-            (" 1.5 gib ", 3 << 29),
-            ("4.1MB", 4_100_000),
-            ("9007199254740993", (1 << 53) + 1),
-        ] {
-            assert_eq!(parse_size(text), Ok(expected), "{text:?}");
-        }
-        for text in ["", "-1", "1XB", "1,5MB"] {
-            assert!(parse_size(text).is_err(), "{text:?}");
-        }
-    }
-
-    #[test]
-    fn durations_need_a_unit() {
-        assert_eq!(parse_duration("500ms"), Ok(Duration::from_millis(500)));
-        assert_eq!(parse_duration("72h"), Ok(Duration::from_secs(72 * 3600)));
-        for text in ["", "30", "-1s", "1000years"] {
-            assert!(parse_duration(text).is_err(), "{text:?}");
-        }
     }
 }

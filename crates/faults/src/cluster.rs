@@ -13,6 +13,7 @@ use piecelog_admin::{ClusterStatus, Health, collect_cluster_status};
 use piecelog_client::{Bytes, Client, ClientOptions, Environment};
 use piecelog_launcher::{ClusterOptions, TemporaryCluster};
 use piecelog_proto::cluster::{ClusterSettings, Redundancy, RetentionPolicy};
+use piecelog_proto::size::parse_size;
 use tokio::runtime::Runtime;
 
 use crate::child_process::run_command;
@@ -42,7 +43,7 @@ pub struct ClusterArguments {
     #[arg(long)]
     binary: Option<PathBuf>,
     /// Put each node on its own tmpfs of this size, which the full-disk faults need
-    #[arg(long)]
+    #[arg(long, value_parser = |text: &str| parse_size(text).map(ByteSize))]
     pub disk_size: Option<ByteSize>,
     /// Keep the nodes' logs and the histories in this directory
     #[arg(long)]

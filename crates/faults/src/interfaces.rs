@@ -8,6 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use clap::{Args, ValueEnum};
 use futures::future::try_join_all;
+use piecelog_proto::duration::parse_duration;
 use tempfile::TempDir;
 
 use crate::child_process::ChildProcess;
@@ -32,7 +33,7 @@ pub struct InterfaceArguments {
     #[arg(long, value_enum, value_delimiter = ',')]
     pub interfaces: Vec<InterfaceName>,
     /// The mean time between two kills or pauses of each mount and gateway
-    #[arg(long, default_value = "30s", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "30s", value_parser = parse_duration)]
     service_fault_interval: Duration,
     /// The Python recorder
     #[arg(long, default_value = concat!(env!("CARGO_MANIFEST_DIR"), "/recorder"))]

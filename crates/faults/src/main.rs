@@ -22,6 +22,7 @@ use std::time::Duration;
 
 use clap::Parser;
 use piecelog_check::CheckReport;
+use piecelog_proto::duration::parse_duration;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 /// As for `piecelog check`.
@@ -44,7 +45,7 @@ enum Command {
         #[arg(long)]
         config: Option<PathBuf>,
         /// The largest difference between the clocks of the recording machines, without a time server
-        #[arg(long, default_value = "100ms", value_parser = humantime::parse_duration)]
+        #[arg(long, default_value = "100ms", value_parser = parse_duration)]
         clock_skew: Duration,
         #[command(flatten)]
         time: clock::TimeArguments,
@@ -59,7 +60,7 @@ enum Command {
         /// The recorder's --clock
         #[arg(long)]
         clock: u32,
-        #[arg(long, value_parser = humantime::parse_duration)]
+        #[arg(long, value_parser = parse_duration)]
         duration: Duration,
         #[command(flatten)]
         time: clock::TimeArguments,

@@ -15,6 +15,7 @@ use piecelog_check::{
 };
 use piecelog_client::{Client, Environment};
 use piecelog_proto::cluster::ClusterSettings;
+use piecelog_proto::duration::parse_duration;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
 use crate::clock::{TimeArguments, TimeSource};
@@ -39,7 +40,7 @@ pub struct RecordArguments {
     /// A number that differs between the processes whose histories are checked together
     #[arg(long, default_value_t = 0)]
     pub clock: u32,
-    #[arg(long, default_value = "24h", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "24h", value_parser = parse_duration)]
     duration: Duration,
     #[arg(long, default_value_t = 4)]
     clients: usize,
@@ -47,10 +48,10 @@ pub struct RecordArguments {
     #[arg(long, default_value = "/check")]
     pub directory: String,
     /// The mean pause between two operations of a client
-    #[arg(long, default_value = "10ms", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "10ms", value_parser = parse_duration)]
     pub mean_pause: Duration,
     /// A short timeout produces unknown outcomes
-    #[arg(long, default_value = "500ms", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "500ms", value_parser = parse_duration)]
     pub operation_timeout: Duration,
     /// The piecelog executable, for mounts and gateways [default: the one beside this executable]
     #[arg(long)]

@@ -15,6 +15,7 @@ use clap::{Args, ValueEnum};
 use piecelog_check::{CheckReport, Entry};
 use piecelog_launcher::ClusterOptions;
 use piecelog_proto::cluster::REPLICA_COUNT;
+use piecelog_proto::duration::parse_duration;
 use rand::prelude::*;
 use rustix::process::Signal;
 
@@ -43,7 +44,7 @@ pub struct RunArguments {
     #[arg(long, default_value_t = 1)]
     rounds: u32,
     /// Each fault lasts for a random time up to this
-    #[arg(long, default_value = "12s", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "12s", value_parser = parse_duration)]
     max_fault_duration: Duration,
     /// Selects the order, the targets and the durations of the faults
     #[arg(long, default_value_t = 1)]

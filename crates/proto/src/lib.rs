@@ -27,6 +27,7 @@ pub mod reclamation;
 pub mod record;
 pub mod repair;
 pub mod shard;
+pub mod size;
 pub mod statistics;
 pub mod storage;
 pub mod usage;

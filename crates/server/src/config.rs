@@ -13,6 +13,7 @@ use piecelog_proto::cluster::{
     ClusterSettings, NodeInfo, NodeRoles, NodeState, REPLICA_COUNT, Redundancy, RetentionPolicy,
 };
 use piecelog_proto::duration::deserialize_duration;
+use piecelog_proto::size::deserialize_size;
 use piecelog_proto::{Result, format_error, require};
 use piecelog_rpc::{
     ClusterAccess, NodeCertificate, describe_toml_error, parse_private_toml, redact_secrets,
@@ -58,14 +59,18 @@ pub struct NodeConfig {
 #[serde(deny_unknown_fields)]
 pub struct Limits {
     /// The most space that pieces take on each disk. The default is the whole file system.
-    #[serde(serialize_with = "serialize_exact_limit")]
+    #[serde(default, serialize_with = "serialize_exact_limit")]
+    #[serde(deserialize_with = "deserialize_size")]
     pub disk_capacity: Option<ByteSize>,
     /// 0 leaves all compaction to the other nodes.
-    #[serde(serialize_with = "serialize_exact_limit")]
+    #[serde(default, serialize_with = "serialize_exact_limit")]
+    #[serde(deserialize_with = "deserialize_size")]
     pub compaction_rate: Option<ByteSize>,
-    #[serde(serialize_with = "serialize_exact_limit")]
+    #[serde(default, serialize_with = "serialize_exact_limit")]
+    #[serde(deserialize_with = "deserialize_size")]
     pub repair_rate: Option<ByteSize>,
-    #[serde(serialize_with = "serialize_exact_limit")]
+    #[serde(default, serialize_with = "serialize_exact_limit")]
+    #[serde(deserialize_with = "deserialize_size")]
     pub scrub_rate: Option<ByteSize>,
 }
 
@@ -92,7 +97,7 @@ pub struct InitialSettings {
     #[serde(serialize_with = "humantime_serde::serialize")]
     #[serde(deserialize_with = "deserialize_duration")]
     pub retention: Duration,
-    #[serde(serialize_with = "serialize_exact_size")]
+    #[serde(serialize_with = "serialize_exact_size", deserialize_with = "deserialize_size")]
     pub history_size: ByteSize,
     #[serde(serialize_with = "humantime_serde::serialize")]
     #[serde(deserialize_with = "deserialize_duration")]
@@ -101,7 +106,7 @@ pub struct InitialSettings {
     #[serde(deserialize_with = "deserialize_duration")]
     pub replacement_timeout: Duration,
     pub redundancy: Redundancy,
-    #[serde(serialize_with = "serialize_exact_size")]
+    #[serde(serialize_with = "serialize_exact_size", deserialize_with = "deserialize_size")]
     pub max_index_size: ByteSize,
 }
 

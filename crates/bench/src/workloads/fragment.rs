@@ -7,6 +7,7 @@ use anyhow::Context;
 use async_trait::async_trait;
 use clap::Args;
 use piecelog_proto::ByteRange;
+use piecelog_proto::duration::parse_duration;
 use serde::{Deserialize, Serialize};
 
 use super::{Layout, Workload};
@@ -32,7 +33,7 @@ pub struct Fragment {
     #[command(flatten)]
     durations: DurationArguments,
     /// How long to wait after the last write before counting the fragments of the whole file
-    #[arg(long, default_value = "0s", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "0s", value_parser = parse_duration)]
     idle_duration: Duration,
     /// The total number of writers
     #[arg(long, default_value = "128", value_parser = parse_count)]

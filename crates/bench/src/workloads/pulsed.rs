@@ -6,6 +6,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use clap::Args;
 use piecelog_proto::ByteRange;
+use piecelog_proto::duration::parse_duration;
 use serde::{Deserialize, Serialize};
 
 use super::{Layout, Workload};
@@ -24,7 +25,7 @@ const FILE_COUNT: u32 = 4;
 pub struct Pulsed {
     /// The silence before each step
     #[arg(long, default_value = "5s,20s,60s,10s,30s,15s", value_delimiter = ',')]
-    #[arg(value_parser = humantime::parse_duration)]
+    #[arg(value_parser = parse_duration)]
     pauses: Vec<Duration>,
     /// The total number of writers, each with one write in flight during a step
     #[arg(long, default_value = "64", value_parser = parse_count)]

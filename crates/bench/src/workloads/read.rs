@@ -9,6 +9,7 @@ use async_trait::async_trait;
 use clap::Args;
 use futures::future::join_all;
 use piecelog_proto::ByteRange;
+use piecelog_proto::duration::parse_duration;
 use rand::prelude::*;
 use serde::{Deserialize, Serialize};
 use tokio::task::JoinSet;
@@ -28,7 +29,7 @@ struct PinnedFile {
     #[arg(long, default_value = "1GiB", value_parser = parse_size)]
     file_size: u64,
     /// How long to wait after writing the file, for example while the page cache is dropped
-    #[arg(long, default_value = "0s", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "0s", value_parser = parse_duration)]
     delay: Duration,
     #[command(flatten)]
     durations: DurationArguments,
