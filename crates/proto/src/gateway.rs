@@ -9,7 +9,6 @@ use crate::{FileKey, Version, define_methods};
 
 define_methods! {
     1000, Reader: AddTimedPin => PinnedVersion;
-    1001, Reader: RecordServedVersion => Option<VersionKey>;
     1002, Reader: HasTimedPin => bool;
 }
 
@@ -34,21 +33,9 @@ pub struct AddTimedPin {
     pub duration: Duration,
 }
 
-/// Asks a log group whether a timed pin retains `version` for at least `duration`. Nodes know it
-/// from format version 3.
+/// Asks a log group whether a timed pin retains `version` for at least `duration`.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct HasTimedPin {
     pub version: VersionKey,
     pub duration: Duration,
-}
-
-/// Tells the root group that a URL is about to serve `version`. The response is the only version
-/// that the URL has ever served, or `None` if there may be several. Idempotent.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct RecordServedVersion {
-    /// The first 128 bits of a cryptographic hash.
-    pub url_digest: u128,
-    pub version: VersionKey,
-    /// Records nothing if the URL has served any version before.
-    pub only_if_first: bool,
 }

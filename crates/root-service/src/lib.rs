@@ -5,7 +5,6 @@
 mod administration;
 mod backups;
 mod controller;
-mod gateway_requests;
 mod idle_timers;
 mod intents;
 mod lease_checks;
@@ -15,7 +14,6 @@ mod machine;
 mod path_requests;
 mod removals;
 mod renamed_versions;
-mod served_urls;
 mod temporary_files;
 pub mod token;
 mod tokens;
@@ -112,7 +110,6 @@ impl RootService {
     pub fn register(self: &Arc<Self>, router: &mut Router) {
         self.register_path_requests(router);
         self.register_administration(router);
-        router.add_async_handler(self, Self::record_served_version);
         router.add_async_handler(self, Self::forward_call::<LookupPath>);
         router.add_async_handler(self, Self::forward_call::<RenewLease>);
     }

@@ -13,7 +13,6 @@ use piecelog_namespace::{
 use piecelog_proto::cluster::ClusterMap;
 use piecelog_proto::codec::{self, DecodeError};
 use piecelog_proto::control::FoundingRecord;
-use piecelog_proto::gateway::{RecordServedVersion, VersionKey};
 use piecelog_proto::membership::TokenInfo;
 use piecelog_proto::namespace::{Inode, InodeDetails};
 use piecelog_proto::repair::StorageCommand;
@@ -21,10 +20,10 @@ use piecelog_proto::{Epoch, FileKey, GroupId, MIN_FORMAT_VERSION, RpcError};
 use piecelog_raft::{SnapshotChunks, StateMachine};
 use piecelog_service::feature_level::FeatureLevels;
 use piecelog_service::lease_timeout::LeaseTimeouts;
+use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 
 use super::RootOptions;
-use super::served_urls::ServedUrls;
 use super::tokens::TokenRegistry;
 use crate::token::TokenClaims;
 
@@ -43,7 +42,9 @@ pub enum RootCommand {
     },
     /// Skips the numbers that commands lost with the majority may have used.
     RecoverFromMinority,
-    RecordServedVersion(RecordServedVersion),
+    /// Occurs only in logs of format 3 or earlier, and has no effect.
+    #[serde(skip_serializing)]
+    RecordServedVersion(IgnoredAny),
     RaiseFeatureLevel(u32),
     /// Like `RecoverFromMinority`, but first adopts the newest map that any node has.
     RecoverWithMap(Arc<ClusterMap>),
@@ -62,7 +63,6 @@ pub enum RootOutput {
     Progress(ChangeProgress),
     Epoch(Epoch),
     Claims(TokenClaims),
-    OnlyServedVersion(Option<VersionKey>),
 }
 
 /// Its large parts are shared or persistent, so a clone is cheap.
@@ -71,8 +71,6 @@ pub struct RootMachine {
     pub(crate) namespace: Namespace,
     pub membership: Membership,
     pub(crate) tokens: TokenRegistry,
-    #[serde(skip)]
-    pub(crate) served_urls: ServedUrls,
     #[serde(skip)]
     feature_level: u32,
     /// `None` below feature level 3.
@@ -90,8 +88,9 @@ pub struct RootMachine {
 enum SnapshotChunk {
     State(Box<RootMachine>),
     Inodes(Vec<(EntryKey, Inode)>),
-    UrlFilterWords(Vec<(u32, u64)>),
-    UrlVersions(Vec<(u128, VersionKey)>),
+    /// The gateway URLs that format 3 and earlier recorded, which are dropped.
+    #[serde(skip_serializing, alias = "UrlFilterWords")]
+    UrlVersions(IgnoredAny),
     /// Absent at level 0, when a host may be unable to decode it.
     FeatureLevel(u32),
     UndecidedFiles(Vec<(FileKey, UndecidedFile)>),
@@ -122,7 +121,6 @@ impl RootMachine {
             namespace: Namespace::new(options.max_result_count, founding.unix_ms),
             membership: Membership::new(founding.map.clone()),
             tokens: TokenRegistry::new(founding.unix_ms),
-            served_urls: ServedUrls::default(),
             feature_level: 0,
             lease_timeout: None,
             token_key_digest: None,
@@ -235,9 +233,7 @@ impl StateMachine for RootMachine {
                 self.skip_lost_commands();
                 RootOutput::Done
             }
-            RootCommand::RecordServedVersion(request) => {
-                RootOutput::OnlyServedVersion(self.served_urls.record_version(&request))
-            }
+            RootCommand::RecordServedVersion(_) => RootOutput::Done,
             RootCommand::SetLeaseTimeout(timeout) => {
                 self.lease_timeout = Some(timeout);
                 RootOutput::Done
@@ -272,9 +268,7 @@ impl StateMachine for RootMachine {
                 &self.namespace.replaced_files.undecided,
                 SnapshotChunk::UndecidedFiles,
             ))
-            .chain(split_map(&self.namespace.replaced_files.backups, SnapshotChunk::Backups))
-            .chain(split_map(&self.served_urls.filter_words, SnapshotChunk::UrlFilterWords))
-            .chain(split_map(&self.served_urls.only_versions, SnapshotChunk::UrlVersions));
+            .chain(split_map(&self.namespace.replaced_files.backups, SnapshotChunk::Backups));
         Box::new(chunks.map(|chunk| codec::encode(&chunk)))
     }
 
@@ -289,8 +283,7 @@ impl StateMachine for RootMachine {
                 self.namespace.replaced_files.undecided.extend(files)
             }
             SnapshotChunk::Backups(files) => self.namespace.replaced_files.backups.extend(files),
-            SnapshotChunk::UrlFilterWords(words) => self.served_urls.filter_words.extend(words),
-            SnapshotChunk::UrlVersions(urls) => self.served_urls.only_versions.extend(urls),
+            SnapshotChunk::UrlVersions(_) => {}
             SnapshotChunk::TokenKeyDigest(digest) => self.token_key_digest = Some(digest),
             SnapshotChunk::RetiredTokens(tokens) => self.retired_tokens.extend(tokens),
             SnapshotChunk::LeaseTimeout(timeout) => self.lease_timeout = Some(timeout),
@@ -319,7 +312,6 @@ mod tests {
     use piecelog_proto::publication::UntaggedFile;
 
     use super::*;
-    use crate::served_urls::tests::create_request;
 
     #[test]
     fn a_restored_token_key_restores_its_revocations() {
@@ -432,8 +424,7 @@ mod tests {
             let command = NamespaceCommand::ChangeIf { request, options, unix_ms: 2 };
             machine.apply(RootCommand::Namespace(command)).unwrap();
         }
-        machine.apply(RootCommand::RecordServedVersion(create_request(1, 1))).unwrap();
-        assert_eq!(machine.create_snapshot().count(), 5);
+        assert_eq!(machine.create_snapshot().count(), 3);
         machine.apply(RootCommand::RaiseFeatureLevel(1)).unwrap();
         let (expected, chunks) = (machine.clone(), machine.create_snapshot());
         machine.apply(RootCommand::RevokeTokens { name: "admin".into() }).unwrap();
@@ -442,7 +433,7 @@ mod tests {
         assert_eq!(restored.validate_snapshot(), Err("the root directory is missing".into()));
         chunks[1..].iter().for_each(|chunk| restored.restore_chunk(chunk).unwrap());
         assert_eq!(restored.validate_snapshot(), Ok(()));
-        assert_eq!(chunks.len(), 6);
+        assert_eq!(chunks.len(), 4);
         assert!(restored == expected && restored != machine);
     }
 }
