@@ -69,9 +69,12 @@ pub struct ClusterStatus {
 #[derive(Clone, Debug, Serialize)]
 pub struct SpaceStatus {
     /// One copy of the pieces to which a retained version refers, without their freed chunks.
-    pub retained_bytes: u64,
+    /// `None` while a log group has no leader that knows its share.
+    pub retained_bytes: Option<u64>,
     /// An estimate of one copy of the other stored pieces: dead, orphaned or not yet committed.
-    pub awaiting_reclamation_bytes: u64,
+    pub awaiting_reclamation_bytes: Option<u64>,
+    /// An estimate of one copy of all stored pieces.
+    pub unique_bytes: u64,
     /// All copies and shards of all pieces that have not been reclaimed.
     pub stored_bytes: u64,
     /// The size of all segment files.
@@ -256,7 +259,9 @@ impl SpaceStatus {
         groups: &[RaftGroupStatus],
         storage_groups: &[StorageGroupStatus],
     ) -> Self {
-        let retained_bytes = sum_logs(groups, |log| log.live_piece_bytes);
+        let log_groups = groups.iter().filter(|group| group.id != GroupId::ROOT);
+        let retained_bytes: Option<u64> =
+            log_groups.map(|group| group.log.as_ref()?.get_retained_bytes()).sum();
         let stored_bytes = sum_storage(nodes, |storage| storage.piece_bytes);
         let shard_bytes = nodes.iter().map(|node| node.shard_bytes).sum::<u64>().min(stored_bytes);
         let reporting_nodes = nodes.iter().filter(|node| node.storage.is_some());
@@ -275,7 +280,9 @@ impl SpaceStatus {
                 + estimate_unique_bytes(RedundancyScheme::CODED, shard_bytes);
         Self {
             retained_bytes,
-            awaiting_reclamation_bytes: unique_bytes.saturating_sub(retained_bytes),
+            awaiting_reclamation_bytes: retained_bytes
+                .map(|bytes| unique_bytes.saturating_sub(bytes)),
+            unique_bytes,
             stored_bytes,
             used_bytes: sum_storage(nodes, |storage| storage.used_bytes),
             free_bytes: sum_storage(nodes, |storage| storage.free_bytes),

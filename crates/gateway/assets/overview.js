@@ -113,7 +113,7 @@ function renderSpace(usage, { value: status, isStale }) {
   const hasLogs = status && !isStale && hasAllLogs(status);
   const formatSpace = (key, isKnown) => (isKnown ? formatSize(status.space[key]) : "unknown");
   const figures = createFigures([
-    ["Retained", formatSpace("retained_bytes", hasLogs)],
+    ["Retained", formatSpace("retained_bytes", hasLogs && status.space.retained_bytes !== null)],
     ["Stored with redundancy", formatSpace("stored_bytes", hasLogs && hasAllStorage(status))],
     ["Referenced by files", formatSize(countBytes(usage))],
   ]);

@@ -32,7 +32,6 @@ const CLUSTER_GAUGES: &[ClusterMetric] = &[
     }),
     ("files", "Files", |status| status.sum_logs(|log| log.file_count)),
     ("pins", "Pinned versions", |status| status.sum_logs(|log| log.pin_count)),
-    ("retained_bytes", "One copy of all retained versions", |status| status.space.retained_bytes),
     ("used_bytes", "Size of all segment files", |status| status.space.used_bytes),
     ("free_bytes", "Space available for pieces", |status| status.space.free_bytes),
     ("repair_backlog", "Missing copies and shards of pieces", |status| status.repair_backlog_count),
@@ -73,6 +72,10 @@ pub(crate) async fn serve_metrics(State(state): State<SharedState>) -> impl Into
 fn register_cluster_metrics(registry: &mut Registry, status: &ClusterStatus) {
     for &(name, help, get_value) in CLUSTER_GAUGES {
         registry.register(name, help, ConstGauge::new(get_value(status)));
+    }
+    if let Some(byte_count) = status.space.retained_bytes {
+        let help = "One copy of all retained versions";
+        registry.register("retained_bytes", help, ConstGauge::new(byte_count));
     }
     // A sum that lacks a group would look like a counter reset.
     if status.health != Health::Unavailable {

@@ -86,6 +86,11 @@ impl DeadChunkFinder {
         self.schedule.is_idle()
     }
 
+    /// Returns whether every block has been visited since the finder was created.
+    pub fn has_finished_sweep(&self) -> bool {
+        self.schedule.has_finished_sweep
+    }
+
     /// Returns the total length of the reported chunks of the live pieces. It visits those pieces.
     pub fn count_dead_bytes(&self) -> u64 {
         self.dead_sizes.values().copied().map(u64::from).sum()

@@ -23,7 +23,8 @@ pub(super) struct DeadChunkQueue {
     /// A reader has asked for a batch that was dropped.
     pub has_gap: bool,
     /// The total length of the chunks that this leader has reported, of the pieces that are live.
-    pub dead_bytes: u64,
+    /// `None` until the first sweep has finished.
+    pub dead_bytes: Option<u64>,
 }
 
 /// Prepares the argument of [`DeadChunkQueue::append_batches`].

@@ -88,11 +88,12 @@ impl LogGroup {
     pub fn get_status(&self) -> LogGroupStatus {
         let is_leader = self.replica.get_leadership().is_leading;
         let backlog = is_leader.then(|| self.scheduler.get_backlog());
-        let dead_bytes = self.dead_chunks.lock().as_ref().map_or(0, |queue| queue.dead_bytes);
+        let dead_bytes = self.dead_chunks.lock().as_ref().and_then(|queue| queue.dead_bytes);
         let status = self.replica.read_state().get_status();
         LogGroupStatus {
             is_leader,
-            live_piece_bytes: status.live_piece_bytes.saturating_sub(dead_bytes),
+            live_piece_bytes: status.live_piece_bytes.saturating_sub(dead_bytes.unwrap_or(0)),
+            omits_freed_chunks: dead_bytes.is_some(),
             compaction_backlog: backlog.unwrap_or_default(),
             ..status
         }

@@ -63,7 +63,7 @@ impl LogGroup {
         let block_bytes = self.replica.read_state().options().block_bytes;
         let mut finder = DeadChunkFinder::new(block_bytes, CHUNK_BYTES as u32);
         let mut next_sweep_time = Instant::now() + environment.add_jitter(SWEEP_INTERVAL);
-        let mut dead_bytes = 0;
+        let mut dead_bytes = None;
         loop {
             let (start_time, changes) = (Instant::now(), std::mem::take(&mut *collected.lock()));
             let mut batches = Vec::new();
@@ -71,7 +71,8 @@ impl LogGroup {
                 let snapshot = self.replica.read_state().create_index_snapshot();
                 let run_round = move || {
                     let batches = split_batches(finder.find_dead_chunks(&snapshot, changes));
-                    (batches, finder.count_dead_bytes(), finder)
+                    let dead_bytes = finder.has_finished_sweep().then(|| finder.count_dead_bytes());
+                    (batches, dead_bytes, finder)
                 };
                 (batches, dead_bytes, finder) = environment.run_blocking(run_round).await;
             }
@@ -86,7 +87,7 @@ impl LogGroup {
     }
 
     /// Returns whether a reader has had a gap since the last call.
-    fn publish_batches(&self, batches: Vec<Vec<DeadChunks>>, dead_bytes: u64) -> bool {
+    fn publish_batches(&self, batches: Vec<Vec<DeadChunks>>, dead_bytes: Option<u64>) -> bool {
         let mut guard = self.dead_chunks.lock();
         let queue = guard.as_mut().expect("a leader has a queue");
         queue.dead_bytes = dead_bytes;

@@ -310,8 +310,10 @@ pub struct LogGroupStatus {
     pub lease_count: u64,
     pub pin_count: u64,
     pub live_piece_count: u64,
-    /// The leader omits the dead chunks of these pieces, which only it knows.
     pub live_piece_bytes: u64,
+    /// Whether `live_piece_bytes` omits all freed chunks, which only a leader knows that has
+    /// finished its first sweep. Otherwise it is an upper bound.
+    pub omits_freed_chunks: bool,
     pub index_bytes: u64,
     /// What counts toward the limit of the index.
     pub charged_index_bytes: u64,
@@ -324,6 +326,13 @@ pub struct LogGroupStatus {
     pub busy_files: Vec<FileActivity>,
     /// Only the leader knows it.
     pub compaction_backlog: CompactionBacklog,
+}
+
+impl LogGroupStatus {
+    /// Returns the size of one copy of the retained data, if this replica knows it.
+    pub fn get_retained_bytes(&self) -> Option<u64> {
+        self.omits_freed_chunks.then_some(self.live_piece_bytes)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -112,7 +112,7 @@ fn format_raft_groups(groups: &[RaftGroupStatus]) -> String {
             group.log.as_ref().map_or_else(Default::default, |log| {
                 let [files, leases, pins] =
                     [log.file_count, log.lease_count, log.pin_count].map(|count| count.to_string());
-                [files, leases, pins, format_size(log.live_piece_bytes)]
+                [files, leases, pins, format_known_size(log.get_retained_bytes())]
             });
         [name, leader, group.term.to_string(), members, files, leases, pins, retained]
     });
@@ -121,14 +121,18 @@ fn format_raft_groups(groups: &[RaftGroupStatus]) -> String {
     format_table(headers, rows)
 }
 
+fn format_known_size(byte_count: Option<u64>) -> String {
+    byte_count.map_or_else(|| "unknown".to_owned(), format_size)
+}
+
 fn format_totals(status: &ClusterStatus) -> String {
     let space = &status.space;
     format!(
         "Data:    {} retained, {} awaiting reclamation (one copy)\n\
          Disks:   {} used, {} free, in {} storage groups ({} coded)\n\
          Backlog: {} pieces to repair, {} to compact",
-        format_size(space.retained_bytes),
-        format_size(space.awaiting_reclamation_bytes),
+        format_known_size(space.retained_bytes),
+        format_known_size(space.awaiting_reclamation_bytes),
         format_size(space.used_bytes),
         format_size(space.free_bytes),
         status.storage_groups.len(),

@@ -27,6 +27,7 @@ pub(super) struct Schedule {
     /// The next block of the running sweep.
     sweep_cursor: Option<BlockKey>,
     pub is_sweep_requested: bool,
+    pub has_finished_sweep: bool,
 }
 
 impl Schedule {
@@ -78,6 +79,7 @@ impl Schedule {
         }
         self.sweep_cursor =
             self.sweep_cursor.and_then(|start| sweep_blocks(snapshot, start, &mut visits));
+        self.has_finished_sweep |= self.sweep_cursor.is_none();
         visits
     }
 }

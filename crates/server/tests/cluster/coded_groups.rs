@@ -209,7 +209,10 @@ fn the_status_counts_the_shards_of_an_orphan_once() {
         assert_eq!(status.health, Health::Healthy);
         // A last stripe within one chunk is stored three times, so the estimate counts it twice.
         let tail_bytes = FILE_BYTES / PIECE_BYTES * (PIECE_BYTES % (16 << 10));
-        assert_eq!(status.space.awaiting_reclamation_bytes as usize, (2 << 20) + tail_bytes);
+        assert_eq!(
+            status.space.awaiting_reclamation_bytes.unwrap() as usize,
+            (2 << 20) + tail_bytes
+        );
     });
 }
 

@@ -135,7 +135,8 @@ fn the_status_counts_no_freed_chunks() {
         assert_stored_mib(cluster, 8).await;
         let status = collect_cluster_status(client).await;
         let history_bytes = collect_data_usage(client, &status).await.total.history_bytes;
-        let sizes_mib = [status.space.retained_bytes, history_bytes].map(|size| size >> 20);
+        let sizes_mib =
+            [status.space.retained_bytes.unwrap(), history_bytes].map(|size| size >> 20);
         assert_eq!(sizes_mib, [8, 0], "freed chunks count as retained");
     });
 }
@@ -147,10 +148,10 @@ fn the_status_follows_freed_chunks_through_a_tag_a_restart_and_a_removal() {
         sleep(RETENTION + RELEASE_DELAY).await;
         let status = collect_cluster_status(client).await;
         let usage = collect_data_usage(client, &status).await.total;
-        let retained_bytes = status.space.retained_bytes;
+        let retained_bytes = status.space.retained_bytes.unwrap();
         let sizes = [retained_bytes, usage.visible_bytes, usage.history_bytes, usage.tagged_bytes];
         assert_eq!(sizes.map(|size| size >> 20), expected_mib);
-        assert_eq!(status.space.awaiting_reclamation_bytes >> 20, 0);
+        assert_eq!(status.space.awaiting_reclamation_bytes.unwrap() >> 20, 0);
     }
 
     run_cluster(3, async |cluster, client| {
@@ -172,9 +173,7 @@ fn the_status_follows_freed_chunks_through_a_tag_a_restart_and_a_removal() {
     });
 }
 
-/// Known issue: only a leader that has finished its sweep knows the freed chunks.
 #[test]
-#[should_panic(expected = "freed chunks count as retained")]
 fn the_status_counts_no_freed_chunks_during_a_failover() {
     run_cluster(3, async |cluster, client| {
         let mut model = ModeledFile::create(client, 8 * MIB).await;
@@ -182,12 +181,18 @@ fn the_status_counts_no_freed_chunks_during_a_failover() {
             model.write_range(index * MIB, MIB / 2).await.unwrap();
         }
         sleep(RETENTION + RELEASE_DELAY).await;
-        assert_eq!(collect_cluster_status(client).await.space.retained_bytes >> 20, 8);
+        let get_retained_mib = async || {
+            collect_cluster_status(client).await.space.retained_bytes.map(|size| size >> 20)
+        };
         for index in 0..3 {
+            assert_eq!(get_retained_mib().await, Some(8));
             cluster.cut_power(index);
             for _ in 0..200 {
-                let retained_mib = collect_cluster_status(client).await.space.retained_bytes >> 20;
-                assert!(retained_mib <= 8, "freed chunks count as retained: {retained_mib} MiB");
+                let retained_mib = get_retained_mib().await;
+                assert!(
+                    matches!(retained_mib, None | Some(8)),
+                    "{retained_mib:?} MiB are retained"
+                );
                 sleep(Duration::from_millis(10)).await;
             }
             cluster.start_nodes([index]).await;

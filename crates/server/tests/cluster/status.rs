@@ -195,12 +195,13 @@ fn the_estimate_of_dead_data_includes_the_copies_of_a_down_node() {
         let file = client.create("/file", false).await.unwrap();
         file.append(vec![1; 300_000].into()).await.unwrap();
         sleep(Duration::from_secs(5)).await;
-        // Without log nodes, no piece counts as retained.
         (0..LOG_NODE_COUNT).for_each(|index| cluster.cut_power(index));
-        let expected = collect_cluster_status(client).await.space.awaiting_reclamation_bytes;
+        let space = collect_cluster_status(client).await.space;
+        assert_eq!((space.retained_bytes, space.awaiting_reclamation_bytes), (None, None));
+        let expected = space.unique_bytes;
         assert!(expected >= 300_000);
         cluster.cut_power(3);
-        assert_eq!(collect_cluster_status(client).await.space.awaiting_reclamation_bytes, expected);
+        assert_eq!(collect_cluster_status(client).await.space.unique_bytes, expected);
     });
 }
 
