@@ -2,7 +2,6 @@
 
 PREFIX ?= /usr/local
 PROFILE ?= release
-CFLAGS ?= -O2
 FFLAGS ?= -O2
 CARGO_TARGET_DIR ?= ../target
 ifeq ($(origin FC),default)
@@ -11,7 +10,8 @@ endif
 
 BUILD_DIRECTORY := $(CARGO_TARGET_DIR)/$(PROFILE:dev=debug)
 VERSION := $(lastword $(subst @, ,$(shell cargo pkgid piecelog-c)))
-FORTRAN_MODULES := piecelog_arrays piecelog_c piecelog
+# Each compiler and set of flags has its own modules.
+FORTRAN_DIRECTORY := $(BUILD_DIRECTORY)/fortran-$(firstword $(shell echo '$(FC) $(FFLAGS)' | cksum))
 TARGET := $(DESTDIR)$(PREFIX)
 EXPAND_TEMPLATE := sed -e 's|@PREFIX@|$(abspath $(PREFIX))|' -e 's|@VERSION@|$(VERSION)|'
 
@@ -26,11 +26,14 @@ install: library
 	install $(BUILD_DIRECTORY)/libpiecelog_c.so $(TARGET)/lib/libpiecelog.so
 	$(EXPAND_TEMPLATE) c/piecelog.pc.in > $(TARGET)/lib/pkgconfig/piecelog.pc
 
-install-fortran: install
-	install -d $(BUILD_DIRECTORY)/fortran $(TARGET)/include/piecelog
-	cd $(BUILD_DIRECTORY)/fortran && \
-		$(CC) $(CFLAGS) -fPIC -c $(CURDIR)/fortran/array_layout.c && \
-		$(FC) $(FFLAGS) -fPIC -c $(FORTRAN_MODULES:%=$(CURDIR)/fortran/%.f90)
-	$(AR) rcs $(TARGET)/lib/libpiecelog_fortran.a $(BUILD_DIRECTORY)/fortran/*.o
-	install -m 644 $(BUILD_DIRECTORY)/fortran/*.mod $(TARGET)/include/piecelog
+$(FORTRAN_DIRECTORY)/libpiecelog_fortran.a: fortran/piecelog_c.f90 fortran/piecelog.f90.in fortran/expand_arrays.awk
+	install -d $(@D)
+	awk -f fortran/expand_arrays.awk fortran/piecelog.f90.in > $(@D)/piecelog.f90
+	cd $(@D) && $(FC) $(FFLAGS) -fPIC -c $(CURDIR)/fortran/piecelog_c.f90 piecelog.f90
+	$(AR) rcs $@ $(@D)/*.o
+
+install-fortran: install $(FORTRAN_DIRECTORY)/libpiecelog_fortran.a
+	install -d $(TARGET)/include/piecelog
+	install -m 644 $(FORTRAN_DIRECTORY)/libpiecelog_fortran.a $(TARGET)/lib
+	install -m 644 $(FORTRAN_DIRECTORY)/*.mod $(TARGET)/include/piecelog
 	$(EXPAND_TEMPLATE) fortran/piecelog-fortran.pc.in > $(TARGET)/lib/pkgconfig/piecelog-fortran.pc

@@ -1,4 +1,4 @@
-//! Support for the Fortran module, which accepts arrays of any type and rank.
+//! Support for the Fortran module.
 
 use std::ffi::c_void;
 
@@ -12,7 +12,8 @@ pub struct ArrayDescriptor {
     element_bytes: usize,
 }
 
-/// Returns the element size of an assumed-type array, which Fortran itself cannot query.
+/// Returns the element size of an assumed-type array. The Fortran module is a static library, and
+/// programs that were linked with its earlier releases call this function.
 ///
 /// cbindgen:ignore
 #[unsafe(no_mangle)]

@@ -1,16 +1,12 @@
 !> Passes noncontiguous arrays to every procedure that takes data.
 program test_layouts
-  use, intrinsic :: iso_fortran_env, only: int16, int64
+  use, intrinsic :: iso_fortran_env, only: int8, int16, int64
   use piecelog
   implicit none
 
   type :: cell
     integer(int16) :: mask = -1
     integer :: level = -1
-  end type
-
-  type, extends(cell) :: moist_cell
-    integer :: humidity = -1
   end type
 
   type :: column_view
@@ -34,8 +30,10 @@ program test_layouts
   call test_empty_arrays(command_argument_count() - 1)
   call test_derived_types()
   call test_polymorphic_arrays()
+  call test_allocatable_arrays()
+  call test_character_arrays()
+  call test_zero_based_section(INTERIOR_VALUES)
   print *, "passed"
-  call write_assumed_size(INTERIOR_VALUES)
 
 contains
 
@@ -133,15 +131,17 @@ contains
     call check_and_clear([1, 2, 3], "pointer to a component")
   end subroutine
 
-  subroutine write_assumed_size(values)
-    integer, intent(in) :: values(*)
-    call file%write(ZERO, values)
+  subroutine test_zero_based_section(values)
+    integer, intent(in) :: values(0:*)
+    call file%write(ZERO, values(0:3))
+    call check_and_clear(INTERIOR_VALUES, "section of an assumed-size array")
   end subroutine
 
   subroutine test_empty_arrays(element_count)
     integer, intent(in) :: element_count
-    integer :: values(3), grid(3, 3), halo(-2:-1)
+    integer :: values(3), grid(3, 3), halo(-2:-1), stat
     integer, allocatable :: matches(:)
+    type(cell) :: cells(3)
     values = 1
     grid = 1
     matches = pack(values, values > 1)
@@ -152,6 +152,17 @@ contains
     call file%append(grid(:, 1:element_count))
     call file%append(grid(1:element_count, :) + 1)
     call file%append(grid(1:element_count, 1:element_count) + 1)
+    call file%append(values(2:element_count))
+    call file%append(values(3:element_count))
+    call file%append(values(1:element_count) + 1)
+    call file%append(values(matches))
+    call file%append(pack(values, values > 1))
+    call file%append(grid(:, 1:element_count) + 1)
+    call file%append(grid(3:element_count, 3:element_count))
+    call file%append(cells(1:element_count)%level)
+    call file%read(ZERO, values(2:element_count))
+    call file%writev([ZERO], [ZERO], pack(values, values > 1), stat=stat)
+    call check_condition(stat == PIECELOG_STATUS_OK, "empty writev")
     call check_and_clear([integer ::], "empty arrays")
     halo = [1, 2]
     call file%append(halo)
@@ -159,53 +170,56 @@ contains
   end subroutine
 
   subroutine test_derived_types()
-    type(cell), allocatable :: cells(:), grid(:, :)
-    type(piecelog_file_status) :: status
+    type(cell) :: cells(4), actual(4)
+    integer(int8) :: bytes(size(cells)*storage_size(cells)/8)
     cells = [(cell(0, index), index=1, 4)]
-    grid = reshape(cells, [2, 2])
-    call file%append(cells)
-    call file%append(cells(1:4:2))
-    call file%append(grid)
-    call file%append(transpose(grid))
-    call file%append(pack(cells, cells%level > 2))
-    call file%append(spread(cells, 1, 2))
-    call file%stat(status)
-    call check_condition(status%size == 24*8, "derived types")
+    call file%append(transfer(cells, [0_int8]))
+    call file%read(ZERO, bytes)
+    actual = transfer(bytes, actual)
+    call check_condition(all(actual%level == cells%level), "transfer of a derived type")
     call file%truncate(ZERO)
   end subroutine
 
-  !> Each call must either transfer whole elements, or fail and change nothing.
   subroutine test_polymorphic_arrays()
-    class(cell), allocatable :: cells(:)
     class(*), pointer :: field(:)
     integer, target :: memory(8)
-    type(piecelog_file_status) :: status
-    integer :: stat
-    allocate (moist_cell :: cells(6))
-    call file%write(ZERO, cells, stat=stat)
-    call file%stat(status)
-    call check_condition(status%size == merge(0, 72, is_refused(stat)), "extended type")
-    select type (cells)
-    type is (moist_cell)
-      call file%write(ZERO, cells)
+    memory = [(index, index=1, 8)]
+    field => memory(1:7:2)
+    select type (field)
+    type is (integer)
+      call file%write(ZERO, field)
+      call file%read(4_int64, field(1:2))
     end select
-    call file%stat(status)
-    call check_condition(status%size == 72, "select type")
-    call file%write(ZERO, [(index, index=1, 8)])
-    field => memory(1:4)
-    memory = 0
-    call file%read(ZERO, field, stat=stat)
-    call check_condition(count(memory /= 0) == merge(0, 4, is_refused(stat)), "class(*)")
-    memory = 0
-    call file%read(ZERO, field(1:2), stat=stat)
-    call check_condition(count(memory /= 0) == merge(0, 2, is_refused(stat)), "class(*) section")
-    call file%truncate(ZERO)
+    call check_condition(all(memory == [3, 2, 5, 4, 5, 6, 7, 8]), "read under select type")
+    call check_and_clear([1, 3, 5, 7], "select type")
   end subroutine
 
-  logical function is_refused(stat)
-    integer, intent(in) :: stat
-    is_refused = stat == PIECELOG_STATUS_INVALID_ARGUMENT
-  end function
+  subroutine test_allocatable_arrays()
+    integer, allocatable :: grid(:, :)
+    grid = reshape(INTERIOR_VALUES, [2, 2])
+    call file%append(grid)
+    call file%append(grid(2, :))
+    call file%append(spread(grid(:, 1), 1, 2))
+    call check_and_clear([INTERIOR_VALUES, 7, 11, 6, 6, 7, 7], "allocatable array")
+  end subroutine
+
+  subroutine test_character_arrays()
+    character(3) :: names(3)
+    character(:), allocatable :: labels(:)
+    character(32) :: actual(1)
+    integer(int64) :: byte_count
+    names = ["abc", "def", "ghi"]
+    labels = ["jk", "lm", "no"]
+    call file%append(names(3:1:-2))
+    call file%append(names(:)(2:2))
+    call file%append(labels(::2))
+    call file%append([""])
+    call file%read(ZERO, actual, byte_count=byte_count)
+    call check_condition(actual(1)(:byte_count) == "ghiabcbehjkno", "characters")
+    call file%read(3_int64, names(3:1:-2))
+    call check_condition(all(names == ["beh", "def", "abc"]), "read of characters")
+    call file%truncate(ZERO)
+  end subroutine
 
   !> Checks the whole content of the file, and then empties it.
   subroutine check_and_clear(expected, description)

@@ -1,3 +1,4 @@
+import subprocess
 from pathlib import Path
 
 import pytest
@@ -18,8 +19,7 @@ def test_noncontiguous_arguments(run_program, directory, optimization):
     compiler_command = ["gfortran", "-std=f2018", optimization]
     result = run_program(compiler_command, source, "piecelog-fortran", f"{directory}/grid")
     assert result.stdout.strip() == "passed", result.stderr
-    assert result.returncode == 1
-    assert "assumed-size" in result.stderr
+    assert result.returncode == 0
 
 
 def append_argument(run_program, tmp_path, directory, argument):
@@ -30,6 +30,7 @@ def append_argument(run_program, tmp_path, directory, argument):
         contains
         subroutine append_argument(values)
           use iso_c_binding
+          use iso_fortran_env
           use piecelog
           type :: cell
             integer :: level = 1, flags(2) = 0
@@ -65,26 +66,34 @@ def append_argument(run_program, tmp_path, directory, argument):
     return result.stdout.strip()
 
 
-def test_zero_based_assumed_size_array_is_rejected(run_program, tmp_path, directory):
-    assert append_argument(run_program, tmp_path, directory, "values") == "3 0"
-
-
-@pytest.mark.parametrize("argument", ["levels", "levels(2:3)"])
-def test_polymorphic_pointer_to_a_component_is_rejected(run_program, tmp_path, directory, argument):
-    assert append_argument(run_program, tmp_path, directory, argument) == "3 0"
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="gfortran 12 describes it like another argument"
-)
 @pytest.mark.parametrize(
-    ("argument", "expected_outputs"),
+    "argument", ["values", "levels", "levels(2:3)", "tops", "cells", "[addresses]", "values(0)"]
+)
+def test_ambiguous_argument_does_not_compile(run_program, tmp_path, directory, capfd, argument):
+    with pytest.raises(subprocess.CalledProcessError):
+        append_argument(run_program, tmp_path, directory, argument)
+    expected = "assumed-size array" if argument == "values" else "no matching specific binding"
+    assert expected in capfd.readouterr().err.replace("assumed size", "assumed-size")
+
+
+@pytest.mark.parametrize(
+    ("argument", "expected_size"),
     [
-        ("values(3:command_argument_count() + 1)", ["0 0"]),
-        ("pack(values(0:2), values(0:2) > 3)", ["0 0"]),
-        ("[addresses]", ["0 24"]),
-        ("tops", ["3 0", "0 48"]),
+        ("values(3:command_argument_count() + 1)", 0),
+        ("pack(values(0:2), values(0:2) > 3)", 0),
+        ("columns%top%level", 12),
+        ("transfer(addresses, [0_int8])", 24),
+        ("reshape(values(0:2), [1, 1, 1, 1, 1, 3, 1])", 12),
+        ("int(values(0:2), int16)", 6),
+        ("int(values(0:2), int64)", 24),
+        ("real(values(0:2))", 12),
+        ("real(values(0:2), real64)", 24),
+        ("real(values(0:2), real128)", 48),
+        ("cmplx(values(0:2))", 24),
+        ("cmplx(values(0:2), kind=real64)", 48),
+        ("values(0:2) > 1", 12),
+        ("logical(values(0:2) > 1, c_bool)", 3),
     ],
 )
-def test_ambiguous_argument(run_program, tmp_path, directory, argument, expected_outputs):
-    assert append_argument(run_program, tmp_path, directory, argument) in expected_outputs
+def test_size_of_an_argument(run_program, tmp_path, directory, argument, expected_size):
+    assert append_argument(run_program, tmp_path, directory, argument) == f"0 {expected_size}"
