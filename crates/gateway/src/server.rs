@@ -147,32 +147,50 @@ fn close_unauthenticated(connections: impl Iterator<Item = (Arc<Connection>, Abo
 }
 
 /// HTTP/1.0, with which nginx forwards requests, ends a body of unknown length by closing the
-/// connection. Such a connection is reset after an error, and every connection if the process ends,
-/// so that no client takes a truncated body for the whole file.
+/// connection. So that no client takes a truncated body for the whole file, such a connection is
+/// reset unless it ends without an error, and the kernel resets all if the process is killed.
+struct ResettingStream {
+    stream: TcpStream,
+    needs_reset: AtomicBool,
+}
+
+impl ResettingStream {
+    fn new(stream: TcpStream) -> Result<Self> {
+        SockRef::from(&stream).set_linger(Some(Duration::ZERO))?;
+        Ok(Self { stream, needs_reset: AtomicBool::new(false) })
+    }
+}
+
+impl Drop for ResettingStream {
+    fn drop(&mut self) {
+        if !*self.needs_reset.get_mut() {
+            _ = SockRef::from(&self.stream).set_linger(None);
+        }
+    }
+}
+
 async fn serve_connection(
-    mut stream: TcpStream,
+    stream: TcpStream,
     acceptor: Option<TlsAcceptor>,
     service: ConnectionService,
 ) -> Result<()> {
     stream.set_nodelay(true)?;
     SockRef::from(&stream).set_tcp_user_timeout(Some(SEND_TIMEOUT))?;
-    SockRef::from(&stream).set_linger(Some(Duration::ZERO))?;
-    let (service, is_http_10) = (TowerToHyperService::new(service), AtomicBool::new(false));
+    let ResettingStream { stream, needs_reset } = &mut ResettingStream::new(stream)?;
+    let service = TowerToHyperService::new(service);
     let service = service_fn(|request| {
-        is_http_10.store(request.version() == Version::HTTP_10, Ordering::Relaxed);
+        needs_reset.store(request.version() == Version::HTTP_10, Ordering::Relaxed);
         service.call(request)
     });
     let mut http = http1::Builder::new();
     http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT).title_case_headers(true);
-    let result = match acceptor {
-        None => http.serve_connection(TokioIo::new(&mut stream), service).await,
+    match acceptor {
+        None => http.serve_connection(TokioIo::new(stream), service).await?,
         Some(acceptor) => {
-            let stream = timeout(HANDSHAKE_TIMEOUT, acceptor.accept(&mut stream)).await??;
-            http.serve_connection(TokioIo::new(stream), service).await
+            let stream = timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream)).await??;
+            http.serve_connection(TokioIo::new(stream), service).await?;
         }
-    };
-    if result.is_ok() || !is_http_10.load(Ordering::Relaxed) {
-        SockRef::from(&stream).set_linger(None)?;
     }
-    Ok(result?)
+    needs_reset.store(false, Ordering::Relaxed);
+    Ok(())
 }
