@@ -22,8 +22,11 @@ Each entry has a problem, the options with their numbers, and the choice.
 - [Detours to an unreachable leader](decisions/detours.md)
 - [Erasure coding: the code and the client](decisions/erasure-coding.md)
 - [Encoding, transport and the injected platform](decisions/foundations.md)
+- [Fortran takes typed arrays](decisions/fortran-typed-arrays.md)
+- [An fsspec writer that is closed during an exception](decisions/fsspec-close-during-exception.md)
 - [fsspec: moves, patterns and readable writers](decisions/fsspec-paths-and-writers.md)
 - [Keeping HTTP range readers on one version](decisions/gateway.md)
+- [Ranges need an immutable URL](decisions/immutable-range-urls.md)
 - [Who may use a lease](decisions/lease-ownership.md)
 - [Starting and finding the processes of a local cluster](decisions/local-cluster.md)
 - [The log's reserve on a full disk](decisions/log-reserve.md)
