@@ -1,7 +1,6 @@
 //! What the replicas of one host share, and the handlers that route requests to them.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,7 +17,7 @@ use tokio::time::Instant;
 use crate::RaftOptions;
 use crate::driver::Event;
 use crate::message::{Envelope, FetchSnapshotFrame};
-use crate::snapshot::{SnapshotDirectory, SnapshotFile};
+use crate::snapshot::SnapshotDirectory;
 use crate::wal::WriteAheadLog;
 
 /// A driver publishes its status at every tick, so an older one means that it hangs.
@@ -51,7 +50,6 @@ pub(crate) struct DriverHandle {
     pub events: mpsc::UnboundedSender<Event>,
     /// The last published status, and its time.
     pub status: Mutex<(ReplicaStatus, Instant)>,
-    pub snapshot_file: Mutex<Option<SnapshotFile>>,
 }
 
 impl DriverHandle {
@@ -107,13 +105,13 @@ impl HostContext {
             RpcError::Refused(format!("group {group} has no snapshot at index {snapshot_index}"))
         };
         let driver = self.drivers.read().get(&group).cloned().ok_or_else(describe_absence)?;
-        let file = driver.snapshot_file.lock().clone();
-        let file = file.filter(|file| file.metadata.position.index == snapshot_index);
-        file.ok_or_else(describe_absence)?.read_frame(offset).await.map_err(|error: io::Error| {
+        let frame = self.snapshots.read_frame(group, snapshot_index, offset).await;
+        let frame = frame.map_err(|error| {
             tracing::warn!(%group, %error, "replacing an unreadable snapshot");
             driver.send_event(Event::SnapshotUnreadable);
             RpcError::Refused(error.to_string())
-        })
+        })?;
+        frame.ok_or_else(describe_absence)
     }
 }
 
@@ -129,7 +127,6 @@ mod tests {
             envelopes: mpsc::channel(1).0,
             events: mpsc::unbounded_channel().0,
             status: Mutex::new((status, Instant::now())),
-            snapshot_file: Mutex::default(),
         };
         assert!(driver.report_status().is_caught_up);
         tokio::time::sleep(2 * MAX_STATUS_AGE).await;

@@ -126,7 +126,6 @@ pub(crate) async fn start_replica<S: StateMachine>(
         envelopes: envelope_sender,
         events: event_sender,
         status: Mutex::new((ReplicaStatus::default(), Instant::now())),
-        snapshot_file: Mutex::default(),
     });
     let mut driver = Driver::new(host.clone(), witness, group, handle.clone(), initial);
     driver.dispatch_committed_entries();

@@ -6,8 +6,6 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use piecelog_runtime::is_out_of_resources;
-
 use crate::context::HostContext;
 use crate::driver::Event;
 
@@ -48,17 +46,9 @@ pub(crate) async fn verify_files(host: &HostContext, depth: VerificationDepth) -
         VerificationDepth::Content => host.wal.find_sentinel_change().await,
     };
     let mut damaged_paths = host.wal.verify_segments(depth).await;
-    let groups = Vec::from_iter(host.drivers.read().keys().copied());
-    for group in groups {
-        let find_snapshot = || {
-            let driver = host.drivers.read().get(&group).cloned()?;
-            driver.snapshot_file.lock().is_some().then(|| driver.clone())
-        };
-        let Some(driver) = find_snapshot() else { continue };
-        if let Err(error) = host.snapshots.verify_snapshot(group, depth).await
-            && !is_out_of_resources(&error)
-            && find_snapshot().is_some_and(|current| Arc::ptr_eq(&current, &driver))
-        {
+    let drivers = host.drivers.read().clone();
+    for (group, driver) in drivers {
+        if let Err(error) = host.snapshots.verify_snapshot(group, depth).await {
             tracing::warn!(%group, %error, "replacing a damaged snapshot");
             driver.send_event(Event::SnapshotUnreadable);
             damaged_paths.push(host.snapshots.build_snapshot_path(group));

@@ -5,18 +5,22 @@
 //! must not overlap.
 
 mod frame;
+mod replacement;
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use piecelog_proto::{FIRST_FORMAT_VERSION, GroupId, codec};
-use piecelog_runtime::{Environment, File, OpenMode};
+use piecelog_runtime::{Environment, File, OpenMode, is_out_of_resources};
 use raft::eraftpb::Snapshot;
 use serde::{Deserialize, Serialize};
+use tokio::sync::Mutex;
 
 use self::frame::{EMPTY_FRAME_BYTES, Frame, FrameKind, encode_chunk, encode_frame, read_chunk};
+use self::replacement::{PARTIAL_SUFFIX, PREVIOUS_SUFFIX, SPARE_SUFFIX};
 use crate::log::LogPosition;
 use crate::membership::Membership;
 use crate::scrub::VerificationDepth;
@@ -24,7 +28,6 @@ use crate::{RaftOptions, SnapshotChunks, StateMachine};
 
 const MAGIC: [u8; 8] = *b"PLSNAPSH";
 const SNAPSHOT_SUFFIX: &str = ".snapshot";
-const PARTIAL_SUFFIX: &str = ".partial";
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct SnapshotMetadata {
@@ -74,10 +77,16 @@ pub(crate) struct SnapshotFile {
     file: Arc<dyn File>,
 }
 
-impl SnapshotFile {
-    /// Returns the verified encoding of the frame at `offset`.
-    pub async fn read_frame(&self, offset: u64) -> io::Result<Bytes> {
-        Ok(Frame::read(&*self.file, offset).await?.as_bytes().clone())
+/// The file that has the name of a group's snapshot.
+struct PublishedFile {
+    snapshot: SnapshotFile,
+    /// A damaged file may have a bad sector, so it does not become the spare file.
+    is_damaged: bool,
+}
+
+impl PublishedFile {
+    fn new(snapshot: &SnapshotFile) -> Self {
+        Self { snapshot: snapshot.clone(), is_damaged: false }
     }
 }
 
@@ -85,6 +94,12 @@ pub(crate) struct SnapshotDirectory {
     environment: Environment,
     path: PathBuf,
     frame_bytes: usize,
+    /// The growth of a snapshot for which even the smallest one reserves space.
+    min_growth_bytes: u64,
+    /// The free space that a reservation leaves to the write-ahead log.
+    min_free_bytes: u64,
+    /// The lock is held while the name of a snapshot changes.
+    published_files: Mutex<BTreeMap<GroupId, PublishedFile>>,
 }
 
 impl SnapshotDirectory {
@@ -93,19 +108,34 @@ impl SnapshotDirectory {
         environment: &Environment,
         path: PathBuf,
         options: &RaftOptions,
-    ) -> io::Result<(Self, Vec<GroupId>)> {
+    ) -> io::Result<(Self, BTreeSet<GroupId>)> {
         let file_system = environment.file_system();
         file_system.create_directory(&path).await?;
         file_system.sync_directory(&path).await?;
         let names = file_system.list_directory(&path).await?;
-        for name in names.iter().filter(|name| name.ends_with(PARTIAL_SUFFIX)) {
-            file_system.remove_file(&path.join(name)).await?;
+        let directory = Self {
+            environment: environment.clone(),
+            path,
+            frame_bytes: options.snapshot_frame_bytes,
+            min_growth_bytes: options.segment_bytes / 16,
+            min_free_bytes: options.segment_bytes * 4,
+            published_files: Mutex::default(),
+        };
+        let list_groups = |suffix| -> BTreeSet<GroupId> {
+            let numbers = names.iter().filter_map(|name| name.strip_suffix(suffix)?.parse().ok());
+            numbers.map(GroupId).collect()
+        };
+        let mut groups = list_groups(SNAPSHOT_SUFFIX);
+        for group in list_groups(PREVIOUS_SUFFIX) {
+            directory.recover_exchange(group, !groups.insert(group)).await?;
         }
-        let groups =
-            names.iter().filter_map(|name| name.strip_suffix(SNAPSHOT_SUFFIX)?.parse().ok());
-        let frame_bytes = options.snapshot_frame_bytes;
-        let directory = Self { environment: environment.clone(), path, frame_bytes };
-        Ok((directory, groups.map(GroupId).collect()))
+        for group in list_groups(PARTIAL_SUFFIX) {
+            directory.remove_file(group, PARTIAL_SUFFIX).await?;
+        }
+        for &group in list_groups(SPARE_SUFFIX).difference(&groups) {
+            directory.remove_file(group, SPARE_SUFFIX).await?;
+        }
+        Ok((directory, groups))
     }
 
     /// Each step is synced, so that no large flush delays the write-ahead log.
@@ -115,7 +145,7 @@ impl SnapshotDirectory {
         metadata: SnapshotMetadata,
         chunks: SnapshotChunks,
     ) -> io::Result<SnapshotFile> {
-        let file = self.create_partial_file(group).await?;
+        let spare = self.open_spare_file(group).await?;
         let frame_bytes = self.frame_bytes;
         let start_encoding =
             |chunks| self.environment.run_blocking(move || encode_next_frames(chunks, frame_bytes));
@@ -125,11 +155,12 @@ impl SnapshotDirectory {
         while let Some(task) = encoding {
             let (frames, remaining) = task.await;
             encoding = remaining.map(start_encoding);
-            file.write_and_sync_at(length, vec![frames.clone()]).await?;
+            self.write_frames(&spare, length, frames.clone()).await?;
             length += frames.len() as u64;
         }
-        self.publish_partial_file(group).await?;
-        Ok(SnapshotFile { metadata, length, file })
+        let snapshot = SnapshotFile { metadata, length, file: spare.file };
+        self.publish_spare_file(group, &snapshot).await?;
+        Ok(snapshot)
     }
 
     /// Copies the frames that `fetch_frame(offset)` returns, and restores them into `state`.
@@ -139,19 +170,24 @@ impl SnapshotDirectory {
         state: S,
         fetch_frame: impl Fn(u64) -> F,
     ) -> io::Result<(SnapshotFile, S)> {
-        let file = self.create_partial_file(group).await?;
+        let spare = self.open_spare_file(group).await?;
         let mut offset = 0;
         let mut frame = Frame::decode(fetch_frame(offset).await?, offset)?;
         while !frame.has_kind(FrameKind::EndOfFile) {
-            let write = file.write_and_sync_at(offset, vec![frame.as_bytes().clone()]);
+            let write = self.write_frames(&spare, offset, frame.as_bytes().clone());
             offset += frame.as_bytes().len() as u64;
             let (written, fetched) = futures::join!(write, fetch_frame(offset));
             frame = Frame::decode(written.and(fetched)?, offset)?;
         }
-        file.write_and_sync_at(offset, vec![frame.as_bytes().clone()]).await?;
-        let snapshot = self.restore_state(file, state).await?;
-        self.publish_partial_file(group).await?;
-        Ok(snapshot)
+        self.write_frames(&spare, offset, frame.as_bytes().clone()).await?;
+        let restored = self.restore_state(spare.file, state).await;
+        if restored.is_err() {
+            // The cause may be a bad sector.
+            self.remove_file(group, SPARE_SUFFIX).await?;
+        }
+        let (snapshot, state) = restored?;
+        self.publish_spare_file(group, &snapshot).await?;
+        Ok((snapshot, state))
     }
 
     /// Restores the snapshot into `state`. Fails with `NotFound` if there is none, and with
@@ -163,28 +199,68 @@ impl SnapshotDirectory {
     ) -> io::Result<(SnapshotFile, S)> {
         let path = self.build_snapshot_path(group);
         let file = self.environment.file_system().open_file(&path, OpenMode::Existing).await?;
-        self.restore_state(file, state).await
+        let (snapshot, state) = self.restore_state(file, state).await?;
+        self.published_files.lock().await.insert(group, PublishedFile::new(&snapshot));
+        self.reserve_space(group, &snapshot).await;
+        Ok((snapshot, state))
     }
 
-    /// Checks the file that a restart would load.
+    /// Checks the file that a restart would load, if `group` has one.
     pub async fn verify_snapshot(
         &self,
         group: GroupId,
         depth: VerificationDepth,
     ) -> io::Result<()> {
-        let (file_system, path) = (self.environment.file_system(), self.build_snapshot_path(group));
-        let (file, mut offset) = match depth {
-            VerificationDepth::Content => {
-                (file_system.open_file(&path, OpenMode::Uncached).await?, 0)
-            }
-            VerificationDepth::Length => {
-                let file = file_system.open_file(&path, OpenMode::Existing).await?;
-                let length = file.get_metadata().await?.length;
-                (file, length.saturating_sub(EMPTY_FRAME_BYTES))
-            }
+        let published_files = self.published_files.lock().await;
+        let Some(published) = published_files.get(&group) else { return Ok(()) };
+        let expected = published.snapshot.clone();
+        let (mode, mut offset) = match depth {
+            VerificationDepth::Content => (OpenMode::Uncached, 0),
+            VerificationDepth::Length => (OpenMode::Existing, expected.length - EMPTY_FRAME_BYTES),
         };
-        while read_chunk(&*file, &mut offset).await?.is_some() {}
-        Ok(())
+        let path = self.build_snapshot_path(group);
+        let file = self.environment.file_system().open_file(&path, mode).await;
+        drop(published_files);
+        let read_chunks = async {
+            let file = file?;
+            while read_chunk(&*file, &mut offset).await?.is_some() {}
+            Ok(())
+        };
+        match read_chunks.await {
+            Err(error) if is_out_of_resources(&error) => Ok(()),
+            Err(error) if self.record_damage(group, &expected).await => Err(error),
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns the verified encoding of the frame at `offset` of the snapshot of `group`, or `None`
+    /// unless that snapshot is at `index`.
+    pub async fn read_frame(
+        &self,
+        group: GroupId,
+        index: u64,
+        offset: u64,
+    ) -> io::Result<Option<Bytes>> {
+        let find_snapshot = async || {
+            let snapshot = self.published_files.lock().await.get(&group)?.snapshot.clone();
+            (snapshot.metadata.position.index == index).then_some(snapshot)
+        };
+        let Some(snapshot) = find_snapshot().await else { return Ok(None) };
+        match Frame::read(&*snapshot.file, offset).await {
+            // A file that was replaced during the read may hold a part of a later snapshot.
+            Ok(frame) => Ok(find_snapshot().await.map(|_| frame.as_bytes().clone())),
+            Err(error) if self.record_damage(group, &snapshot).await => Err(error),
+            Err(_) => Ok(None),
+        }
+    }
+
+    /// Returns false if `snapshot` has been replaced or removed, which explains a failed read.
+    async fn record_damage(&self, group: GroupId, snapshot: &SnapshotFile) -> bool {
+        let mut published_files = self.published_files.lock().await;
+        let is_same =
+            |other: &&mut PublishedFile| Arc::ptr_eq(&other.snapshot.file, &snapshot.file);
+        let published = published_files.get_mut(&group).filter(is_same);
+        published.map(|published| published.is_damaged = true).is_some()
     }
 
     pub fn build_snapshot_path(&self, group: GroupId) -> PathBuf {
@@ -192,14 +268,11 @@ impl SnapshotDirectory {
     }
 
     pub async fn remove_snapshot(&self, group: GroupId) -> io::Result<()> {
-        self.remove_partial_file(group).await?;
-        self.remove_file(group, SNAPSHOT_SUFFIX).await?;
+        self.published_files.lock().await.remove(&group);
+        for suffix in [SPARE_SUFFIX, PREVIOUS_SUFFIX, SNAPSHOT_SUFFIX] {
+            self.remove_file(group, suffix).await?;
+        }
         self.environment.file_system().sync_directory(&self.path).await
-    }
-
-    /// Frees the space that a failed write or download occupies.
-    pub async fn remove_partial_file(&self, group: GroupId) -> io::Result<()> {
-        self.remove_file(group, PARTIAL_SUFFIX).await
     }
 
     async fn restore_state<S: StateMachine>(
@@ -231,26 +304,6 @@ impl SnapshotDirectory {
         let state = (self.environment.run_blocking(validate).await)
             .map_err(|cause| io::Error::other(format!("the snapshot is inconsistent: {cause}")))?;
         Ok((SnapshotFile { metadata, length: offset, file }, state))
-    }
-
-    async fn create_partial_file(&self, group: GroupId) -> io::Result<Arc<dyn File>> {
-        self.remove_partial_file(group).await?;
-        let path = self.build_path(group, PARTIAL_SUFFIX);
-        self.environment.file_system().open_file(&path, OpenMode::Create).await
-    }
-
-    async fn publish_partial_file(&self, group: GroupId) -> io::Result<()> {
-        let file_system = self.environment.file_system();
-        let source = self.build_path(group, PARTIAL_SUFFIX);
-        file_system.rename_file(&source, &self.build_snapshot_path(group)).await?;
-        file_system.sync_directory(&self.path).await
-    }
-
-    async fn remove_file(&self, group: GroupId, suffix: &str) -> io::Result<()> {
-        match self.environment.file_system().remove_file(&self.build_path(group, suffix)).await {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-            result => result,
-        }
     }
 
     fn build_path(&self, group: GroupId, suffix: &str) -> PathBuf {

@@ -42,7 +42,7 @@ pub(super) enum SnapshotOutcome<S> {
 pub(super) struct SnapshotActivity<S> {
     pub job: Option<Task<SnapshotOutcome<S>>>,
     create_state: StateFactory<S>,
-    file_length: u64,
+    file: Option<SnapshotFile>,
     file_time: Instant,
     /// The size of the commands that were applied after the last snapshot began.
     pub applied_bytes: u64,
@@ -55,7 +55,7 @@ impl<S> SnapshotActivity<S> {
         Self {
             job: None,
             create_state,
-            file_length: 0,
+            file: None,
             file_time: Instant::now(),
             applied_bytes: 0,
             offer_times: None,
@@ -67,6 +67,10 @@ impl<S> SnapshotActivity<S> {
         self.offer_times = Some((self.get_download_start_time().unwrap_or(now), now));
     }
 
+    fn get_file_length(&self) -> u64 {
+        self.file.as_ref().map_or(0, |file| file.length)
+    }
+
     fn get_download_start_time(&self) -> Option<Instant> {
         let (first_time, last_time) = self.offer_times?;
         (last_time.elapsed() < OFFER_DURATION).then_some(first_time)
@@ -74,17 +78,17 @@ impl<S> SnapshotActivity<S> {
 
     fn is_file_outdated(&self, options: &RaftOptions) -> bool {
         // The commands after a snapshot stay in memory. Each of their bytes costs one of a snapshot.
-        let max_applied_bytes = (options.log_bytes / 2).max(self.file_length);
+        let max_applied_bytes = (options.log_bytes / 2).max(self.get_file_length());
         let refresh_interval =
-            MIN_REFRESH_INTERVAL + Duration::from_secs(self.file_length / REFRESH_RATE);
-        let is_refresh_due = self.file_length > options.get_max_rewrite_bytes()
+            MIN_REFRESH_INTERVAL + Duration::from_secs(self.get_file_length() / REFRESH_RATE);
+        let is_refresh_due = self.get_file_length() > options.get_max_rewrite_bytes()
             && self.file_time.elapsed() > refresh_interval;
         self.applied_bytes > if is_refresh_due { 0 } else { max_applied_bytes }
     }
 
     /// Returns whether a new snapshot would make a follower start its download again.
     fn is_file_in_use(&self, options: &RaftOptions) -> bool {
-        let frame_count = self.file_length / options.snapshot_frame_bytes as u64;
+        let frame_count = self.get_file_length() / options.snapshot_frame_bytes as u64;
         let max_duration = FETCH_TIMEOUT + Duration::from_secs(frame_count / MIN_DOWNLOAD_RATE);
         self.get_download_start_time().is_some_and(|time| time.elapsed() < max_duration)
     }
@@ -190,8 +194,7 @@ impl<S: StateMachine> Driver<S> {
                 Err(error) => error,
             };
             tracing::warn!(%group, %error, "cannot store a snapshot");
-            // If these steps fail, the next job repeats them.
-            drop(host.snapshots.remove_partial_file(group).await);
+            // The snapshot has outgrown its reservation. If this step fails, the next job repeats it.
             let has_released_space = error.kind() == io::ErrorKind::StorageFull
                 && host.wal.release_spare_files().await.unwrap_or(false);
             // Other writers could take the released space during the delay.
@@ -237,9 +240,8 @@ impl<S: StateMachine> Driver<S> {
         store.is_snapshot_requested.set(false);
         let old_entries = store.log.split_prefix(index, self.host.options.retained_entry_bytes);
         self.host.wal.record_snapshot(self.replica.group, &file);
-        (self.snapshots.file_length, self.snapshots.offer_times) = (file.length, None);
-        self.snapshots.file_time = Instant::now();
-        let old_file = self.replica.driver.snapshot_file.lock().replace(file);
+        (self.snapshots.file_time, self.snapshots.offer_times) = (Instant::now(), None);
+        let old_file = self.snapshots.file.replace(file);
         // Freeing the blocks of the replaced file, or many entries, takes long.
         self.host.environment.run_blocking(|| drop((old_file, old_entries))).detach();
     }

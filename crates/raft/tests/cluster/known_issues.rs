@@ -3,12 +3,10 @@
 use std::time::Duration;
 
 use piecelog_runtime::FileSystem;
-use piecelog_sim_platform::Disk;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use crate::damaged_files::{read_file, write_file};
-use crate::fixture::{create_command, list_segments, run_cluster};
-use crate::membership::change_voters;
+use crate::fixture::{list_segments, run_cluster};
 use crate::node::FOUNDERS;
 
 #[test]
@@ -71,60 +69,6 @@ fn two_members_that_had_no_contact_resume_after_a_power_loss() {
     });
 }
 
-/// Takes all space as soon as it is free.
-async fn keep_disk_full(disk: &Disk) {
-    loop {
-        let used_bytes = disk.count_used_bytes();
-        disk.update_faults(|faults| faults.capacity_bytes = faults.capacity_bytes.min(used_bytes));
-        disk.wait_for_operation_count(disk.count_operations() + 1).await;
-    }
-}
-
-#[test]
-#[should_panic(expected = "the group stopped committing")]
-fn commits_continue_while_another_program_keeps_two_disks_full() {
-    run_cluster(0, async |cluster| {
-        cluster.append_numbers(0..10).await;
-        let commit_numbers = async {
-            for number in 10..2000 {
-                let commit = async {
-                    loop {
-                        let replica = cluster.get_replica(cluster.find_leader().unwrap_or(1));
-                        if replica.execute(create_command(number)).await.is_ok() {
-                            break;
-                        }
-                        sleep(Duration::from_millis(100)).await;
-                    }
-                };
-                let result = timeout(Duration::from_secs(60), commit).await;
-                assert!(result.is_ok(), "the group stopped committing at number {number}");
-            }
-        };
-        tokio::select! {
-            biased;
-            () = keep_disk_full(cluster.get_disk(1)) => {}
-            () = keep_disk_full(cluster.get_disk(2)) => {}
-            () = commit_numbers => {}
-        }
-    });
-}
-
-#[test]
-#[should_panic(expected = "the new member got no snapshot")]
-fn a_leader_whose_disk_stays_full_is_replaced() {
-    run_cluster(0, async |cluster| {
-        cluster.append_numbers(0..50).await;
-        cluster.start_nodes(&[4]).await;
-        assert_eq!(cluster.find_leader(), Some(1));
-        let change = timeout(Duration::from_secs(10), change_voters(cluster, [2, 3, 4]));
-        tokio::select! {
-            biased;
-            () = keep_disk_full(cluster.get_disk(1)) => {}
-            result = change => assert!(result.is_ok(), "the new member got no snapshot"),
-        }
-    });
-}
-
 #[test]
 #[should_panic(expected = "no leader after the deletion of a snapshot")]
 fn a_member_without_a_snapshot_rejoins_beside_a_restored_one() {
@@ -137,25 +81,5 @@ fn a_member_without_a_snapshot_rejoins_beside_a_restored_one() {
         cluster.start_nodes(&FOUNDERS).await;
         sleep(Duration::from_secs(10)).await;
         assert!(cluster.find_leader().is_some(), "no leader after the deletion of a snapshot");
-    });
-}
-
-#[test]
-#[should_panic(expected = "no leader after a change of ctimes")]
-fn an_idle_node_accepts_new_change_times_of_its_generation_files() {
-    run_cluster(0, async |cluster| {
-        cluster.append_numbers(0..5).await;
-        sleep(Duration::from_secs(10)).await;
-        let disk = cluster.get_disk(2);
-        for (path, _) in disk.list_files() {
-            if path.to_string_lossy().contains("generation") {
-                write_file(disk, &path, read_file(disk, &path).await).await;
-            }
-        }
-        sleep(Duration::from_secs(20)).await;
-        cluster.cut_power(&FOUNDERS);
-        cluster.start_nodes(&[2, 3]).await;
-        sleep(Duration::from_secs(10)).await;
-        assert!(cluster.find_leader().is_some(), "no leader after a change of ctimes");
     });
 }

@@ -5,6 +5,7 @@ mod damaged_files;
 mod failover;
 mod fixture;
 mod former_members;
+mod full_disks;
 mod known_issues;
 mod membership;
 mod node;
