@@ -6,12 +6,13 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use piecelog_legacy::ValueKind;
 use piecelog_proto::NodeId;
 use piecelog_proto::codec::DecodeError;
 use piecelog_runtime::control_file::{ControlValue, read_control_file, write_control_file};
-use piecelog_runtime::{Environment, OpenMode};
+use piecelog_runtime::{Environment, File, OpenMode};
 use serde::{Deserialize, Serialize};
 
 use crate::Lineage;
@@ -49,6 +50,8 @@ pub(crate) struct GenerationFiles {
     environment: Environment,
     directory: PathBuf,
     write_count: u64,
+    /// The older file, and the change time that the newer one records for it.
+    older_file: Option<(Arc<dyn File>, i64)>,
 }
 
 impl GenerationFiles {
@@ -59,7 +62,8 @@ impl GenerationFiles {
     ) -> io::Result<(Self, DiskRecord, bool)> {
         environment.file_system().create_directory(directory).await?;
         environment.file_system().sync_directory(directory).await?;
-        let mut files = Self { environment, directory: directory.to_owned(), write_count: 0 };
+        let mut files =
+            Self { environment, directory: directory.to_owned(), write_count: 0, older_file: None };
         let mut newest = FileContent::default();
         let mut is_damaged = false;
         for path in [files.build_path(0), files.build_path(1)] {
@@ -71,7 +75,8 @@ impl GenerationFiles {
             }
         }
         files.write_count = newest.write_count;
-        let other_change_time_ns = files.read_change_time(newest.write_count + 1).await?;
+        files.older_file = files.open_file(newest.write_count + 1).await?;
+        let other_change_time_ns = files.older_file.as_ref().map(|&(_, time_ns)| time_ns);
         let is_original = !is_damaged && other_change_time_ns == newest.other_change_time_ns;
         if is_original && files.write_count < 2 {
             files.write_record(&newest.record).await?;
@@ -82,21 +87,32 @@ impl GenerationFiles {
     /// Durably stores `record`. Both files exist afterwards.
     pub async fn write_record(&mut self, record: &DiskRecord) -> io::Result<()> {
         for write_count in self.write_count + 1..=(self.write_count + 1).max(2) {
-            let other_change_time_ns = self.read_change_time(self.write_count).await?;
+            let other_file = self.open_file(self.write_count).await?;
+            let other_change_time_ns = other_file.as_ref().map(|&(_, time_ns)| time_ns);
             let content = FileContent { write_count, other_change_time_ns, record: record.clone() };
             let path = self.build_path(write_count);
             write_control_file(self.environment.file_system(), &path, &content).await?;
-            self.write_count = write_count;
+            (self.write_count, self.older_file) = (write_count, other_file);
         }
         Ok(())
     }
 
-    async fn read_change_time(&self, write_count: u64) -> io::Result<Option<i64>> {
+    /// Returns whether a start would take the files for copies, as after a `chmod`.
+    pub async fn is_changed(&self) -> bool {
+        let Some((file, time_ns)) = &self.older_file else { return true };
+        file.check_linked().is_err()
+            || file.get_metadata().await.is_ok_and(|metadata| metadata.change_time_ns != *time_ns)
+    }
+
+    /// Returns the file for `write_count` and its change time, if it exists.
+    async fn open_file(&self, write_count: u64) -> io::Result<Option<(Arc<dyn File>, i64)>> {
         let path = self.build_path(write_count);
-        match self.environment.file_system().open_file(&path, OpenMode::Existing).await {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-            file => Ok(Some(file?.get_metadata().await?.change_time_ns)),
-        }
+        let file = match self.environment.file_system().open_file(&path, OpenMode::Existing).await {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            file => file?,
+        };
+        let time_ns = file.get_metadata().await?.change_time_ns;
+        Ok(Some((file, time_ns)))
     }
 
     fn build_path(&self, write_count: u64) -> PathBuf {

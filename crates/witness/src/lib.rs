@@ -10,8 +10,8 @@
 //! members what it has missed. If one does not answer, [`DiskWitness::is_intact`] decides whether
 //! it may proceed anyway.
 
-mod evidence;
 mod files;
+mod rollback_detector;
 mod service;
 
 use serde::{Deserialize, Serialize};

@@ -17,8 +17,8 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, Interval, MissedTickBehavior, sleep};
 
 use crate::Lineage;
-use crate::evidence::{Evidence, RememberedGeneration};
 use crate::files::GenerationFiles;
+use crate::rollback_detector::{RememberedGeneration, RollbackDetector};
 
 /// The number of times per generation interval that pending work is checked.
 const POLLS_PER_INTERVAL: u32 = 20;
@@ -61,7 +61,7 @@ struct Shared {
     node: NodeId,
     cluster_router: ClusterRouter,
     options: WitnessOptions,
-    evidence: Mutex<Evidence>,
+    detector: Mutex<RollbackDetector>,
     has_activity: AtomicBool,
 }
 
@@ -76,10 +76,10 @@ impl DiskWitness {
     ) -> io::Result<Self> {
         let (files, record, is_original) =
             GenerationFiles::open(environment.clone(), directory).await?;
-        let mut evidence = Evidence::new(record, Lineage(environment.generate_random()));
+        let mut detector = RollbackDetector::new(record, Lineage(environment.generate_random()));
         if !is_original {
             tracing::warn!("the generation files in {} are copies or damaged", directory.display());
-            evidence.replace_lineage();
+            detector.replace_lineage();
         }
         let shared = Arc::new(Shared {
             environment: environment.clone(),
@@ -87,7 +87,7 @@ impl DiskWitness {
             node,
             cluster_router,
             options,
-            evidence: Mutex::new(evidence),
+            detector: Mutex::new(detector),
             has_activity: AtomicBool::new(false),
         });
         let tasks = [
@@ -108,7 +108,7 @@ impl DiskWitness {
 
     pub fn register_methods(&self, router: &mut Router) {
         router.add_handler(&self.shared, |shared, request: ExchangeGeneration, _, responder| {
-            let answer = shared.evidence.lock().answer_peer(request.sender, request.generation);
+            let answer = shared.detector.lock().answer_peer(request.sender, request.generation);
             responder.respond(Ok(answer));
         });
     }
@@ -121,25 +121,26 @@ impl DiskWitness {
     /// Returns the lineage that an up-to-date group member stores. It changes at most twice while
     /// the process runs, and the member then stores it again.
     pub fn get_lineage(&self) -> Lineage {
-        self.shared.evidence.lock().record.lineage
+        self.shared.detector.lock().record.lineage
     }
 
     /// Returns whether this node and `peer` could resume alone after a power loss, as far as this
     /// node's disk is concerned.
     pub fn is_witnessed_by(&self, peer: NodeId) -> bool {
-        self.shared.evidence.lock().is_witnessed_by(peer)
+        self.shared.detector.lock().is_witnessed_by(peer)
     }
 
     /// Returns whether a member that stored `lineage` before the restart has lost nothing, in the
     /// judgement of at least `reachable_peers`. The result may become true as answers arrive.
     pub fn is_intact(&self, lineage: Lineage, reachable_peers: &[NodeId]) -> bool {
-        self.shared.evidence.lock().is_intact(lineage, reachable_peers)
+        self.shared.detector.lock().is_intact(lineage, reachable_peers)
     }
 
     /// Returns whether a rollback has shown since a member stored `lineage`, or one of
-    /// `reachable_peers` has yet to answer. A disk that no peer confirms is neither suspect nor intact.
-    pub fn is_suspect(&self, lineage: Lineage, reachable_peers: &[NodeId]) -> bool {
-        self.shared.evidence.lock().is_suspect(lineage, reachable_peers)
+    /// `reachable_peers` has yet to answer. For a disk that no peer confirms, both this and
+    /// [`Self::is_intact`] are false.
+    pub fn may_be_rolled_back(&self, lineage: Lineage, reachable_peers: &[NodeId]) -> bool {
+        self.shared.detector.lock().may_be_rolled_back(lineage, reachable_peers)
     }
 }
 
@@ -148,20 +149,22 @@ impl Shared {
         let interval = self.options.generation_interval;
         let mut next_write_time = Instant::now();
         let mut polls = self.create_poll_interval();
-        loop {
+        for poll_index in (0..POLLS_PER_INTERVAL).cycle() {
             let is_write_due = polls.tick().await >= next_write_time;
             if is_write_due
                 && self.has_activity.load(Ordering::Relaxed)
-                && self.evidence.lock().raise_generation()
+                && self.detector.lock().raise_generation()
             {
                 self.has_activity.store(false, Ordering::Relaxed);
             }
-            let Some(record) = self.evidence.lock().get_pending_record(is_write_due) else {
-                continue;
-            };
+            let mut record = self.detector.lock().get_pending_record(is_write_due);
+            if record.is_none() && is_write_due && poll_index == 0 && files.is_changed().await {
+                record = Some(self.detector.lock().record.clone());
+            }
+            let Some(record) = record else { continue };
             next_write_time = Instant::now() + interval;
             match files.write_record(&record).await {
-                Ok(()) => self.evidence.lock().durable_record = record,
+                Ok(()) => self.detector.lock().durable_record = record,
                 Err(error) => {
                     tracing::warn!(%error, "cannot store the disk generation");
                     sleep(interval).await;
@@ -177,17 +180,17 @@ impl Shared {
         for poll_index in (0..POLLS_PER_INTERVAL).cycle() {
             let now = polls.tick().await;
             let peers = list_peers(&self.cluster_router.get_map(), self.node);
-            let mut evidence = self.evidence.lock();
+            let mut detector = self.detector.lock();
             if self.has_activity.load(Ordering::Relaxed) {
                 let deadline =
                     *first_activity_time.get_or_insert(now) + self.options.generation_interval;
-                if now >= deadline || peers.iter().all(|&peer| evidence.has_answer(peer)) {
-                    evidence.abandon_confirmation();
+                if now >= deadline || peers.iter().all(|&peer| detector.has_answer(peer)) {
+                    detector.abandon_confirmation();
                 }
             }
             exchanges.retain(|_, exchange| exchange.now_or_never().is_none());
             for peer in
-                peers.into_iter().filter(|&peer| evidence.is_exchange_due(peer, poll_index == 0))
+                peers.into_iter().filter(|&peer| detector.is_exchange_due(peer, poll_index == 0))
             {
                 let start_exchange =
                     || self.environment.spawn(self.clone().exchange_generation(peer));
@@ -205,11 +208,11 @@ impl Shared {
 
     async fn exchange_generation(self: Arc<Self>, peer: NodeId) {
         let Some(endpoint) = self.cluster_router.get_endpoint(peer) else { return };
-        let generation = self.evidence.lock().get_announcement(peer);
+        let generation = self.detector.lock().get_announcement(peer);
         let request = ExchangeGeneration { sender: self.node, generation };
         let deadline = Instant::now() + EXCHANGE_TIMEOUT;
         if let Ok(answer) = self.cluster_router.pool().call(&endpoint, &request, deadline).await {
-            self.evidence.lock().record_answer(peer, answer);
+            self.detector.lock().record_answer(peer, answer);
         }
     }
 }

@@ -44,7 +44,7 @@ impl<S: StateMachine> Driver<S> {
             is_new: self.is_new(),
             is_suspect: self
                 .lineage
-                .is_none_or(|lineage| self.witness.is_suspect(lineage, &reachable)),
+                .is_none_or(|lineage| self.witness.may_be_rolled_back(lineage, &reachable)),
             lost_hosts: hosts.iter().copied().filter(|&host| self.host.is_lost(host)).collect(),
             wiped_hosts: hosts.iter().copied().filter(is_wiped).collect(),
             hosts,

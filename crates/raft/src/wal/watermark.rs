@@ -51,7 +51,7 @@ pub(super) struct WatermarkFile {
     directory: PathBuf,
     /// It is overwritten in place, which needs no free space.
     file: Mutex<Option<Arc<dyn File>>>,
-    sentinel: Option<Arc<dyn File>>,
+    sentinel: Mutex<Option<Arc<dyn File>>>,
     latest: parking_lot::Mutex<Watermark>,
     batch_recorded: Notify,
 }
@@ -85,7 +85,7 @@ impl WatermarkFile {
             environment: environment.clone(),
             directory: directory.to_owned(),
             file: Mutex::default(),
-            sentinel,
+            sentinel: sentinel.into(),
             latest: Watermark { sentinel_change_time_ns, ..Watermark::default() }.into(),
             batch_recorded: Notify::new(),
         };
@@ -129,18 +129,22 @@ impl WatermarkFile {
         if is_covered { self.batch_recorded.notify_one() } else { self.store_latest().await }
     }
 
-    /// Returns the sentinel's ctime if it has changed, as by `chmod`, but its path still names the
-    /// file that was there at the start.
+    /// Returns the sentinel's ctime if it has changed, as by `chmod`. A deleted sentinel is created
+    /// again, which changes its ctime too.
     pub async fn find_sentinel_change(&self, segments: &SegmentDirectory) -> Option<i64> {
-        let time_ns = self.sentinel.as_ref()?.get_metadata().await.ok()?.change_time_ns;
-        if self.latest.lock().sentinel_change_time_ns == Some(time_ns) {
+        let mut sentinel = self.sentinel.lock().await;
+        if let Some(file) = sentinel.as_ref().filter(|file| file.check_linked().is_ok())
+            && self.is_sentinel_time(file.get_metadata().await.ok()?.change_time_ns)
+        {
             return None;
         }
-        let path = segments.path().join(SENTINEL_NAME);
-        let file =
-            self.environment.file_system().open_file(&path, OpenMode::Existing).await.ok()?;
-        self.sentinel.as_ref()?.check_linked().ok()?;
-        (file.get_metadata().await.ok()?.change_time_ns == time_ns).then_some(time_ns)
+        let file = create_file(&self.environment, segments.path(), SENTINEL_NAME).await.ok()?;
+        let time_ns = sentinel.insert(file).get_metadata().await.ok()?.change_time_ns;
+        (!self.is_sentinel_time(time_ns)).then_some(time_ns)
+    }
+
+    fn is_sentinel_time(&self, time_ns: i64) -> bool {
+        self.latest.lock().sentinel_change_time_ns == Some(time_ns)
     }
 
     /// Stores `time_ns` together with the last batch, whose number reveals any earlier restore.

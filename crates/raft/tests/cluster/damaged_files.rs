@@ -134,9 +134,7 @@ fn a_running_node_accepts_a_new_change_time_of_its_sentinel() {
     check_repair_while_running(Duration::from_secs(5), touch_sentinel);
 }
 
-/// Known issue: a running node cannot tell this deletion from the start of a restore.
 #[test]
-#[should_panic(expected = "no leader after the deletion of a sentinel")]
 fn a_running_node_replaces_its_deleted_sentinel() {
     run_cluster(0, async |cluster| {
         cluster.append_numbers(0..5).await;
@@ -180,4 +178,23 @@ fn a_restore_in_place_under_a_paused_node_loses_no_command() {
             cluster.wait_for_numbers(&FOUNDERS, 7).await;
         });
     }
+}
+
+#[test]
+fn an_idle_node_accepts_new_change_times_of_its_generation_files() {
+    run_cluster(0, async |cluster| {
+        cluster.append_numbers(0..5).await;
+        sleep(Duration::from_secs(10)).await;
+        let disk = cluster.get_disk(2);
+        for (path, _) in disk.list_files() {
+            if path.to_string_lossy().contains("generation") {
+                write_file(disk, &path, read_file(disk, &path).await).await;
+            }
+        }
+        sleep(Duration::from_secs(20)).await;
+        cluster.cut_power(&FOUNDERS);
+        cluster.start_nodes(&[2, 3]).await;
+        sleep(Duration::from_secs(10)).await;
+        assert!(cluster.find_leader().is_some(), "no leader after a change of ctimes");
+    });
 }

@@ -4,7 +4,7 @@
 //! - A peer is told a generation only once it is durable, and only after that peer has said what
 //!   it remembered from before the restart.
 //! - While the lineage is undecided, the generation neither rises nor is announced, so another
-//!   restart finds the same evidence.
+//!   restart finds the same generation.
 
 use std::collections::BTreeMap;
 
@@ -31,7 +31,7 @@ enum LineageState {
     Replaced,
 }
 
-pub(crate) struct Evidence {
+pub(crate) struct RollbackDetector {
     /// The record to store next.
     pub record: DiskRecord,
     pub durable_record: DiskRecord,
@@ -41,7 +41,7 @@ pub(crate) struct Evidence {
     answers: BTreeMap<NodeId, RememberedGeneration>,
 }
 
-impl Evidence {
+impl RollbackDetector {
     pub fn new(record: DiskRecord, replacement_lineage: Lineage) -> Self {
         Self {
             start_generation: record.generation,
@@ -88,7 +88,7 @@ impl Evidence {
             && reachable_peers.iter().all(|&peer| self.has_answer(peer))
     }
 
-    pub fn is_suspect(&self, lineage: Lineage, reachable_peers: &[NodeId]) -> bool {
+    pub fn may_be_rolled_back(&self, lineage: Lineage, reachable_peers: &[NodeId]) -> bool {
         !self.record.lineage.is_descendant_of(lineage)
             || !reachable_peers.iter().all(|&peer| self.has_answer(peer))
     }
@@ -163,43 +163,43 @@ mod tests {
 
     const PEER: NodeId = NodeId(2);
 
-    fn restart_with_answer(generation: u64, remembered: u64) -> Evidence {
-        let mut evidence =
-            Evidence::new(DiskRecord { generation, ..DiskRecord::default() }, Lineage(7));
-        evidence.record_answer(PEER, RememberedGeneration { latest: remembered, durable: 0 });
-        evidence
+    fn restart_with_answer(generation: u64, remembered: u64) -> RollbackDetector {
+        let mut detector =
+            RollbackDetector::new(DiskRecord { generation, ..DiskRecord::default() }, Lineage(7));
+        detector.record_answer(PEER, RememberedGeneration { latest: remembered, durable: 0 });
+        detector
     }
 
     #[test]
     fn only_a_peer_that_saw_the_last_activity_confirms_the_lineage() {
         for (remembered, expected) in [(7, false), (8, true), (10, true), (11, false)] {
-            let evidence = restart_with_answer(10, remembered);
-            assert_eq!(evidence.is_intact(Lineage::INITIAL, &[PEER]), expected, "{remembered}");
-            assert!(!evidence.is_intact(Lineage::INITIAL, &[PEER, NodeId(3)]));
-            assert!(!evidence.is_intact(Lineage(7), &[PEER]));
+            let detector = restart_with_answer(10, remembered);
+            assert_eq!(detector.is_intact(Lineage::INITIAL, &[PEER]), expected, "{remembered}");
+            assert!(!detector.is_intact(Lineage::INITIAL, &[PEER, NodeId(3)]));
+            assert!(!detector.is_intact(Lineage(7), &[PEER]));
         }
     }
 
     #[test]
     fn an_undecided_lineage_freezes_the_generation() {
-        let mut evidence = restart_with_answer(10, 3);
-        assert!(!evidence.raise_generation());
-        assert_eq!(evidence.get_announcement(PEER), None);
-        assert!(!evidence.is_witnessed_by(PEER));
+        let mut detector = restart_with_answer(10, 3);
+        assert!(!detector.raise_generation());
+        assert_eq!(detector.get_announcement(PEER), None);
+        assert!(!detector.is_witnessed_by(PEER));
     }
 
     #[test]
     fn a_late_answer_revokes_the_confirmation() {
-        let mut evidence = restart_with_answer(10, 10);
-        evidence.record_answer(NodeId(3), RememberedGeneration { latest: 50, durable: 50 });
-        assert!(!evidence.is_intact(Lineage::INITIAL, &[PEER]));
-        assert_eq!((evidence.record.lineage, evidence.record.generation), (Lineage(7), 51));
+        let mut detector = restart_with_answer(10, 10);
+        detector.record_answer(NodeId(3), RememberedGeneration { latest: 50, durable: 50 });
+        assert!(!detector.is_intact(Lineage::INITIAL, &[PEER]));
+        assert_eq!((detector.record.lineage, detector.record.generation), (Lineage(7), 51));
     }
 
     #[test]
     fn an_isolated_node_raises_its_generation_once() {
-        let mut evidence = restart_with_answer(10, 10);
-        assert!(evidence.raise_generation());
-        assert!(!evidence.raise_generation());
+        let mut detector = restart_with_answer(10, 10);
+        assert!(detector.raise_generation());
+        assert!(!detector.raise_generation());
     }
 }
