@@ -293,8 +293,8 @@ impl SpaceStatus {
 impl RaftGroupStatus {
     fn new(id: GroupId, member_ids: &[NodeId], nodes: &[NodeStatus]) -> Self {
         let members = nodes.iter().filter(|node| member_ids.contains(&node.id));
-        let replicas: Vec<_> =
-            members.clone().filter_map(|node| Some((node, node.find_replica(id)?))).collect();
+        let replicas = members.clone().filter_map(|node| Some((node, node.find_replica(id)?)));
+        let replicas = Vec::from_iter(replicas.filter(|(_, replica)| !replica.is_diverged));
         let term = replicas.iter().map(|(_, replica)| replica.term).max().unwrap_or_default();
         let leader = replicas
             .iter()

@@ -12,15 +12,16 @@ use bytesize::ByteSize;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use piecelog_client::{Client, EntryKind, ErrorKind, FileKey, Result};
-use piecelog_proto::NodeId;
 use piecelog_proto::cluster::ClusterMap;
 use piecelog_proto::repair::CopyStatus;
+use piecelog_proto::{GroupId, NodeId};
 use serde::Serialize;
 
 use self::assessment::{Condition, assess_piece};
 use self::listing::{ignore_removal, list_retained_files};
-use self::replicas::ReplicaComparer;
+use self::replicas::find_diverged_replicas;
 use self::verifier::{PieceCopies, Verifier};
+use crate::problems::describe_divergence;
 
 const CONCURRENT_FILE_COUNT: usize = 8;
 /// A report describes at most this many damaged pieces of a file, and only counts the others.
@@ -42,8 +43,8 @@ pub struct FsckReport {
     pub full_nodes: BTreeMap<String, u64>,
     /// The damage by path, or by `removed file ID`.
     pub damaged_files: BTreeMap<String, FileDamage>,
-    /// The names of the log nodes that have another history than their leader, by path.
-    pub diverged_files: BTreeMap<String, Vec<String>>,
+    /// The Raft groups whose replica differs from the others, by the name of its node.
+    pub diverged_replicas: BTreeMap<String, Vec<GroupId>>,
 }
 
 #[derive(Clone, Debug, Default, Serialize)]
@@ -65,6 +66,7 @@ pub async fn verify_path(
     path: &str,
     on_progress: impl Fn(u64),
 ) -> Result<FsckReport> {
+    let diverged = find_diverged_replicas(client).await;
     let (files, removed_files) = list_retained_files(client, path).await?;
     let router = client.router();
     let verifier = Verifier::new(router.clone(), client.options().timeout);
@@ -77,17 +79,9 @@ pub async fn verify_path(
         on_progress(list_valid_lengths(&piece).sum());
         report.lock().add_piece(path, &piece, &router.get_map());
     };
-    let comparer = ReplicaComparer::new(client);
     let verify_file = async |(path, key): (String, FileKey)| {
-        let (result, hosts) = futures::join!(
-            verifier.verify_file(key, true, |piece| record_piece(&path, piece)),
-            comparer.list_diverged_hosts(key)
-        );
-        let names =
-            Vec::from_iter(hosts?.into_iter().map(|host| get_node_name(&router.get_map(), host)));
-        let is_diverged = !names.is_empty();
-        report.lock().diverged_files.extend(is_diverged.then(|| (path.clone(), names)));
-        match result {
+        let is_diverged = diverged.values().any(|groups| groups.contains(&key.group));
+        match verifier.verify_file(key, true, |piece| record_piece(&path, piece)).await {
             Err(error) if error.kind == ErrorKind::NotFound => {
                 // A diverged replica may have the history that the leader lacks.
                 if !is_diverged && is_linked(client, &path, key).await? {
@@ -116,7 +110,10 @@ pub async fn verify_path(
     }
     let nodes = verifier.list_unreachable_nodes().into_iter();
     let unreachable_nodes = nodes.map(|node| get_node_name(&map, node)).collect();
-    Ok(FsckReport { unreachable_nodes, full_nodes, ..report.into_inner() })
+    let diverged_replicas = (diverged.into_iter())
+        .map(|(node, groups)| (get_node_name(&map, node), Vec::from_iter(groups)))
+        .collect();
+    Ok(FsckReport { unreachable_nodes, diverged_replicas, full_nodes, ..report.into_inner() })
 }
 
 /// Returns whether `path` still names a file that its log group lacks. A removal unlinks the path first.
@@ -165,7 +162,7 @@ fn describe_piece(piece: &PieceCopies, map: &ClusterMap) -> String {
 impl FsckReport {
     pub fn is_success(&self) -> bool {
         self.damaged_files.is_empty()
-            && self.diverged_files.is_empty()
+            && self.diverged_replicas.is_empty()
             && self.full_nodes.is_empty()
     }
 
@@ -203,9 +200,8 @@ impl fmt::Display for FsckReport {
             )?;
             examples.iter().try_for_each(|example| writeln!(formatter, "  {example}"))?;
         }
-        for (path, names) in &self.diverged_files {
-            let names = names.join(", ");
-            writeln!(formatter, "{path:?}: the history on {names} differs from the log leader's")?;
+        for (name, groups) in &self.diverged_replicas {
+            writeln!(formatter, "{}", describe_divergence(name, groups))?;
         }
         for name in &self.unreachable_nodes {
             writeln!(formatter, "{name} did not answer, so its copies are unverified.")?;

@@ -51,7 +51,7 @@ pub struct NodeStatus {
     #[serde(skip)]
     pub commits: RequestSample,
     #[serde(skip)]
-    replicas: Vec<ReplicaStatus>,
+    pub(crate) replicas: Vec<ReplicaStatus>,
     #[serde(skip)]
     pub(crate) logs: Vec<LogGroupStatus>,
 }

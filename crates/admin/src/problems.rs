@@ -17,6 +17,7 @@ pub(crate) fn list_problems(
     let mut problems = Vec::new();
     for node in nodes {
         add_node_problems(&mut problems, node, nodes);
+        problems.extend(describe_diverged_replicas(node));
         problems.extend(describe_missing_heartbeats(node, raft_groups));
         problems.extend(describe_lagging_replicas(node, nodes, raft_groups));
     }
@@ -130,6 +131,20 @@ fn is_delayed_by_peer(
         && members.any(is_cause)
 }
 
+fn describe_diverged_replicas(node: &NodeStatus) -> Option<String> {
+    let diverged = node.replicas.iter().filter(|replica| replica.is_diverged);
+    let groups = Vec::from_iter(diverged.map(|replica| replica.group));
+    (!groups.is_empty()).then(|| describe_divergence(&node.name, &groups))
+}
+
+pub(crate) fn describe_divergence(node_name: &str, groups: &[GroupId]) -> String {
+    let ids = groups.iter().map(ToString::to_string).collect::<Vec<_>>().join(", ");
+    format!(
+        "{node_name} has diverged from the other replicas of the Raft groups {ids}, and may have \
+         writes that they lack. See \"Repair a diverged replica\" in docs/consensus.md."
+    )
+}
+
 /// Such a replica may lack commits, so its group cannot afford to lose another disk.
 fn describe_lagging_replicas(
     node: &NodeStatus,
@@ -148,7 +163,10 @@ fn list_lagging_groups<'a>(
 ) -> impl Iterator<Item = &'a RaftGroupStatus> {
     groups.iter().filter(|group| {
         let is_expected = node.is_up && group.is_available() && group.members.contains(&node.name);
-        is_expected && !node.find_replica(group.id).is_some_and(|replica| replica.is_caught_up)
+        is_expected
+            && !node
+                .find_replica(group.id)
+                .is_some_and(|replica| replica.is_caught_up || replica.is_diverged)
     })
 }
 

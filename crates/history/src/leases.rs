@@ -79,6 +79,10 @@ impl Lease {
         self.phase == Phase::ResultsExpired
     }
 
+    pub fn get_settled_end(&self) -> Sequence {
+        self.settled_end
+    }
+
     pub fn count_settled_ranges(&self) -> usize {
         self.settled.len()
     }

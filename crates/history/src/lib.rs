@@ -31,4 +31,6 @@ pub use command::{Command, CommitInline, Output};
 pub use dead_chunks::{DeadChunkFinder, IndexSnapshot};
 pub use file::CommitStep;
 pub use options::HistoryOptions;
-pub use state::{FileStatistics, ImageInputs, ImageKey, ImageVersion, LogState, PinScanner};
+pub use state::{
+    DIGEST_VERSION, FileStatistics, ImageInputs, ImageKey, ImageVersion, LogState, PinScanner,
+};

@@ -2,6 +2,7 @@
 
 mod clones;
 mod costs;
+mod digest;
 mod image_inputs;
 mod inline_writes;
 mod live_chunks;
@@ -27,6 +28,7 @@ use piecelog_proto::{FileId, GroupId, Result, RpcError, format_error};
 use rangemap::RangeInclusiveSet;
 use triomphe::Arc;
 
+pub use self::digest::DIGEST_VERSION;
 pub use self::image_inputs::{ImageInputs, ImageKey, ImageVersion};
 use self::maintenance::Timer;
 pub use self::pins::PinScanner;

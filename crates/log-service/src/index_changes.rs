@@ -104,6 +104,9 @@ pub(super) fn list_dead_chunks(
     request: ListDeadChunks,
     responder: Responder<ListDeadChunks>,
 ) {
+    if let Err(error) = group.replica.require_confirmed_state() {
+        return responder.respond(Err(error));
+    }
     let page = group.dead_chunks.lock().as_mut().map(|queue| queue.read_page(&request));
     let leader = group.replica.get_leadership().leader;
     responder.respond(page.ok_or(RpcError::NotLeader { leader }));

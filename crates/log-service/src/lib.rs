@@ -108,7 +108,11 @@ impl GroupRoutes<'_> {
         self.router.add_handler(self.service, move |service, request, _, responder| match service
             .get_group(get_group_id(&request))
         {
-            Some(group) => match group.require_migration() {
+            Some(group) => match group
+                .replica
+                .require_undiverged_state()
+                .and_then(|()| group.require_migration())
+            {
                 Ok(()) => handler(group, request, responder),
                 Err(error) => responder.respond(Err(error)),
             },

@@ -7,7 +7,7 @@ use piecelog_history::{Command, HistoryOptions, IndexChanges, LogState, Output};
 use piecelog_legacy::{ValueKind, is_legacy_record};
 use piecelog_proto::codec::DecodeError;
 use piecelog_proto::{GroupId, MIN_FORMAT_VERSION, RpcError};
-use piecelog_raft::{SnapshotChunks, StateMachine};
+use piecelog_raft::{DigestJob, SnapshotChunks, StateMachine};
 use piecelog_service::feature_level::FeatureLevels;
 use piecelog_service::lease_timeout::LeaseTimeouts;
 
@@ -59,6 +59,8 @@ impl StateMachine for LogMachine {
     type Command = Command;
     type Output = Result<Output, RpcError>;
 
+    const DIGEST_VERSION: u32 = piecelog_history::DIGEST_VERSION;
+
     fn take_command(commands: &mut &[u8]) -> Result<Self::Command, DecodeError> {
         ValueKind::LogCommand.take_record(commands)
     }
@@ -84,6 +86,10 @@ impl StateMachine for LogMachine {
 
     fn create_snapshot(&mut self) -> SnapshotChunks {
         self.0.create_snapshot()
+    }
+
+    fn prepare_digest(&self) -> DigestJob {
+        Box::new(self.0.prepare_digest())
     }
 
     fn restore_chunk(&mut self, chunk: &[u8]) -> Result<(), DecodeError> {

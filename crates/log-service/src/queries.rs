@@ -267,6 +267,7 @@ async fn get_piece_states(
     mut request: GetPieceStates,
 ) -> Result<Vec<PieceState>, RpcError> {
     request.validate()?;
+    group.replica.require_confirmed_state()?;
     let mut states = Vec::with_capacity(request.pieces.len());
     for pieces in std::mem::take(&mut request.pieces).chunks(PIECES_PER_STATE_LOCK) {
         pieces.clone_into(&mut request.pieces);
@@ -293,8 +294,8 @@ fn list_dead_pieces(
     request: ListDeadPieces,
     responder: Responder<ListDeadPieces>,
 ) {
-    let pages = group.replica.read_state().list_dead_pieces(&request);
-    responder.respond(Ok(pages));
+    let list_pages = |()| group.replica.read_state().list_dead_pieces(&request);
+    responder.respond(group.replica.require_confirmed_state().map(list_pages));
 }
 
 /// Tasks are only hints, so the leader answers without a quorum check.

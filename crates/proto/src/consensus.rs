@@ -7,12 +7,18 @@ use crate::{GroupId, NodeId, define_methods};
 define_methods! {
     710, Reader: GetReplicaStatus => Vec<ReplicaStatus>;
     711, Reader: VerifyRaftFiles => Vec<String>;
+    712, Reader: CompareReplicas => Vec<ReplicaStatus>;
 }
 
 /// Reads the identity of the recipient and, with the log role, its write-ahead log and snapshots.
 /// Returns the paths of the damaged files, which the recipient then replaces.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct VerifyRaftFiles;
+
+/// Has the replicas of each group that the recipient leads compare their current states, and then
+/// answers like [`GetReplicaStatus`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CompareReplicas {}
 
 /// Returns the status of each replica on the recipient, which must have the log role.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -38,4 +44,9 @@ pub struct ReplicaStatus {
     pub is_witnessed_by_all: bool,
     /// A restarted replica takes no part in its group until these nodes answer or are lost (I9).
     pub awaited_nodes: Vec<NodeId>,
+    /// The peers whose history or state differs. The replica treats them as stopped.
+    pub conflicting_nodes: Vec<NodeId>,
+    /// Whether the replica refuses requests, because it has differed from a peer and no majority of
+    /// the voters has confirmed its state since.
+    pub is_diverged: bool,
 }

@@ -8,6 +8,7 @@ pub mod codec;
 pub mod compaction;
 pub mod consensus;
 pub mod control;
+pub mod digest;
 pub mod disks;
 pub mod duration;
 mod error;

@@ -16,7 +16,7 @@ use hdrhistogram::Histogram;
 use parking_lot::Mutex;
 use piecelog_proto::NodeId;
 use piecelog_proto::codec::DecodeError;
-use piecelog_raft::{RaftOptions, Replica, SnapshotChunks, StateMachine};
+use piecelog_raft::{DigestJob, RaftOptions, Replica, SnapshotChunks, StateMachine};
 use piecelog_runtime::Environment;
 use tokio::time::Instant;
 
@@ -56,6 +56,10 @@ impl StateMachine for EmptyState {
 
     fn create_snapshot(&mut self) -> SnapshotChunks {
         Box::new((0..self.snapshot_mib).map(|_| vec![1; 1 << 20]))
+    }
+
+    fn prepare_digest(&self) -> DigestJob {
+        Box::new(|| 0)
     }
 
     fn restore_chunk(&mut self, _: &[u8]) -> Result<(), DecodeError> {

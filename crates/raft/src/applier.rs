@@ -6,11 +6,12 @@ use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use piecelog_proto::codec::DecodeError;
-use piecelog_runtime::Environment;
 use piecelog_runtime::watch::read_watch;
+use piecelog_runtime::{Environment, Task};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 
+use crate::agreement::StateDigest;
 use crate::driver::Event;
 use crate::log::LogPosition;
 use crate::replica::SharedReplica;
@@ -28,7 +29,12 @@ pub(crate) enum ApplierJob<S: StateMachine> {
         commands: Bytes,
         completions: Vec<Completion<S::Output>>,
     },
-    CompleteReads(Vec<Completion<()>>),
+    /// The reads need the state at `index` or later.
+    CompleteReads {
+        index: u64,
+        completions: Vec<Completion<()>>,
+    },
+    ComputeDigest,
     CaptureSnapshot(oneshot::Sender<SnapshotChunks>),
     InstallSnapshot {
         index: u64,
@@ -40,9 +46,13 @@ pub(crate) async fn run_applier<S: StateMachine>(
     replica: Arc<SharedReplica<S>>,
     mut jobs: mpsc::UnboundedReceiver<ApplierJob<S>>,
 ) {
+    // A later state check cancels one that still waits for its permit.
+    let mut _digest_task = None;
     while let Some(job) = jobs.recv().await {
+        let (group, applied_index) = (replica.group, replica.get_applied_index());
         match job {
             ApplierJob::ApplyEntry { position, commands, completions } => {
+                assert_eq!(position.index, applied_index + 1, "group {group} skips an entry");
                 let mut outputs = Vec::with_capacity(completions.len());
                 if let Err(error) = apply_commands(&replica, &commands, &mut outputs).await {
                     replica.host.wal.report_invalid_entry(replica.group, position.index, &error);
@@ -52,7 +62,12 @@ pub(crate) async fn run_applier<S: StateMachine>(
                 publish_position(&replica, position);
                 complete_requests(&replica.host.environment, completions.into_iter().zip(outputs));
             }
-            ApplierJob::CompleteReads(completions) => {
+            ApplierJob::ComputeDigest => _digest_task = Some(start_digest(&replica, applied_index)),
+            ApplierJob::CompleteReads { index, completions } => {
+                assert!(
+                    index <= applied_index,
+                    "I3: a read of group {group} needs index {index}, but the state is at {applied_index}"
+                );
                 let results = completions.into_iter().map(|completion| (completion, ()));
                 complete_requests(&replica.host.environment, results);
             }
@@ -62,12 +77,27 @@ pub(crate) async fn run_applier<S: StateMachine>(
                 drop(sender.send(chunks));
             }
             ApplierJob::InstallSnapshot { index, state } => {
+                assert!(index >= applied_index, "group {group} reverts {applied_index} to {index}");
                 let old_state = std::mem::replace(&mut *replica.state.write(), state);
                 replica.applied_index.send_replace(index);
                 replica.host.environment.run_blocking(|| drop(old_state)).detach();
             }
         }
     }
+}
+
+/// Computes the digest of the current state, which is that at `index`, on another thread.
+fn start_digest<S: StateMachine>(replica: &SharedReplica<S>, index: u64) -> Task {
+    let compute_digest = replica.state.read().prepare_digest();
+    let (host, driver) = (replica.host.clone(), replica.driver.clone());
+    replica.host.environment.spawn(async move {
+        let permit = host.digest_permit.clone().acquire_owned().await;
+        let start_time = Instant::now();
+        let compute_with_permit = move || (compute_digest(), permit);
+        let (value, _permit) = host.environment.run_blocking(compute_with_permit).await;
+        let digest = StateDigest { index, version: S::DIGEST_VERSION, value };
+        driver.send_event(Event::DigestComputed { digest, duration: start_time.elapsed() });
+    })
 }
 
 fn complete_requests<T: Send + 'static>(

@@ -5,18 +5,20 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::join_all;
 use parking_lot::{Mutex, RwLock};
 use piecelog_proto::cluster::NodeState;
-use piecelog_proto::consensus::ReplicaStatus;
+use piecelog_proto::consensus::{CompareReplicas, ReplicaStatus};
 use piecelog_proto::{GroupId, NodeId, RpcError};
 use piecelog_rpc::ClusterRouter;
 use piecelog_runtime::Environment;
 use tokio::sync::{Semaphore, mpsc};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use crate::RaftOptions;
 use crate::driver::Event;
 use crate::message::{Envelope, FetchSnapshotFrame};
+use crate::replica::wait_for_completion;
 use crate::snapshot::SnapshotDirectory;
 use crate::wal::WriteAheadLog;
 
@@ -24,6 +26,8 @@ use crate::wal::WriteAheadLog;
 const MAX_STATUS_AGE: Duration = Duration::from_secs(5);
 /// A declaration of loss that the root group has not committed expires after this time.
 const DECLARATION_TIMEOUT: Duration = Duration::from_secs(10);
+/// A requested state check waits at most this long for a slow replica.
+const STATE_CHECK_TIMEOUT: Duration = Duration::from_secs(20);
 
 pub(crate) struct HostContext {
     pub environment: Environment,
@@ -35,6 +39,8 @@ pub(crate) struct HostContext {
     pub snapshots: SnapshotDirectory,
     /// Lets one replica at a time create a snapshot, which bounds the extra CPU, memory and space.
     pub snapshot_permit: Arc<Semaphore>,
+    /// Lets one replica at a time compute the digest of its state.
+    pub digest_permit: Arc<Semaphore>,
     pub drivers: RwLock<BTreeMap<GroupId, Arc<DriverHandle>>>,
     /// The time at which an operator last declared each node lost.
     pub lost_nodes: Mutex<BTreeMap<NodeId, Instant>>,
@@ -94,6 +100,19 @@ impl HostContext {
         if let Some(driver) = self.drivers.read().get(&envelope.group) {
             drop(driver.envelopes.try_send(envelope));
         }
+    }
+
+    pub async fn compare_replicas(
+        self: Arc<Self>,
+        _: CompareReplicas,
+    ) -> Result<Vec<ReplicaStatus>, RpcError> {
+        let drivers = Vec::from_iter(self.drivers.read().values().cloned());
+        let checks = drivers.iter().map(|driver| {
+            wait_for_completion(|completion| driver.send_event(Event::CheckState(completion)))
+        });
+        // A check fails only if the leadership ends, and the next leader begins with one.
+        drop(timeout(STATE_CHECK_TIMEOUT, join_all(checks)).await);
+        Ok(self.list_replica_statuses())
     }
 
     pub async fn serve_snapshot_frame(

@@ -5,6 +5,7 @@
 //! each add one concern to [`Driver`].
 
 mod commands;
+mod comparison;
 mod delay_filter;
 mod elections;
 mod peers;
@@ -19,6 +20,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::OptionFuture;
@@ -26,22 +28,26 @@ use parking_lot::{Mutex, RwLock};
 use piecelog_proto::consensus::ReplicaStatus;
 use piecelog_proto::{GroupId, NodeId};
 use piecelog_runtime::Task;
-use piecelog_witness::{DiskWitness, Lineage};
+use piecelog_witness::DiskWitness;
 use raft::eraftpb::Message;
 use raft::{RawNode, StateRole};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, MissedTickBehavior};
 
 use self::commands::LeaderRequests;
+use self::comparison::StateChecks;
 use self::peers::Peer;
 use self::persistence::PendingWrite;
+use self::restart::RestartGuard;
 use self::snapshots::SnapshotActivity;
+use crate::agreement::{Agreement, StateDigest};
 use crate::applier::{ApplierJob, run_applier};
 use crate::context::{DriverHandle, HostContext};
+use crate::history::History;
 use crate::log::{LogPosition, LogStore};
 use crate::membership::Membership;
 use crate::message::{Envelope, Incarnation};
-use crate::recovery::{Recovery, Report, VoteLimits};
+use crate::recovery::Report;
 use crate::replica::{SharedReplica, wait_for_completion};
 use crate::requests::{Completion, RequestQueue};
 use crate::startup::InitialReplica;
@@ -69,6 +75,11 @@ pub(crate) enum Event {
     },
     CreateReport(Completion<Report>),
     SnapshotUnreadable,
+    CheckState(Completion<()>),
+    DigestComputed {
+        digest: StateDigest,
+        duration: Duration,
+    },
     Stop,
 }
 
@@ -80,8 +91,9 @@ struct Driver<S: StateMachine> {
 
     applier_jobs: mpsc::UnboundedSender<ApplierJob<S>>,
     _applier_task: Task,
-    /// The last entry that the applier was given, and the membership there.
-    dispatched_position: LogPosition,
+    /// Ends with the last entry that the applier was given.
+    history: History,
+    /// The membership at the end of `history`.
     membership: Membership,
     /// Present while this node leads.
     leader_requests: Option<LeaderRequests<S::Output>>,
@@ -96,6 +108,8 @@ struct Driver<S: StateMachine> {
 
     pending_writes: VecDeque<PendingWrite>,
     submitted_state: DurableState,
+    /// The end of the log in the last write that has completed.
+    durable_index: u64,
     last_write_time: Instant,
     snapshots: SnapshotActivity<S>,
 
@@ -103,14 +117,8 @@ struct Driver<S: StateMachine> {
     peers: BTreeMap<NodeId, Peer>,
     /// The committed index in each of the last two probes from a leader.
     advertised_indexes: [Option<u64>; 2],
-    /// Present from the start until the replica is known to be up to date.
-    recovery: Option<Recovery>,
-    vote_limits: Option<VoteLimits>,
-    /// Whether all voters have reported, and none has all entries that are known to be committed.
-    has_lost_commits: bool,
-    start_time: Instant,
-    witness: DiskWitness,
-    lineage: Option<Lineage>,
+    restart: RestartGuard,
+    state_checks: StateChecks,
 }
 
 /// Applies the committed entries, and then starts the task of the driver.
@@ -129,12 +137,14 @@ pub(crate) async fn start_replica<S: StateMachine>(
     });
     let mut driver = Driver::new(host.clone(), witness, group, handle.clone(), initial);
     driver.dispatch_committed_entries();
-    let applier_jobs = driver.applier_jobs.clone();
-    let queue_barrier = move |read| drop(applier_jobs.send(ApplierJob::CompleteReads(vec![read])));
+    let (applier_jobs, index) = (driver.applier_jobs.clone(), driver.history.position().index);
+    let queue_barrier = move |read| {
+        drop(applier_jobs.send(ApplierJob::CompleteReads { index, completions: vec![read] }))
+    };
     if wait_for_completion(queue_barrier).await.is_err() || driver.is_stopping {
         return Err(host.wal.wait_for_failure().await);
     }
-    driver.start_time = Instant::now();
+    driver.restart.start_time = Instant::now();
     driver.publish_status();
     host.drivers.write().insert(group, handle);
     Ok((Replica(driver.replica.clone()), host.environment.spawn(driver.run(events, envelopes))))
@@ -143,7 +153,7 @@ pub(crate) async fn start_replica<S: StateMachine>(
 fn create_raft_node(node: NodeId, options: &RaftOptions, store: LogStore) -> RawNode<LogStore> {
     let config = raft::Config {
         id: node.0,
-        applied: store.snapshot.position.index,
+        applied: store.snapshot.position().index,
         heartbeat_tick: 1,
         election_tick: options.count_election_ticks(),
         // The driver chooses each timeout itself.
@@ -169,6 +179,10 @@ impl<S: StateMachine> Driver<S> {
         initial: InitialReplica<S>,
     ) -> Self {
         let snapshot = initial.store.snapshot.clone();
+        let agreement = match initial.durable_state.is_diverged {
+            true => Agreement::Diverged,
+            false => Agreement::Unconfirmed,
+        };
         let replica = Arc::new(SharedReplica {
             group,
             host: host.clone(),
@@ -176,17 +190,19 @@ impl<S: StateMachine> Driver<S> {
             state: RwLock::new(initial.state),
             requests: Mutex::new(RequestQueue::new(None, None)),
             leadership: watch::Sender::default(),
-            applied_index: watch::Sender::new(snapshot.position.index),
+            agreement: Mutex::new(agreement),
+            applied_index: watch::Sender::new(snapshot.position().index),
             unapplied_bytes: AtomicUsize::new(0),
             replay_nanoseconds: 0.into(),
         });
         let (applier_jobs, job_receiver) = mpsc::unbounded_channel();
         let mut driver = Self {
+            durable_index: initial.store.log.get_last_id().position.index,
             node: create_raft_node(host.node, &host.options, initial.store),
             is_stopping: false,
             applier_jobs,
             _applier_task: host.environment.spawn(run_applier(replica.clone(), job_receiver)),
-            dispatched_position: snapshot.position,
+            history: snapshot.history,
             membership: snapshot.membership,
             leader_requests: None,
             earlier_committed_indexes: [0; 2],
@@ -200,12 +216,8 @@ impl<S: StateMachine> Driver<S> {
             incarnation: Incarnation(host.environment.generate_random()),
             peers: BTreeMap::new(),
             advertised_indexes: [None; 2],
-            recovery: Some(Recovery::new(host.node, initial.known_committed_index)),
-            vote_limits: None,
-            has_lost_commits: false,
-            start_time: Instant::now(),
-            witness,
-            lineage: initial.lineage,
+            restart: RestartGuard::new(host.node, witness, initial.durable_state),
+            state_checks: StateChecks::new(agreement),
             host,
             replica,
         };
@@ -259,6 +271,8 @@ impl<S: StateMachine> Driver<S> {
             }
             Event::SnapshotUnreadable => self.node.store().is_snapshot_requested.set(true),
             Event::CreateReport(completion) => completion.complete(Ok(self.create_report())),
+            Event::DigestComputed { digest, duration } => self.record_digest(digest, duration),
+            Event::CheckState(completion) => self.request_state_check(completion),
             Event::Stop => self.is_stopping = true,
         }
     }
@@ -266,6 +280,8 @@ impl<S: StateMachine> Driver<S> {
     fn handle_tick(&mut self) {
         self.probe_peers();
         self.advance_recovery();
+        self.update_agreement();
+        self.schedule_state_check();
         self.submit_idle_state();
         self.release_log();
         self.check_isolation();
@@ -281,6 +297,7 @@ impl<S: StateMachine> Driver<S> {
             self.accept_transfer();
             self.update_leadership();
             self.advance_voter_change();
+            self.propose_state_check();
             self.propose_commands();
             self.start_read_barrier();
             if !self.node.has_ready() {
@@ -308,6 +325,7 @@ impl<S: StateMachine> Driver<S> {
     }
 
     fn publish_status(&self) {
+        let checks = &self.state_checks;
         let status = ReplicaStatus {
             group: self.replica.group,
             term: self.node.raft.term,
@@ -317,14 +335,18 @@ impl<S: StateMachine> Driver<S> {
             last_index: self.get_last_position().index,
             committed_index: self.node.raft.raft_log.committed,
             applied_index: self.replica.get_applied_index(),
-            snapshot_index: self.node.store().snapshot.position.index,
+            snapshot_index: self.node.store().snapshot.position().index,
             is_caught_up: self.get_leader().is_some()
                 && self.is_caught_up()
+                && checks.agreement != Agreement::Diverged
                 && self.is_witnessed()
                 && !self.is_write_stalled(),
-            is_witnessed_by_all: (self.membership.list_voters().into_iter())
-                .all(|voter| voter == self.host.node || self.witness.is_witnessed_by(voter)),
+            is_witnessed_by_all: (self.membership.list_voters().into_iter()).all(|voter| {
+                voter == self.host.node || self.restart.witness.is_witnessed_by(voter)
+            }),
             awaited_nodes: self.list_awaited_nodes(),
+            conflicting_nodes: checks.comparisons.conflicting_peers().iter().copied().collect(),
+            is_diverged: checks.agreement == Agreement::Diverged,
         };
         *self.replica.driver.status.lock() = (status, Instant::now());
     }

@@ -23,7 +23,7 @@ use crate::startup::{create_replica, load_replica};
 use crate::state_machine::StateFactory;
 use crate::successor::detect_successors;
 use crate::survivor::{is_chosen_survivor, serve_report};
-use crate::wal::{RecoveredLog, WriteAheadLog};
+use crate::wal::{DurableState, LogUpdate, RecoveredLog, WriteAheadLog};
 use crate::{GroupOrigin, RaftOptions, Replica, StateMachine};
 
 /// Its replicas stop when the last clone is dropped.
@@ -81,11 +81,10 @@ impl RaftHost {
         .await?;
         let (snapshots, snapshot_groups) =
             SnapshotDirectory::open(&environment, directory.join("snapshots"), &options).await?;
-        // A removal deletes the snapshot first. The rest of that replica would answer for a voter
-        // without knowing that the group has moved (I9), so it counts as new.
         for (&group, log) in &mut logs {
-            if log.state.committed_index > 0 && !snapshot_groups.contains(&group) {
-                tracing::warn!(%group, "discarding a replica that has no snapshot");
+            if is_discarded(&log.state, snapshot_groups.contains(&group)) {
+                tracing::warn!(%group, "discarding a replica that is partly deleted");
+                snapshots.remove_snapshot(group).await?;
                 // A full log takes the record only once the groups run.
                 wal.submit_removal(group);
                 *log = RecoveredLog::default();
@@ -104,6 +103,7 @@ impl RaftHost {
             wal,
             snapshots,
             snapshot_permit: Arc::new(Semaphore::new(1)),
+            digest_permit: Arc::new(Semaphore::new(1)),
             drivers: Default::default(),
             lost_nodes: Mutex::default(),
             wiped_nodes: Mutex::default(),
@@ -132,6 +132,7 @@ impl RaftHost {
             responder.respond(Ok(context.list_replica_statuses()));
         });
         router.add_async_handler(context, HostContext::serve_snapshot_frame);
+        router.add_async_handler(context, HostContext::compare_replicas);
         router.add_async_handler(context, serve_report);
     }
 
@@ -182,6 +183,9 @@ impl RaftHost {
             driver.send_event(Event::Stop);
             task.await;
         }
+        // Without this record, a start would take the deletion of the snapshot for damage.
+        let state = DurableState { is_removed: true, ..DurableState::default() };
+        context.wal.write_update(group, Some(LogUpdate { state, ..LogUpdate::default() })).await?;
         context.snapshots.remove_snapshot(group).await?;
         context.wal.write_update(group, None).await?;
         guard.next_slot = None;
@@ -224,4 +228,11 @@ impl RaftHost {
             next_slot => Ok(SlotGuard { host: &self.0, group, next_slot }),
         }
     }
+}
+
+/// Returns whether a replica starts empty. Formats 1 to 3 stored no membership, and began a removal
+/// with the snapshot. An operator deletes the snapshot of a diverged replica to repair it.
+fn is_discarded(state: &DurableState, has_snapshot: bool) -> bool {
+    let is_legacy = state.committed_index > 0 && state.membership.members.is_empty();
+    state.is_removed || (!has_snapshot && (is_legacy || state.is_diverged))
 }

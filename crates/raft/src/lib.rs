@@ -11,12 +11,16 @@
 //! ```
 //!
 //! Every restart is treated as a possible rollback of the disk (I9); `recovery.rs` has the rules.
+//! Replicas compare their logs (`history.rs`) and their states (`agreement.rs`).
 //! `docs/formats/raft.md` describes the files.
 
+mod agreement;
 mod applier;
 mod context;
 mod driver;
+mod history;
 mod host;
+mod legacy;
 mod log;
 mod membership;
 mod message;
@@ -39,4 +43,4 @@ pub use replica::{Leadership, Replica};
 pub use requests::MAX_COMMAND_BYTES;
 pub use startup::GroupOrigin;
 pub use state_guard::StateGuard;
-pub use state_machine::{SnapshotChunks, StateMachine};
+pub use state_machine::{DigestJob, SnapshotChunks, StateMachine};

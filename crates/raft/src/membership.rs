@@ -8,6 +8,8 @@ use raft::eraftpb::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::log::LogPosition;
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Membership {
     /// In the order in which they start elections.
@@ -15,6 +17,13 @@ pub(crate) struct Membership {
     /// The previous voters, during joint consensus.
     pub outgoing_voters: Vec<NodeId>,
     pub learners: Vec<NodeId>,
+}
+
+/// The membership at a committed position. Both are the defaults if a replica knows none.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct CommittedMembership {
+    pub position: LogPosition,
+    pub members: Membership,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -25,7 +34,7 @@ pub(crate) enum MembershipChange {
     LeaveJoint,
 }
 
-/// The content of a membership entry.
+/// The content of a membership entry, in the positional encoding.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum MembershipCommand {
     Change(MembershipChange),
@@ -34,6 +43,10 @@ pub(crate) enum MembershipCommand {
 }
 
 impl Membership {
+    pub fn is_empty(&self) -> bool {
+        self.voters.is_empty()
+    }
+
     pub fn is_joint(&self) -> bool {
         !self.outgoing_voters.is_empty()
     }

@@ -11,14 +11,15 @@ use piecelog_proto::{GroupId, NodeId, define_methods};
 use raft::eraftpb::{Message, MessageType};
 use serde::{Deserialize, Serialize};
 
-use crate::log::LogEntry;
+use crate::agreement::StateDigest;
+use crate::history::History;
+use crate::log::{EntryId, EntryLog, LogEntry, LogPosition};
 use crate::recovery::Report;
 use crate::snapshot::SnapshotMetadata;
 
 define_methods! {
     700, Node: Envelope => ();
     701, Node: FetchSnapshotFrame => Bytes;
-    // 702 is reserved, because nodes of format versions 1 and 2 call it.
     703, Node: GetNodeIdentity => (NodeId, String);
     704, Node: GetReport => Report;
 }
@@ -42,8 +43,8 @@ pub(crate) struct Envelope {
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Content {
     Raft(RaftMessage),
-    ProbeRequest(Probe),
-    ProbeResponse(Probe),
+    ProbeRequest(Box<Probe>),
+    ProbeResponse(Box<Probe>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -54,6 +55,11 @@ pub(crate) struct Probe {
     /// The round-trip time between the sender and its nearest voter.
     pub best_round_trip: Option<Duration>,
     pub is_caught_up: bool,
+    pub history: History,
+    /// The index of the last state check that the sender has applied since its start.
+    pub state_check_index: u64,
+    /// The last digest that the sender has computed.
+    pub digest: Option<StateDigest>,
 }
 
 /// The state of a replica when it sent a probe request.
@@ -101,7 +107,9 @@ pub(crate) struct RaftMessage {
     term: u64,
     log_term: u64,
     index: u64,
-    /// They follow `index`.
+    /// The sender's entry at `index`, in an append or in its acknowledgement.
+    entry_at_index: Option<EntryId>,
+    /// The entries after `index`.
     entries: Vec<LogEntry>,
     commit: u64,
     commit_term: u64,
@@ -112,21 +120,54 @@ pub(crate) struct RaftMessage {
 }
 
 impl RaftMessage {
-    pub fn from_raft(message: Message) -> Self {
+    /// Takes the entries from `log`, which has their hashes. Returns `None` for an append whose
+    /// entries have been replaced or released since.
+    pub fn from_raft(message: Message, log: &EntryLog) -> Option<Self> {
         let type_index = MESSAGE_TYPES.iter().position(|&known| known == message.msg_type);
-        Self {
+        let (mut entry_at_index, mut entries) = (None, Vec::new());
+        if message.msg_type == MessageType::MsgAppend {
+            let last_term = message.entries.last().map_or(message.log_term, |entry| entry.term);
+            let last_index = message.index + message.entries.len() as u64;
+            let last_position = LogPosition { term: last_term, index: last_index };
+            log.find_id(last_index).filter(|last| last.position == last_position)?;
+            entry_at_index = Some(log.find_id(message.index)?);
+            entries.extend(log.iter_after(message.index).take(message.entries.len()).cloned());
+        } else if message.msg_type == MessageType::MsgAppendResponse && !message.reject {
+            entry_at_index = log.find_id(message.index);
+        }
+        Some(Self {
             type_index: type_index.expect("only a leader is given proposals, reads and transfers"),
             term: message.term,
             log_term: message.log_term,
             index: message.index,
-            entries: message.entries.into_iter().map(LogEntry::from_raft).collect(),
+            entry_at_index,
+            entries,
             commit: message.commit,
             commit_term: message.commit_term,
             snapshot: message.snapshot.as_ref().map(SnapshotMetadata::from_raft).map(Box::new),
             reject: message.reject,
             reject_hint: message.reject_hint,
             context: message.context,
-        }
+        })
+    }
+
+    pub fn term(&self) -> u64 {
+        self.term
+    }
+
+    pub fn snapshot(&self) -> Option<&SnapshotMetadata> {
+        self.snapshot.as_deref()
+    }
+
+    /// Returns the entries that the message shows to be in the sender's log.
+    pub fn iter_entry_ids(&self) -> impl Iterator<Item = EntryId> {
+        let entries = self.entries.iter().zip(self.index + 1..);
+        self.entry_at_index.into_iter().chain(entries.map(|(entry, index)| entry.get_id(index)))
+    }
+
+    pub fn get_acknowledged_entry(&self) -> Option<EntryId> {
+        let message_type = MESSAGE_TYPES.get(self.type_index);
+        self.entry_at_index.filter(|_| message_type == Some(&MessageType::MsgAppendResponse))
     }
 
     /// Returns `None` for an unknown type.

@@ -14,6 +14,8 @@ pub struct RaftOptions {
     pub slow_leader_timeout: Duration,
     /// A shorter round-trip time never counts as slow.
     pub slow_round_trip: Duration,
+    /// The least time between two comparisons of the states of a group that is in use.
+    pub state_check_interval: Duration,
     /// The size of one file of the write-ahead log.
     pub segment_bytes: u64,
     /// Snapshots keep the write-ahead log at this size, or at twice their own if that is more.
@@ -39,6 +41,7 @@ impl Default for RaftOptions {
             recovery_timeout: Duration::from_millis(500),
             slow_leader_timeout: Duration::from_millis(1500),
             slow_round_trip: Duration::from_millis(40),
+            state_check_interval: Duration::from_secs(60),
             segment_bytes: 8 << 20,
             log_bytes: 48 << 20,
             retained_entry_bytes: 4 << 20,

@@ -11,11 +11,12 @@
 //!
 //! The membership that the replica knows may be outdated. A quorum of its voters has stored the next
 //! one, so the reports lead to the current membership, provided that only this replica has lost
-//! data. A removed voter deletes its replica, and may later get a *new* one, which has never had
-//! the group's state. For a replica that is new or has lost data, neither a new replica nor a wiped
-//! disk therefore answers for a voter: each may hide that the group has moved on. A new replica does
-//! not count itself either. It casts no vote, and follows a leader only after reports from a quorum
-//! of other voters that are caught up.
+//! data. The write-ahead log holds the membership too, so it outlives a damaged snapshot. A removed
+//! voter deletes its replica, and may later get a *new* one, which knows no membership. For a
+//! replica that is new or has lost data, neither a new replica nor a wiped disk therefore answers
+//! for a voter: each may hide that the group has moved on. A new replica does not count itself
+//! either. It casts no vote, and follows a leader only after reports from a quorum of other voters
+//! that are caught up.
 
 #[cfg(test)]
 mod membership_model;
@@ -28,19 +29,17 @@ use piecelog_proto::NodeId;
 use serde::{Deserialize, Serialize};
 
 use crate::log::LogPosition;
-use crate::membership::Membership;
+use crate::membership::{CommittedMembership, Membership};
 use crate::message::Incarnation;
 
 /// The state of a replica, at some time after the recipient's restart.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Report {
-    /// It is 0 if, and only if, the replica is new.
     pub term: u64,
     /// Includes entries that are not durable yet, because the recipient may have acknowledged them.
     pub last_position: LogPosition,
-    /// A committed position, and the membership there.
-    pub committed_position: LogPosition,
-    pub membership: Membership,
+    /// Empty if, and only if, the replica is new. After a loss of data it is beyond `last_position`.
+    pub membership: CommittedMembership,
 }
 
 /// The limits under which a recovering replica takes part in its group.
@@ -52,13 +51,30 @@ pub(crate) struct VoteLimits {
     pub position: LogPosition,
 }
 
+/// What a replica knows about the data that it had before its restart.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum ReplicaCondition {
+    /// The replica knows no membership of its group.
+    New,
+    /// There are signs of corruption or of a rollback, or a reachable peer has yet to answer.
+    MayBeRolledBack,
+    /// There are no such signs, but no peer remembers a recent generation of the disk.
+    #[default]
+    Unwitnessed,
+    /// The peers confirm that the disk has lost nothing.
+    Intact,
+}
+
+impl ReplicaCondition {
+    fn may_lack_data(self) -> bool {
+        matches!(self, Self::New | Self::MayBeRolledBack)
+    }
+}
+
 /// What a recovering replica knows besides the reports.
 #[derive(Debug, Default)]
 pub(crate) struct RecoveryContext {
-    /// Whether the replica has never had the group's state.
-    pub is_new: bool,
-    /// Whether the replica is new, or there are signs of corruption or of a rollback of its disk.
-    pub is_suspect: bool,
+    pub condition: ReplicaCondition,
     /// The hosts of the group in the node's map.
     pub hosts: Vec<NodeId>,
     /// Those of `hosts` that the root group or an operator has declared lost. A former host does not
@@ -71,12 +87,13 @@ pub(crate) struct RecoveryContext {
 impl RecoveryContext {
     /// Returns whether the replica may proceed without a report from `node`.
     pub fn is_exempt(&self, node: NodeId) -> bool {
-        self.lost_hosts.contains(&node) || (!self.is_suspect && self.wiped_hosts.contains(&node))
+        self.lost_hosts.contains(&node)
+            || (!self.condition.may_lack_data() && self.wiped_hosts.contains(&node))
     }
 
     /// Returns whether the report of a peer counts. One that is not caught up may have lost data.
     pub fn accepts_report(&self, is_peer_caught_up: bool) -> bool {
-        is_peer_caught_up || !self.is_new
+        is_peer_caught_up || self.condition != ReplicaCondition::New
     }
 }
 
@@ -93,8 +110,7 @@ pub(crate) struct Recovery {
     /// The peers in `last_positions` whose replicas are new. A later report replaces theirs.
     new_peers: BTreeSet<NodeId>,
     /// The newest known membership, since the one on the disk may be outdated.
-    membership: Membership,
-    membership_position: LogPosition,
+    membership: CommittedMembership,
     /// Whether a quorum has reported that the replica was no voter at its restart. The other reports
     /// are then dispensable, which lets a new learner replace a dead voter.
     was_nonvoter: bool,
@@ -110,8 +126,7 @@ impl Recovery {
             round: 0,
             last_positions: BTreeMap::new(),
             new_peers: BTreeSet::new(),
-            membership: Membership::default(),
-            membership_position: LogPosition::default(),
+            membership: CommittedMembership::default(),
             was_nonvoter: false,
         }
     }
@@ -120,17 +135,23 @@ impl Recovery {
         self.known_committed_index
     }
 
+    /// Returns whether a log that ends at `position` lacks an entry that this replica has lost and
+    /// knows to be committed. The replica then takes no part in its group.
+    pub fn has_lost_commits(&self, position: LogPosition) -> bool {
+        position.index < self.known_committed_index
+    }
+
     pub fn round(&self) -> u64 {
         self.round
     }
 
     pub fn membership(&self) -> &Membership {
-        &self.membership
+        &self.membership.members
     }
 
-    pub fn record_membership(&mut self, committed_position: LogPosition, membership: &Membership) {
-        if committed_position > self.membership_position {
-            (self.membership_position, self.membership) = (committed_position, membership.clone());
+    pub fn record_membership(&mut self, membership: &CommittedMembership) {
+        if membership.position > self.membership.position {
+            self.membership = membership.clone();
         }
     }
 
@@ -147,19 +168,20 @@ impl Recovery {
 
     /// Takes the answer to a request that was sent in `round`.
     pub fn record_report(&mut self, peer: NodeId, round: u64, report: &Report) {
-        self.record_membership(report.committed_position, &report.membership);
+        self.record_membership(&report.membership);
         if round == self.round && !self.has_report_with_state(peer) {
-            if report.term == 0 {
+            if report.membership.members.is_empty() {
                 self.new_peers.insert(peer);
             } else {
                 self.new_peers.remove(&peer);
             }
             self.highest_term = self.highest_term.max(report.term);
-            self.last_positions.insert(peer, report.last_position);
+            // A leader needs the committed entries too that the peer has lost.
+            self.last_positions.insert(peer, report.last_position.max(report.membership.position));
         }
         // The earlier reports may be a quorum of a newer membership.
         self.was_nonvoter |= self.has_quorum_of_reports(false)
-            && !self.membership.list_voters().contains(&self.node);
+            && !self.membership().list_voters().contains(&self.node);
     }
 
     pub fn has_report(&self, peer: NodeId) -> bool {
@@ -167,16 +189,19 @@ impl Recovery {
     }
 
     pub fn list_other_voters(&self) -> impl Iterator<Item = NodeId> {
-        self.membership.list_voters().into_iter().filter(|&voter| voter != self.node)
+        self.membership().list_voters().into_iter().filter(|&voter| voter != self.node)
     }
 
     /// Returns the nodes whose reports the replica needs and lacks.
     pub fn list_missing_reports(&self, context: &RecoveryContext) -> BTreeSet<NodeId> {
         let is_missing = |&voter: &NodeId| {
-            !self.has_report(voter) || (context.is_suspect && self.new_peers.contains(&voter))
+            !self.has_report(voter)
+                || (context.condition.may_lack_data() && self.new_peers.contains(&voter))
         };
         let mut nodes: BTreeSet<_> = self.list_other_voters().filter(is_missing).collect();
-        if context.is_suspect && self.list_other_voters().any(|voter| context.is_exempt(voter)) {
+        if context.condition.may_lack_data()
+            && self.list_other_voters().any(|voter| context.is_exempt(voter))
+        {
             // The lost voter may have been the only one to know of a newer membership. The map that
             // records the loss lists the voters of that membership as hosts.
             let other_hosts = context.hosts.iter().filter(|&&host| host != self.node);
@@ -193,7 +218,8 @@ impl Recovery {
         let voters = self.list_other_voters().filter(|&voter| !context.is_exempt(voter));
         let positions = voters.filter_map(|voter| self.last_positions.get(&voter));
         let position = positions.copied().max().unwrap_or_default();
-        (self.has_quorum_of_reports(!context.is_new) && (has_all_reports || self.was_nonvoter))
+        (self.has_quorum_of_reports(context.condition != ReplicaCondition::New)
+            && (has_all_reports || self.was_nonvoter))
             .then_some(VoteLimits { term: self.highest_term, position })
     }
 
@@ -202,7 +228,7 @@ impl Recovery {
     }
 
     fn has_quorum_of_reports(&self, includes_self: bool) -> bool {
-        self.membership.has_quorum(|voter| {
+        self.membership().has_quorum(|voter| {
             (includes_self && voter == self.node) || self.has_report_with_state(voter)
         })
     }
@@ -214,22 +240,24 @@ mod tests {
 
     #[test]
     fn reports_from_a_joint_membership_count_for_the_next_one() {
-        let context = RecoveryContext { is_new: true, is_suspect: true, ..Default::default() };
+        let context = RecoveryContext { condition: ReplicaCondition::New, ..Default::default() };
         let mut recovery = Recovery::new(NodeId(5), 0);
         for (index, outgoing_voters) in [(1, [2, 3, 4].map(NodeId).to_vec()), (2, Vec::new())] {
             let (position, voters) =
                 (LogPosition { term: 1, index }, [1, 2, 3].map(NodeId).to_vec());
-            let membership = Membership { voters, outgoing_voters, learners: Vec::new() };
+            let members = Membership { voters, outgoing_voters, learners: Vec::new() };
             let report = Report {
                 term: 1,
                 last_position: position,
-                committed_position: position,
-                membership,
+                membership: CommittedMembership { position, members },
             };
             for peer in [1, 2] {
                 recovery.record_report(NodeId(peer), 0, &report);
             }
-            assert_eq!(recovery.compute_limits(&context).is_some(), !report.membership.is_joint());
+            assert_eq!(
+                recovery.compute_limits(&context).is_some(),
+                !report.membership.members.is_joint()
+            );
         }
     }
 }

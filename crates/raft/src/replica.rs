@@ -10,6 +10,7 @@ use piecelog_runtime::watch::read_watch;
 use tokio::sync::{oneshot, watch};
 
 use crate::StateMachine;
+use crate::agreement::Agreement;
 use crate::context::{DriverHandle, HostContext};
 use crate::driver::Event;
 use crate::requests::{Completion, Refusal, RequestQueue};
@@ -31,6 +32,7 @@ pub(crate) struct SharedReplica<S: StateMachine> {
     pub state: RwLock<S>,
     pub requests: Mutex<RequestQueue<S::Output>>,
     pub leadership: watch::Sender<Leadership>,
+    pub agreement: Mutex<Agreement>,
     pub applied_index: watch::Sender<u64>,
     /// The size of the committed entries that wait for the applier.
     pub unapplied_bytes: AtomicUsize,
@@ -100,6 +102,28 @@ impl<S: StateMachine> Replica<S> {
     /// The asynchronous form of [`Self::request_read_barrier`].
     pub async fn wait_for_read_barrier(&self) -> Result<(), RpcError> {
         wait_for_completion(|completion| self.queue_read(completion)).await
+    }
+
+    /// Fails if the state may belong to another history than that of the group. Every request that
+    /// reads the state without a barrier must check this.
+    pub fn require_undiverged_state(&self) -> Result<(), RpcError> {
+        let is_diverged = *self.0.agreement.lock() == Agreement::Diverged;
+        self.refuse_if(is_diverged, "has diverged from another replica")
+    }
+
+    /// Fails until a quorum of voters has had the same state since the start of this replica. An
+    /// answer that lets the caller delete data must check this.
+    pub fn require_confirmed_state(&self) -> Result<(), RpcError> {
+        let is_confirmed = *self.0.agreement.lock() == Agreement::Confirmed;
+        self.refuse_if(!is_confirmed, "has a state that no majority has confirmed")
+    }
+
+    fn refuse_if(&self, is_refused: bool, cause: &str) -> Result<(), RpcError> {
+        if !is_refused {
+            return Ok(());
+        }
+        let (group, node) = (self.0.group, self.0.host.node);
+        Err(RpcError::Refused(format!("the replica of group {group} on node {node} {cause}")))
     }
 
     /// Returns the applied state. No command is applied while the guard exists.
@@ -182,6 +206,9 @@ impl<S: StateMachine> Replica<S> {
         command: S::Command,
         completion: Completion<S::Output>,
     ) {
+        if let Err(error) = self.require_undiverged_state() {
+            return completion.complete(Err(error));
+        }
         let available_bytes = self.0.count_available_bytes();
         let max_entry_bytes = self.0.host.options.max_entry_bytes;
         let mut requests = self.0.requests.lock();
@@ -194,6 +221,9 @@ impl<S: StateMachine> Replica<S> {
     }
 
     fn queue_read(&self, completion: Completion<()>) {
+        if let Err(error) = self.require_undiverged_state() {
+            return completion.complete(Err(error));
+        }
         let result = self.0.requests.lock().push_read(completion);
         self.finish_queueing(result);
     }

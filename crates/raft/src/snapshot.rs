@@ -13,7 +13,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use piecelog_proto::{FIRST_FORMAT_VERSION, GroupId, codec};
+use piecelog_proto::{FIRST_FORMAT_VERSION, FORMAT_VERSION, GroupId, MIN_FORMAT_VERSION, codec};
 use piecelog_runtime::{Environment, File, OpenMode, is_out_of_resources};
 use raft::eraftpb::Snapshot;
 use serde::{Deserialize, Serialize};
@@ -21,51 +21,58 @@ use tokio::sync::Mutex;
 
 use self::frame::{EMPTY_FRAME_BYTES, Frame, FrameKind, encode_chunk, encode_frame, read_chunk};
 use self::replacement::{PARTIAL_SUFFIX, PREVIOUS_SUFFIX, SPARE_SUFFIX};
+use crate::history::History;
 use crate::log::LogPosition;
 use crate::membership::Membership;
 use crate::scrub::VerificationDepth;
-use crate::{RaftOptions, SnapshotChunks, StateMachine};
+use crate::{RaftOptions, SnapshotChunks, StateMachine, legacy};
 
 const MAGIC: [u8; 8] = *b"PLSNAPSH";
 const SNAPSHOT_SUFFIX: &str = ".snapshot";
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct SnapshotMetadata {
-    /// The last entry that the snapshot includes.
-    pub position: LogPosition,
+    /// Ends with the last entry that the snapshot includes.
+    pub history: History,
     pub membership: Membership,
 }
 
 impl SnapshotMetadata {
+    pub fn position(&self) -> LogPosition {
+        self.history.position()
+    }
+
     pub fn from_raft(snapshot: &Snapshot) -> Self {
-        codec::compact::decode(&snapshot.data).expect("the snapshot was built by to_raft")
+        codec::decode(&snapshot.data).expect("the snapshot was built by to_raft")
     }
 
     pub fn to_raft(&self) -> Snapshot {
-        let mut snapshot =
-            Snapshot { data: codec::compact::encode(self).into(), ..Snapshot::default() };
+        let mut snapshot = Snapshot { data: codec::encode(self).into(), ..Snapshot::default() };
         let metadata = snapshot.mut_metadata();
-        (metadata.term, metadata.index) = (self.position.term, self.position.index);
+        (metadata.term, metadata.index) = (self.position().term, self.position().index);
         metadata.set_conf_state(self.membership.to_raft());
         snapshot
     }
 
     fn encode_header(&self) -> Vec<u8> {
-        codec::compact::encode(&(MAGIC, FIRST_FORMAT_VERSION, self))
+        let mut header = codec::compact::encode(&(MAGIC, MIN_FORMAT_VERSION));
+        codec::encode_into(self, &mut header);
+        header
     }
 
     fn decode_header(mut chunk: &[u8]) -> io::Result<Self> {
-        match codec::compact::take(&mut chunk).map_err(describe_invalid_data)? {
-            (MAGIC, FIRST_FORMAT_VERSION) => {
-                codec::compact::decode(chunk).map_err(describe_invalid_data)
+        let metadata = match codec::compact::take(&mut chunk).map_err(describe_invalid_data)? {
+            (MAGIC, FIRST_FORMAT_VERSION) => legacy::decode_snapshot_metadata(chunk),
+            (MAGIC, MIN_FORMAT_VERSION..=FORMAT_VERSION) => codec::decode(chunk),
+            (_, version) => {
+                let message = format!(
+                    "the snapshot has format version {version}, but the highest supported one is \
+                     {FORMAT_VERSION}"
+                );
+                return Err(io::Error::new(io::ErrorKind::Unsupported, message));
             }
-            (_, version) => Err(io::Error::new(
-                io::ErrorKind::Unsupported,
-                format!(
-                    "snapshot format version {version} differs from supported {FIRST_FORMAT_VERSION}"
-                ),
-            )),
-        }
+        };
+        metadata.map_err(describe_invalid_data)
     }
 }
 
@@ -243,7 +250,7 @@ impl SnapshotDirectory {
     ) -> io::Result<Option<Bytes>> {
         let find_snapshot = async || {
             let snapshot = self.published_files.lock().await.get(&group)?.snapshot.clone();
-            (snapshot.metadata.position.index == index).then_some(snapshot)
+            (snapshot.metadata.position().index == index).then_some(snapshot)
         };
         let Some(snapshot) = find_snapshot().await else { return Ok(None) };
         match Frame::read(&*snapshot.file, offset).await {

@@ -3,17 +3,19 @@
 use std::cell::Cell;
 use std::io;
 
+use piecelog_proto::codec::compact;
 use piecelog_proto::{GroupId, NodeId};
 use piecelog_witness::Lineage;
 use raft::eraftpb::HardState;
 
 use crate::StateMachine;
 use crate::context::HostContext;
+use crate::history::History;
 use crate::log::{EntryLog, LogPosition, LogStore};
-use crate::membership::Membership;
+use crate::membership::{CommittedMembership, Membership};
 use crate::snapshot::{SnapshotFile, SnapshotMetadata};
 use crate::state_machine::StateFactory;
-use crate::wal::{LogUpdate, RecoveredLog};
+use crate::wal::{DurableState, LogUpdate, RecoveredLog};
 
 /// Founders start from a snapshot, so that every later member receives the membership in one.
 const FOUNDING_POSITION: LogPosition = LogPosition { term: 1, index: 1 };
@@ -33,10 +35,8 @@ pub(crate) struct InitialReplica<S> {
     pub create_state: StateFactory<S>,
     pub snapshot_file: Option<SnapshotFile>,
     pub store: LogStore,
-    /// The lineage in which the replica was last up to date, unless it has lost data since.
-    pub lineage: Option<Lineage>,
-    /// The stored committed index. After corruption, it may be beyond the end of the log.
-    pub known_committed_index: u64,
+    /// After corruption, its committed index and membership may be beyond the end of the log.
+    pub durable_state: DurableState,
 }
 
 pub(crate) async fn create_replica<S: StateMachine>(
@@ -49,13 +49,15 @@ pub(crate) async fn create_replica<S: StateMachine>(
     let mut snapshot = None;
     if let GroupOrigin::Founder { voters } = origin {
         let membership = Membership { voters, ..Membership::default() };
-        let metadata = SnapshotMetadata { position: FOUNDING_POSITION, membership };
+        let history = History::starting_at(FOUNDING_POSITION);
+        let (previous, members) = (history.last(), membership.clone());
+        let metadata = SnapshotMetadata { history, membership };
         let mut state = create_state();
         let file = host.snapshots.write_snapshot(group, metadata, state.create_snapshot()).await?;
         snapshot = Some((file, state));
         recovered.state.lineage = Some(Lineage::INITIAL);
-        let update =
-            LogUpdate { state: recovered.state, previous: FOUNDING_POSITION, entries: Vec::new() };
+        recovered.state.membership = CommittedMembership { position: FOUNDING_POSITION, members };
+        let update = LogUpdate { state: recovered.state.clone(), previous, entries: Vec::new() };
         host.wal.write_update(group, Some(update)).await?;
     }
     Ok(combine_snapshot_and_log(group, snapshot, recovered, create_state))
@@ -88,15 +90,16 @@ fn combine_snapshot_and_log<S>(
 ) -> InitialReplica<S> {
     let (snapshot_file, state) = snapshot.unzip();
     let snapshot = snapshot_file.as_ref().map(|file| file.metadata.clone()).unwrap_or_default();
-    let position = snapshot.position;
-    if log.base().index > position.index {
-        let missing_indexes = position.index + 1..=log.base().index;
+    let position = snapshot.position();
+    if log.base().position.index > position.index {
+        advance_membership(&mut durable, &log);
+        let missing_indexes = position.index + 1..=log.base().position.index;
         tracing::warn!(%group, ?missing_indexes, "lost entries will be fetched from a peer");
         durable.lineage = None;
     }
     // A snapshot becomes durable independently of the log, so it may also be ahead of it.
-    if !log.contains(position) {
-        log = EntryLog::new(position);
+    if !log.contains(snapshot.history.last()) {
+        log = EntryLog::new(snapshot.history.last());
     }
     if durable.term < position.term {
         (durable.term, durable.vote) = (position.term, raft::INVALID_ID);
@@ -104,7 +107,7 @@ fn combine_snapshot_and_log<S>(
     let hard_state = HardState {
         term: durable.term,
         vote: durable.vote,
-        commit: durable.committed_index.clamp(position.index, log.get_last_position().index),
+        commit: durable.committed_index.clamp(position.index, log.get_last_id().position.index),
         ..HardState::default()
     };
     InitialReplica {
@@ -112,7 +115,24 @@ fn combine_snapshot_and_log<S>(
         create_state,
         snapshot_file,
         store: LogStore { log, hard_state, snapshot, is_snapshot_requested: Cell::new(false) },
-        lineage: durable.lineage,
-        known_committed_index: durable.committed_index,
+        durable_state: durable,
+    }
+}
+
+/// Applies the changes that were committed, but not applied, when `durable` was stored.
+fn advance_membership(durable: &mut DurableState, log: &EntryLog) {
+    let CommittedMembership { position, members } = &mut durable.membership;
+    if members.is_empty() || log.find_id(position.index).is_none_or(|id| id.position != *position) {
+        return;
+    }
+    let indexes = position.index + 1..=durable.committed_index;
+    for (index, entry) in indexes.zip(log.iter_after(position.index)) {
+        if !entry.membership_command.is_empty() {
+            let Ok(command) = compact::decode(&entry.membership_command) else { return };
+            for change in members.expand_command(command) {
+                members.apply_change(change);
+            }
+        }
+        *position = entry.get_id(index).position;
     }
 }

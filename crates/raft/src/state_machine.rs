@@ -9,12 +9,18 @@ use serde::de::DeserializeOwned;
 /// The serialized state, in chunks of preferably about 1 MiB.
 pub type SnapshotChunks = Box<dyn Iterator<Item = Vec<u8>> + Send>;
 
+/// Computes the digest of a captured state.
+pub type DigestJob = Box<dyn FnOnce() -> u64 + Send>;
+
 /// Creates the state to which no command has been applied.
 pub(crate) type StateFactory<S> = Arc<dyn Fn() -> S + Send + Sync>;
 
 pub trait StateMachine: Send + Sync + 'static {
     type Command: Serialize + DeserializeOwned + Send + 'static;
     type Output: Send + 'static;
+
+    /// Must change whenever a release gives the same state another digest.
+    const DIGEST_VERSION: u32 = 1;
 
     /// Removes the first command from the data of an entry.
     fn take_command(commands: &mut &[u8]) -> Result<Self::Command, DecodeError> {
@@ -39,6 +45,10 @@ pub trait StateMachine: Send + Sync + 'static {
     /// Captures the current state. Commits wait for this call, so it should leave the serialization
     /// to the iterator, which runs on another thread.
     fn create_snapshot(&mut self) -> SnapshotChunks;
+
+    /// Captures the current state, like [`Self::create_snapshot`]. The digest must depend only on the
+    /// applied commands: not on the encoding, nor on the snapshot from which the state was restored.
+    fn prepare_digest(&self) -> DigestJob;
 
     /// Adds the next chunk of a snapshot to a newly created state.
     fn restore_chunk(&mut self, chunk: &[u8]) -> Result<(), DecodeError>;

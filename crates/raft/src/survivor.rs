@@ -31,15 +31,16 @@ pub(crate) async fn is_chosen_survivor(
     lost_nodes: &BTreeSet<NodeId>,
 ) -> Result<bool, RpcError> {
     let local = serve_report(host.clone(), GetReport { group }).await?;
-    let has_quorum =
-        |report: &Report| report.membership.has_quorum(|voter| !lost_nodes.contains(&voter));
-    if local.membership.voters.is_empty() || has_quorum(&local) {
+    let has_quorum = |report: &Report| {
+        report.membership.members.has_quorum(|voter| !lost_nodes.contains(&voter))
+    };
+    if local.last_position.index == 0 || has_quorum(&local) {
         return Ok(false);
     }
     for &peer in hosts.iter().filter(|&peer| *peer != host.node && !lost_nodes.contains(peer)) {
         let remote = fetch_report(host, peer, group).await?;
         if (remote.last_position, peer) > (local.last_position, host.node)
-            || (remote.committed_position > local.committed_position && has_quorum(&remote))
+            || (remote.membership.position > local.membership.position && has_quorum(&remote))
         {
             return Ok(false);
         }

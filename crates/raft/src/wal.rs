@@ -23,8 +23,7 @@ use piecelog_runtime::{Environment, Task};
 use piecelog_segment::SegmentDirectory;
 use tokio::sync::{Notify, SetOnce, mpsc, oneshot};
 
-use self::record::Record;
-pub(crate) use self::record::{DurableState, LogUpdate};
+pub(crate) use self::record::{DurableState, LogUpdate, Record};
 pub(crate) use self::replay::RecoveredLog;
 use self::replay::Replay;
 use self::retention::Retention;
@@ -118,6 +117,7 @@ impl WriteAheadLog {
         self.submit_record(&Record { group, update: Some(update) }, Box::new(on_durable));
     }
 
+    /// Discards the records of `group`, whose snapshot must be deleted durably.
     pub fn submit_removal(&self, group: GroupId) {
         self.submit_record(&Record { group, update: None }, Box::new(|| ()));
     }
@@ -135,7 +135,7 @@ impl WriteAheadLog {
 
     /// Releases the entries that `snapshot` includes.
     pub fn record_snapshot(&self, group: GroupId, snapshot: &SnapshotFile) {
-        let index = snapshot.metadata.position.index;
+        let index = snapshot.metadata.position().index;
         self.retention.lock().set_snapshot(group, index, snapshot.length);
         self.segment_released.notify_one();
     }
@@ -168,7 +168,7 @@ impl WriteAheadLog {
     fn submit_record(&self, record: &Record, on_durable: Box<dyn FnOnce() + Send>) {
         let mut queue = self.queue.lock();
         let start_offset = queue.records.len();
-        codec::compact::encode_into(record, &mut queue.records);
+        codec::encode_into(record, &mut queue.records);
         self.queued_bytes.fetch_add(queue.records.len() - start_offset, Ordering::Relaxed);
         let previous_index = record.get_previous_index();
         queue.submissions.push(Submission { group: record.group, previous_index, on_durable });

@@ -5,6 +5,7 @@
 mod administration;
 mod backups;
 mod controller;
+mod digest;
 mod idle_timers;
 mod intents;
 mod lease_checks;
@@ -154,11 +155,11 @@ impl RootService {
     ) -> Result<(), RpcError> {
         let command =
             newest_map.map_or(RootCommand::RecoverFromMinority, RootCommand::RecoverWithMap);
-        self.get_replica()?.force_sole_voter(command).await
+        self.get_any_replica()?.force_sole_voter(command).await
     }
 
     pub fn get_applied_map(&self) -> Result<Arc<ClusterMap>, RpcError> {
-        Ok(self.get_replica()?.read_state().membership.map.clone())
+        Ok(self.get_any_replica()?.read_state().membership.map.clone())
     }
 
     async fn forward_call<R: Request>(
@@ -169,11 +170,19 @@ impl RootService {
     }
 
     fn publish_map(&self, replica: &Replica<RootMachine>) {
-        let map = replica.read_state().membership.map.clone();
-        self.context.cluster_router.install_map(map);
+        if replica.require_undiverged_state().is_ok() {
+            let map = replica.read_state().membership.map.clone();
+            self.context.cluster_router.install_map(map);
+        }
     }
 
     fn get_replica(&self) -> Result<Replica<RootMachine>, RpcError> {
+        let replica = self.get_any_replica()?;
+        replica.require_undiverged_state().map(|()| replica)
+    }
+
+    /// Also returns a diverged replica, from which an operator may recover the group.
+    fn get_any_replica(&self) -> Result<Replica<RootMachine>, RpcError> {
         self.replica.read().clone().ok_or(RpcError::StaleMap)
     }
 

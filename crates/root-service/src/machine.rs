@@ -17,7 +17,7 @@ use piecelog_proto::membership::TokenInfo;
 use piecelog_proto::namespace::{Inode, InodeDetails};
 use piecelog_proto::repair::StorageCommand;
 use piecelog_proto::{Epoch, FileKey, GroupId, MIN_FORMAT_VERSION, RpcError};
-use piecelog_raft::{SnapshotChunks, StateMachine};
+use piecelog_raft::{DigestJob, SnapshotChunks, StateMachine};
 use piecelog_service::feature_level::FeatureLevels;
 use piecelog_service::lease_timeout::LeaseTimeouts;
 use serde::de::IgnoredAny;
@@ -182,6 +182,8 @@ impl StateMachine for RootMachine {
     type Command = RootCommand;
     type Output = Result<RootOutput, RpcError>;
 
+    const DIGEST_VERSION: u32 = crate::digest::DIGEST_VERSION;
+
     fn take_command(commands: &mut &[u8]) -> Result<Self::Command, DecodeError> {
         ValueKind::RootCommand.take_record(commands)
     }
@@ -270,6 +272,11 @@ impl StateMachine for RootMachine {
             ))
             .chain(split_map(&self.namespace.replaced_files.backups, SnapshotChunk::Backups));
         Box::new(chunks.map(|chunk| codec::encode(&chunk)))
+    }
+
+    fn prepare_digest(&self) -> DigestJob {
+        let state = self.clone();
+        Box::new(move || crate::digest::compute_digest(&state))
     }
 
     fn restore_chunk(&mut self, mut chunk: &[u8]) -> Result<(), DecodeError> {

@@ -267,8 +267,13 @@ impl ReplicaManager {
             _ => return false,
         };
         let local = select_status(self.host.list_replica_statuses(), group);
+        if local.is_diverged || !local.conflicting_nodes.is_empty() {
+            // It may have the only copy of acknowledged writes.
+            return false;
+        }
         let supersedes_local = |remote: ReplicaStatus| {
             !remote.voters.is_empty()
+                && !remote.is_diverged
                 && !remote.voters.contains(&node)
                 && !remote.learners.contains(&node)
                 && (remote.committed_index >= local.committed_index || remote.term > local.term)

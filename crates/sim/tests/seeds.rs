@@ -130,7 +130,7 @@ fn one_added_node_relieves_a_full_cluster_of_small_stores() {
             "until /filler is fully redundant",
             "full_nodes: {\"",
             "damaged_files: {}",
-            "diverged_files: {}",
+            "diverged_replicas: {}",
         ]
         .iter()
         .all(|text| error.contains(text));

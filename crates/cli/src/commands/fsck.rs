@@ -25,8 +25,8 @@ impl FsckCommand {
         fields["raft_files"] = serde_json::to_value(&raft_files)?;
         let printed = options.print_report(&fields, format_args!("{raft_files}{report}"));
         ensure!(
-            report.diverged_files.is_empty(),
-            "the replicas of a log group have diverged; replace those with the false history"
+            report.diverged_replicas.is_empty(),
+            "some Raft replicas have diverged from their groups, and refuse requests"
         );
         ensure!(
             report.damaged_files.is_empty(),

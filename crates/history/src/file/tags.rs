@@ -48,6 +48,10 @@ impl TagTable {
         self.by_name.is_empty()
     }
 
+    pub fn iter_tags(&self) -> impl Iterator<Item = (Version, &str)> {
+        self.by_name.iter().map(|(name, tag)| (tag.version, name.as_ref()))
+    }
+
     pub(super) fn iter_versions(&self) -> impl Iterator<Item = Version> {
         self.by_name.values().map(|tag| tag.version)
     }

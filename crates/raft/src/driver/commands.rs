@@ -13,7 +13,7 @@ use tokio::time::Instant;
 use super::reconfiguration::VoterChange;
 use super::{Driver, MAX_INFLIGHT_MESSAGES};
 use crate::applier::ApplierJob;
-use crate::log::{LogEntry, LogPosition};
+use crate::log::{EntryId, LogEntry, LogPosition};
 use crate::requests::{Completion, RequestQueue, complete_all};
 use crate::{Leadership, StateMachine};
 
@@ -24,7 +24,11 @@ const MAX_BATCHING_DELAY: Duration = Duration::from_millis(20);
 /// The requests in progress during one term of leadership.
 pub(super) struct LeaderRequests<T> {
     proposals: VecDeque<(LogPosition, Vec<Completion<T>>)>,
-    last_proposal_time: Instant,
+    pub last_proposal_time: Instant,
+    /// The index of the last state check of the term, or `None` if one is due.
+    pub state_check_index: Option<u64>,
+    /// The callers that wait for a state check after the given index.
+    pub state_check_requests: Vec<(u64, Completion<()>)>,
     /// One quorum check runs at a time. Later reads accumulate for the next.
     read_barrier: Option<ReadBarrier>,
     read_barrier_count: u64,
@@ -33,6 +37,8 @@ pub(super) struct LeaderRequests<T> {
 
 struct ReadBarrier {
     completions: Vec<Completion<()>>,
+    /// The committed index when the barrier began.
+    min_index: u64,
     /// The index to apply first. It is known once a quorum has confirmed the leadership.
     index: Option<u64>,
 }
@@ -42,6 +48,8 @@ impl<T> LeaderRequests<T> {
         Self {
             proposals: VecDeque::new(),
             last_proposal_time: Instant::now(),
+            state_check_index: None,
+            state_check_requests: Vec::new(),
             read_barrier: None,
             read_barrier_count: 0,
             voter_change: None,
@@ -66,6 +74,11 @@ impl<S: StateMachine> Driver<S> {
         let (term, leader) = (self.node.raft.term, self.get_leader());
         if (published.term, published.leader) != (term, leader) {
             if self.is_leader() {
+                assert!(
+                    !self.restart.is_recovering(),
+                    "I9: a replica of group {} leads term {term} before it has caught up",
+                    self.replica.group
+                );
                 tracing::info!(group = %self.replica.group, node = %self.host.node, term, "elected as leader");
             }
             self.publish_status();
@@ -123,7 +136,8 @@ impl<S: StateMachine> Driver<S> {
         }
         let completions = self.replica.requests.lock().take_reads();
         if !completions.is_empty() {
-            requests.read_barrier = Some(ReadBarrier { completions, index: None });
+            let min_index = self.node.raft.raft_log.committed;
+            requests.read_barrier = Some(ReadBarrier { completions, min_index, index: None });
             requests.read_barrier_count += 1;
             self.node.read_index(requests.read_barrier_count.to_le_bytes().to_vec());
         }
@@ -134,7 +148,13 @@ impl<S: StateMachine> Driver<S> {
             && let Some(barrier) = &mut requests.read_barrier
             && read_state.request_ctx == requests.read_barrier_count.to_le_bytes()
         {
-            barrier.index = Some(read_state.index);
+            let (group, index, min_index) =
+                (self.replica.group, read_state.index, barrier.min_index);
+            assert!(
+                index >= min_index,
+                "I3: a read of group {group} gets index {index}, but {min_index} was committed"
+            );
+            barrier.index = Some(index);
         }
     }
 
@@ -145,17 +165,21 @@ impl<S: StateMachine> Driver<S> {
     /// leader with a slow disk delays nobody.
     pub(super) fn dispatch_committed_entries(&mut self) {
         let persisted_index = self.node.raft.raft_log.persisted;
-        for index in self.dispatched_position.index + 1..=self.node.raft.raft_log.committed {
+        for index in self.history.position().index + 1..=self.node.raft.raft_log.committed {
             let entry = self.node.store().log.iter_after(index - 1).next();
             let entry = entry.expect("a committed entry is in the log").clone();
-            let position = LogPosition { term: entry.term, index };
+            let id = entry.get_id(index);
             if entry.membership_command.is_empty() {
-                self.dispatch_commands(position, entry.data);
-            } else if index > persisted_index || !self.dispatch_membership_entry(position, &entry) {
+                self.dispatch_commands(id, entry.data);
+            } else if index > persisted_index || !self.dispatch_membership_entry(id, &entry) {
                 break;
             }
+            if entry.is_state_check {
+                self.state_checks.dispatched_index = index;
+                self.send_job(ApplierJob::ComputeDigest);
+            }
         }
-        let dispatched_index = self.dispatched_position.index;
+        let dispatched_index = self.history.position().index;
         self.node.advance_apply_to(dispatched_index.min(persisted_index));
 
         let is_ready = |barrier: &mut ReadBarrier| {
@@ -164,32 +188,33 @@ impl<S: StateMachine> Driver<S> {
         let requests = self.leader_requests.as_mut();
         if let Some(barrier) = requests.and_then(|requests| requests.read_barrier.take_if(is_ready))
         {
-            self.send_job(ApplierJob::CompleteReads(barrier.completions));
+            let ReadBarrier { min_index: index, completions, .. } = barrier;
+            self.send_job(ApplierJob::CompleteReads { index, completions });
         }
     }
 
     /// Returns false, and stops the replica, if `entry` is invalid.
-    fn dispatch_membership_entry(&mut self, position: LogPosition, entry: &LogEntry) -> bool {
+    fn dispatch_membership_entry(&mut self, id: EntryId, entry: &LogEntry) -> bool {
         match codec::compact::decode(&entry.membership_command) {
             Ok(command) => {
-                self.dispatch_commands(position, Bytes::new());
+                self.dispatch_commands(id, Bytes::new());
                 self.apply_membership_command(command);
             }
             Err(error) => {
-                self.host.wal.report_invalid_entry(self.replica.group, position.index, &error);
+                self.host.wal.report_invalid_entry(self.replica.group, id.position.index, &error);
                 self.is_stopping = true;
             }
         }
         !self.is_stopping
     }
 
-    fn dispatch_commands(&mut self, position: LogPosition, commands: Bytes) {
-        let requests = self.leader_requests.as_mut();
+    fn dispatch_commands(&mut self, id: EntryId, commands: Bytes) {
+        let (position, requests) = (id.position, self.leader_requests.as_mut());
         let completions =
             requests.and_then(|requests| requests.take_completions(position)).unwrap_or_default();
         self.replica.unapplied_bytes.fetch_add(commands.len(), Ordering::Relaxed);
         self.snapshots.applied_bytes += commands.len() as u64;
         self.send_job(ApplierJob::ApplyEntry { position, commands, completions });
-        self.dispatched_position = position;
+        self.history.push_entry(id);
     }
 }

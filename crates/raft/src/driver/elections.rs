@@ -32,7 +32,7 @@ impl<S: StateMachine> Driver<S> {
     /// The library requires that a candidate's log is durable and its snapshot applied.
     pub(super) fn may_campaign(&self) -> bool {
         let log = &self.node.raft.raft_log;
-        self.recovery.is_none()
+        !self.restart.is_recovering()
             && log.persisted == log.last_index()
             && log.applied + 1 >= log.first_index()
     }

@@ -13,24 +13,35 @@ use tokio::time::Instant;
 use super::Driver;
 use super::delay_filter::DelayFilter;
 use crate::StateMachine;
+use crate::log::LogPosition;
 use crate::message::{Content, Envelope, Incarnation, RaftMessage};
 
 #[derive(Default)]
 pub(super) struct Peer {
     incarnation: Option<Incarnation>,
-    /// When the peer last addressed the current incarnation of this replica.
+    /// When the peer last sent anything.
+    message_time: Option<Instant>,
+    /// When the peer last addressed the current incarnation of this replica, unless they conflict.
     contact_time: Option<Instant>,
     /// The last round-trip time to the peer.
     pub round_trip: Option<Duration>,
     /// The round-trip time between the peer and its nearest voter.
     pub best_round_trip: Option<Duration>,
     pub is_caught_up: bool,
+    /// The index of the last digest that the peer has sent.
+    pub digest_index: u64,
     delay_filter: DelayFilter,
 }
 
 impl<S: StateMachine> Driver<S> {
     pub(super) fn get_contact_time(&self, peer: NodeId) -> Option<Instant> {
         self.peers.get(&peer)?.contact_time
+    }
+
+    /// Returns whether `peer` has sent nothing for as long as a silent one, even during a conflict.
+    pub(super) fn is_idle(&self, peer: NodeId) -> bool {
+        let message_time = self.peers.get(&peer).and_then(|peer| peer.message_time);
+        message_time.is_none_or(|time| time.elapsed() >= self.host.options.recovery_timeout)
     }
 
     pub(super) fn handle_envelope(&mut self, envelope: Envelope) {
@@ -41,22 +52,33 @@ impl<S: StateMachine> Driver<S> {
             // The sender has moved with its disk, whichever node answers at its old address.
             self.host.wiped_nodes.lock().remove(&sender);
         }
-        peer.contact_time = is_current.then(Instant::now);
+        peer.message_time = Some(Instant::now());
+        peer.contact_time = peer.message_time.filter(|_| is_current);
         if peer.incarnation.replace(incarnation).is_some_and(|old| old != incarnation) {
             (peer.is_caught_up, peer.delay_filter) = (false, DelayFilter::default());
+            self.state_checks.comparisons.remove_peer(sender);
             self.reset_peer(sender);
+        } else if self.state_checks.comparisons.conflicting_peers().contains(&sender) {
+            peer.contact_time = None;
         }
-        if let Some(recovery) = &mut self.recovery
+        if let Some(recovery) = &mut self.restart.recovery
             && recovery.record_incarnation(sender, incarnation)
         {
             self.probe_peers();
         }
         match envelope.content {
             _ if !is_current => drop(self.send_probe(sender)),
-            Content::ProbeRequest(probe) => self.handle_probe_request(sender, &probe),
-            Content::ProbeResponse(probe) => self.handle_probe_response(sender, &probe),
+            Content::ProbeRequest(probe) => {
+                self.compare_probe(sender, &probe);
+                self.handle_probe_request(sender, &probe);
+            }
+            Content::ProbeResponse(probe) => {
+                self.compare_probe(sender, &probe);
+                self.handle_probe_response(sender, &probe);
+            }
             Content::Raft(message) => {
-                if let Some(message) = message.into_raft(sender, self.host.node)
+                if self.compare_message(sender, &message)
+                    && let Some(message) = message.into_raft(sender, self.host.node)
                     && self.is_message_permitted(&message)
                     && self.check_delay(&message, envelope.sender_uptime)
                 {
@@ -74,6 +96,17 @@ impl<S: StateMachine> Driver<S> {
         let byte_count = message.entries.iter().map(|entry| entry.data.len()).sum();
         let filter = &mut self.peers.entry(NodeId(message.from)).or_default().delay_filter;
         filter.accept_message(sender_uptime, byte_count, self.host.options.election_timeout)
+    }
+
+    /// Treats `peer`, with which this replica conflicts, as if it had stopped.
+    pub(super) fn disconnect_peer(&mut self, peer: NodeId) {
+        let state = self.peers.entry(peer).or_default();
+        (state.contact_time, state.is_caught_up) = (None, false);
+        self.reset_peer(peer);
+        self.transfer_request.take_if(|request| request.from == peer.0);
+        if self.get_leader() == Some(peer) {
+            self.node.raft.become_follower(self.node.raft.term, raft::INVALID_ID);
+        }
     }
 
     /// Discards everything that stems from another incarnation of `peer`.
@@ -103,9 +136,14 @@ impl<S: StateMachine> Driver<S> {
     }
 
     pub(super) fn step_message(&mut self, message: Message) {
-        let sender = message.from;
+        let (sender, raft) = (message.from, &self.node.raft);
+        let old_vote = (raft.term, raft.vote);
+        let position = LogPosition { term: message.log_term, index: message.index };
         // The only error is a response from a node that is no longer a member.
         drop(self.node.step(message));
+        if self.node.raft.vote == sender && old_vote != (self.node.raft.term, sender) {
+            self.assert_vote_is_permitted(NodeId(sender), position);
+        }
         // After a delayed rejection, the library would probe below the matched index forever.
         if let Some(progress) = self.node.raft.mut_prs().get_mut(sender) {
             progress.next_idx = progress.next_idx.max(progress.matched + 1);
@@ -118,12 +156,33 @@ impl<S: StateMachine> Driver<S> {
             if message.msg_type == MessageType::MsgSnapshot {
                 // The follower pulls the file. The offer is repeated until it has caught up.
                 self.node.report_snapshot(recipient, SnapshotStatus::Failure);
+                if self.has_undecided_conflict() {
+                    // The copy would decide the conflict, whichever state is the true one.
+                    continue;
+                }
                 self.snapshots.record_offer();
             }
-            let content = Content::Raft(RaftMessage::from_raft(message));
-            if self.send_content(NodeId(recipient), content).is_err() {
+            self.assert_acknowledgement_is_durable(&message);
+            let message = RaftMessage::from_raft(message, &self.node.store().log);
+            if (message.filter(|_| !self.is_in_conflict(NodeId(recipient)))).is_none_or(|message| {
+                self.send_content(NodeId(recipient), Content::Raft(message)).is_err()
+            }) {
                 self.node.report_unreachable(recipient);
             }
+        }
+    }
+
+    fn assert_acknowledgement_is_durable(&self, message: &Message) {
+        let (group, index, durable_index) = (self.replica.group, message.index, self.durable_index);
+        // A later leader may have replaced the entries of an earlier term.
+        if message.msg_type == MessageType::MsgAppendResponse
+            && !message.reject
+            && message.term == self.node.raft.term
+        {
+            assert!(
+                index <= durable_index,
+                "I7: group {group} acknowledges index {index}, but is durable up to {durable_index}"
+            );
         }
     }
 

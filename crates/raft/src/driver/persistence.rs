@@ -8,7 +8,8 @@ use tokio::time::Instant;
 
 use super::{Driver, Event};
 use crate::StateMachine;
-use crate::log::{EntryLog, LogEntry, LogPosition};
+use crate::agreement::Agreement;
+use crate::log::{EntryId, EntryLog, LogEntry};
 use crate::recovery::Recovery;
 use crate::snapshot::SnapshotMetadata;
 use crate::wal::{DurableState, LogUpdate};
@@ -23,6 +24,8 @@ pub(super) struct PendingWrite {
     pub messages: Vec<Message>,
     /// The number of the last `Ready` that is persisted with it.
     ready_number: Option<u64>,
+    /// The end of the log after the update.
+    last_index: u64,
     pub is_rewrite: bool,
 }
 
@@ -56,37 +59,62 @@ impl<S: StateMachine> Driver<S> {
 
     fn store_ready(&mut self, ready: &mut Ready) {
         let store = self.node.mut_store();
-        if let Some(hard_state) = ready.hs() {
-            store.hard_state = hard_state.clone();
+        let group = self.replica.group;
+        if let Some(new) = ready.hs() {
+            let old = std::mem::replace(&mut store.hard_state, new.clone());
+            let keeps_vote = old.vote == raft::INVALID_ID || old.vote == new.vote;
+            assert!(
+                new.commit >= old.commit
+                    && (new.term > old.term || (new.term == old.term && keeps_vote)),
+                "election safety: group {group} replaces {old:?} with {new:?}"
+            );
         }
         if !ready.must_sync() {
             return;
         }
         if !ready.snapshot().is_empty() {
-            store.log = EntryLog::new(SnapshotMetadata::from_raft(ready.snapshot()).position);
+            store.log = EntryLog::new(SnapshotMetadata::from_raft(ready.snapshot()).history.last());
         }
         let previous = match ready.entries().first() {
-            Some(first) => store.log.find_position(first.index - 1).expect("the log has no gap"),
-            None => store.log.get_last_position(),
+            Some(first) => store.log.find_id(first.index - 1).expect("the log has no gap"),
+            None => store.log.get_last_id(),
         };
-        store.log.append_after(previous, ready.take_entries().into_iter().map(LogEntry::from_raft));
-        self.witness.record_activity();
+        assert!(
+            previous.position.index >= self.history.position().index,
+            "state machine safety: group {group} truncates its log to {previous:?}, below {:?}",
+            self.history.position()
+        );
+        let entries = ready.take_entries().into_iter().scan(previous, |previous, entry| {
+            let (index, create_nonce) = (entry.index, || self.host.environment.generate_random());
+            let entry = LogEntry::from_raft(entry, *previous, create_nonce);
+            *previous = entry.get_id(index);
+            Some(entry)
+        });
+        store.log.append_after(previous, entries);
+        self.restart.witness.record_activity();
         self.submit_write(previous, false);
     }
 
     /// Writes the current state and all entries after `previous`.
-    pub(super) fn submit_write(&mut self, previous: LogPosition, is_rewrite: bool) {
+    pub(super) fn submit_write(&mut self, previous: EntryId, is_rewrite: bool) {
         let state = self.get_durable_state();
-        let entries = self.node.store().log.iter_after(previous.index).cloned().collect();
+        let log = &self.node.store().log;
+        let entries = log.iter_after(previous.position.index).cloned().collect();
+        let last_index = log.get_last_id().position.index;
         let driver = self.replica.driver.clone();
-        let update = LogUpdate { state, previous, entries };
+        let update = LogUpdate { state: state.clone(), previous, entries };
         let on_durable = move || driver.send_event(Event::WriteCompleted);
         self.host.wal.submit_update(self.replica.group, update, on_durable);
 
         let start_time = Instant::now();
         (self.submitted_state, self.last_write_time) = (state, start_time);
-        let write =
-            PendingWrite { start_time, messages: Vec::new(), ready_number: None, is_rewrite };
+        let write = PendingWrite {
+            start_time,
+            messages: Vec::new(),
+            ready_number: None,
+            last_index,
+            is_rewrite,
+        };
         self.pending_writes.push_back(write);
     }
 
@@ -98,6 +126,7 @@ impl<S: StateMachine> Driver<S> {
 
     pub(super) fn complete_write(&mut self) {
         let write = self.pending_writes.pop_front().expect("each write completes once");
+        self.durable_index = write.last_index;
         if let Some(ready_number) = write.ready_number {
             self.node.on_persist_ready(ready_number);
         }
@@ -111,19 +140,24 @@ impl<S: StateMachine> Driver<S> {
             && self.last_write_time.elapsed() >= self.host.options.tick_interval
             && self.get_durable_state() != self.submitted_state
         {
-            self.submit_write(self.node.store().log.get_last_position(), false);
+            self.submit_write(self.node.store().log.get_last_id(), false);
         }
     }
 
     fn get_durable_state(&self) -> DurableState {
         let hard_state = &self.node.store().hard_state;
         let known_committed_index =
-            self.recovery.as_ref().map_or(0, Recovery::known_committed_index);
+            self.restart.recovery.as_ref().map_or(0, Recovery::known_committed_index);
+        let membership = self.get_newest_membership();
+        let committed_index = hard_state.commit.max(known_committed_index);
         DurableState {
             term: hard_state.term,
             vote: hard_state.vote,
-            committed_index: hard_state.commit.max(known_committed_index),
-            lineage: self.lineage,
+            committed_index: committed_index.max(membership.position.index),
+            lineage: self.restart.lineage,
+            membership,
+            is_diverged: self.state_checks.agreement == Agreement::Diverged,
+            is_removed: false,
         }
     }
 }

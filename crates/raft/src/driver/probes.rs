@@ -20,11 +20,13 @@ impl<S: StateMachine> Driver<S> {
         let mut peers = self.membership.list_members();
         let tick_count =
             self.host.start_time.elapsed().div_duration_f64(self.host.options.tick_interval);
-        if let Some(recovery) = &self.recovery {
+        if let Some(recovery) = &self.restart.recovery {
             peers.extend(recovery.list_other_voters().chain(self.peers.keys().copied()));
             peers.extend(recovery.list_missing_reports(&self.build_recovery_context(recovery)));
         } else if !(tick_count as u64).is_multiple_of(PROBE_INTERVAL_TICKS) {
-            peers.retain(|&peer| self.get_contact_time(peer).is_none());
+            peers.retain(|&peer| {
+                self.get_contact_time(peer).is_none() && !self.is_in_conflict(peer)
+            });
         }
         peers.remove(&self.host.node);
         peers.into_iter().for_each(|peer| drop(self.send_probe(peer)));
@@ -33,28 +35,34 @@ impl<S: StateMachine> Driver<S> {
     pub(super) fn send_probe(&self, recipient: NodeId) -> Result<(), RpcError> {
         let probe = self.create_probe(ProbeOrigin {
             uptime: self.host.start_time.elapsed(),
-            recovery_round: self.recovery.as_ref().map_or(0, Recovery::round),
+            recovery_round: self.restart.recovery.as_ref().map_or(0, Recovery::round),
         });
         self.send_content(recipient, Content::ProbeRequest(probe))
     }
 
     pub(super) fn handle_probe_request(&mut self, sender: NodeId, probe: &Probe) {
-        self.learn_committed_position(&probe.report);
+        if !self.is_in_conflict(sender) {
+            self.learn_committed_position(probe.history.position());
+        }
         if self.get_leader() == Some(sender) {
-            let index = probe.report.committed_position.index;
+            let index = probe.history.position().index;
             self.advertised_indexes = [self.advertised_indexes[1], Some(index)];
         }
         drop(self.send_content(sender, Content::ProbeResponse(self.create_probe(probe.origin))));
     }
 
     pub(super) fn handle_probe_response(&mut self, sender: NodeId, probe: &Probe) {
-        let context = self.recovery.as_ref().map(|recovery| self.build_recovery_context(recovery));
-        if let Some((recovery, context)) = self.recovery.as_mut().zip(context) {
+        if self.is_in_conflict(sender) {
+            return;
+        }
+        let context =
+            self.restart.recovery.as_ref().map(|recovery| self.build_recovery_context(recovery));
+        if let Some((recovery, context)) = self.restart.recovery.as_mut().zip(context) {
             let report = &probe.report;
             if context.accepts_report(probe.is_caught_up) {
                 recovery.record_report(sender, probe.origin.recovery_round, report);
             } else {
-                recovery.record_membership(report.committed_position, &report.membership);
+                recovery.record_membership(&report.membership);
             }
             self.advance_recovery();
         }
@@ -77,12 +85,12 @@ impl<S: StateMachine> Driver<S> {
         let applied_index = self.replica.get_applied_index();
         let mut advertised_indexes = self.advertised_indexes.into_iter().flatten();
         self.is_leader()
-            || (self.recovery.is_none() && advertised_indexes.any(|index| index <= applied_index))
+            || (!self.restart.is_recovering()
+                && advertised_indexes.any(|index| index <= applied_index))
     }
 
     /// Even without a leader, the replica with the longest log must learn that it has become a voter.
-    fn learn_committed_position(&mut self, report: &Report) {
-        let LogPosition { term, index } = report.committed_position;
+    fn learn_committed_position(&mut self, LogPosition { term, index }: LogPosition) {
         if self.node.raft.state == StateRole::Follower {
             self.node.raft.raft_log.maybe_commit(index, term);
         }
@@ -90,19 +98,21 @@ impl<S: StateMachine> Driver<S> {
 
     pub(super) fn create_report(&self) -> Report {
         Report {
-            term: if self.is_new() { 0 } else { self.node.raft.term },
+            term: self.node.raft.term,
             last_position: self.get_last_position(),
-            committed_position: self.dispatched_position,
-            membership: self.membership.clone(),
+            membership: self.get_newest_membership(),
         }
     }
 
-    fn create_probe(&self, origin: ProbeOrigin) -> Probe {
-        Probe {
+    fn create_probe(&self, origin: ProbeOrigin) -> Box<Probe> {
+        Box::new(Probe {
             report: self.create_report(),
             origin,
             best_round_trip: self.get_best_round_trip(self.host.node),
             is_caught_up: self.is_caught_up(),
-        }
+            history: self.history.clone(),
+            state_check_index: self.state_checks.dispatched_index,
+            digest: self.state_checks.comparisons.own_digest(),
+        })
     }
 }

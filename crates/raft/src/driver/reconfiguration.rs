@@ -121,8 +121,9 @@ impl<S: StateMachine> Driver<S> {
 
     fn propose_membership_change(&mut self, change: MembershipChange) {
         let raft_change = self.membership.convert_change(&change);
-        let command = codec::compact::encode(&MembershipCommand::Change(change));
-        self.node.propose_conf_change(command, raft_change).expect("a leader accepts proposals");
+        let membership_command = codec::compact::encode(&MembershipCommand::Change(change)).into();
+        let context = LogEntry { membership_command, ..LogEntry::default() }.encode_context();
+        self.node.propose_conf_change(context, raft_change).expect("a leader accepts proposals");
     }
 
     /// Commits the whole log, a change to this node alone, and `first_command`. Returns their term.
@@ -144,12 +145,13 @@ impl<S: StateMachine> Driver<S> {
         let membership_command =
             codec::compact::encode(&MembershipCommand::ForceSoleVoter(node)).into();
         raft.raft_log.append(&[
-            LogEntry { term, data: Bytes::new(), membership_command }.into_raft(last_index + 1),
-            LogEntry { term, data: first_command, membership_command: Bytes::new() }
-                .into_raft(last_index + 2),
+            LogEntry { term, membership_command, ..LogEntry::default() }
+                .into_proposal(last_index + 1),
+            LogEntry { term, data: first_command, ..LogEntry::default() }
+                .into_proposal(last_index + 2),
         ]);
         raft.raft_log.commit_to(last_index + 2);
-        self.recovery = None;
+        self.restart.recovery = None;
         self.expire_leader_timeout();
         Ok(term)
     }

@@ -114,13 +114,13 @@ impl<S: StateMachine> Driver<S> {
         if !self.host.wal.is_release_due(self.replica.group) {
             return;
         }
-        let previous = store.log.find_position(store.snapshot.position.index);
-        let previous = previous.unwrap_or(store.log.get_last_position());
-        let unused_bytes = (store.log.iter_after(previous.index))
+        let previous = store.log.find_id(store.snapshot.position().index);
+        let previous = previous.unwrap_or(store.log.get_last_id());
+        let unused_bytes = (store.log.iter_after(previous.position.index))
             .try_fold(self.host.options.get_max_rewrite_bytes(), |unused_bytes, entry| {
                 unused_bytes.checked_sub(entry.count_bytes() as u64)
             });
-        if unused_bytes.is_some() || self.dispatched_position.index <= previous.index {
+        if unused_bytes.is_some() || self.history.position().index <= previous.position.index {
             self.submit_write(previous, true);
         } else if !self.snapshots.is_file_in_use(&self.host.options) {
             self.start_snapshot();
@@ -128,17 +128,17 @@ impl<S: StateMachine> Driver<S> {
     }
 
     fn start_snapshot(&mut self) {
-        let position = self.dispatched_position;
-        if position.index < self.node.store().snapshot.position.index {
+        if self.history.position().index < self.node.store().snapshot.position().index {
             return;
         }
         let Ok(permit) = self.host.snapshot_permit.clone().try_acquire_owned() else { return };
         // The record lets the log release older segments even if it can write nothing later.
-        self.submit_write(self.node.store().log.get_last_position(), false);
+        self.submit_write(self.node.store().log.get_last_id(), false);
         self.snapshots.applied_bytes = 0;
         let (sender, chunks) = oneshot::channel();
         self.send_job(ApplierJob::CaptureSnapshot(sender));
-        let metadata = SnapshotMetadata { position, membership: self.membership.clone() };
+        let (history, membership) = (self.history.clone(), self.membership.clone());
+        let metadata = SnapshotMetadata { history, membership };
         let (host, group) = (self.host.clone(), self.replica.group);
         self.spawn_snapshot_job(async move {
             let chunks = chunks.await.map_err(io::Error::other)?;
@@ -151,7 +151,7 @@ impl<S: StateMachine> Driver<S> {
     /// Downloads the offered snapshot, unless the log already has its entries. The library sees the
     /// offer only once the snapshot is durable.
     pub(super) fn handle_snapshot_offer(&mut self, offer: Message) {
-        let position = SnapshotMetadata::from_raft(offer.get_snapshot()).position;
+        let position = SnapshotMetadata::from_raft(offer.get_snapshot()).position();
         let raft = &self.node.raft;
         if offer.term < raft.term
             || position.index < raft.raft_log.committed
@@ -227,15 +227,21 @@ impl<S: StateMachine> Driver<S> {
             raft.restore(offer.take_snapshot());
         }
         if self.node.snap().is_some() {
-            self.dispatched_position = metadata.position;
+            self.history = metadata.history.clone();
             self.membership = metadata.membership.clone();
-            self.send_job(ApplierJob::InstallSnapshot { index: metadata.position.index, state });
+            self.send_job(ApplierJob::InstallSnapshot { index: metadata.position().index, state });
         }
     }
 
     pub(super) fn adopt_snapshot_file(&mut self, file: SnapshotFile) {
-        let index = file.metadata.position.index.min(self.node.raft.raft_log.applied);
+        let index = file.metadata.position().index.min(self.node.raft.raft_log.applied);
         let store = self.node.mut_store();
+        let (old, new) = (store.snapshot.position(), file.metadata.position());
+        assert!(
+            old <= new,
+            "a snapshot of group {} at {new:?} replaces {old:?}",
+            self.replica.group
+        );
         store.snapshot = file.metadata.clone();
         store.is_snapshot_requested.set(false);
         let old_entries = store.log.split_prefix(index, self.host.options.retained_entry_bytes);

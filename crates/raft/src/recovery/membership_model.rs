@@ -2,7 +2,8 @@
 //!
 //! The log consists of memberships, and a replica has a prefix of it. A node that is no host may
 //! keep its replica or delete it, and gets a new one if it becomes a host again. One disk may be
-//! rolled back and one wiped, but not both among the hosts. Terms are left to the restart model.
+//! rolled back and one wiped, but not both among the hosts. In place of the wiped disk, one replica
+//! may lose its snapshot. Terms are left to the restart model.
 //!
 //! Safety: no replica that lacks a committed entry has a quorum of its own, outdated membership,
 //! either as a candidate or as a leader that was paused.
@@ -24,19 +25,22 @@ enum Variant {
     NewReplicaAnswersForVoter,
     WipedDiskAnswersForVoter,
     LostVoterNeedsNoHosts,
+    DamagedReplicaAnswersWithoutMembership,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 struct Replica {
     log_length: usize,
+    /// The log length at which the membership was stored, if the snapshot has been lost since.
+    lost_length: usize,
     /// The log length that it demands of others: 0 after its recovery, and `None` while it handles
     /// no Raft message.
     limit: Option<usize>,
 }
 
-const NEW_REPLICA: Replica = Replica { log_length: 0, limit: None };
+const NEW_REPLICA: Replica = Replica { log_length: 0, lost_length: 0, limit: None };
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 struct State {
     replicas: BTreeMap<NodeId, Replica>,
     hosts: BTreeSet<NodeId>,
@@ -44,6 +48,7 @@ struct State {
     log_length: usize,
     restored_node: Option<NodeId>,
     wiped_node: Option<NodeId>,
+    has_lost_snapshot: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -54,6 +59,7 @@ enum Action {
     UnassignHost(NodeId),
     DeleteReplica(NodeId),
     WipeDisk(NodeId),
+    LoseSnapshot(NodeId),
     RestoreDisk {
         node: NodeId,
         log_length: usize,
@@ -106,7 +112,7 @@ impl MembershipModel {
                 membership.list_voters().get(&node)?;
                 let replica = state.replicas.get_mut(&node)?;
                 replica.limit?;
-                *replica = Replica { log_length: state.log_length, limit: Some(0) };
+                *replica = Replica { log_length: state.log_length, lost_length: 0, limit: Some(0) };
             }
             Action::AssignHost(node) => {
                 (state.wiped_node != Some(node) && state.hosts.insert(node)).then_some(())?;
@@ -123,14 +129,21 @@ impl MembershipModel {
                 state.replicas.remove(&node).filter(|_| !state.hosts.contains(&node))?;
             }
             Action::WipeDisk(node) => {
-                state.wiped_node.replace(node).is_none().then_some(())?;
+                (state.wiped_node.replace(node).is_none() && !state.has_lost_snapshot)
+                    .then_some(())?;
                 state.replicas.remove(&node);
+            }
+            Action::LoseSnapshot(node) => {
+                (state.wiped_node.is_none() && !state.has_lost_snapshot).then_some(())?;
+                let replica = state.replicas.get_mut(&node)?;
+                *replica = Replica { lost_length: replica.log_length, ..NEW_REPLICA };
+                state.has_lost_snapshot = true;
             }
             Action::RestoreDisk { node, log_length } => {
                 self.memberships[log_length].list_voters().get(&node)?;
                 let is_first = state.restored_node.replace(node).is_none();
                 (is_first && state.wiped_node != Some(node)).then_some(())?;
-                state.replicas.insert(node, Replica { log_length, limit: None });
+                state.replicas.insert(node, Replica { log_length, ..NEW_REPLICA });
             }
             Action::Recover { node, peer_mask, has_current_map } => {
                 let limits = self.collect_reports(state, node, peer_mask, has_current_map)?;
@@ -143,15 +156,18 @@ impl MembershipModel {
     }
 
     fn create_report(&self, replica: Replica) -> Report {
-        let has_state =
-            replica.log_length > 0 || self.variant == Variant::NewReplicaAnswersForVoter;
-        let position = LogPosition { term: 0, index: replica.log_length as u64 };
-        Report {
-            term: has_state.into(),
-            last_position: position,
-            committed_position: position,
-            membership: self.memberships[replica.log_length].clone(),
-        }
+        let known_length = match (self.variant, replica.log_length.max(replica.lost_length)) {
+            // These replicas count, but report nothing that the founders did not know.
+            (Variant::NewReplicaAnswersForVoter, 0) => 1,
+            (Variant::DamagedReplicaAnswersWithoutMembership, _) if replica.lost_length > 0 => 1,
+            (_, length) => length,
+        };
+        let create_position = |length| LogPosition { term: 0, index: length as u64 };
+        let membership = CommittedMembership {
+            position: create_position(known_length),
+            members: self.memberships[known_length].clone(),
+        };
+        Report { term: 0, last_position: create_position(replica.log_length), membership }
     }
 
     fn collect_reports(
@@ -161,12 +177,17 @@ impl MembershipModel {
         peer_mask: u8,
         has_current_map: bool,
     ) -> Option<VoteLimits> {
-        let (mut recovery, replica) = (Recovery::new(node, 0), state.replicas[&node]);
-        let own_report = self.create_report(replica);
-        recovery.record_membership(own_report.committed_position, &own_report.membership);
+        let replica = state.replicas[&node];
+        let mut recovery = Recovery::new(node, replica.lost_length as u64);
+        let is_new = replica.log_length.max(replica.lost_length) == 0;
+        if !is_new {
+            recovery.record_membership(&self.create_report(replica).membership);
+        }
         let mut context = RecoveryContext {
-            is_new: replica.log_length == 0,
-            is_suspect: true,
+            condition: match is_new {
+                true => ReplicaCondition::New,
+                false => ReplicaCondition::MayBeRolledBack,
+            },
             hosts: self.memberships[1].voters.clone(),
             lost_hosts: Vec::new(),
             wiped_hosts: Vec::from_iter(state.wiped_node),
@@ -189,10 +210,12 @@ impl MembershipModel {
                 recovery.record_report(peer, 0, &self.create_report(replica));
             }
         }
-        context.is_new &= self.variant != Variant::NewReplicaCountsItself;
-        context.is_suspect &=
-            self.variant != Variant::NewReplicaCountsItself || replica.log_length > 0;
-        recovery.compute_limits(&context)
+        if is_new && self.variant == Variant::NewReplicaCountsItself {
+            context.condition = ReplicaCondition::Unwitnessed;
+        }
+        recovery
+            .compute_limits(&context)
+            .filter(|limits| !recovery.has_lost_commits(limits.position))
     }
 
     fn has_outdated_quorum(&self, state: &State) -> bool {
@@ -215,16 +238,17 @@ impl Model for MembershipModel {
 
     fn init_states(&self) -> Vec<State> {
         let hosts = self.memberships[1].list_voters();
-        let founder = Replica { log_length: 1, limit: Some(0) };
+        let founder = Replica { log_length: 1, lost_length: 0, limit: Some(0) };
         let replicas = hosts.iter().map(|&node| (node, founder)).collect();
-        vec![State { replicas, hosts, log_length: 1, restored_node: None, wiped_node: None }]
+        vec![State { replicas, hosts, log_length: 1, ..State::default() }]
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
         use Action::*;
         actions.push(AppendEntry);
         for node in NODES {
-            let kinds = [Replicate, AssignHost, UnassignHost, DeleteReplica, WipeDisk];
+            let kinds =
+                [Replicate, AssignHost, UnassignHost, DeleteReplica, WipeDisk, LoseSnapshot];
             actions.extend(kinds.map(|action| action(node)));
             actions
                 .extend((1..state.log_length).map(|log_length| RestoreDisk { node, log_length }));
@@ -272,6 +296,7 @@ fn each_rule_for_former_members_is_necessary() {
         Variant::NewReplicaAnswersForVoter,
         Variant::WipedDiskAnswersForVoter,
         Variant::LostVoterNeedsNoHosts,
+        Variant::DamagedReplicaAnswersWithoutMembership,
     ] {
         let checker = MembershipModel::new(variant).checker();
         let checker = checker.finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join();

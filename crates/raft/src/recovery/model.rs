@@ -26,7 +26,7 @@ enum Variant {
     VotesInReportedTerm,
     NoPositionLimit,
     ReportsOmitUnsyncedEntries,
-    RestartClearsSuspicion,
+    RestartHidesRollback,
     PeerRestartsIgnored,
     ReportsOnlyWhenRecovered,
     NoWaiver,
@@ -58,7 +58,7 @@ struct Node {
     recovery: Option<Recovery>,
     restart_count: u64,
     /// Whether witnesses refuse to confirm the disk.
-    is_suspect: bool,
+    may_be_rolled_back: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -103,7 +103,8 @@ struct RestartModel {
 }
 
 fn get_last_position(log: &[u64]) -> LogPosition {
-    LogPosition { term: log.last().copied().unwrap_or(0), index: log.len() as u64 }
+    // The founding entry precedes `log`.
+    LogPosition { term: log.last().copied().unwrap_or(0), index: 1 + log.len() as u64 }
 }
 
 impl Node {
@@ -151,7 +152,7 @@ impl RestartModel {
             node.disk.vote.get_or_insert(index);
         }
         if get_last_position(&node.disk.log) >= limits.position {
-            (node.recovery, node.is_suspect) = (None, false);
+            (node.recovery, node.may_be_rolled_back) = (None, false);
         }
     }
 
@@ -178,11 +179,11 @@ impl RestartModel {
                 }
                 let node = &mut state.nodes[index];
                 (node.role, node.recovery) = (Role::Follower, Some(recovery));
-                node.is_suspect &= self.variant != Variant::RestartClearsSuspicion;
+                node.may_be_rolled_back &= self.variant != Variant::RestartHidesRollback;
                 node.restart_count += 1;
             }
             Action::Waive(index) => {
-                (!state.nodes[index].is_suspect && self.variant != Variant::NoWaiver)
+                (!state.nodes[index].may_be_rolled_back && self.variant != Variant::NoWaiver)
                     .then_some(())?;
                 state.nodes[index].recovery = None;
             }
@@ -197,7 +198,7 @@ impl RestartModel {
                 (get_last_position(&log).term..=disk.term).contains(&term).then_some(())?;
                 *disk = Disk { term, vote: None, log };
                 self.apply_action(state, Action::Restart(UNRELIABLE_NODE));
-                state.nodes[UNRELIABLE_NODE].is_suspect = true;
+                state.nodes[UNRELIABLE_NODE].may_be_rolled_back = true;
             }
         }
         Some(())
@@ -244,8 +245,10 @@ impl RestartModel {
         let report = Report {
             term: FOUNDING_TERM + sender.disk.term,
             last_position: get_last_position(&log),
-            committed_position: LogPosition { term: 0, index: 1 },
-            membership: Membership { voters, ..Membership::default() },
+            membership: CommittedMembership {
+                position: LogPosition { term: 0, index: 1 },
+                members: Membership { voters, ..Membership::default() },
+            },
         };
         self.show_incarnation(index, sender, recovery);
         recovery.record_report(peer, 0, &report);
@@ -376,7 +379,7 @@ fn each_rule_is_necessary() {
         (Variant::VotesInReportedTerm, 1, 1, "safety"),
         (Variant::NoPositionLimit, 2, 1, "safety"),
         (Variant::ReportsOmitUnsyncedEntries, 2, 1, "safety"),
-        (Variant::RestartClearsSuspicion, 1, 2, "safety"),
+        (Variant::RestartHidesRollback, 1, 2, "safety"),
         (Variant::PeerRestartsIgnored, 2, 2, "safety"),
         (Variant::PeerRestartsIgnored, 1, 3, "liveness of all members"),
         (Variant::ReportsOnlyWhenRecovered, 1, 2, "liveness of all members"),

@@ -9,10 +9,12 @@ use std::io;
 
 use bytes::Bytes;
 use piecelog_proto::GroupId;
+use piecelog_proto::codec::{self, DecodeError, compact};
 use piecelog_segment::SegmentDirectory;
 
-use super::record::{DurableState, Record};
+use super::record::{DurableState, Record, TAGGED_BATCH_MARKER};
 use super::retention::Retention;
+use crate::legacy;
 use crate::log::EntryLog;
 
 #[derive(Clone, Debug, Default)]
@@ -63,19 +65,22 @@ impl Replay {
         Ok(replay)
     }
 
-    fn apply_batch(&mut self, sequence: u64, body: Bytes) -> postcard::Result<()> {
+    fn apply_batch(&mut self, sequence: u64, body: Bytes) -> Result<(), DecodeError> {
         // A batch whose write failed is repeated in the next segment, and both may have survived.
         if body == self.last_batch_body {
             return Ok(());
         }
-        let (number, mut records): (u64, _) = postcard::take_from_bytes(&body)?;
+        let tagged_body = body.strip_prefix(&[TAGGED_BATCH_MARKER]);
+        let mut records = tagged_body.unwrap_or(&body);
+        let number: u64 = compact::take(&mut records)?;
         if self.last_batch_number != 0 && number != self.last_batch_number + 1 {
             self.record_damage(sequence);
         }
         while !records.is_empty() {
-            let record;
-            (record, records) = postcard::take_from_bytes(records)?;
-            self.apply_record(record);
+            self.apply_record(match tagged_body {
+                Some(_) => codec::take(&mut records)?,
+                None => legacy::take_record(&mut records)?,
+            });
         }
         (self.last_batch_number, self.last_batch_body) = (number, body);
         Ok(())

@@ -39,8 +39,8 @@ impl Watermark {
     }
 
     fn decode_block(block: &[u8]) -> Option<Self> {
-        let ((magic, watermark), rest): (([u8; 8], _), _) =
-            postcard::take_from_bytes(block).ok()?;
+        let mut rest = block;
+        let (magic, watermark): ([u8; 8], _) = codec::compact::take(&mut rest).ok()?;
         let checksum = compute_checksum(&block[..block.len() - rest.len()]);
         (magic == MAGIC && rest.starts_with(&checksum.to_le_bytes())).then_some(watermark)
     }

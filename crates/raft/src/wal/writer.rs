@@ -10,6 +10,7 @@ use piecelog_proto::codec;
 use piecelog_segment::{Durability, SegmentWriter, compute_batch_length};
 use tokio::sync::mpsc;
 
+use super::record::TAGGED_BATCH_MARKER;
 use super::watermark::WatermarkFile;
 use super::{Queue, Submission, WriteAheadLog};
 
@@ -40,7 +41,8 @@ impl Writer {
             }
             let byte_count = records.len();
             self.last_batch_number += 1;
-            let body = [codec::compact::encode(&self.last_batch_number).into(), records.into()];
+            let header = codec::compact::encode(&(TAGGED_BATCH_MARKER, self.last_batch_number));
+            let body = [header.into(), records.into()];
             self.write_batch(&body).await;
             self.wal.queued_bytes.fetch_sub(byte_count, Ordering::Relaxed);
             self.complete_submissions(submissions);
@@ -49,9 +51,14 @@ impl Writer {
 
     async fn write_batch(&mut self, body: &[Bytes]) {
         let length = compute_batch_length(body.iter().map(|buffer| buffer.len() as u64).sum());
-        let mut failure_count = 0;
+        let (mut failure_count, mut failed_sequence) = (0, None);
         loop {
             let mut segment = self.take_segment(length).await;
+            let sequence = Some(segment.sequence());
+            assert!(
+                sequence > failed_sequence,
+                "I7: a batch that failed in segment {failed_sequence:?} is repeated in {sequence:?}"
+            );
             let Err(error) = segment.append(body.to_vec(), Durability::Direct).await else {
                 self.wal
                     .retention
@@ -62,6 +69,7 @@ impl Writer {
                 self.segment = Some(segment);
                 return;
             };
+            failed_sequence = sequence;
             self.wal.wait_before_retry(error, &mut failure_count).await;
         }
     }

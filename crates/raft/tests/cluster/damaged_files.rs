@@ -198,3 +198,17 @@ fn an_idle_node_accepts_new_change_times_of_its_generation_files() {
         assert!(cluster.find_leader().is_some(), "no leader after a change of ctimes");
     });
 }
+
+#[test]
+fn a_member_without_a_snapshot_rejoins_beside_a_restored_one() {
+    run_cluster(0, async |cluster| {
+        cluster.append_numbers(0..5).await;
+        sleep(Duration::from_secs(3)).await;
+        cluster.cut_power(&FOUNDERS);
+        cluster.get_disk(1).remove_file("/raft/snapshots/1.snapshot".as_ref()).await.unwrap();
+        cluster.get_disk(2).restore_files(cluster.get_disk(2).copy_files());
+        cluster.start_nodes(&FOUNDERS).await;
+        sleep(Duration::from_secs(10)).await;
+        assert!(cluster.find_leader().is_some(), "no leader after the deletion of a snapshot");
+    });
+}

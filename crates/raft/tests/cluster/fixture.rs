@@ -10,7 +10,8 @@ use bytes::Bytes;
 use piecelog_proto::NodeId;
 use piecelog_proto::cluster::{ClusterMap, NodeInfo};
 use piecelog_proto::codec::{self, DecodeError};
-use piecelog_raft::{RaftOptions, Replica, SnapshotChunks, StateMachine};
+use piecelog_proto::digest::compute_hash;
+use piecelog_raft::{DigestJob, RaftOptions, Replica, SnapshotChunks, StateMachine};
 use piecelog_runtime::watch::read_watch;
 use piecelog_sim_platform::{Disk, DiskImage, Machine, Simulation};
 use tokio::sync::watch;
@@ -52,6 +53,11 @@ impl StateMachine for NumberList {
 
     fn create_snapshot(&mut self) -> SnapshotChunks {
         Box::new(self.0.chunks(1000).map(codec::encode).collect::<Vec<_>>().into_iter())
+    }
+
+    fn prepare_digest(&self) -> DigestJob {
+        let numbers = self.0.clone();
+        Box::new(move || compute_hash(0, &codec::compact::encode(&numbers)))
     }
 
     fn restore_chunk(&mut self, chunk: &[u8]) -> Result<(), DecodeError> {

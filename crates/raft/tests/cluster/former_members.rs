@@ -162,9 +162,7 @@ fn a_replica_is_removed_without_a_new_directory_entry() {
     });
 }
 
-/// Known issue.
 #[test]
-#[should_panic(expected = "an outdated membership has a leader")]
 fn a_corrupt_former_member_does_not_answer_for_its_voter() {
     run_cluster(0, async |cluster| {
         let backup = move_group(cluster, [4, 5, 6]).await;

@@ -1,31 +1,17 @@
-//! Open defects. Each test is expected to fail at its last assertion.
+//! Limits of the fault model, which `docs/consensus.md` describes. Each test is expected to fail at its last assertion.
 
 use std::time::Duration;
 
-use piecelog_runtime::FileSystem;
 use tokio::time::sleep;
 
-use crate::damaged_files::{read_file, write_file};
-use crate::fixture::{list_segments, run_cluster};
-use crate::node::FOUNDERS;
+use crate::divergence::lose_last_commit;
+use crate::fixture::run_cluster;
 
 #[test]
 #[should_panic(expected = "a leader lacks an acknowledged command")]
 fn a_disk_that_ignored_its_last_flushes_waits_for_the_third_member() {
     run_cluster(0, async |cluster| {
-        cluster.append_numbers(0..5).await;
-        sleep(Duration::from_secs(3)).await;
-        cluster.cut_power(&[3]);
-        let (disk, mut old_contents) = (cluster.get_disk(2).clone(), Vec::new());
-        for path in list_segments(&disk).into_iter().chain(["/raft/log-watermark".into()]) {
-            old_contents.push((read_file(&disk, &path).await, path));
-        }
-        cluster.append_numbers(5..6).await;
-        cluster.cut_power(&[1, 2]);
-        for (content, path) in old_contents {
-            write_file(&disk, &path, content).await;
-        }
-        cluster.start_nodes(&[2, 3]).await;
+        lose_last_commit(cluster, Duration::ZERO).await;
         sleep(Duration::from_secs(10)).await;
         assert_eq!(cluster.find_leader(), None, "a leader lacks an acknowledged command");
     });
@@ -66,20 +52,5 @@ fn two_members_that_had_no_contact_resume_after_a_power_loss() {
         cluster.start_nodes(&[2, 3]).await;
         sleep(Duration::from_secs(60)).await;
         assert!(cluster.find_leader().is_some(), "two intact members have no leader");
-    });
-}
-
-#[test]
-#[should_panic(expected = "no leader after the deletion of a snapshot")]
-fn a_member_without_a_snapshot_rejoins_beside_a_restored_one() {
-    run_cluster(0, async |cluster| {
-        cluster.append_numbers(0..5).await;
-        sleep(Duration::from_secs(3)).await;
-        cluster.cut_power(&FOUNDERS);
-        cluster.get_disk(1).remove_file("/raft/snapshots/1.snapshot".as_ref()).await.unwrap();
-        cluster.get_disk(2).restore_files(cluster.get_disk(2).copy_files());
-        cluster.start_nodes(&FOUNDERS).await;
-        sleep(Duration::from_secs(10)).await;
-        assert!(cluster.find_leader().is_some(), "no leader after the deletion of a snapshot");
     });
 }

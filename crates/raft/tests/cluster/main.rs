@@ -2,6 +2,7 @@
 #![cfg(test)]
 
 mod damaged_files;
+mod divergence;
 mod failover;
 mod fixture;
 mod former_members;

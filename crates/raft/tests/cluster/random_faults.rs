@@ -123,6 +123,8 @@ async fn run_scenario(simulation: Simulation) -> Vec<u64> {
         inject_fault(&mut cluster, &mut unreliable).await;
         for _ in 0..random.choose_value(&[1, 3, 10, 40, 80]) {
             for node in cluster.nodes.values() {
+                let status = node.replicas[0].get_status();
+                assert!(!status.is_diverged && status.conflicting_nodes.is_empty(), "{status:?}");
                 number += 1;
                 send_requests(&node.replicas[0], number, &history);
             }
@@ -138,6 +140,8 @@ async fn run_scenario(simulation: Simulation) -> Vec<u64> {
         cluster
             .wait_until("equal states", async || cluster.get_replica(id).read_state().0 == numbers)
             .await;
+        let is_confirmed = async || cluster.get_replica(id).require_confirmed_state().is_ok();
+        cluster.wait_until("a confirmed state", is_confirmed).await;
     }
     let History { acknowledged, refused } = &*history.lock();
     assert!(acknowledged.iter().all(|(&index, number)| numbers.get(index) == Some(number)));

@@ -49,6 +49,11 @@ const REPLICA_GAUGES: &[Metric<ReplicaStatus>] = &[
     ("raft_has_leader", "Whether the replica knows a leader", |status| {
         status.leader.is_some().into()
     }),
+    (
+        "raft_is_diverged",
+        "Whether the replica differs from another and refuses requests",
+        |status| status.is_diverged.into(),
+    ),
     ("raft_term", "Current term", |status| status.term),
     ("raft_committed_index", "Last entry known to be committed", |status| status.committed_index),
     ("raft_applied_index", "Last applied entry", |status| status.applied_index),

@@ -107,7 +107,9 @@ impl NodeReport {
 
     fn find_replica_problem(&self, replica: Option<&ReplicaStatus>) -> Option<String> {
         let Some(replica) = replica else { return Some("is not open".into()) };
-        if !replica.awaited_nodes.is_empty() {
+        if replica.is_diverged {
+            Some("has diverged from another replica".into())
+        } else if !replica.awaited_nodes.is_empty() {
             let nodes = replica.awaited_nodes.iter().filter_map(|node| self.map.nodes.get(node));
             Some(format!("waits for {:?}", Vec::from_iter(nodes.map(|info| &info.name))))
         } else if replica.leader.is_none() {

@@ -1,13 +1,16 @@
-//! A voter that has committed entries in a second instance of its group, which an earlier release
-//! could revive. Block-level copies of a majority create the same state.
+//! A voter that has committed entries in a second instance of its group, which block-level copies
+//! of a majority create.
 
 use std::time::Duration;
 
-use piecelog_admin::verify_path;
+use piecelog_admin::{collect_cluster_status, verify_path};
 use piecelog_client::{Client, File};
 use piecelog_proto::GroupId;
 use piecelog_proto::cluster::NodeRoles;
 use piecelog_proto::log::{Consistency, GetFileStatus};
+use piecelog_proto::reclamation::{GetPieceStates, ListDeadPieces};
+use piecelog_rpc::ClusterAccess;
+use piecelog_runtime::FileSystem;
 use tokio::time::{Instant, sleep};
 
 use crate::fixture::{TestCluster, create_spec, run_cluster, run_unstarted};
@@ -18,7 +21,7 @@ const LOG_NODE_COUNT: usize = 6;
 /// `true_sizes` on the others. `/equal` has one history.
 fn run_with_diverged_voter(
     [false_sizes, true_sizes]: [&[u64]; 2],
-    scenario: impl AsyncFnOnce(&TestCluster, &Client, &File, usize),
+    scenario: impl AsyncFnOnce(&mut TestCluster, &Client, &File, usize),
 ) {
     let mut spec = create_spec(LOG_NODE_COUNT + 3);
     (spec.settings.log_group_count, spec.settings.replacement_timeout) =
@@ -51,7 +54,7 @@ fn run_with_diverged_voter(
         let file = set_sizes(cluster, true_sizes).await;
         sleep(Duration::from_secs(30)).await;
         cluster.start_nodes([voters[2]]).await;
-        cluster.wait_until_ready().await;
+        sleep(Duration::from_secs(5)).await;
         scenario(cluster, &client, &file, voters[2]).await;
     });
 }
@@ -66,14 +69,28 @@ async fn set_sizes(cluster: &TestCluster, sizes: &[u64]) -> File {
 }
 
 #[test]
-fn fsck_names_the_files_and_the_node_of_a_diverged_replica() {
+fn status_and_fsck_name_a_diverged_replica_until_its_repair() {
     // The diverged replica has an earlier, the same or a later version.
     for sizes in [[&[1][..], &[2, 1]], [&[1], &[1]], [&[2, 1], &[1]]] {
         run_with_diverged_voter(sizes, async |cluster, client, _, index| {
             let report = verify_path(client, "/", |_| {}).await.unwrap();
             let name = cluster.configs.nodes[index].name.clone();
-            assert_eq!(report.diverged_files, [("/file".into(), vec![name])].into(), "{sizes:?}");
+            let expected = [(name.clone(), vec![GroupId(1)])];
+            assert_eq!(report.diverged_replicas, expected.into(), "{sizes:?}");
             assert!(!report.is_success());
+            let problems = collect_cluster_status(client).await.problems;
+            let expected =
+                format!("{name} has diverged from the other replicas of the Raft groups 1,");
+            assert!(matches!(&problems[..], [text] if text.starts_with(&expected)), "{problems:?}");
+
+            cluster.cut_power(index);
+            let disk = cluster.machines[index].disk();
+            let mut paths = disk.list_files().into_iter().map(|(path, _)| path);
+            let snapshot = paths.find(|path| path.ends_with("raft/snapshots/1.snapshot"));
+            disk.remove_file(&snapshot.unwrap()).await.unwrap();
+            cluster.start_nodes([index]).await;
+            cluster.wait_until_ready().await;
+            assert!(verify_path(client, "/", |_| {}).await.unwrap().is_success());
         });
     }
 }
@@ -109,9 +126,7 @@ fn fsck_takes_no_lagging_replica_for_diverged() {
     });
 }
 
-/// A known bug: only `fsck` notices the divergence, and an operator must choose the true history.
 #[test]
-#[should_panic(expected = "a voter answers from the false history")]
 fn a_voter_of_a_rolled_back_group_serves_no_false_version() {
     run_with_diverged_voter([&[1], &[2]], async |cluster, client, file, index| {
         let endpoint = cluster.get_map().get_endpoint(cluster.get_node_id(index)).unwrap();
@@ -124,5 +139,28 @@ fn a_voter_of_a_rolled_back_group_serves_no_false_version() {
             !result.is_ok_and(|status| status.size != 2),
             "a voter answers from the false history"
         );
+    });
+}
+
+#[test]
+fn a_diverged_voter_names_no_dead_piece_even_without_its_peers() {
+    run_with_diverged_voter([&[1], &[2]], async |cluster, _, _, index| {
+        let token = cluster.configs.nodes[0].cluster.token.clone();
+        let access = ClusterAccess { token, ..cluster.configs.client.clone() };
+        let client = cluster.connect_with(access).await.unwrap();
+        let endpoint = cluster.get_map().get_endpoint(cluster.get_node_id(index)).unwrap();
+        (0..LOG_NODE_COUNT).for_each(|index| cluster.cut_power(index));
+        cluster.start_nodes([index]).await;
+        sleep(Duration::from_secs(5)).await;
+        let (group, pool) = (GroupId(1), client.router().pool());
+        let deadline = Instant::now() + Duration::from_secs(5);
+        let states = GetPieceStates { group, pieces: Vec::new(), min_cursors: Vec::new() };
+        let deaths = ListDeadPieces { group, cursors: Vec::new() };
+        for error in [
+            pool.call(&endpoint, &states, deadline).await.unwrap_err(),
+            pool.call(&endpoint, &deaths, deadline).await.unwrap_err(),
+        ] {
+            assert!(error.to_string().ends_with("has diverged from another replica"), "{error}");
+        }
     });
 }

@@ -133,6 +133,7 @@ impl Scenario {
                 restored.validate_snapshot().unwrap();
             }
             assert!(restored.create_snapshot().eq(self.harness.state.create_snapshot()));
+            assert_eq!(restored.prepare_digest()(), self.harness.state.prepare_digest()());
             let [actual, expected] = [&restored, &self.harness.state].map(|state| {
                 // Replicas differ in packing, which `charged_index_bytes` ignores.
                 let mut status = state.get_status();

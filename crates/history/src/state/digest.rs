@@ -1,0 +1,72 @@
+//! The digest with which the replicas of a log group compare their states.
+//!
+//! It covers what reads and reclamation depend on, and nothing that depends on a replica's own
+//! snapshots, such as the packing of blocks. A change of the records needs a new [`DIGEST_VERSION`].
+
+use piecelog_proto::FileId;
+use piecelog_proto::digest::SetDigest;
+
+use super::LogState;
+use crate::file::File;
+use crate::leases::LeaseTable;
+use crate::packs::{PackContent, PackTable};
+
+pub const DIGEST_VERSION: u32 = 1;
+
+impl LogState {
+    /// Returns a function that computes the digest of the current state. The call itself takes
+    /// constant time.
+    pub fn prepare_digest(&self) -> impl FnOnce() -> u64 + Send + use<> {
+        let context = &self.context;
+        let mut digest = SetDigest::default();
+        let counters = (context.clock.now_ms, context.totals.commit_count, context.leases.last_id);
+        digest.add_record("group", counters);
+        let (files, leases, packs) =
+            (self.files.clone(), context.leases.clone(), context.packs.clone());
+        move || {
+            files.iter().for_each(|(&id, file)| add_file(&mut digest, id, file));
+            add_leases(&mut digest, &leases);
+            add_packs(&mut digest, &packs);
+            digest.value()
+        }
+    }
+}
+
+fn add_file(digest: &mut SetDigest, id: FileId, file: &File) {
+    let status = file.get_status();
+    let versions = (status.oldest_contiguous_version, status.version);
+    digest.add_record("file", (id, file.is_deleted, versions, status.fence_count));
+    let infos = &file.versions.infos;
+    for (index, info) in infos.get_indexes().zip(infos.iter_from(0)) {
+        digest.add_record("version", (id, index, info.size, info.committed_unix_ms));
+    }
+    for (version, name) in file.tags.iter_tags() {
+        digest.add_record("tag", (id, version, name));
+    }
+    for (block_index, block) in file.index.blocks.iter_from(0) {
+        for entry in block.iter_newer(Default::default()) {
+            let rows = entry.get_rows(0);
+            let piece = entry.get_piece().map(|piece| (piece.key, entry.piece_offset));
+            let rows = (block_index, rows.offset, rows.length, rows.stride, rows.count);
+            digest.add_record("run", (id, entry.version, rows, piece));
+        }
+    }
+}
+
+fn add_leases(digest: &mut SetDigest, leases: &LeaseTable) {
+    for (id, lease) in leases.iter() {
+        digest.add_record("lease", (id, lease.is_active(), lease.get_settled_end()));
+        for (sequence, _) in lease.pieces.iter_live().flatten() {
+            digest.add_record("piece", (id, sequence));
+        }
+    }
+}
+
+fn add_packs(digest: &mut SetDigest, packs: &PackTable) {
+    for (number, pack) in packs.by_number.iter_from(0) {
+        match &pack.content {
+            PackContent::Inline(data) => digest.add_record("inline pack", (number, data)),
+            PackContent::Stored { piece, .. } => digest.add_record("pack", (number, piece.key)),
+        }
+    }
+}
